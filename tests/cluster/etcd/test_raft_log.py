@@ -13,9 +13,14 @@ async def test_position_equals_etcds_and_stops_before_a_torn_or_corrupt_record(t
     async with EtcdCluster(tmp_path, node_count=1) as cluster:
         for _ in range(70):  # Fills the first segment of 64 MB.
             await cluster.stores.control.commit(expected={}, puts={"filler": bytes(1 << 20)})
-        await cluster.stores.control.commit(expected={}, puts={"last": b"last value"})
         client = create_group_client(cluster.configs[0], 0)
-        status = await client.members[0].get_status()
+        for attempt in range(10):  # The supervisor's probes are entries too, and hide the index of a write.
+            value = f"last value {attempt}".encode()
+            previous_index = (await client.members[0].get_status()).raftIndex
+            await cluster.stores.control.commit(expected={}, puts={"last": value})
+            status = await client.members[0].get_status()
+            if status.raftIndex == previous_index + 1:
+                break
         await client.close()
         await cluster.kill(0)
         directory = cluster.get_store_directory(0) / "group-0"
@@ -25,7 +30,7 @@ async def test_position_equals_etcds_and_stops_before_a_torn_or_corrupt_record(t
 
         segment = list_segments(directory)[-1]
         content = segment.read_bytes().rstrip(b"\0")
-        segment.write_bytes(content.replace(b"last value", bytes(10)))
+        segment.write_bytes(content.replace(value, bytes(len(value))))
         assert read_raft_log(directory).position == (status.raftTerm, status.raftIndex - 1)
         rng = random.Random(0)
         for index in (0, 8, 40, *rng.sample(range(len(content)), 3)):
