@@ -110,11 +110,13 @@ def _classify_comparisons(
     rows: RowArray, matches: Matches, policy: Policy, verdicts: NDArray[np.uint8]
 ) -> None:
     """Refuse the new comparisons of devices that are outside the cohort, or have one in this round."""
+    (row_indices,) = ((rows["kind"] == UploadKind.COMPARISON) & (verdicts == UploadStatus.ACCEPTED)).nonzero()
+    if not len(row_indices):
+        return
     first_ids: dict[bytes, bytes] = {}
     last_base_versions = np.zeros(len(rows), np.uint32)
     is_comparison = np.isin(matches.entries["checksum"], COMPARISON_CHECKSUMS)
     np.maximum.at(last_base_versions, matches.row_indices, is_comparison * matches.entries["base_version"])
-    (row_indices,) = ((rows["kind"] == UploadKind.COMPARISON) & (verdicts == UploadStatus.ACCEPTED)).nonzero()
     unpacked_rows = ROW_STRUCT.iter_unpack(rows[row_indices].tobytes())
     for index, (device_id, upload_id, version, _) in zip(row_indices.tolist(), unpacked_rows, strict=True):
         base = policy.record_by_version[version]
