@@ -1,4 +1,4 @@
-# Rolling upgrade from 0.1.0
+# Rolling upgrades
 
 Each stored format had a migration test, but no test ran two releases in one cluster. `make test-upgrade` does.
 
@@ -20,3 +20,16 @@ collector stops at the head's format byte. The cost is that the only way back is
 
 A 0.1.0 node that drives the clock keeps it while it fails to publish, so automatic publication can pause until it is upgraded.
 Uploads stay in the log meanwhile, and `splitrank publish` works.
+
+## From 0.2.0 to 0.3.0
+
+The rolling test failed in two of four runs: a new app sent a delta of the training weights, which is a new kind of upload, and a node of 0.2.0
+refused it as malformed. The app then dropped it.
+
+| Option | Why not |
+|---|---|
+| Upgraded gateways list and prefer only upgraded nodes, as above | A load balancer, an app's built-in address and an aggregator failover still reach the others |
+| Send the old kind with a new field, which 0.2.0 ignores | A retry through the other release would conflict with its original, whose checksum covers the kind |
+| **Withhold the training weights while a node of 0.2.0 is registered** | Chosen. Devices then train from the validated weights, as those of 0.2.0 do |
+
+The preferences for upgraded nodes are gone, because 0.1.0 has no rolling upgrade to this release.

@@ -88,7 +88,7 @@ class ShardRoute:
         self._shard_count = config.aggregation.shard_count
         self._connector = connector
         self._config = config
-        self._nodes = self._list_nodes()
+        self._nodes = list_aggregators(config, shard)
         self._connections = [_Connection(node, connector, membership) for node in self._nodes]
         self._current = self._connections[0]
         self._failover_task: asyncio.Task[None] | None = None
@@ -98,7 +98,7 @@ class ShardRoute:
 
     async def send_uploads(self, uploads: UploadTable) -> AppendReply:
         """Make one attempt. After a failure, the next one may go to another aggregator."""
-        if (nodes := self._list_nodes()) != self._nodes:
+        if (nodes := list_aggregators(self._config, self.shard)) != self._nodes:
             self._adopt_nodes(nodes)
         # Otherwise each route would wait for the silence timeout at its own next batch.
         # An answer just before the loss was noticed shows that only the node's heartbeats are late.
@@ -121,11 +121,6 @@ class ShardRoute:
             self._error_count = 0
         self._is_failing = bool(reply.error)
         return reply
-
-    def _list_nodes(self) -> list[NodeAddress]:
-        """During a rolling upgrade, only upgraded nodes accept an upload on a new base version."""
-        nodes = list_aggregators(self._config, self.shard)
-        return sorted(nodes, key=lambda node: self._membership.is_outdated(node.name))
 
     def _adopt_nodes(self, nodes: list[NodeAddress]) -> None:
         """Stay with the current aggregator, even of a removed node, until a preferred one is ready."""

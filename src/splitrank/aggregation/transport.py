@@ -5,7 +5,7 @@ import contextlib
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable
 from enum import IntEnum
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
@@ -58,15 +58,15 @@ class AppendFailure(Message, frozen=True):
 
 class AppendReply(Message, frozen=True):
     # If set, there are no verdicts, and the uploads may or may not be in the log. During a rolling upgrade,
-    # nodes of release 0.2.0 require "" for a success.
-    error: AppendFailure | Literal[""] = ""
+    # nodes of release 0.2.0 require "" for a success, and send a string for a failure.
+    error: AppendFailure | str = ""
     epoch: UInt32 = 0
     verdicts: bytes = b""
     sequences: list[int] = msgspec.field(default_factory=list)
 
     @property
     def is_busy(self) -> bool:
-        return self.error != "" and self.error.status is FailureStatus.BUSY
+        return isinstance(self.error, AppendFailure) and self.error.status is FailureStatus.BUSY
 
 
 def create_failure_reply(message: str, status: FailureStatus = FailureStatus.UNAVAILABLE) -> AppendReply:

@@ -8,6 +8,8 @@ import signal
 from collections.abc import Callable
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from splitrank.access.revocations import RevocationFollower
 from splitrank.aggregation.client import UploadClient
 from splitrank.candidates.replica import CatalogReplica
@@ -230,6 +232,9 @@ class GatewayWorker:
         if manifest is None or settings is None or not has_polled:
             return
         model = manifest.model
+        if model.training_weights and self._membership.has_outdated_node():
+            # That node would refuse a delta of these weights as malformed, and the device would drop it.
+            model = replace(model, training_weights=b"")
         if service.release and self._catalog.get_index(model.feature_space) is None:
             model = service.release.model  # Its index keeps following the catalog in the meantime.
         previous = service.release

@@ -26,7 +26,7 @@ _PREFIX = "membership/"
 CONTROLS_KEY = _PREFIX + "controls"
 _HEARTBEAT_PREFIX = _PREFIX + "heartbeats/"
 _MAX_ENTRY_COUNT = 4096
-_PROTOCOL_VERSION = 2
+_PROTOCOL_VERSION = 3
 
 
 class Controls(msgspec.Struct, frozen=True):
@@ -133,10 +133,10 @@ class MembershipFollower:
     def is_ready(self, node_name: str) -> bool:
         return self.is_alive(node_name) and self._heartbeats[node_name].is_ready
 
-    def is_outdated(self, node_name: str) -> bool:
-        """Return whether the node's release can neither serve current devices nor read new versions."""
-        heartbeat = self._heartbeats.get(node_name)
-        return heartbeat is not None and heartbeat.protocol_version < _PROTOCOL_VERSION
+    def has_outdated_node(self) -> bool:
+        """Return whether a registered node, which may only be restarting, last ran an earlier release."""
+        heartbeats = (self._heartbeats.get(node.name) for node in self.list_nodes())
+        return any(each and each.protocol_version < _PROTOCOL_VERSION for each in heartbeats)
 
     def get_health(self, node_name: str) -> GatewayHealth:
         heartbeat = self._heartbeats[node_name]
@@ -187,11 +187,7 @@ class MembershipFollower:
             self._loss_times.pop(name, None)
         for key, value in entries.items():
             self._record_heartbeat(key.removeprefix(_HEARTBEAT_PREFIX), _HEARTBEAT_DECODER.decode(value))
-        ready_nodes = {
-            node.name: node
-            for node in self.list_nodes()
-            if self.is_ready(node.name) and not self.is_outdated(node.name)
-        }
+        ready_nodes = {node.name: node for node in self.list_nodes() if self.is_ready(node.name)}
         has_same_names = ready_nodes.keys() == {node.name for node in self.live_nodes}
         if ready_nodes and (not has_same_names or get_monotonic_time() >= self._reweighting_time):
             self.live_nodes = tuple(ready_nodes[name] for name in sorted(ready_nodes))
