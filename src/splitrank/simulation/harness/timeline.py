@@ -145,8 +145,8 @@ class Timeline:
                 await operations.call(Operations.publish)
                 return
             except (StoreUnavailableError, FencedError):
-                now, records = get_unix_time(), self._faults.records if self._faults else []
-                if all(now - (record.end_time or now) > _MAX_RECOVERY_SECONDS for record in records):
+                records = self._faults.records if self._faults else []
+                if all(record.get_recovery_seconds() > _MAX_RECOVERY_SECONDS for record in records):
                     raise
 
     async def _wait_for_trigger(self, event: TimelineEvent) -> None:

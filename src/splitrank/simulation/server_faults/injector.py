@@ -310,6 +310,7 @@ class ServerFaults:
         if is_permanent := event.kind == "machine_loss" and event.duration_s is None:
             self._reserve_permanent_loss([machine.node.config.name for machine in machines])
         record = self._add_record(event.kind, machines)
+        record.is_permanent = is_permanent
 
         async def run_on_machine(machine: Machine) -> None:
             machine.fault_count += 1

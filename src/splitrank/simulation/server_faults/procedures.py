@@ -39,6 +39,12 @@ class FaultRecord:
     node_names: list[str]
     start_time: float  # Unix time.
     end_time: float | None = None  # None until the repair, so forever for a lost machine.
+    is_permanent: bool = False
+
+    def get_recovery_seconds(self) -> float:
+        """Return how long the cluster has had to recover since the repair, or since a permanent loss."""
+        start_time = self.start_time if self.is_permanent else self.end_time
+        return 0.0 if start_time is None else get_unix_time() - start_time
 
 
 def ignore_progress(stage: str, fraction: float) -> None:
