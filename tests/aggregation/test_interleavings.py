@@ -8,12 +8,20 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from fixtures.aggregation import cancel_task, create_table, create_upload, intercept_stores, is_writing
+from fixtures.aggregation import (
+    cancel_task,
+    create_table,
+    create_upload,
+    intercept_stores,
+    is_writing,
+    start_scripted_aggregator,
+)
 from fixtures.waiting import wait_until
 from splitrank.aggregation import log as log_module
 from splitrank.aggregation import shard as shard_module
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.shard import ShardAggregator
+from splitrank.aggregation.transport import AppendReply, create_failure_reply
 from splitrank.aggregation.verdicts import UploadStatus
 from splitrank.protocol.messages import OutcomeStatus, UploadKind, UploadRequest
 from splitrank.protocol.receipts import LogPosition
@@ -23,7 +31,7 @@ from splitrank.versions.audit import audit_version
 from splitrank.versions.follower import VersionFollower
 from splitrank.versions.releases import publish_now, roll_back
 
-pytestmark = pytest.mark.slow
+pytestmark = pytest.mark.virtual_time
 
 
 def create_unreliable_network(random, late_calls):
@@ -68,9 +76,12 @@ async def test_every_acknowledged_upload_has_one_position_and_one_outcome(start_
         return sent[-1]
 
     async def run_gateway():
-        for _ in range(20):
+        answer_count = 0
+        while answer_count < 20:
             uploads = [choose_upload() for _ in range(random.randint(1, 6))]
             reply = await random.choice(aggregators).submit_uploads(create_table(uploads))
+            answer_count += not reply.error
+            await asyncio.sleep(0.01 * bool(reply.error))
             for index, upload in enumerate(uploads):
                 verdict = None if reply.error else UploadStatus(reply.verdicts[index])
                 if verdict in (UploadStatus.ACCEPTED, UploadStatus.DUPLICATE):
@@ -148,24 +159,40 @@ async def test_gateway_uses_a_cold_node_and_returns_to_the_preferred_one(start_h
     await harness.assert_counted_once(positions)
 
 
-async def test_temporary_refusal_after_an_unanswered_attempt_is_reported_as_indeterminate(start_harness):
+async def test_append_that_finishes_late_is_reported_as_indeterminate(start_harness):
     harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
-    is_appending, is_released = asyncio.Event(), asyncio.Event()
+    may_append = asyncio.Event()
+    may_append.set()
 
     async def hold_append(name, keywords, call):
         if is_writing(keywords, "/segments/"):
-            is_appending.set()
-            await is_released.wait()
+            await may_append.wait()
         return await call()
 
     async def report_full_store(name, keywords, call):
         return 1.0 if name == "get_usage_fraction" else await call()
 
+    async def is_acknowledged(upload):
+        return isinstance(await harness.submit_once(upload, harness.create_client()), LogPosition)
+
     harness.start_aggregator(0, intercept_stores(harness.stores, hold_append))
     harness.start_aggregator(1, intercept_stores(harness.stores, report_full_store))
-    while not is_appending.is_set():
-        upload = create_upload()
-        answer = await harness.submit_once(upload, harness.create_client())
-    assert answer is RefusalCode.UNAVAILABLE
-    is_released.set()
-    assert await wait_until(harness.read_logged_ids) == [upload[1].upload_id]
+    first_upload, upload = create_upload(), create_upload()
+    await wait_until(lambda: is_acknowledged(first_upload))
+    may_append.clear()
+    assert await harness.submit_once(upload, harness.create_client()) is RefusalCode.UNAVAILABLE
+    may_append.set()
+    await asyncio.sleep(1)
+    assert await harness.read_logged_ids() == [first_upload[1].upload_id, upload[1].upload_id]
+
+
+async def test_temporary_refusal_after_an_unanswered_attempt_is_reported_as_indeterminate(start_harness):
+    harness = await start_harness(with_aggregator=False, shard_count=1)
+    replies = iter([create_failure_reply("no verdict")])
+
+    async def refuse_upload(request):
+        return next(replies, AppendReply(verdicts=bytes([UploadStatus.STORE_FULL]), sequences=[0]))
+
+    await start_scripted_aggregator(harness, 0, refuse_upload)
+    assert await harness.submit_once(create_upload()) is RefusalCode.UNAVAILABLE
+    assert await harness.submit_once(create_upload()) is RefusalCode.OVERLOADED
