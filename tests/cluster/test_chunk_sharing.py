@@ -1,4 +1,4 @@
-"""Gateway nodes that start together read each chunk of the catalog from the store once."""
+"""Gateway nodes that start together read each chunk of the catalog once, however slow the store is."""
 
 import asyncio
 import os
@@ -8,36 +8,89 @@ import pytest
 
 from fixtures.aggregation import InterceptedStore, open_harness
 from fixtures.waiting import wait_until
+from splitrank.access.gateway_nodes import GatewayAuthenticator
+from splitrank.catalog import blobs
 from splitrank.catalog.blobs import BlobStore
 from splitrank.cluster import chunk_sharing
 from splitrank.cluster.chunk_sharing import ChunkSharer
+from splitrank.cluster.peers import PEER_TIMEOUT_SECONDS, serve_peers
+from splitrank.cluster.store_proxy import MAX_CONCURRENT_CHUNK_READS, create_store_proxy_route
 from splitrank.membership.heartbeats import NodeLoad, send_heartbeat
+from splitrank.membership.proxied_store import ProxiedStore
+from splitrank.runtime.secrets import SecretFiles
+
+CONTENT = os.urandom(8 << 20)
+READ_COUNT = 16  # Of a single reader.
 
 
-@pytest.mark.parametrize("listening_count", [6, 5, 1])
-async def test_starting_nodes_share_a_download_and_survive_silent_peers(
-    tmp_path, monkeypatch, listening_count
-):
-    monkeypatch.setattr(chunk_sharing, "_PEER_TIMEOUT_SECONDS", 60)
+@pytest.fixture
+async def harness(tmp_path, monkeypatch):
     monkeypatch.setattr(chunk_sharing, "_CACHE_SECONDS", 600)
-    monkeypatch.setattr("splitrank.catalog.blobs._MIN_CONCURRENT_BYTES", 0)
+    monkeypatch.setattr(blobs, "_MIN_CONCURRENT_BYTES", 0)
     async with open_harness(tmp_path / "cluster", node_count=6) as harness:
-        store, content, call_names = harness.stores.control, os.urandom(8 << 20), []
-        reference = await BlobStore(store, tmp_path / "writer").put_blob(content)
-        for _ in range(2):  # A changed heartbeat counts whatever its age.
-            for config in harness.configs:
-                load = NodeLoad(1, is_gateway_node=True)
-                await send_heartbeat(store, config.name, is_ready=False, address=config.address, load=load)
-            await harness.membership.poll_store()
-        counting_store = InterceptedStore(store, lambda name, _, call: call_names.append(name) or call())
-        configs = harness.configs[:listening_count]
-        sharers = [ChunkSharer(config, counting_store, harness.membership) for config in configs]
-        for sharer in sharers:
-            harness.start_task(sharer.serve())
-        ports = {config.address.store_report_port for config in configs}
-        await wait_until(lambda: ports <= {each.laddr.port for each in psutil.Process().net_connections()})
-        readers = [BlobStore(sharer, tmp_path / str(index)) for index, sharer in enumerate(sharers)]
-        blobs = await asyncio.gather(*(reader.get_blob(reference) for reader in readers))
-        assert all(bytes(blob) == content for blob in blobs)
-        if listening_count == 6:
-            assert len(call_names) == 16  # As many as a single reader makes.
+        harness.reference = await BlobStore(harness.stores.control, tmp_path / "writer").put_blob(CONTENT)
+        yield harness
+
+
+class SlowStore(InterceptedStore):
+    def __init__(self, store, delay_seconds):
+        super().__init__(store, self.delay_call)
+        self.delay_seconds = delay_seconds
+        self.call_count = self.open_count = self.max_open_count = 0
+
+    async def delay_call(self, name, keywords, call):
+        self.call_count += 1
+        self.open_count += 1
+        self.max_open_count = max(self.max_open_count, self.open_count)
+        await asyncio.sleep(self.delay_seconds)
+        self.open_count -= 1
+        return await call()
+
+
+async def assert_downloads_succeed(harness, readers):
+    contents = await asyncio.gather(*(reader.get_blob(harness.reference) for reader in readers))
+    assert all(bytes(content) == CONTENT for content in contents)
+
+
+@pytest.mark.parametrize(("listening_count", "delay_seconds"), [(6, PEER_TIMEOUT_SECONDS), (5, 0), (1, 0)])
+async def test_starting_nodes_share_a_download_and_survive_silent_peers(
+    harness, tmp_path, listening_count, delay_seconds
+):
+    for _ in range(2):  # A changed heartbeat counts whatever its age.
+        for config in harness.configs:
+            load = NodeLoad(1, is_gateway_node=True)
+            await send_heartbeat(
+                harness.stores.control, config.name, is_ready=False, address=config.address, load=load
+            )
+        await harness.membership.poll_store()
+    store, configs = SlowStore(harness.stores.control, delay_seconds), harness.configs[:listening_count]
+    sharers = [ChunkSharer(config, store, harness.membership) for config in configs]
+    for sharer in sharers:
+        harness.start_task(sharer.serve())
+    ports = {config.address.store_report_port for config in configs}
+    await wait_until(lambda: ports <= {each.laddr.port for each in psutil.Process().net_connections()})
+    await assert_downloads_succeed(
+        harness, [BlobStore(sharer, tmp_path / str(index)) for index, sharer in enumerate(sharers)]
+    )
+    if listening_count == 6:
+        assert store.call_count == READ_COUNT
+
+
+async def test_proxy_queues_slow_chunk_reads_and_its_client_does_not_repeat_them(harness, tmp_path):
+    store, files = SlowStore(harness.stores.control, 0.6), SecretFiles(harness.config.secrets_directory)
+    authenticator = GatewayAuthenticator(harness.stores.control, files)
+    files.node_credential.write_bytes(authenticator.issue_credential(harness.config.address))
+    for config in harness.configs:
+        routes = [create_store_proxy_route(store, authenticator)]
+        await harness.exit_stack.enter_async_context(serve_peers(config, routes))
+    async with ProxiedStore(harness.config) as client:
+        await assert_downloads_succeed(harness, [BlobStore(client, tmp_path / "reader")])
+    assert store.call_count == READ_COUNT and store.max_open_count <= MAX_CONCURRENT_CHUNK_READS
+
+
+async def test_processes_of_a_node_wait_for_a_download_that_progresses(harness, tmp_path, monkeypatch):
+    store = SlowStore(harness.stores.control, 0.05)
+    monkeypatch.setattr(blobs, "_MIN_CONCURRENT_BYTES", 2 * len(CONTENT))
+    monkeypatch.setattr(blobs, "get_monotonic_time", lambda: 5 * store.call_count)
+    await assert_downloads_succeed(harness, [BlobStore(store, tmp_path / "node") for _ in range(3)])
+    assert store.call_count == READ_COUNT

@@ -9,6 +9,7 @@ import hashlib
 import logging
 import math
 import mmap
+import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager, suppress
 from contextvars import ContextVar
@@ -43,7 +44,7 @@ _CONCURRENT_READ_COUNT = 8
 _MIN_CONCURRENT_BYTES = 64 << 20  # Smaller blobs mostly go to serving nodes, where a burst would delay syncs.
 _MAX_INLINE_BYTES = 2048
 _MIN_CACHED_BYTES = 1 << 16  # A smaller blob is cheaper to read from the store than to share.
-_DOWNLOAD_LOCK_TIMEOUT_SECONDS = 30
+_DOWNLOAD_LOCK_TIMEOUT_SECONDS = 30  # Since the last progress of its holder.
 _RETRY_TIMEOUT_SECONDS = 10
 _PACED_BYTES_PER_CORE_SECOND = 8 << 20  # Costs the store and the reader about 15% of a core.
 _MAX_PACING_SECONDS = 10  # For one blob. Well below the time for which a replaced blob is kept.
@@ -170,7 +171,7 @@ class BlobStore:
         try:
             content = await asyncio.to_thread(self._map_cached_file, reference)
             if content is None:
-                downloaded = await self._download_blob(reference)
+                downloaded = await self._download_blob(reference, lock_file)
                 await asyncio.to_thread(self._write_cached_file, reference, downloaded)
                 content = downloaded
                 if cached := await asyncio.to_thread(self._map_cached_file, reference):
@@ -190,7 +191,8 @@ class BlobStore:
                 if path.name.partition(".")[0] not in digests and age_seconds >= min_age_seconds:
                     path.unlink()
 
-    async def _download_blob(self, reference: BlobReference) -> mmap.mmap:
+    async def _download_blob(self, reference: BlobReference, lock_file: IO[bytes] | None = None) -> mmap.mmap:
+        """Report progress to the processes that wait for `lock_file`, by extending it."""
         content = mmap.mmap(-1, reference.size, flags=mmap.MAP_PRIVATE)
         end_key = get_chunk_range(reference.name)[1]
         rate = max(self._download_rate, reference.size / _MAX_PACING_SECONDS)
@@ -208,6 +210,9 @@ class BlobStore:
                     )
                 for _, chunk in chunks:
                     content.write(chunk)
+            if lock_file:
+                with suppress(OSError):
+                    lock_file.write(b".")
         if await asyncio.to_thread(_compute_digest, content) != reference.digest:
             raise CorruptRecordError(f"catalog blob {reference.name} does not match its digest")
         return content
@@ -216,7 +221,7 @@ class BlobStore:
         """The lock only saves duplicate downloads, so a paused holder or a full disk is not waited for."""
         try:
             self._cache_directory.mkdir(parents=True, exist_ok=True)
-            lock_file = (self._cache_directory / f"{reference.digest}.lock").open("ab")
+            lock_file = (self._cache_directory / f"{reference.digest}.lock").open("ab", buffering=0)
         except OSError:
             return None
         deadline = get_monotonic_time() + _DOWNLOAD_LOCK_TIMEOUT_SECONDS
@@ -226,6 +231,8 @@ class BlobStore:
                 break
             except BlockingIOError:
                 await asyncio.sleep(0.02)
+            if lock_file.tell() != lock_file.seek(0, os.SEEK_END):
+                deadline = get_monotonic_time() + _DOWNLOAD_LOCK_TIMEOUT_SECONDS
         return lock_file
 
     def _map_cached_file(self, reference: BlobReference) -> mmap.mmap | None:

@@ -14,10 +14,11 @@ import msgspec
 from aiohttp import web
 
 from splitrank.catalog.blobs import CHUNK_PREFIX, get_chunk_range
-from splitrank.cluster.peers import GATEWAY_PATH_PREFIX, serve_peers
+from splitrank.cluster.peers import GATEWAY_PATH_PREFIX, PEER_TIMEOUT_SECONDS, serve_peers
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.membership.heartbeats import MembershipFollower
+from splitrank.membership.proxied_store import CHUNK_QUEUE_SECONDS
 from splitrank.protocol.digests import compute_digest
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
@@ -27,7 +28,8 @@ _CHUNKS_PATH = GATEWAY_PATH_PREFIX + "catalog-chunks"
 _CHUNK_KEY_PATTERN = re.compile(CHUNK_PREFIX + r"([0-9a-f]{32}-[0-9a-f]+)/[0-9a-f]{8}0000")
 _MAX_CHUNK_COUNT = 2
 _CACHE_SECONDS = 20.0
-_PEER_TIMEOUT_SECONDS = 2.0
+# A peer that waits for a busy store has not failed: reading in its place would make the store busier.
+_PEER_TIMEOUT = aiohttp.ClientTimeout(2 * CHUNK_QUEUE_SECONDS, sock_connect=PEER_TIMEOUT_SECONDS)
 _MAX_FAILED_PEER_COUNT = 3  # With this many, a firewall probably separates the gateway nodes.
 
 _Range = tuple[str, str, int]
@@ -44,7 +46,7 @@ class ChunkSharer:
         self._failed_names: set[str] = set()
         context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=False)
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context), timeout=aiohttp.ClientTimeout(_PEER_TIMEOUT_SECONDS)
+            connector=aiohttp.TCPConnector(ssl=context), timeout=_PEER_TIMEOUT
         )
 
     async def serve(self) -> None:

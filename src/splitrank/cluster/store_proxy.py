@@ -1,5 +1,6 @@
 """What a gateway node may do to the store. It has no access to etcd."""
 
+import asyncio
 from typing import Annotated
 
 import msgspec
@@ -12,18 +13,19 @@ from splitrank.admin.reports import NodeReport, get_report_key
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.records import SETTINGS_PREFIX, TOKEN_ARMS_PREFIX, read_settings
 from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key
-from splitrank.membership.proxied_store import MAX_WAIT_SECONDS, STORE_PROXY_PATH
+from splitrank.membership.proxied_store import CATALOG_PREFIX, MAX_WAIT_SECONDS, STORE_PROXY_PATH
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError, get_prefix_range
 
 _READABLE_PREFIXES = (
     *("versions/latest", "versions/records/", "versions/manifests/"),
-    *("catalog/", "membership/", "tickets/", SETTINGS_PREFIX),
+    *(CATALOG_PREFIX, "membership/", "tickets/", SETTINGS_PREFIX),
     *(REVISIONS_KEY, ACCESS_PREFIX + REVOKED_PREFIX, ACCESS_PREFIX + CREDENTIALS_NAME),
 )
 _READABLE_RANGES = [get_prefix_range(prefix) for prefix in _READABLE_PREFIXES]
 _MAX_VALUE_BYTES = 16 << 10
 _MAX_RANGE_LENGTH = 4096
 _MAX_CATALOG_RANGE_LENGTH = 16  # Its values have up to 256 KiB.
+MAX_CONCURRENT_CHUNK_READS = 4
 
 
 def _check_readable(start_key: str, end_key: str) -> None:
@@ -50,7 +52,7 @@ class _GetRange(_Call, frozen=True, tag="get_range"):
 
     async def run(self, store: Store, node_name: str) -> object:
         _check_readable(self.start_key, self.end_key)
-        if self.start_key.startswith("catalog/") and self.limit > _MAX_CATALOG_RANGE_LENGTH:
+        if self.start_key.startswith(CATALOG_PREFIX) and self.limit > _MAX_CATALOG_RANGE_LENGTH:
             raise SplitRankError(f"limit must be at most {_MAX_CATALOG_RANGE_LENGTH}, got {self.limit}")
         return await store.get_range(self.start_key, self.end_key, self.limit)
 
@@ -105,13 +107,25 @@ _CALL_DECODER = msgspec.msgpack.Decoder(_GetValue | _GetRange | _WaitForChange |
 
 
 def create_store_proxy_route(store: Store, authenticator: GatewayAuthenticator) -> web.RouteDef:
+    chunk_reads = asyncio.Semaphore(MAX_CONCURRENT_CHUNK_READS)
+
+    async def run_call(request: web.Request, node_name: str) -> object:
+        """Chunk reads queue here. In etcd they would delay heartbeats, and be hedged to every member."""
+        call = _CALL_DECODER.decode(await request.read())
+        if not (isinstance(call, _GetRange) and call.start_key.startswith(CATALOG_PREFIX)):
+            return await call.run(store, node_name)
+        async with chunk_reads:
+            if request.transport is None:
+                raise StoreUnavailableError("the gateway node has abandoned its request")
+            return await call.run(store, node_name)
+
     async def handle_request(request: web.Request) -> web.Response:
         credential = (
             request.headers.get(hdrs.AUTHORIZATION, "").removeprefix("Node ").encode(errors="replace")
         )
         try:
             node_name = authenticator.verify_credential(credential).name
-            result = await _CALL_DECODER.decode(await request.read()).run(store, node_name)
+            result = await run_call(request, node_name)
             authenticator.verify_credential(credential)  # It may have been revoked during a wait.
         except NodeCredentialError as error:
             raise web.HTTPUnauthorized(text=str(error)) from error

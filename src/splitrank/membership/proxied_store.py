@@ -19,6 +19,8 @@ from splitrank.store.remote import RemoteStore
 
 STORE_PROXY_PATH = "/v1/gateways/store"
 MAX_WAIT_SECONDS = 2.5  # Of one request, because a silent store node is noticed only after it.
+CATALOG_PREFIX = "catalog/"  # Its ranges hold the chunks of blobs.
+CHUNK_QUEUE_SECONDS = 5.0  # A chunk read may queue this long. Hedging it earlier would multiply the load.
 _TIMEOUT_SECONDS = 6.0  # Exceeds the store node's own, so that its error arrives.
 _HEDGE_DELAY_SECONDS = 0.5
 _FAILBACK_INTERVAL_SECONDS = 10.0
@@ -83,6 +85,11 @@ class ProxiedStore(RemoteStore):
             for attempt in attempts:
                 attempt.cancel()
         raise StoreUnavailableError(f"no store node served this gateway node ({cause})")
+
+    async def get_range(self, start_key: str, end_key: str, limit: int) -> list[tuple[str, bytes]]:
+        wait_seconds = CHUNK_QUEUE_SECONDS if start_key.startswith(CATALOG_PREFIX) else 0.0
+        entries = await self._forward_call("get_range", start_key, end_key, limit, wait_seconds=wait_seconds)
+        return [(key, value) for key, value in entries]
 
     async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
         deadline = get_monotonic_time() + timeout
