@@ -104,7 +104,6 @@ function* decodeOffers(offers: Offers): Generator<Table> {
     const zeros = new Uint8Array(table.rowCount);
     yield { ...table, prices, currencies, salePrices, saleStart: zeros, saleEnd: zeros };
   }
-  if (offers.table.length > 0) yield decodeTable(offers.table);
 }
 
 function decodeGroup({ score, slots, scoreOffsets, items }: SlateGroup): Table {
@@ -138,6 +137,7 @@ function convertHalfWeights(halfWeights: Uint8Array): Uint8Array {
  */
 export function* decodeSyncBody(body: Uint8Array, packs: Uint8Array[] = []): Steps<SyncBody> {
   const [content, rest] = readFrame(body);
+  yield;
   const response = SyncResponse.decode(content);
   const { model, halfWeights, updateCount, groupScores } = response;
   checkLimits(response, packs.length);
@@ -146,20 +146,23 @@ export function* decodeSyncBody(body: Uint8Array, packs: Uint8Array[] = []): Ste
   const addUpdate = createAppender(updates, "updates", MAX_UPDATE_COUNT, MAX_UPDATE_ROW_COUNT);
   const addGroup = createAppender(groups, "groups", MAX_GROUP_COUNT, MAX_SLATE_ROW_COUNT);
   for (const pack of packs.slice(0, response.appliedPackCount))
-    for (const frame of iterateFrames(pack)) yield addUpdate(decodeTable(frame));
+    for (const frame of iterateFrames(pack)) yield addUpdate(yield* decodeTable(frame));
   let frameCount = 0;
   for (const frame of iterateFrames(rest, updateCount + groupScores.length))
-    yield (frameCount++ < updateCount ? addUpdate : addGroup)(decodeTable(frame));
+    yield (frameCount++ < updateCount ? addUpdate : addGroup)(yield* decodeTable(frame));
   check(
     groups.every(({ score, slots, displays }) => score && !slots !== !displays),
     "a slate group must have scores, and either slots or attributes",
   );
-  for (const offers of response.offers) for (const table of decodeOffers(offers)) yield addUpdate(table);
+  for (const offers of response.offers) {
+    for (const table of decodeOffers(offers)) yield addUpdate(table);
+    if (offers.table.length > 0) addUpdate(yield* decodeTable(offers.table));
+  }
   for (const table of yield* decodeRows(response.rows)) addUpdate(table);
   for (const group of response.groups) yield addGroup(decodeGroup(group));
   for (const frame of iterateFrames(response.promotedUpdates)) {
     check(promotedUpdates.length < MAX_PROMOTED_UPDATE_COUNT, "promoted_updates has too many tables");
-    yield void promotedUpdates.push(decodeTable(frame, MAX_PROMOTED_ITEM_COUNT));
+    yield void promotedUpdates.push(yield* decodeTable(frame, MAX_PROMOTED_ITEM_COUNT));
   }
   check(
     [...updates, ...promotedUpdates].every(({ slots }) => slots),

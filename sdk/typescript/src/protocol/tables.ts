@@ -12,6 +12,7 @@ import {
 import { VECTOR_SIZE } from "./items.js";
 import { BLOCK_SIZE, ItemTable, MAX_BLOCK_COUNT } from "./messages.js";
 import { check, decodeText } from "./framing.js";
+import type { Steps } from "../device/clock.js";
 
 export const MAX_RELATED_COUNT = 8;
 export const MAX_SLOT_COUNT = MAX_BLOCK_COUNT * BLOCK_SIZE;
@@ -20,7 +21,11 @@ export const PRICE_SOURCE = /(?:\d{1,20}(?:\.\d{1,11})?)?/.source;
 const FAST_PATH_MARGIN = 8; // pako leaves its fast loop near the end of the input. Bytes past the end read as 0.
 const MAX_LINE_BYTES = 33;
 const PRICE_PATTERN = new RegExp(`^${PRICE_SOURCE}$`);
-const CURRENCY_PATTERN = /^([A-Z]{3})?$/;
+const LINE_COLUMNS = [
+  ["prices", PRICE_PATTERN],
+  ["salePrices", PRICE_PATTERN],
+  ["currencies", /^([A-Z]{3})?$/],
+] as const;
 
 // The fields of each column of planes, with their sizes in bytes.
 const PLANE_COLUMNS = {
@@ -117,20 +122,18 @@ function decodeRelatedSlots(column: Uint8Array, rowCount: number): Uint16Array {
   return slots;
 }
 
-export function decodeTable(content: Uint8Array, maxRowCount = MAX_SLOT_COUNT): Table {
+/** Each column is one step. */
+export function* decodeTable(content: Uint8Array, maxRowCount = MAX_SLOT_COUNT): Steps<Table> {
   const message = ItemTable.decode(content);
   const { rowCount, featureSpace } = message;
   check(rowCount > 0 && rowCount <= maxRowCount, `row_count must be in [1, ${maxRowCount}], got ${rowCount}`);
-  const table: Table = {
-    rowCount,
-    featureSpace,
-    prices: decodeLines(message.prices, rowCount, PRICE_PATTERN),
-    salePrices: decodeLines(message.salePrices, rowCount, PRICE_PATTERN),
-    currencies: decodeLines(message.currencies, rowCount, CURRENCY_PATTERN),
-  };
+  const table: Table = { rowCount, featureSpace };
+  yield;
+  for (const [name, pattern] of LINE_COLUMNS)
+    yield void (table[name] = decodeLines(message[name], rowCount, pattern));
   for (const name of Object.keys(PLANE_COLUMNS) as PlaneColumn[])
     if (message[name].length > 0)
-      Object.assign(table, decodePlanes<string>(message[name], rowCount, PLANE_COLUMNS[name]));
+      yield void Object.assign(table, decodePlanes<string>(message[name], rowCount, PLANE_COLUMNS[name]));
   if (message.slots.length > 0)
     table.slots = accumulateSlots(decodePlanes(message.slots, rowCount, { gap: 2 }).gap);
   if (message.deflatedVectors.length > 0)
@@ -147,6 +150,7 @@ export function decodeTable(content: Uint8Array, maxRowCount = MAX_SLOT_COUNT): 
     const { size } = decodePlanes(message.displayLengths, rowCount, { size: 2 });
     table.displays = Array.from(size, (each) => message.displays.subarray(end, (end += each)));
     check(end === message.displays.length, `display_lengths sum to ${end}, not ${message.displays.length}`);
+    yield;
   }
   if (message.relatedSlots.length > 0)
     table.relatedSlots = decodeRelatedSlots(message.relatedSlots, rowCount);
