@@ -3,7 +3,8 @@
 For a version V, let A be the newest version published at least `staleness_limit_seconds` before V. Base
 versions below the greater of A and V's `min_base_version` are stale, and those that were stale at A have
 expired. An aggregator writes these two floors into the shard's head before it refuses an upload by them, and
-they only rise. The batches up to the `log_ends` of the version at the expiry floor can be deleted.
+they only rise. The batches up to the `log_ends` of the version at the expiry floor can be deleted, except
+for those of a round with a trial whose last version is not yet stale.
 """
 
 from bisect import bisect_left

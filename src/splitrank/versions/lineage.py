@@ -132,16 +132,20 @@ async def _advance_floors(record: VersionRecord, aged_before: float, records: Re
         aged, version = newer, newer.version + 1
     if aged is None:
         return record
+    staleness_floor = max(record.staleness_floor, aged.version)
     expiry_floor = max(record.expiry_floor, aged.staleness_floor)
+    oldest = await records.fetch_successor(staleness_floor) or record
+    # The log must keep a round's comparisons for as long as a device can send another one in that round.
+    retention_floor = min(expiry_floor, oldest.round_version or expiry_floor)
     return replace(
         record,
         aged_version=aged.version,
         aged_log_ends=aged.log_ends,
-        staleness_floor=max(record.staleness_floor, aged.version),
+        staleness_floor=staleness_floor,
         expiry_floor=expiry_floor,
         # A version's range holds only lower base versions.
-        expired_log_ends=(await records.require_record(expiry_floor)).log_ends
-        if expiry_floor < record.version
+        expired_log_ends=(await records.require_record(retention_floor)).log_ends
+        if retention_floor < record.version
         else record.expired_log_ends,
     )
 
