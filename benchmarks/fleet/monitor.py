@@ -40,8 +40,8 @@ def main() -> None:
             "cpu_seconds": role_seconds,
             "used_memory_mib": psutil.virtual_memory().used >> 20,
             "connection_count": count_tcp_connections(),
-            "sent_bytes": {
-                name: each.bytes_sent for name, each in psutil.net_io_counters(pernic=True).items()
+            "interfaces": {
+                name: each._asdict() for name, each in psutil.net_io_counters(pernic=True).items()
             },
         }
         print(json.dumps(sample), flush=True)

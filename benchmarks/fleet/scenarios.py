@@ -94,9 +94,9 @@ def _split_windows(seconds: range) -> Iterable[range]:
     return (seconds[index : index + WINDOW_SECONDS] for index in range(0, len(seconds), WINDOW_SECONDS))
 
 
-def _get_recovery_seconds(result: LoadResult, seconds: range) -> float:
+def _get_recovery_seconds(result: LoadResult, seconds: range, kind: str = "sync") -> float:
     """Return the time until new syncs meet the latency bound in each of ten consecutive seconds."""
-    is_normal = [result.get_latency_ms("sync", range(each, each + 1)) <= MAX_SLATE_P99_MS for each in seconds]
+    is_normal = [result.get_latency_ms(kind, range(each, each + 1)) <= MAX_SLATE_P99_MS for each in seconds]
     indexes = range(len(seconds) - WINDOW_SECONDS + 1)
     return next((index for index in indexes if all(is_normal[index : index + WINDOW_SECONDS])), math.inf)
 
@@ -152,6 +152,9 @@ def _summarize_event(scenario: Scenario, result: LoadResult, seconds: range) -> 
                     result.get_rate("slate", since_event[:_SURGE_SECONDS]) / scenario.rate, 2
                 ),
                 "recovery_s": _get_recovery_seconds(result, since_event[_SURGE_SECONDS:]),
+                "udp_recovery_s": _get_recovery_seconds(
+                    result, since_event[_SURGE_SECONDS:], "udp_device_sync"
+                ),
                 "removal_p99_s": result.get_latency_ms("removal_delay", range(seconds.stop)) / 1000,
             }
         case "udp-blocked":  # Every device has probed HTTPS after a minute.
@@ -175,11 +178,11 @@ def summarize_run(scenario: Scenario, result: LoadResult, verdict: Verdict, seco
         "rates_per_s": {event: round(result.get_rate(event, seconds), 1) for event in sorted(result.counts)},
         "rates_by_window": {
             event: [round(result.get_rate(event, window)) for window in windows]
-            for event in ("slate", "upload", "pack", "handshake")
+            for event in sorted(result.counts)
         },
         "p99_ms_by_window": {
             kind: [result.get_latency_ms(kind, window) for window in windows]
-            for kind in ("sync", "upload", "generator_lag")
+            for kind in sorted(result.latencies)
         },
         "p50_p99_p999_ms": {
             kind: [result.get_latency_ms(kind, seconds, fraction) for fraction in (0.5, 0.99, 0.999)]
