@@ -22,7 +22,7 @@ tickets, exchange and transport.
 | 4 | An observer links a device's Wi-Fi and cellular addresses (RFC 9000, 8.1.3; the draft's "Unlinkability") | An unanswered ticket was sent again on the next network | Reproduced in Python | Fixed |
 | 5 | Below about 100 kbit/s, a response is sent up to four times into a full link (RFC 8085, 3.1.1 and 3.1.4) | The first repair timer was half a round trip, and fired between parts | Reading | The timer is now a whole round trip |
 | 6 | A validated address gets 111 times a request's bytes, outside the device's limits (RFC 9000, 8.1.4) | A repair needed no token or padding, and its mask could name no real part | Reading | Fixed: at most 30 times |
-| 7 | Junk with the highest `kind` displaces real syncs, and the drops then make the gateway refuse probes | Priority is decided before authentication | Reading | **Open**, and stated in the threat model |
+| 7 | Junk with the highest `kind` displaces real syncs, and the drops then make the gateway refuse probes | Priority is decided before authentication | Reproduced in Python | Fixed: only authentic requests end a round |
 | 8 | A ticket can appear in two sessions | A kill in a request's first round, or a restored phone, keeps it | Reading | Stated in the threat model |
 
 The hostile server of the [independent check](independent-check.md) repeats findings 1 to 3 against both SDKs.

@@ -10,9 +10,9 @@ from fixtures.clocks import override_clock
 from fixtures.datagram_client import create_exchange
 from splitrank.gateway.admission import LoadMonitor, ShedLevel
 from splitrank.gateway.datagram.endpoint import ADDRESS_VALIDITY_SECONDS, MAX_REPAIR_COUNT, DatagramEndpoint
-from splitrank.gateway.datagram.server import PacketQueue
+from splitrank.gateway.datagram.server import DatagramServer, PacketQueue
 from splitrank.gateway.datagram.tickets import TicketSealer
-from splitrank.gateway.datagram.udp import pack_address
+from splitrank.gateway.datagram.udp import open_udp_socket, pack_address
 from splitrank.gateway.service import Reply
 from splitrank.membership.ticket_seeds import (
     KEPT_SEED_COUNT,
@@ -269,3 +269,26 @@ def test_uploads_are_dropped_unread_while_they_are_shed():
     queue_packets(queue, 0.0)
     assert [kind for kind, _ in take_packets(queue, 9, 0.0)] == [4, 3, 2, 1]
     assert not queue and not monitor.has_recently_dropped_syncs
+
+
+@pytest.mark.parametrize(
+    "copied_byte_count", [2, REQUEST_HEADER.size, 1200]
+)  # Junk, a seen ticket, a replay.
+async def test_flood_of_the_highest_kind_displaces_no_sync(cluster, monkeypatch, copied_byte_count):
+    gateway, monitor, ticket = cluster.gateways[0], LoadMonitor(), cluster.issue_ticket()
+    seen = create_exchange(ticket, b"1", RequestKind.FIRST_SLATE_SYNC).create_datagram(0)
+    flood = [(seen[:copied_byte_count].ljust(1200, b"x"), pack_address(OTHER), None)] * 500
+    syncs = [create_exchange(ticket, b"10", RequestKind.OPENING_SYNC).create_datagram(0) for _ in range(10)]
+
+    def receive_packets(max_count):
+        cluster.time += 0.1
+        return [*flood, (syncs.pop(), pack_address(HOME), None)]
+
+    with open_udp_socket("127.0.0.1", 0) as udp_socket:
+        monkeypatch.setattr(udp_socket, "receive_packets", receive_packets)
+        monkeypatch.setattr(udp_socket, "send_datagrams", len)
+        server = DatagramServer(udp_socket, gateway.handle_message, gateway.sealer, monitor, 0.01)
+        server._rounds.close()
+        while syncs:
+            server._serve_round()
+    assert gateway.messages.count(b"10") == 10 and not monitor.has_recently_dropped_syncs

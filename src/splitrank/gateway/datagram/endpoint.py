@@ -98,10 +98,13 @@ class DatagramEndpoint:
         self._nonces = _ExpiringMap[None](2 * MAX_AGE_ERROR_SECONDS + 1, 1 << 19)
         self._repairs = _ExpiringMap[tuple[list[bytes], int]](_REPAIR_SECONDS, 4096)  # With the number left.
 
-    def answer_packets(self, packets: Iterable[Packet], queue_delay: float) -> None:
-        """Run each stage for all packets in turn. The processor's caches hold the code of one stage only."""
+    def answer_packets(self, packets: Iterable[Packet], queue_delay: float) -> int:
+        """Return how many were authentic requests.
+
+        Each stage runs for all packets in turn. The processor's caches hold the code of one stage only.
+        """
         if not self._sealer.active_key_id:
-            return  # Reporting every ticket as unknown would move every device to HTTPS.
+            return 0  # Reporting every ticket as unknown would move every device to HTTPS.
         unix_time = int(get_unix_time())
         for entries in (self._nonces, self._repairs):
             entries.expire_entries(get_monotonic_time())
@@ -127,6 +130,7 @@ class DatagramEndpoint:
                 self.pending_count += 1
                 reply.add_done_callback(functools.partial(self._finish_exchange, exchange))
         self._send_answers(answers)
+        return len(exchanges)
 
     def _send_answers(self, answers: list[tuple[_Answer, Packet]]) -> None:
         transmissions = []

@@ -110,10 +110,13 @@ class DatagramServer:
     def _serve_round(self) -> bool:
         now = get_monotonic_time()
         self._queue.add_packets(self._socket.receive_packets(_RECEIVES_PER_ROUND), now)
-        packets, queue_delay = self._queue.take_packets(_REQUESTS_PER_ROUND, now)
-        if packets:
+        request_count = 0  # Anyone can forge a high kind, so only authentic requests end a round.
+        while request_count < _REQUESTS_PER_ROUND // 2 and self._queue:
+            packets, queue_delay = self._queue.take_packets(_REQUESTS_PER_ROUND, now)
+            if not packets:
+                break
             self._rounds.recent_sources.add(packets[0][1])
-            self._endpoint.answer_packets(packets, queue_delay)
+            request_count += self._endpoint.answer_packets(packets, queue_delay)
             metrics.REQUEST_SECONDS.observe(queue_delay + get_monotonic_time() - now)
         has_backlog = bool(self._queue)
         self._load_monitor.has_drained |= not has_backlog
