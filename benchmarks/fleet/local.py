@@ -89,7 +89,7 @@ class LocalBenchmark:
         self.directory.mkdir(parents=True, exist_ok=True)
         await run_command(self._python, "-P", "-c", _CREATE_CLUSTER, template_directory, self.node_count)
         async with self._open_cluster("template") as cluster:
-            commands = OperatorCommands(cluster.nodes[0].config_path, self._python)
+            commands = OperatorCommands(cluster.nodes[0].config_path, self.release_python)
             population = await prepare_population(commands, self.item_count)
             await cluster.wait_until_ready(timeout=600)
         self._population_path.write_bytes(msgspec.json.encode(population))
@@ -121,7 +121,7 @@ class LocalBenchmark:
                 seconds, usage = await self._cause_events(scenario, survivors, start_time, changer)
                 await asyncio.sleep(COMPLETION_SECONDS)
                 changes.cancel()
-            await OperatorCommands(survivors[0].config_path, self._python).run("publish")
+            await OperatorCommands(survivors[0].config_path, self.release_python).run("publish")
             population.gateway_urls = [cluster.gateway_urls[cluster.nodes.index(node)] for node in survivors]
             manifests = await fetch_lineage(population)
             for node in cluster.nodes:
@@ -139,7 +139,7 @@ class LocalBenchmark:
         await asyncio.sleep(start_time + start - time.time())
         steady = await measure_utilizations(nodes, scenario.event_time - start)
         if scenario.name == "capacity":
-            commands = OperatorCommands(nodes[0].config_path, self._python, self.server_cores)
+            commands = OperatorCommands(nodes[0].config_path, self.release_python, self.server_cores)
             with contextlib.suppress(TimeoutError, RuntimeError):  # The run then misses the adoption.
                 await asyncio.wait_for(commands.run("catalog", "reencode"), plan.measured_seconds / 2)
             # The verdict covers a fixed time around the release, so that a slow re-encoding cannot dilute it.
