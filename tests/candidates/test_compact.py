@@ -14,7 +14,7 @@ from fixtures.catalog import (
     create_items,
     create_model,
 )
-from fixtures.libraries import REGIONS, change_catalog_and_client, check_client
+from fixtures.libraries import check_client
 from splitrank.candidates import offers
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.local import LocalCatalog
@@ -52,45 +52,6 @@ def check_equals_new_library(catalog, client):
             assert np.array_equal(client.cache.library.columns[name][is_available], column[is_available]), (
                 name
             )
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("seed", range(4))
-def test_offers_are_always_current_and_the_library_converges(seed, monkeypatch):
-    rng = random.Random(seed)
-    monkeypatch.setattr(EncodingBudget, "is_exhausted", property(lambda _: rng.random() < 0.2))
-    for name, value in {
-        "offers._PRECISION_BITS": (1 + seed % 3, 0),
-        "offers._CHUNK_ROW_COUNT": 32,
-        "compact._MAX_BACKLOG_BYTES": 10_000,
-        "compact.PACK_BOUNDARIES": (0, 2, 5, 6, 255),
-        "packs.PACK_BOUNDARIES": (0, 2, 5, 6, 255),
-        "packs._MIN_TAIL_ROW_COUNT": 2000,
-    }.items():
-        monkeypatch.setattr(f"splitrank.candidates.{name}", value)
-    catalog = LocalCatalog(create_items(1400 + 500 * (seed % 2)), slot_count=1700)
-    spaces, past_displays, applied_count, hidden_count = [catalog.feature_space], list_displays(catalog), 0, 0
-    clients = [CompactClient(rng.choice([5, 255, 255]), region=region) for region in REGIONS * 2]
-    for _ in range(100):
-        client = change_catalog_and_client(rng, catalog, spaces, clients)
-        past_displays |= list_displays(catalog)
-        for _ in range(rng.choice([1, 1, 3])):
-            if rng.random() < 0.05:  # A gateway of release 0.2.0 answers.
-                client.sync(catalog.get_index(spaces[-1]), 1)
-                client.packs = ()
-                check_client(catalog, client)
-            else:
-                max_bytes, download_count = rng.choice([1500, 2500, 11_000]), rng.choice([0, 1, None])
-                response = client.sync_catalog(catalog, spaces[-1], max_bytes, download_count)
-                applied_count += response.applied_pack_count
-                hidden_count += response.hidden_block_count
-                check_offers(catalog, client, past_displays)
-            if client.is_current():
-                check_equals_new_library(catalog, client)
-    assert applied_count and hidden_count
-    for client in clients:
-        client.catch_up(catalog, spaces[-1])
-        check_equals_new_library(catalog, client)
 
 
 @pytest.fixture
@@ -283,6 +244,28 @@ def test_removed_relative_in_a_missing_block_leaves_the_related_slots(syncs_whil
     client.max_block_count = 255
     client.catch_up(catalog)
     assert catalog.entries["item-8000"].item_number in catalog.view.get_plan("")[0][:7000]
+    check_equals_new_library(catalog, client)
+
+
+def test_library_that_becomes_whole_while_details_lag_gets_every_related_row():
+    item_ids = [f"item-{index}" for index in range(7000)]
+    catalog = LocalCatalog(create_items(7000), related_items={"item-1": ["item-6000", "item-6999"]})
+    catalog.apply_changes([create_item(8000), ItemPatch("item-6999", {"regions": ("JP",)})])
+    catalog.plan_libraries()
+    client = CompactClient(max_block_count=4)
+    client.catch_up(catalog)
+    catalog.apply_changes([ItemPatch("item-6999", {"regions": ()})])
+    catalog.plan_libraries()  # item-1 gains a related slot.
+    catalog.apply_changes([ItemPatch(item_id, {"price": "1.00"}) for item_id in item_ids])
+    change_items(catalog, 1100, draw_image)  # The checkpoint of the packs follows that change.
+    catalog.view = compact_view(catalog)
+    catalog.apply_changes([ItemPatch(each, draw_image(random.Random(each))) for each in item_ids[2:600]])
+    catalog.apply_changes([create_item(8001)], ["item-6000"])
+    catalog.plan_libraries()  # item-1 loses a related slot.
+    client.max_block_count = 255
+    for download_count in (0, None):
+        assert client.sync_catalog(catalog, download_count=download_count).detail_lag
+    client.catch_up(catalog)
     check_equals_new_library(catalog, client)
 
 

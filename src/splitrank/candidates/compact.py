@@ -146,7 +146,7 @@ class LibraryUpdate:
         self._repeat_offers()
 
     def _repeat_offers(self) -> None:
-        """Those since the details' revision include the emptied slots that held items may be related to."""
+        """Items from packs and cached blocks may be as old as the details' revision."""
         since_revision = min(self._hidden_revision, self.detail_revision)
         self._offer_revision = self._hidden_revision = since_revision
         self.shown_count = self.block_count

@@ -1,7 +1,8 @@
 """A library's details as rows in the order of their revisions, so that a device's share is one slice.
 
-A position is a revision, followed by INDEX_BITS that order the rows of that revision. It is the same on every
-gateway. A row always holds its slot's current values, and moves only when its own part of them changes.
+A position is a revision, followed by INDEX_BITS that order the rows of that revision. A device skips every
+row before its position, so a row's position must depend neither on the gateway nor on the device's blocks.
+A row always holds its slot's current values, and moves only forward, when its own part of them changes.
 """
 
 from bisect import bisect_left, bisect_right
@@ -51,19 +52,12 @@ def discard_rows(rows: RowCache, slots: list[int]) -> None:
             rows.pop(kind << 16 | slot, None)
 
 
-def encode_details(
-    step: LibraryStep, rows: RowCache, since_revision: int, block_count: int, is_partial: bool
-) -> DetailLog:
-    """Add the missing ones to `rows`.
-
-    A library that `is_partial` gets no offers for its missing blocks, so rows delete its lost relatives.
-    """
+def encode_details(step: LibraryStep, rows: RowCache, since_revision: int, block_count: int) -> DetailLog:
+    """Add the missing ones to `rows`."""
     encoder = step.encoder
-    changed_slots = step.find_slots(DETAIL_CHANGES + [Change.LOST_RELATIVE] * is_partial, since_revision)
+    changed_slots = step.find_slots(DETAIL_CHANGES, since_revision)
     changed_slots = changed_slots[changed_slots < block_count * BLOCK_SIZE]
     revisions, positions = step.select_revisions(changed_slots), list[int]()
-    if is_partial:
-        revisions[Change.RELATED] = revisions[[Change.RELATED, Change.LOST_RELATIVE]].max(axis=0)
     for kind, (change, read_table) in enumerate(_ROW_KINDS):
         is_changed = revisions[change] > since_revision
         if kind:

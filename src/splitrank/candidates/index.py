@@ -33,6 +33,7 @@ from splitrank.protocol.wire import encode_fields
 
 _ITEM_NUMBER = struct.Struct("<I")
 _MIN_SLATE_BYTES = 1100  # Any page fits, and usually the other groups too.
+_PACK_REFERENCE_BYTES = 100  # A response without room to list a pack causes an early sync.
 _FALLBACK_BLOCK_COUNT = (
     2  # These fit a response beside the promoted items, even if all have the largest size.
 )
@@ -282,7 +283,7 @@ class CandidateIndex:
         groups = region.compact_slates.build_slate(step, slate_count, *slate_inputs)[0]
         groups[0] += region.compact_slates.get_supplement(step, slate_count, update.detail_revision)
         free_bytes -= len(offers) + CURSOR_BYTES
-        while len(slate := b"".join(groups)) > free_bytes and len(groups) > 1:
+        while len(slate := b"".join(groups)) > free_bytes - _PACK_REFERENCE_BYTES and len(groups) > 1:
             groups.remove(max(groups[1:], key=len))
         rest = update.encode_rest(lister, step, directory_code, free_bytes - len(slate))
         return b"".join([create_frame(b"".join([fields, offers, slate, rest])), *update.frames])

@@ -94,7 +94,7 @@ class RegionLibrary:
         plan, revisions = step.encoder.plan, step.select_revisions(step.changed_slots)
         self._full_updates: dict[tuple[int, int], Updates] = {}  # For full libraries, at this revision.
         self._offer_chains: dict[int, list[OfferOverlay]] = {}  # By starting revision.
-        self._detail_logs: dict[tuple[int, bool], DetailLog] = {}
+        self._detail_logs: dict[int, DetailLog] = {}  # By block count.
         self._returns: list[tuple[int, int]] | None = None  # Revisions and slots.
         self._returned_vectors: dict[tuple[int, bytes], bytes] = {}
         discard_rows(self._rows, step.changed_slots.tolist())
@@ -292,9 +292,9 @@ class RegionLibrary:
 
     def get_detail_log(self, position: int, block_count: int) -> DetailLog:
         """Return a log that has the rows from `position` on, for at least `block_count` blocks."""
-        key = 1 << (block_count - 1).bit_length(), block_count < self.encoder.plan.block_count
+        key = 1 << (block_count - 1).bit_length()
         log = self._detail_logs.get(key)
         if log is None or position < log.first_position:
             revision = self.detail_counts.round_revision((position >> INDEX_BITS) - 1, 0)
-            log = self._detail_logs[key] = encode_details(self.last_step, self._rows, revision, *key)
+            log = self._detail_logs[key] = encode_details(self.last_step, self._rows, revision, key)
         return log

@@ -31,7 +31,10 @@ _MAX_PRICE_LENGTH = 11
 
 
 class OfferOverlay(NamedTuple):
-    """Consists of chunks, each for a range of blocks."""
+    """Consists of chunks, each for a range of blocks.
+
+    The first has the emptied slots of all blocks, because an item may be related to one that a device lacks.
+    """
 
     content: bytes
     revision: int  # It holds the state as of this revision.
@@ -122,15 +125,16 @@ def _encode_offers(step: LibraryStep, slots: IndexArray, is_changed: MaskArray) 
     selections = {
         "unavailable_slots": has_availability & (availabilities != Availability.AVAILABLE),
         "available_slots": has_availability & (availabilities == Availability.AVAILABLE),
-        "emptied_slots": is_emptied,
     }
     has_price &= ~is_emptied & (availabilities != Availability.HIDDEN)
     first_blocks = sorted({0, *(slots[_CHUNK_ROW_COUNT::_CHUNK_ROW_COUNT] // BLOCK_SIZE).tolist()})
-    chunks = []
+    chunks = list[bytes]()
     for start, end in pairwise(slots.searchsorted(np.array([*first_blocks, MAX_BLOCK_COUNT]) * BLOCK_SIZE)):
         lists = {
             name: encode_slot_list(slots[start:end][mask[start:end]]) for name, mask in selections.items()
         }
+        if not chunks:
+            lists["emptied_slots"] = encode_slot_list(slots[is_emptied])
         prices = _encode_prices(encoder, slots[start:end][has_price[start:end]])
         chunks.append(encode_fields(SyncResponse, offers=[lists | prices[0], *prices[1:]]))
     first_assignment = int(encoder.plan.revisions[slots[is_emptied]].min(initial=2**63))

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 from splitrank.candidates.change_counts import round_start
 from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
-from splitrank.candidates.frames import FrameEncoder, Plan, deflate_vectors, find_changed_slots
+from splitrank.candidates.frames import Change, FrameEncoder, Plan, deflate_vectors, find_changed_slots
 from splitrank.candidates.overlays import ENTRY_BYTES
 from splitrank.catalog.segments import Segment
 from splitrank.catalog.view import (
@@ -137,6 +137,7 @@ def _encode_pack(view: CatalogView, key: PackKey) -> Pack:
     block_count = min(key.block_count, plan.block_count)
     if key.kind == PackKind.DETAILS:
         revisions = encoder.read_slot_revisions(plan.sorted_slots)
+        revisions[Change.LOST_RELATIVE] = revisions[Change.RELATED]  # Offers delete those related slots.
         changed = find_changed_slots(revisions, max(key.start, encoder.first_revision), block_count)
         no_slots = changed.items[:0]
         frames = encoder.encode_overlay(
