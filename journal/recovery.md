@@ -25,6 +25,22 @@ log is cut before the first such batch. That also makes such backups of release 
 
 At first, a later restore refused the version floor of an operator who did not know of the jump. It now treats such a floor as unknown.
 
+## The uncommitted end of the surviving log
+
+A leader that is cut off keeps entries which the majority then replaces. A recovery from its disk committed them, so a receipt for
+the majority's lost batch was reported as counted, and a version number could have two contents.
+
+| Option | Verdict |
+|---|---|
+| Put the Raft term in each receipt | Does nothing for versions, and etcd's response has the current term, not the entry's |
+| Cut at the commit index that the running supervisor last saw, if a majority is silent | Built first. It missed a restarted supervisor, and a majority that answers with empty disks |
+| Always cut at the commit index | Loses an acknowledged write when only one of three disks is lost |
+| Cut at the commit index of the write-ahead log | etcd saves it late. The database would hold writes that new members do not replay |
+| Cut at the greater of that index and the database's, if the members with unknown logs could form a quorum | Chosen |
+
+With one disk lost and another rolled back unnoticed, the log is not cut. Nothing distinguishes that from a follower that was
+behind, and it exceeds the assumed minority.
+
 ## A suspended override
 
 A deadline in the command is not enough: an outage can end and another begin within it, and the request can wait in a paused

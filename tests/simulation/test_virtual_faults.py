@@ -63,7 +63,11 @@ async def test_store_that_waits_for_a_lost_machine_is_recovered_by_the_override(
     assert not await is_training_enabled(operator)
 
 
-async def test_recovery_does_not_commit_a_write_that_the_lost_majority_has_replaced(faults, operator):
+@pytest.mark.parametrize("is_survivor_restarted", [False, True])
+@pytest.mark.parametrize("has_majority_returned", [False, True])
+async def test_recovery_does_not_commit_a_write_that_the_lost_majority_has_replaced(
+    faults, operator, is_survivor_restarted, has_majority_returned
+):
     states = [status.state for status in await fetch_member_statuses(operator.config)]
     others = list(faults.machines)
     leader = others.pop(states.index("leader"))
@@ -77,6 +81,13 @@ async def test_recovery_does_not_commit_a_write_that_the_lost_majority_has_repla
     await retry_while_unavailable(lambda: other_store.commit(expected={}, puts={"key": b"acknowledged"}))
     for machine in others:
         await machine.destroy()
+    get_current_process().network.block_counts.clear()
+    if is_survivor_restarted:
+        await leader.node.kill()
+        await leader.node.start()
+    for machine in others if has_majority_returned else ():
+        machine.erase_disk()
+        await machine.node.start()
     await recover_groups(leader.node.config, 120)
     assert await store.get_value("key") == b"shared"
 

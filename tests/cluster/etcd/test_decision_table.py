@@ -13,6 +13,7 @@ from splitrank.cluster.etcd.decision_table import (
     MemberReport,
     decide_with_quorum,
     decide_without_quorum,
+    may_be_superseded,
 )
 from splitrank.cluster.etcd.raft_log import RaftLog
 
@@ -45,6 +46,23 @@ def create_report(name, index, *, term=2, voters="ABC", cluster_id=1, **fields):
 )
 def test_table_with_a_quorum(report, members, expected):
     assert decide_with_quorum("A", report, members).action is expected
+
+
+@pytest.mark.parametrize(
+    ("voters", "other_report", "expected"),
+    [
+        ("ABC", None, True),
+        ("ABC", EMPTY, True),
+        ("ABC", create_report("B", 9, term=3, is_damaged=True), True),
+        ("ABC", create_report("B", 9, is_damaged=True), False),
+        ("ABC", create_report("B", 4), False),
+        ("AB", None, False),
+    ],
+    ids=["absent", "empty", "later term", "same term", "behind", "no quorum without A"],
+)
+def test_log_may_be_superseded_only_by_a_quorum_of_unknown_or_later_logs(voters, other_report, expected):
+    reports = {"A": create_report("A", 5, voters=voters), "B": other_report, "C": None}
+    assert may_be_superseded("A", reports) is expected
 
 
 # The reports of A, B and C; then the action of each node that answers, without and with the override.

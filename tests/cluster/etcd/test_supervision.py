@@ -11,9 +11,12 @@ from msgspec.structs import replace
 
 from fixtures.etcd import EtcdCluster, write_value
 from fixtures.waiting import wait_until
+from splitrank.cluster.etcd import raft_log
+from splitrank.cluster.etcd.database import read_applied_index
 from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND
 from splitrank.cluster.etcd.group import EtcdGroup
 from splitrank.cluster.etcd.process import EtcdProcess
+from splitrank.cluster.etcd.raft_log import RecordType
 from splitrank.cluster.etcd.recovery import override_waiting_members
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.membership.connections import open_stores
@@ -24,6 +27,7 @@ from splitrank.store.etcd import EtcdStore
 from splitrank.store.etcd_client import EtcdClient
 from splitrank.store.fencing import INCARNATION_KEY, FencedError, fence_store
 from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.records import encode_record
 
 pytestmark = pytest.mark.slow
 
@@ -98,6 +102,24 @@ async def suspend_member(cluster, process):
 def damage_disk(cluster, index):
     """Make etcd exit at every start, and leave the log readable."""
     (cluster.get_store_directory(index) / "group-0/member/snap/db").write_bytes(b"damaged!" * 4096)
+
+
+def read_log_entries(directory):
+    records = raft_log.read_records(raft_log.list_segments(directory)[-1])
+    return [raft_log.Entry.FromString(each.data) for each, _ in records if each.type == RecordType.ENTRY]
+
+
+def append_uncommitted_write(directory, key, commit_index):
+    segment, last_entry = raft_log.list_segments(directory)[-1], read_log_entries(directory)[-1]
+    *_, (last_record, end_offset) = raft_log.read_records(segment)
+    put = rpc.PutRequest(key=b"splitrank/" + key, value=encode_record(key.decode(), b"")).SerializeToString()
+    request = b"\x08\x01\x22" + bytes([len(put)]) + put  # etcd's InternalRaftRequest, with `ID` and `put`.
+    entry = raft_log.Entry(term=last_entry.term, index=last_entry.index + 1, data=request)
+    entry_frame, checksum = raft_log.encode_record(RecordType.ENTRY, entry, last_record.crc)
+    state = raft_log.HardState(term=last_entry.term, commit=commit_index)
+    with segment.open("r+b") as file:
+        file.truncate(file.seek(end_offset))
+        file.write(entry_frame + raft_log.encode_record(RecordType.STATE, state, checksum)[0])
 
 
 def prepare_disk_loss(cluster, index, disk):
@@ -411,6 +433,25 @@ async def test_override_recovers_from_one_running_node_and_acknowledges_nothing_
     cluster.start(B, C)
     await assert_on_every_member(cluster, "key")
     assert await cluster.stores.control.get_value("refused") is None
+
+
+async def test_override_keeps_what_a_restarted_leader_has_applied_and_nothing_else(cluster):
+    """The last applied write is after the saved commit index, as it is if etcd dies between two writes."""
+    leader = await cluster.find_leader()
+    others = {A, B, C} - {leader}
+    directory = cluster.get_store_directory(leader) / "group-0"
+    await write_value(cluster, "key")
+    await assert_on_every_member(cluster, "key")
+    write_index = next(entry.index for entry in read_log_entries(directory) if b"/key" in entry.data)
+    await wait_until(lambda: read_applied_index(directory) >= write_index)
+    await cluster.kill(A, B, C)
+    append_uncommitted_write(directory, b"uncommitted", commit_index=write_index - 1)
+    for index in others:
+        cluster.erase_disk(index)
+    cluster.start(A, B, C)
+    await override_waiting_members(cluster.configs[leader])
+    await assert_on_every_member(cluster, "key")
+    await assert_on_every_member(cluster, "uncommitted", None)
 
 
 async def test_crash_before_the_write_barrier_does_not_let_one_copy_acknowledge(tmp_path, monkeypatch):

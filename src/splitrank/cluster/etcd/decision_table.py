@@ -161,6 +161,19 @@ def decide_without_quorum(
     return _NO_USABLE_MEMBER
 
 
+def may_be_superseded(name: str, reports: Mapping[str, MemberReport | None]) -> bool:
+    """Return whether a later leader may have replaced the uncommitted entries of this member's log.
+
+    Clients would then know other batches and versions under the same numbers. That leader's term would be in
+    the logs of a quorum, so only the members whose logs are lost or have a later term can have formed one.
+    """
+    logs = {key: report.log for key, report in reports.items() if report and report.log}
+    member_ids = {log.member_id for log in logs.values() if log.position[0] <= logs[name].position[0]}
+    members = report.members if (report := reports[name]) else ()
+    other_count = sum(member.member_id not in member_ids for member in members)
+    return not members or other_count >= get_quorum_size(sum(member.is_voter for member in members))
+
+
 def list_initial_members(
     reports: Mapping[str, MemberReport | None], removed_names: Collection[str]
 ) -> list[str]:

@@ -17,12 +17,13 @@ from typing import Any
 import msgspec
 from aetcd import rpc
 
+from splitrank.cluster.etcd.database import read_applied_index
 from splitrank.cluster.etcd.decision_table import GroupMember
 from splitrank.cluster.etcd.raft_log import (
     VERIFIED_ETCD_SERIES,
     RaftLog,
-    commit_whole_log,
     list_segments,
+    raise_commit_index,
     read_raft_log,
 )
 from splitrank.config.node import NodeConfig
@@ -201,17 +202,21 @@ class EtcdProcess:
             }
         )
 
-    async def reseed_group(self, *, may_lose_writes: bool, last_index: int = 0) -> None:
+    async def reseed_group(self, *, may_lose_writes: bool, discards_uncommitted: bool = False) -> None:
         """Make this stopped member its group's only one, and set the write barrier over a private socket.
 
         Until others have joined, a write would be acknowledged with a single copy.
-        The entries after `last_index`, if it is given, are discarded.
+        With `discards_uncommitted`, only the entries that this member knows to be committed are kept.
         """
         name = self._config.name
         may_lose_writes |= self.is_reseed_unfinished and bool(self._reseed_marker_path.read_bytes())
         write_atomically(self._reseed_marker_path, b"lossy" * may_lose_writes)
         if log := await self.read_log():
-            await asyncio.to_thread(commit_whole_log, self.directory, last_index or log.position[1])
+            last_index = log.position[1]
+            if discards_uncommitted:
+                # The saved commit index can trail the database, and new members would replay the shorter log.
+                last_index = min(last_index, read_applied_index(self.directory))
+            await asyncio.to_thread(raise_commit_index, self.directory, last_index)
         with tempfile.TemporaryDirectory(prefix="splitrank-") as socket_directory:
             flags = {
                 # etcd takes a socket's name from the URL's host and port, relative to its directory.

@@ -111,8 +111,8 @@ def read_raft_log(member_directory: Path) -> RaftLog | None:
     return RaftLog(metadata.cluster_id, metadata.member_id, position)
 
 
-def commit_whole_log(member_directory: Path, last_index: int) -> None:
-    """Mark the entries up to `last_index` as committed, on a stopped member.
+def raise_commit_index(member_directory: Path, min_commit_index: int) -> None:
+    """Mark the entries up to `min_commit_index` as committed, on a stopped member.
 
     `--force-new-cluster` discards the entries after the member's own commit index. That index trails the
     group's, so those entries can include acknowledged writes. The term is raised, so that no member that was
@@ -124,7 +124,9 @@ def commit_whole_log(member_directory: Path, last_index: int) -> None:
         checksum, end_offset = record.crc, offset
         if record.type == RecordType.STATE:
             state = HardState.FromString(record.data)
-    state.commit = last_index
+        elif record.type == RecordType.SNAPSHOT:
+            min_commit_index = max(min_commit_index, _Snapshot.FromString(record.data).index)
+    state.commit = max(state.commit, min_commit_index)
     state.term += _RESEED_TERM_STEP
     with segment.open("r+b") as file:
         file.truncate(file.seek(end_offset))

@@ -18,6 +18,7 @@ from splitrank.cluster.etcd.decision_table import (
     get_bootstrap_token,
     get_quorum_size,
     list_initial_members,
+    may_be_superseded,
 )
 from splitrank.cluster.etcd.evictions import EVICTION_INTERVAL_SECONDS, MemberEvictor
 from splitrank.cluster.etcd.group import EtcdGroup
@@ -82,7 +83,6 @@ class MemberSupervisor:
     def _end_outage(self) -> None:
         self._outage_id = get_random().randbytes(16).hex()
         self._override: Override | None = None
-        self._final_commit_index = 0  # As etcd reported it after it had lost its leader.
         self._silent_since: dict[str, float] = {}  # By node name.
 
     async def create_report(self, override: Override | None = None) -> MemberReport:
@@ -194,10 +194,11 @@ class MemberSupervisor:
             peer_urls = await self._group.add_learner(name)
         elif action in (Action.RESEED, Action.RECOVER):
             self._is_reseeding = True
-            # An absent majority may have replaced the uncommitted entries, and acknowledged the replacements.
-            is_minority = sum(report is None for report in reports.values()) >= get_quorum_size(len(reports))
-            last_index = self._final_commit_index if is_minority and action is Action.RECOVER else 0
-            await self._process.reseed_group(may_lose_writes=action is Action.RECOVER, last_index=last_index)
+            may_lose_writes = action is Action.RECOVER
+            await self._process.reseed_group(
+                may_lose_writes=may_lose_writes,
+                discards_uncommitted=may_lose_writes and may_be_superseded(name, reports),
+            )
             self._members, self._is_reseeding = self._process.load_members(), False
         await self._process.start(peer_urls, self._bootstrap_token)
         return True
@@ -299,7 +300,6 @@ class MemberSupervisor:
             self._end_outage()
             self._set_state("learner" if status.isLearner else "leader" if self._is_leader else "follower")
             return _MONITOR_INTERVAL_SECONDS
-        self._final_commit_index = status.raftIndex
         self._set_state("running without a quorum", logging.WARNING)
         return _RETRY_INTERVAL_SECONDS
 

@@ -1,0 +1,47 @@
+"""Reads how much of its Raft log a stopped member has applied, from etcd's database in bbolt's format."""
+
+import mmap
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+
+_PAGE_HEADER = struct.Struct("<8xHH4x")  # Flags and element count.
+_META_PAGE = struct.Struct("<24xI4xQ24xQ")  # Page size, root page and transaction identifier.
+_BRANCH_ELEMENT = struct.Struct("<8xQ")  # Child page.
+_LEAF_ELEMENT = struct.Struct("<4xIII")  # The key's offset from the element, key size and value size.
+_BUCKET_HEADER = struct.Struct("<Q8x")  # Root page. If it is 0, the bucket's only page follows the header.
+_BRANCH_FLAG = 1
+
+
+def _read_entries(data: mmap.mmap, page_offset: int, page_size: int) -> Iterator[tuple[bytes, int]]:
+    """Yield each key of the tree under the page, and the offset of its value."""
+    flags, element_count = _PAGE_HEADER.unpack_from(data, page_offset)
+    for index in range(element_count):
+        offset = page_offset + _PAGE_HEADER.size + index * _LEAF_ELEMENT.size
+        if flags & _BRANCH_FLAG:
+            yield from _read_entries(
+                data, _BRANCH_ELEMENT.unpack_from(data, offset)[0] * page_size, page_size
+            )
+        else:
+            key_offset, key_size, _ = _LEAF_ELEMENT.unpack_from(data, offset)
+            value_offset = offset + key_offset + key_size
+            yield data[offset + key_offset : value_offset], value_offset
+
+
+def read_applied_index(member_directory: Path) -> int:
+    """Return the index of the last entry whose effect the database holds, or 0 if that is unreadable."""
+    try:
+        with (
+            (member_directory / "member" / "snap" / "db").open("rb") as file,
+            mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data,
+        ):
+            page_size = _META_PAGE.unpack_from(data)[0]
+            meta_pages = (_META_PAGE.unpack_from(data, offset) for offset in (0, page_size))
+            _, root_page, _ = max(meta_pages, key=lambda meta_page: meta_page[2])
+            bucket_offset = dict(_read_entries(data, root_page * page_size, page_size))[b"meta"]
+            (root_page,) = _BUCKET_HEADER.unpack_from(data, bucket_offset)
+            page_offset = root_page * page_size or bucket_offset + _BUCKET_HEADER.size
+            value_offset = dict(_read_entries(data, page_offset, page_size))[b"consistent_index"]
+            return int.from_bytes(data[value_offset : value_offset + 8], "big")
+    except (FileNotFoundError, KeyError, OverflowError, RecursionError, ValueError, struct.error):
+        return 0
