@@ -12,6 +12,7 @@ from splitrank.access.records import AccessFollower, AccessRecord
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.uploads import UploadTable
 from splitrank.environment import get_unix_time
+from splitrank.protocol.token_format import compute_shard
 
 
 class RevokedDevices:
@@ -25,11 +26,11 @@ class RevokedDevices:
 
     def _load_bucket(self, name: str, record: AccessRecord) -> None:
         rows = decode_listed_devices(record.content)
-        words = np.frombuffer(rows["device_id"].tobytes(), "<u8").reshape(-1, 2)
-        shards = words[:, 0].astype(np.uint32) % self._shard_count  # As in `compute_shard`.
-        indices = np.flatnonzero(shards == self._log.shard)
-        indices = indices[words[indices, 1].argsort()]
-        self._buckets[name] = words[indices, 1], rows["expires_at"][indices]
+        shards = [compute_shard(device_id, self._shard_count) for device_id in rows["device_id"].tolist()]
+        rows = rows[np.equal(shards, self._log.shard)]
+        keys = np.frombuffer(rows["device_id"].tobytes(), "<u8")[1::2]
+        order = keys.argsort()
+        self._buckets[name] = keys[order], rows["expires_at"][order]
         self._sorted_columns = None
 
     async def follow_barrier(self) -> bool:
