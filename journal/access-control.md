@@ -30,10 +30,20 @@ node's copy before it returns. Only store nodes have a copy, and its checksum co
 | The longest expiry wins | Revoking for good, reinstating and revoking for a day gives a permanent revocation |
 | The longest expiry among the revocations after the last reinstatement (chosen) | Neither; a row has 37 bytes instead of 21 |
 
-No merge recovers a revocation of which every copy is lost. A restore therefore suspends every credential unless the node's
-copy has followed a store with versions and includes the backup's entries. A copy from a disk snapshot that is newer than
-the backup passes this test although it may be outdated. Suspending after every restore would close that gap, but would stop
-the issue of tokens after restores that lost nothing.
+No merge recovers a revocation of which every copy is lost. At first, a restore suspended the credentials only if the node's
+copy was new or lacked the backup's entries. A disk snapshot that was newer than the backup passed that test, and revived a
+credential. So every restore suspends them, at the cost of one more command after a restore that lost nothing.
+
+## Before the first version
+
+The saved files start a new cluster and one that awaits a restore alike, so an empty store is treated as the second.
+
+| Problem | Options | Choice |
+|---|---|---|
+| A revoked `admin` could issue tokens | Refuse every request, or all but monitoring | The second, because a restore needs monitoring. `splitrank up` generates its secrets in place, and is exempt |
+| A restore deleted acknowledged experiments, campaigns and entries of the change log | Merge each kind of record; refuse the restore; or refuse the change | Refuse the change. Merged experiments could exceed their limits, and a backend that keeps writing would block a restore |
+
+Access records and the change log are still accepted and merged, because a revocation cannot wait.
 
 ## Gateway nodes
 

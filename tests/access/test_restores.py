@@ -15,7 +15,6 @@ from splitrank.access import revocations
 from splitrank.access.credentials import Scope
 from splitrank.access.formats import decode_listed_devices
 from splitrank.access.records import AccessRecords, merge_records
-from splitrank.access.restores import mark_copy_as_served
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import open_operator
@@ -82,29 +81,38 @@ async def test_changes_acknowledged_just_before_the_loss_of_the_store_survive(op
     assert await read_revoked_ids(operator) == revocations.compute_device_ids(["stolen"])
 
 
-@pytest.mark.parametrize("copy_state", ["current", "absent", "corrupt"])
-async def test_credentials_await_confirmation_unless_the_copy_survived(operator, files, tmp_path, copy_state):
-    mark_copy_as_served(files)
+@pytest.mark.parametrize("copy_state", ["current", "absent", "corrupt", "outdated"])
+async def test_no_credential_acts_from_the_loss_until_its_confirmation(operator, files, tmp_path, copy_state):
     secrets = {"admin": files.admin_credential.read_text()}
     for name in ("kept", "leaked"):
-        secrets[name] = (await operator.create_credential(name, [Scope.METRICS])).secret
+        secrets[name] = (await operator.create_credential(name, [Scope.METRICS, Scope.TOKENS])).secret
     await create_backup(operator, tmp_path / "backup", ignore_progress)
+    snapshot = (files.access_directory / "credentials").read_bytes()
     for name in ("admin", "leaked"):
         await operator.revoke_credential(name)
     await erase_stores(operator.stores)
+    operator.config.credentials_marker_path.unlink()
     if copy_state == "absent":
         shutil.rmtree(files.access_directory, ignore_errors=True)
-    elif copy_state == "corrupt":
-        (files.access_directory / "credentials").write_bytes(b"corrupt")
-    await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
-    if copy_state != "current":
-        assert await list_accepted_names(operator, secrets) == []
-        await operator.confirm_credentials(["kept"])
+    elif copy_state != "current":
+        (files.access_directory / "credentials").write_bytes(snapshot if copy_state == "outdated" else b"?")
+    async with serve_api(operator) as client:
+
+        async def request_tokens():
+            return {
+                (await client.post("/v1/tokens", json={"device": "a"}, headers=create_headers(each))).status
+                for each in secrets.values()
+            }
+
+        assert await request_tokens() - {401} == {503}
+        await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+        assert await request_tokens() == {401}
+    assert await list_accepted_names(operator, secrets) == []
+    await operator.confirm_credentials(["kept"])
     assert await list_accepted_names(operator, secrets) == ["kept"]
 
 
 async def test_recovery_that_may_have_lost_a_revocation_suspends_the_credentials(operator, files):
-    mark_copy_as_served(files)
     secrets = {"admin": files.admin_credential.read_text()}
     await operator.stores.control.commit(
         expected={}, puts={fencing.RESTORING_KEY: fencing._RECOVERY_REQUIRED}

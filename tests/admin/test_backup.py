@@ -10,15 +10,18 @@ import sys
 import aiohttp
 import pytest
 
+from fixtures.aggregation import erase_stores
 from fixtures.cluster import create_items
 from fixtures.waiting import wait_until
+from splitrank.access.change_log import read_entries
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.epochs import finish_recovery
-from splitrank.admin.operator import open_operator
+from splitrank.admin.operator import EmptyStoreError, open_operator
 from splitrank.aggregation.client import UploadClient
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.device import BackgroundRunner, Device, MemoryStorage
 from splitrank.errors import SplitRankError
+from splitrank.gateway.variants import SettingsFollower
 from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.messages import Outcome, OutcomeStatus, UploadKind, UploadRequest
 from splitrank.protocol.receipts import LogPosition, verify_receipt
@@ -211,13 +214,45 @@ async def test_floor_from_before_a_recovery_restores_above_every_later_version(t
     assert manifest.model.version > lost_version > 100_000
 
 
-async def test_restore_keeps_a_switch_that_the_empty_store_accepted(tmp_path):
+async def test_empty_store_acknowledges_only_what_a_restore_keeps(tmp_path):
     async with open_operator(LocalCluster.create(tmp_path / "lost").config) as operator:
         await operator.import_catalog(create_items())
-        await operator.set_controls(is_training_enabled=False, is_reranking_enabled=False)
-        await create_backup(operator, tmp_path / "backup", lambda *_: None)
+        await create_backup(operator, tmp_path / "backup", ignore_progress)
     async with open_operator(LocalCluster.create(tmp_path / "new").config) as operator:
-        await operator.set_controls(is_reranking_enabled=True)
-        await restore_backup(operator, tmp_path / "backup", 100, lambda *_: None)
-        controls = (await operator.get_status()).controls
-    assert (controls.is_training_enabled, controls.is_reranking_enabled) == (False, True)
+        for change in (
+            lambda: operator.set_controls(is_reranking_enabled=False),
+            lambda: operator.feed.set_arm("experiment", "treatment", fraction=0.1),
+            lambda: operator.set_campaign("campaign", item_ids=["item-1"]),
+            lambda: operator.feed.delete_campaign("campaign"),
+            lambda: operator.feed.set_preview_index("https://images.test/index"),
+            lambda: operator.set_recalls(["item-1"], is_recalled=True),
+            lambda: operator.apply_catalog_changes(removed_item_ids=["item-1"]),
+        ):
+            with pytest.raises(EmptyStoreError, match="store restore"):
+                await change()
+        await operator.revoke_devices(["stolen"])
+        await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+        actions = [entry.action for entry in await read_entries(operator.stores.control, 10)]
+    assert actions == ["catalog import", "device revoke", "store restore"]
+
+
+async def test_surviving_gateway_keeps_its_settings_and_switches_until_the_restore(tmp_path):
+    async with open_operator(LocalCluster.create(tmp_path / "cluster").config) as operator:
+        await operator.import_catalog(create_items())
+        await create_backup(operator, tmp_path / "backup", ignore_progress)
+        await operator.set_controls(is_reranking_enabled=False)
+        await operator.set_campaign("campaign", item_ids=["item-1"])
+        follower = SettingsFollower(operator.stores.control)
+        membership = MembershipFollower(operator.config, operator.stores.control)
+
+        async def read_served_state():
+            await follower.refresh()
+            await membership.poll_store()
+            return follower.get_settings(0).settings, membership.controls.is_reranking_enabled
+
+        lost_settings, _ = await read_served_state()
+        await erase_stores(operator.stores)
+        assert await read_served_state() == (lost_settings, False)
+        await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+        settings, is_reranking_enabled = await read_served_state()
+    assert is_reranking_enabled and not settings.campaigns and settings.revision > lost_settings.revision

@@ -20,6 +20,7 @@ from splitrank.errors import SplitRankError
 from splitrank.store.interface import Store
 
 MAX_ENTRY_COUNT = 10_000  # Of the largest rings.
+CHANGES_PREFIX = "changes/"
 _FORMAT = 1
 _MAX_DETAIL_BYTES = 4000
 _MAX_STORED_ENTRY_BYTES = 8192  # Two pages of the store's file.
@@ -44,7 +45,9 @@ class _Ring(NamedTuple):
     size_fraction: float  # Of the largest ring.
 
     def get_key(self, sequence: int | None = None) -> str:
-        return f"changes/{_FORMAT}/{self.name}/" + ("count" if sequence is None else f"{sequence:016}")
+        return f"{CHANGES_PREFIX}{_FORMAT}/{self.name}/" + (
+            "count" if sequence is None else f"{sequence:016}"
+        )
 
     def get_capacity(self, store: Store) -> int:
         max_count = min(MAX_ENTRY_COUNT, _QUOTA_SHARE * store.quota_bytes / _MAX_STORED_ENTRY_BYTES)
@@ -105,21 +108,47 @@ async def _append_entry(store: Store, ring: _Ring, entry: LogEntry, replaced_key
             return key
 
 
+def _list_rings(stream: Stream | None = None) -> list[_Ring]:
+    rings = [] if stream is Stream.ITEMS else [_COMMAND_RING, *_RING_BY_SCOPE.values()]
+    return rings + [ring.attempts for ring in rings] + ([] if stream is Stream.COMMANDS else [_ITEM_RING])
+
+
+async def _read_ring(store: Store, ring: _Ring, length: int) -> list[LogEntry]:
+    """Return the entries that have one of the ring's last `length` sequence numbers."""
+    count, entries = int(await store.get_value(ring.get_key()) or 0), []
+    start_key = ring.get_key(max(count - length, 0))
+    while count and (page := await store.get_range(start_key, ring.get_key(count), _PAGE_LENGTH)):
+        entries += [msgspec.msgpack.decode(value, type=LogEntry) for _, value in page]
+        start_key = page[-1][0] + "\0"
+    return entries
+
+
 async def read_entries(store: Store, limit: int, stream: Stream | None = None) -> list[LogEntry]:
     """Return the last `limit` entries, oldest first."""
-    rings = [] if stream is Stream.ITEMS else [_COMMAND_RING, *_RING_BY_SCOPE.values()]
-    rings += [ring.attempts for ring in rings] + ([] if stream is Stream.COMMANDS else [_ITEM_RING])
-    entries = []
-    for ring in rings:
-        if not (count := int(await store.get_value(ring.get_key()) or 0)):
-            continue
-        # A ring of attempts has a gap for each command that succeeded, so it is read whole.
-        length = max(limit, _COMMAND_RING.attempts.get_capacity(store))
-        start_key = ring.get_key(max(count - length, 0))
-        while page := await store.get_range(start_key, ring.get_key(count), _PAGE_LENGTH):
-            entries += [msgspec.msgpack.decode(value, type=LogEntry) for _, value in page]
-            start_key = page[-1][0] + "\0"
+    # A ring of attempts has a gap for each command that succeeded, so it is read whole.
+    length = max(limit, _COMMAND_RING.attempts.get_capacity(store))
+    entries = [entry for ring in _list_rings(stream) for entry in await _read_ring(store, ring, length)]
     return sorted(entries, key=lambda entry: entry.time)[-limit:]
+
+
+async def merge_change_logs(store: Store, backup: Store) -> None:
+    """Add the entries of `backup` to `store`, which has no other writer. A repetition adds none twice."""
+    for ring in _list_rings():
+        entries = [
+            entry for each in (backup, store) for entry in await _read_ring(each, ring, MAX_ENTRY_COUNT)
+        ]
+        entries = sorted(dict.fromkeys(entries), key=lambda entry: entry.time)[-ring.get_capacity(store) :]
+        count = int(await store.get_value(ring.get_key()) or 0)
+        puts = [
+            (ring.get_key(index), msgspec.msgpack.encode(each)) for index, each in enumerate(entries, count)
+        ]
+        for start in range(0, len(puts), _PAGE_LENGTH):
+            await store.commit(expected={}, puts=dict(puts[start : start + _PAGE_LENGTH]))
+        await store.commit(
+            expected={},
+            puts={ring.get_key(): b"%d" % (count + len(puts))},
+            deleted_ranges=[(ring.get_key(0), ring.get_key(count))] if count else [],
+        )
 
 
 class ChangeLog:

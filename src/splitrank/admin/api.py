@@ -17,7 +17,7 @@ from splitrank.admin.catalog_api import create_catalog_routes
 from splitrank.admin.feed_settings_api import create_campaign_routes, create_experiment_routes
 from splitrank.admin.openapi import describe_routes
 from splitrank.admin.operation_api import create_operation_routes
-from splitrank.admin.operator import Operator
+from splitrank.admin.operator import EmptyStoreError, Operator
 from splitrank.admin.overview import Overview, OverviewReader
 from splitrank.admin.routes import MAX_BODY_BYTES, ErrorBody, Route, RouteTable, Scope, create_json_response
 from splitrank.admin.status import ClusterStatus
@@ -39,9 +39,11 @@ _STATUS_BY_ERROR = {
     CatalogBusyError: 429,
     StoreUnavailableError: 503,
     FencedError: 503,
+    EmptyStoreError: 503,
     StoreFullError: 507,
 }
 _FIRST_POLL_TIMEOUT_SECONDS = 1.0
+_VERSION_POLL_INTERVAL_SECONDS = 1.0
 
 
 def _read_dashboard_file(name: str) -> bytes:
@@ -136,12 +138,31 @@ def _request_credential(request: web.Request) -> web.Response:
     return response
 
 
-def create_application(routes: list[Route], verifier: CredentialVerifier) -> web.Application:
+async def _require_current_credentials(operator: Operator, verifier: CredentialVerifier) -> None:
+    """Raise until the node has seen a version. Before that, it may lack a lost cluster's revocations."""
+    if not (marker_path := operator.config.credentials_marker_path).exists():
+        await operator.require_version()
+        await verifier.refresh()  # A restore suspends the credentials before it publishes its version.
+        with contextlib.suppress(OSError):  # On a full disk, each request repeats these reads.
+            marker_path.touch(0o600)
+
+
+async def _wait_for_current_credentials(operator: Operator, verifier: CredentialVerifier) -> None:
+    """This lets the node issue tokens even if its first request comes during an outage of the store."""
+    while True:
+        with contextlib.suppress(SplitRankError):
+            return await _require_current_credentials(operator, verifier)
+        await asyncio.sleep(_VERSION_POLL_INTERVAL_SECONDS)
+
+
+def create_application(
+    operator: Operator, routes: list[Route], verifier: CredentialVerifier
+) -> web.Application:
     scopes: dict[object, Scope | None] = {route.handle_request: route.scope for route in routes}
 
     @web.middleware
     async def authorize_and_report_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if (credential := verifier.find_credential(_get_presented_secret(request))) is None:
+        if (credential := verifier.find_credential(secret := _get_presented_secret(request))) is None:
             return _request_credential(request)
         scope = None if request.match_info.http_exception is not None else scopes[request.match_info.handler]
         if scope and scope not in credential.scopes:
@@ -149,6 +170,10 @@ def create_application(routes: list[Route], verifier: CredentialVerifier) -> web
         current_actor.set(f"credential:{credential.name}")
         current_scope.set(scope)
         try:
+            if scope not in (None, Scope.METRICS):
+                await _require_current_credentials(operator, verifier)
+                if verifier.find_credential(secret) is None:
+                    return _request_credential(request)
             return await handler(request)
         except web.HTTPClientError as error:
             response = _create_error_response(error.status, error.text or error.reason)
@@ -180,7 +205,7 @@ async def run_admin_listener(operator: Operator, routes: list[Route]) -> None:
         tls_context.verify_mode = ssl.CERT_NONE  # Callers authenticate with a credential.
     if config.is_gateway_node:
         routes = [route for route in routes if route.path == "/metrics"]
-    application = create_application(routes, verifier)
+    application = create_application(operator, routes, verifier)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=2.0)
     await runner.setup()
     try:
@@ -189,6 +214,7 @@ async def run_admin_listener(operator: Operator, routes: list[Route]) -> None:
         ).start()
         async with asyncio.TaskGroup() as group:
             group.create_task(verifier.run())
+            group.create_task(_wait_for_current_credentials(operator, verifier))
             group.create_task(operator.change_log.buffer_item_changes())
     finally:
         await runner.cleanup()

@@ -8,8 +8,10 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from splitrank.access.records import ACCESS_PREFIX
-from splitrank.access.restores import merge_backup
+from splitrank.access.change_log import CHANGES_PREFIX, merge_change_logs
+from splitrank.access.credentials import suspend_credentials
+from splitrank.access.formats import CREDENTIALS_NAME
+from splitrank.access.records import ACCESS_PREFIX, AccessRecords, list_record_names, read_stored_record
 from splitrank.admin.epochs import start_epoch
 from splitrank.admin.operator import Operator, ProgressCallback
 from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION
@@ -18,7 +20,7 @@ from splitrank.catalog.head import HEAD_KEY, read_head
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.records import SETTINGS_PREFIX
-from splitrank.membership.heartbeats import CONTROLS_KEY, is_node_record, merge_controls
+from splitrank.membership.heartbeats import CONTROLS_KEY, is_node_record
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.files import sync_directory
 from splitrank.store.fencing import FENCE_PREFIX, INCARNATION_BYTES, fence_store, start_incarnation
@@ -29,6 +31,7 @@ from splitrank.versions.lineage import read_parent
 
 _SUMMARY_KEY = "backup/summary"
 _SHARD_PREFIX = "shards/"
+_MERGED_PREFIXES = (ACCESS_PREFIX, CHANGES_PREFIX)
 _MAX_PUT_BYTES = MAX_COMMIT_BYTES - INCARNATION_BYTES  # The limit also covers compared values.
 _VERSION_HEADROOM = 10_000_000  # 95 years at the default cadence.
 _HAS_VERSIONS_MESSAGE = (
@@ -143,13 +146,31 @@ def _check_version_floor(version_floor: int, backup_version: int) -> None:
         raise SplitRankError(f"version_floor must be in [{backup_version}, {max_floor}], got {version_floor}")
 
 
+async def _merge_records(records: AccessRecords, backup: Store) -> None:
+    """Merge the only records that a command can write before the first version; see `Operator.start_command`.
+
+    Every credential is suspended, because nothing shows whether a node's copy has the last revocation.
+    """
+    await suspend_credentials(records, await read_stored_record(backup, CREDENTIALS_NAME))
+    for name in await list_record_names(backup):
+        await records.merge_record(name, await read_stored_record(backup, name))
+    await merge_change_logs(records.store, backup)
+
+
 async def _copy_records(
     backup: Store, stores: Stores, summary: BackupSummary, report_progress: ProgressCallback
 ) -> None:
     for store in stores.groups:  # Removes what an interrupted restore of another backup has left.
         ranges = [
             get_prefix_range(prefix)
-            for prefix in (_SHARD_PREFIX, SETTINGS_PREFIX, "changes/", "versions/", "catalog/")
+            for prefix in (
+                _SHARD_PREFIX,
+                SETTINGS_PREFIX,
+                CONTROLS_KEY,
+                "versions/",
+                "validation/",
+                "catalog/",
+            )
         ]
         await store.commit(expected={}, puts={}, deleted_ranges=ranges)
     record_count = 0
@@ -158,11 +179,7 @@ async def _copy_records(
         for key, value in page:
             if key.startswith(_SHARD_PREFIX):
                 entries_by_store[stores.get_shard_store(int(key.split("/")[1]))].append((key, value))
-            elif key == CONTROLS_KEY:  # A switch that the empty store accepted is newer than the backup.
-                entries_by_store[stores.control].append(
-                    (key, merge_controls(value, await stores.control.get_value(key)))
-                )
-            elif key not in (_SUMMARY_KEY, HEAD_KEY, LATEST_KEY) and not key.startswith(ACCESS_PREFIX):
+            elif key not in (_SUMMARY_KEY, HEAD_KEY, LATEST_KEY) and not key.startswith(_MERGED_PREFIXES):
                 entries_by_store[stores.control].append((key, value))
         for store, entries in entries_by_store.items():
             await _write_entries(store, entries)
@@ -191,6 +208,6 @@ async def restore_backup(
         _check_version_floor(version_floor, summary.version)
         if (stores := await start_incarnation(operator.stores, {LATEST_KEY: None})) is None:
             raise SplitRankError(_HAS_VERSIONS_MESSAGE)
-        await merge_backup(operator.get_access_records(stores), backup)
+        await _merge_records(operator.get_access_records(stores), backup)
         await _copy_records(backup, stores, summary, report_progress)
     return await start_epoch(operator, stores, parent, version_floor + 1, "store restore")

@@ -20,6 +20,8 @@ from splitrank.catalog.blobs import get_cache_directory
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
+from splitrank.feed_settings.records import renew_settings
+from splitrank.membership.heartbeats import update_controls
 from splitrank.membership.topology import get_topology
 from splitrank.protocol.versions import Manifest
 from splitrank.store.fencing import (
@@ -64,6 +66,9 @@ async def start_epoch(
         await ShardLog(stores, shard).start_epoch(epoch, parent.record)
         for shard in range(len(parent.record.log_ends))
     ]
+    # Gateways that have outlived the store keep their settings and switches while these records are absent.
+    await renew_settings(stores.control)
+    await update_controls(stores.control)
     access_records = operator.get_access_records(stores)
     await access_records.reconcile_copies()
     if erased_ids := await list_erased_devices(access_records):

@@ -170,7 +170,7 @@ def restore_store(
     file: Annotated[Path, typer.Argument(help="A file from `splitrank store backup`.")],
     version_floor: Annotated[
         int,
-        typer.Option(help="At least the highest version that any device has seen. If unsure, add 1000000."),
+        typer.Option(help="At least the highest version that any device has seen. If unsure, add 10000000."),
     ],
     as_json: JsonOption = False,
     config: ConfigOption = DEFAULT_CONFIG_PATH,

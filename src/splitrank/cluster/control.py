@@ -9,7 +9,6 @@ from prometheus_client import CollectorRegistry, Gauge
 from prometheus_client.multiprocess import MultiProcessCollector
 
 from splitrank.access.records import AccessRecords
-from splitrank.access.restores import mark_copy_as_served
 from splitrank.admin.api import create_routes, run_admin_listener
 from splitrank.admin.epochs import run_recovery
 from splitrank.admin.operator import Operator
@@ -119,11 +118,6 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
             logger.error("cannot update %s: %s", files.access_directory, error)
             await asyncio.sleep(_MAINTENANCE_INTERVAL_SECONDS)
 
-    async def mark_access_copy() -> None:
-        await versions.wait_for_version(1)
-        with contextlib.suppress(OSError):  # Without the mark, a restore only suspends the credentials.
-            mark_copy_as_served(files)
-
     async def watch_quality() -> None:
         nonlocal assessed_version
         latest = await versions.wait_for_version(assessed_version + 1)
@@ -152,7 +146,6 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
             for service in (
                 run_publisher(config, stores),
                 run_recovery(operator),
-                mark_access_copy(),
                 _repeat_action(lambda: rotate_ticket_seeds(stores.control), _MAINTENANCE_INTERVAL_SECONDS),
                 _repeat_action(watch_quality, _MAINTENANCE_INTERVAL_SECONDS),
                 _repeat_action(reconcile_access_records, HEARTBEAT_INTERVAL_SECONDS),

@@ -173,7 +173,11 @@ class LocalCluster:
         for config in [] if hosts else configs:
             check_prerequisites(config)
         write_cluster_files(directory, configs)
-        return cls(directory, [reservation for _, reservation in blocks])
+        cluster = cls(directory, [reservation for _, reservation in blocks])
+        for node in cluster.nodes:  # The secrets are new, so none has been revoked.
+            node.config.data_directory.mkdir(0o700, parents=True, exist_ok=True)
+            node.config.credentials_marker_path.touch(0o600)
+        return cluster
 
     @property
     def config(self) -> NodeConfig:

@@ -109,6 +109,11 @@ class NodeConfig(Section, frozen=True):
         return self.data_directory / "store-format-error"
 
     @property
+    def credentials_marker_path(self) -> Path:
+        """Exists once the cluster is known not to await a restore, which would suspend its credentials."""
+        return self.data_directory / "credentials-are-current"
+
+    @property
     def preview_directory(self) -> Path:
         return self.data_directory / "previews"
 

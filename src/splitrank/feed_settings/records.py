@@ -62,6 +62,17 @@ async def read_settings(store: Store) -> FeedSettings:
     return decode_settings(await store.get_value(SETTINGS_KEY))
 
 
+def _encode_settings(settings: FeedSettings) -> bytes:
+    return bytes([FORMAT_VERSION]) + zlib.compress(msgspec.msgpack.encode(settings))
+
+
+async def renew_settings(store: Store) -> None:
+    """Give the settings of a new epoch a revision above the lost ones. `store` has no other writer."""
+    settings = await read_settings(store)
+    settings.revision = max(settings.revision + 1, int(get_unix_time()))
+    await store.commit(expected={}, puts={SETTINGS_KEY: _encode_settings(settings)})
+
+
 def _convert_value(value: object, value_type: Any, description: str) -> Any:
     try:
         return msgspec.convert(value, value_type)
@@ -170,8 +181,7 @@ class SettingsEditor:
                 for version in list_frozen_versions(settings):
                     await require_manifest(store, version)
                 settings.revision += 1
-                encoded = bytes([FORMAT_VERSION]) + zlib.compress(msgspec.msgpack.encode(settings))
-                if len(encoded) > _MAX_RECORD_BYTES:
+                if len(encoded := _encode_settings(settings)) > _MAX_RECORD_BYTES:
                     raise SplitRankError(
                         f"the campaigns exceed {_MAX_RECORD_BYTES} compressed bytes; delete some"
                     )

@@ -41,7 +41,7 @@ class ServedSettings(NamedTuple):
 
 
 class SettingsFollower(KeyFollower):
-    """Keeps the last settings while the store is down."""
+    """Keeps the last settings while the store is down or awaits a restore."""
 
     def __init__(self, store: Store) -> None:
         super().__init__(store, SETTINGS_KEY)
@@ -61,6 +61,8 @@ class SettingsFollower(KeyFollower):
         return self._served
 
     async def _adopt_value(self, value: bytes | None) -> None:
+        if value is None and self._served:
+            return
         settings = decode_settings(value)
         versions = list_frozen_versions(settings)
         manifests = {version: await require_manifest(self._store, version) for version in versions}

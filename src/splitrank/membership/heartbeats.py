@@ -62,19 +62,14 @@ async def read_controls(store: Store) -> Controls:
     return _decode_controls(await store.get_value(CONTROLS_KEY))
 
 
-def merge_controls(*values: bytes | None) -> bytes:
-    """A record holds only the switches that were set. Those of later `values` take precedence."""
-    records = (msgspec.msgpack.decode(value, type=dict[str, bool]) for value in values if value)
-    return msgspec.msgpack.encode({name: switch for record in records for name, switch in record.items()})
-
-
 async def update_controls(store: Store, **changes: bool) -> Controls:
     """Set the given fields of `Controls`, keeping concurrent changes to the others."""
     while True:
         value = await store.get_value(CONTROLS_KEY)
-        merged = merge_controls(value, msgspec.msgpack.encode(changes))
-        if await store.commit(expected={CONTROLS_KEY: value}, puts={CONTROLS_KEY: merged}):
-            return _decode_controls(merged)
+        controls = msgspec.structs.replace(_decode_controls(value), **changes)
+        puts = {CONTROLS_KEY: msgspec.msgpack.encode(controls)}
+        if await store.commit(expected={CONTROLS_KEY: value}, puts=puts):
+            return controls
 
 
 def get_heartbeat_key(node_name: str) -> str:
@@ -181,7 +176,8 @@ class MembershipFollower:
 
     async def poll_store(self) -> None:
         entries = dict(await self._store.get_range(*get_prefix_range(_PREFIX), limit=_MAX_ENTRY_COUNT))
-        self.controls = _decode_controls(entries.pop(CONTROLS_KEY, None))
+        if value := entries.pop(CONTROLS_KEY, None):  # Only the loss of the store removes the record.
+            self.controls = _decode_controls(value)
         for name in [name for name in self._heartbeats if get_heartbeat_key(name) not in entries]:
             del self._heartbeats[name], self._missed_counts[name]
             self._loss_times.pop(name, None)
