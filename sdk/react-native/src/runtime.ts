@@ -13,7 +13,10 @@ import { platform } from "./platform";
 const MIN_SESSION_MS = 10_000; // A very short session must not spend half of the day's privacy budget.
 
 export interface Platform {
-  deviceOptions: Pick<DeviceOptions, "storage" | "datagrams" | "getRandomValues">;
+  deviceOptions: Pick<
+    DeviceOptions,
+    "storage" | "datagrams" | "getRandomValues" | "isInForeground" | "setBackgroundTimer"
+  >;
   photoStore: PhotoStore;
   isMetered(): boolean;
   /** Call `onOnline` whenever the device joins a network, until the returned function is called. */

@@ -3,6 +3,7 @@ import { spawn } from "node:child_process";
 import { EventEmitter } from "node:events";
 import { rm } from "node:fs/promises";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import sqlite from "node-sqlite3-wasm";
 
 const { BRIDGE_JAR, PHONE_DIRECTORY } = process.env;
@@ -29,6 +30,7 @@ export function requireOptionalNativeModule() {
     addListener,
     getNoBackupDirectory: () => `${PHONE_DIRECTORY}/no-backup`,
     isNetworkMetered: () => false,
+    sleep,
     openSocket: (socketId, host, port) => callJvm("open", socketId, host, port),
     sendDatagram: (socketId, datagram) => callJvm("send", socketId, Buffer.from(datagram).toString("base64")),
     closeSocket: (socketId) => callJvm("close", socketId),
@@ -36,6 +38,11 @@ export function requireOptionalNativeModule() {
 }
 
 export const AppState = { currentState: "active", addEventListener: addListener };
+// As on Android, no timer fires in the background. Without the native module, the phone is an iPhone in Expo Go.
+const setTimer = setTimeout;
+const runInForeground = (callback) =>
+  AppState.currentState === "background" ? emitter.once("change", callback) : callback();
+if (jvm) globalThis.setTimeout = (callback, delayMs) => setTimer(runInForeground, delayMs, callback);
 export const setAppState = (state) => emitter.emit("change", (AppState.currentState = state));
 export const Paths = { cache: { uri: `${PHONE_DIRECTORY}/cache` } };
 export const getRandomValues = (array) => crypto.getRandomValues(array);

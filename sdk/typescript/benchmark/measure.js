@@ -3,7 +3,13 @@
 const TILES_PER_ORDER = 2;
 const GATEWAY_URL = "https://a.test";
 
-const parseHex = (hex) => Uint8Array.from(hex.match(/../g), (pair) => parseInt(pair, 16));
+/** It allocates no string, because collecting those would count as a pause of the SDK. */
+function parseHex(hex) {
+  const readDigit = (index) => (hex.charCodeAt(index) & 15) + 9 * (hex.charCodeAt(index) >> 6);
+  return new Uint8Array(hex.length / 2).map(
+    (_, index) => 16 * readDigit(2 * index) + readDigit(2 * index + 1),
+  );
+}
 
 function recordEvent(device, tile, kind, dwellMs) {
   if (kind === "dwell") device.recordDwell(tile, dwellMs);
@@ -27,6 +33,7 @@ export function createBenchmark(engine, options) {
       storage,
       hasConsent: true,
       minSessionMs: 0,
+      isInForeground: () => true,
       privacyLimits: { dailyEpsilon: 1e6 },
       getRandomValues: (array) => array.map(() => Math.random() * 2 ** 32),
       fetch: async (url) =>
@@ -75,8 +82,8 @@ export function createBenchmark(engine, options) {
     );
     await storage.getPreviewStorage().load();
     await storage.getPreviewStorage().commit(records);
-    const device = await openDevice(storage);
     for (const path in packs) packsByUrl[GATEWAY_URL + path] = parseHex(packs[path]);
+    const device = await openDevice(storage);
     device.setMetered(false);
     for (const [index, { body }] of responses.entries())
       await installResponse(device, body, "fill the library", responses[index - 1]?.hasNewPacks);
@@ -93,11 +100,14 @@ export function createBenchmark(engine, options) {
 
   async function runSession({ intervals, imageSizes }) {
     const storage = engine.createStorage();
-    const startTime = performance.now();
-    const device = await openDevice(storage);
-    device.setCachedImages(imageSizes);
-    let tiles = device.getNextTiles(TILES_PER_ORDER);
-    addDuration("start to first tile", performance.now() - startTime);
+    let device, tiles;
+    await measurePauses("start", async () => {
+      const startTime = performance.now();
+      device = await openDevice(storage);
+      device.setCachedImages(imageSizes);
+      tiles = device.getNextTiles(TILES_PER_ORDER);
+      addDuration("start to first tile", performance.now() - startTime);
+    });
     if (Object.keys(imageSizes).length > 0) await measurePauses("load previews", () => previewsLoaded);
     for (const { body, events } of intervals) {
       await installResponse(device, body, "install an overlay");

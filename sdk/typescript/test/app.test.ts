@@ -170,13 +170,30 @@ test.each([true, false])(
   },
 );
 
-test("an upload leaves in the background, where React Native on Android runs only timers without a delay", async () => {
+test("an upload leaves in the background, where only timers without a delay run", async () => {
   phone.device.startSession();
   await runFor(2);
   const [waiting, setTimer] = [runFor(10), setTimeout];
   const spy = vi.spyOn(globalThis, "setTimeout");
   spy.mockImplementation((callback, delayMs) => setTimer(delayMs ? () => {} : callback, 1));
   await phone.device.endSession();
+  phone.device.allowBackgroundUpload();
+  await waiting;
+  spy.mockRestore();
+  expect(phone.countEvents("acknowledged")).toBe(1);
+});
+
+test("an upload leaves through setBackgroundTimer while no other timer runs", async () => {
+  const setTimer = setTimeout;
+  await phone.restart(true, {
+    setBackgroundTimer(callback, delayMs) {
+      const timer = setTimer(callback, delayMs);
+      return () => clearTimeout(timer);
+    },
+  });
+  await phone.runSession();
+  const waiting = runFor(10);
+  const spy = vi.spyOn(globalThis, "setTimeout").mockImplementation(() => setTimer(() => {}));
   phone.device.allowBackgroundUpload();
   await waiting;
   spy.mockRestore();

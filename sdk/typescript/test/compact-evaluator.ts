@@ -24,11 +24,11 @@ export function evaluateCompactSyncs({ responses }: any) {
   const states = responses.map(({ body, packs }: any) => {
     const installed = readOrSkip(() => {
       const decoded = runSteps(decodeSyncBody(fromHex(body), packs.map(fromHex)));
-      return runSteps(applySyncResponse(loadCache(records), decoded, 0));
+      return runSteps(applySyncResponse(runSteps(loadCache(records)), decoded, 0));
     });
     if (!installed) return null;
     Object.assign(records, runSteps(encodeCacheChanges(records, installed)));
-    const pool = runSteps(createPool(loadCache(records), 0));
+    const pool = runSteps(createPool(runSteps(loadCache(records)), 0));
     const rows = listServerOrder(pool, (row) => pool.isListed[row] === 1, pool.isListed.length);
     return Array.from(rows, (row) => describeItem(pool, row));
   });

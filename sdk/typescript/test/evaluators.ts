@@ -160,9 +160,9 @@ export const evaluators: Record<string, (input: any) => object> = {
   sync_sequences({ responses }) {
     const records = {};
     const states = responses.map(({ body }: any) => {
-      const installed = readOrSkip(() => installResponse(loadCache(records), body));
-      const cache = loadCache(
-        Object.assign(records, installed && runSteps(encodeCacheChanges(records, installed))),
+      const installed = readOrSkip(() => installResponse(runSteps(loadCache(records)), body));
+      const cache = runSteps(
+        loadCache(Object.assign(records, installed && runSteps(encodeCacheChanges(records, installed)))),
       );
       const { modelVersion, catalogRevision, blockCount, vectorBlockCount, isRerankingEnabled } =
         cache.cursor;
@@ -188,9 +188,9 @@ export const evaluators: Record<string, (input: any) => object> = {
       if (body)
         Object.assign(
           records,
-          runSteps(encodeCacheChanges(records, installResponse(loadCache(records), body))),
+          runSteps(encodeCacheChanges(records, installResponse(runSteps(loadCache(records)), body))),
         );
-      const cache = { ...loadCache(records), clockOffset: unix_time - Date.now() / 1000 };
+      const cache = { ...runSteps(loadCache(records)), clockOffset: unix_time - Date.now() / 1000 };
       const feed = new Feed(new ImagePlanner({} as never));
       feed.installPool(runSteps(createPool(cache, 0)));
       feed.importBehaviour(decodeBehaviour(behaviour)!);

@@ -5,6 +5,7 @@ import {
   type RandomSource,
   computeKeepThreshold,
   computeSigma,
+  generateCodebook,
   generateRow,
   randomizeComparison,
   randomizeDelta,
@@ -13,6 +14,7 @@ import { runSteps } from "../src/device/clock.js";
 
 const CODEBOOK = { mechanism: 0, epsilon: 4, clipNorm: 2 };
 const DEVICE_ID = new Uint8Array(16);
+const ROWS = runSteps(generateCodebook(CODEBOOK, DEVICE_ID, 1, 3));
 const SAMPLE_COUNT = 3000;
 
 const random: RandomSource = (array) => crypto.getRandomValues(array);
@@ -43,7 +45,7 @@ test.each([
       (_, index) =>
         (1 - keep) / 16 + keep * (index === best ? keptShare : index === (best ^ 1) ? 1 - keptShare : 0),
     );
-    expectFrequencies(() => runSteps(randomizeDelta(delta, CODEBOOK, DEVICE_ID, 1, random)), probabilities);
+    expectFrequencies(() => runSteps(randomizeDelta(delta, CODEBOOK, ROWS, random)), probabilities);
   },
   60_000,
 );
@@ -52,7 +54,7 @@ test.each([0, NaN, Infinity])(
   "a delta of %f gives a uniform codeword",
   (value) => {
     expectFrequencies(
-      () => runSteps(randomizeDelta([value, 0], CODEBOOK, DEVICE_ID, 1, random)),
+      () => runSteps(randomizeDelta([value, 0, 0], CODEBOOK, ROWS, random)),
       Array(16).fill(1 / 16),
     );
   },
@@ -69,7 +71,7 @@ test("a comparison is a randomized bit", () => {
 test("the Gaussian mechanism adds noise of the declared deviation to the clipped delta", () => {
   const sigma = computeSigma(4);
   const payloads = Array.from({ length: SAMPLE_COUNT }, () =>
-    runSteps(randomizeDelta([-1000], { ...CODEBOOK, mechanism: 1 }, DEVICE_ID, 1, random)),
+    runSteps(randomizeDelta([-1000], { ...CODEBOOK, mechanism: 1 }, [], random)),
   );
   const residuals = payloads.map((payload) => (new Int8Array(payload)[0] * (1 + 5 * sigma)) / 127 + 1);
   const mean = residuals.reduce((sum, value) => sum + value) / SAMPLE_COUNT;

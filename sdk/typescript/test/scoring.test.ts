@@ -1,75 +1,20 @@
 /** The fast paths of ranking, against their plain definitions on seeded random libraries. */
 
 import { expect, test } from "vitest";
-import { EMPTY_CACHE, applySyncResponse } from "../src/device/cache.js";
-import { EMPTY_HISTORY, addEvents, createEvent, dropVector } from "../src/model/history.js";
-import { getItem } from "../src/protocol/items.js";
+import { EMPTY_HISTORY, addEvents } from "../src/model/history.js";
 import { CATEGORY_BIAS_SCALE, computeFeatures, getBiasIndex } from "../src/model/features.js";
 import { decodeOrders, encodeOrders } from "../src/model/library-index.js";
-import { type Pool, createPool } from "../src/device/candidates.js";
 import { retrieveRows } from "../src/model/retrieval.js";
 import { Scorer } from "../src/model/scoring.js";
-import { decodeSyncBody } from "../src/protocol/sync-body.js";
 import { runSteps } from "../src/device/clock.js";
 import { WEIGHT_COUNT } from "../src/model/weights.js";
-import {
-  type SlateOptions,
-  createItems,
-  createRange,
-  createSlate,
-  encodeLines,
-  encodePlanes,
-  selectSlots,
-} from "./gateway.js";
+import { createRange, encodePlanes, selectSlots } from "./gateway.js";
+import { SLOTS, createRandom, drawEvents, drawPool, drawPrices, installUpdates } from "./random-library.js";
 
-const BLOCK_COUNT = 4;
-const SLOTS = createRange(0, 256 * BLOCK_COUNT);
 const SEEDS = createRange(1, 9);
 
-type DrawInteger = (end: number) => number;
-const createRandom =
-  (seed: number): DrawInteger =>
-  (end) =>
-    (seed = (seed * 48271) % 2147483647) % end;
-
-const drawPrices = (draw: DrawInteger, slots: number[]) =>
-  encodeLines(slots.map(() => (draw(9) ? `${1 + draw(200)}` : "")));
-
-function installUpdates(updates: SlateOptions["updates"], previous?: Pool): Pool {
-  const keptBlockCount = previous ? BLOCK_COUNT : 0;
-  const body = createSlate({
-    blockCount: BLOCK_COUNT,
-    vectorBlockCount: BLOCK_COUNT,
-    keptBlockCount,
-    updates,
-  });
-  const cache = runSteps(
-    applySyncResponse(previous?.cache ?? EMPTY_CACHE, runSteps(decodeSyncBody(body)), 0),
-  );
-  return runSteps(createPool(cache, 0, previous));
-}
-
-function drawPool(draw: DrawInteger, itemNumbers = SLOTS): Pool {
-  const drawColumn = (end: number) => SLOTS.map(() => draw(end));
-  return installUpdates([
-    {
-      ...createItems(SLOTS),
-      attributes: encodePlanes([4, itemNumbers], [2, drawColumn(5)], [1, drawColumn(5)], [2, drawColumn(5)]),
-      priors: encodePlanes([1, drawColumn(256)], [1, drawColumn(120)]),
-      prices: drawPrices(draw, SLOTS),
-    },
-  ]);
-}
-
-function drawHistory(draw: DrawInteger, { columns }: Pool, eventCount: number) {
-  const events = createRange(0, eventCount).map(() => {
-    const kind = (["skip", "tap", "dwell", "view"] as const)[draw(4)];
-    const strength = kind === "dwell" ? draw(100) / 100 : Number(kind !== "skip");
-    const event = createEvent(getItem(columns, draw(SLOTS.length)), kind, strength);
-    return draw(5) ? event : dropVector(event);
-  });
-  return addEvents(EMPTY_HISTORY, events);
-}
+const drawHistory = (...parameters: Parameters<typeof drawEvents>) =>
+  addEvents(EMPTY_HISTORY, drawEvents(...parameters));
 
 test.each(SEEDS)(
   "a score is the weighted sum of the features, up to the largest weights, with seed %i",

@@ -84,7 +84,7 @@ export function* encodeCacheChanges(stored: Records, cache: Cache): Steps<Record
 }
 
 /** Return the blocks before the first corrupt one. */
-function loadBlocks(records: Records, prefix: string, blockChecksums: number[][]): Block[] {
+function* loadBlocks(records: Records, prefix: string, blockChecksums: number[][]): Steps<Block[]> {
   const blocks: Block[] = [];
   for (const expected of blockChecksums) {
     const block = PART_NAMES.map((_, part) => {
@@ -94,23 +94,23 @@ function loadBlocks(records: Records, prefix: string, blockChecksums: number[][]
       return record && getChecksum(record) === expected[part] ? record : undefined;
     });
     if (!block.every((record) => record !== undefined)) break;
-    blocks.push(block);
+    yield void blocks.push(block);
   }
   return blocks;
 }
 
-function loadItems(records: Records): Cache {
+function* loadItems(records: Records): Steps<Cache> {
   const record = readRecord(records, "cursor", CursorRecord);
   if (!record) return loadFormat1Cache(records);
   const { references, scores, inlineBlockCount, dictionaryChecksum, blockChecksums, ...fields } = record;
   const dictionary = records.dictionary ?? NO_BYTES;
   if (getChecksum(dictionary, computeCrc32) !== dictionaryChecksum)
     return limitBlocks({ ...EMPTY_CACHE, ...fields }, 0);
-  const inlineBlocks = loadBlocks(records, "inline", blockChecksums.slice(0, inlineBlockCount));
+  const inlineBlocks = yield* loadBlocks(records, "inline", blockChecksums.slice(0, inlineBlockCount));
   // A digest that no gateway has makes it send the promoted items again.
   if (fields.cursor.rules && inlineBlocks.length < inlineBlockCount)
     fields.cursor.rules.digest = Uint8Array.of(0);
-  const blocks = loadBlocks(records, "library", blockChecksums.slice(inlineBlockCount));
+  const blocks = yield* loadBlocks(records, "library", blockChecksums.slice(inlineBlockCount));
   return limitBlocks(
     { ...fields, dictionary, blocks, slate: { references, scores, blocks: inlineBlocks } },
     Infinity,
@@ -118,8 +118,8 @@ function loadItems(records: Records): Cache {
 }
 
 /** Return what is intact in `records`. Either of two records preserves the highest version. */
-export function loadCache(records: Records): Cache {
-  const cache = loadItems(records);
+export function* loadCache(records: Records): Steps<Cache> {
+  const cache = yield* loadItems(records);
   const model = records.weights && readOrSkip(() => decodeMessage(Model, records.weights));
   if (!model || model.version < cache.cursor.modelVersion) return cache;
   const cursor = { ...cache.cursor, modelVersion: model.version };

@@ -61,6 +61,9 @@ export class ProtocolClient {
       const client = new ProtocolClient(options, store, pool);
       if (hasConsent !== client.state.account.hasConsent) client.state.changeAccount({ hasConsent });
       client.adoptIdentity();
+      // The app's first tiles get a task of their own, between this one and the commit.
+      await yieldThread();
+      void client.runner.enqueue(async () => yieldThread());
       void client.saveAccount(); // It also reserves the history's space before there is any behaviour.
       return client;
     });
@@ -98,6 +101,7 @@ export class ProtocolClient {
   }
 
   allowBackgroundUpload(): void {
+    this.runner.resumeInstall?.();
     void this.runner.enqueue(() => (this.runner.requestUploads(), this.runner.saveHistory()));
   }
 
@@ -239,8 +243,7 @@ export class ProtocolClient {
         return this.poll();
       }
       const dueTime = scheduler.getDueTime();
-      if (dueTime < Infinity)
-        this.cancelTimer = startTimer(() => this.poll(), dueTime, !scheduler.isInSession);
+      if (dueTime < Infinity) this.cancelTimer = runner.schedulePoll(dueTime);
       // Closing the connection during the quiet period would reveal how long the session's commits took.
       else if (getMonotonicTime() < scheduler.quietUntil)
         this.cancelTimer = startTimer(() => this.poll(), scheduler.quietUntil);

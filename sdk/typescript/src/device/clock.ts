@@ -3,36 +3,54 @@
 const TRAINING_DURATION_MS = 200;
 const TRAINING_SLICE_MS = 40; // No step starts in its second half.
 const TRAINING_GAP_MS = 5; // Between slices. It exceeds the least delay of the page's nested timers.
-const MAX_POLLING_SECONDS = 2.5;
+const MAX_POLLING_MS = 2500;
 const SLICE_MS = 3;
 const MAX_EQUAL_READING_COUNT = 2_000_000; // Ends the wait under the fake timers of an app's tests.
 
 /** A computation that yields wherever it may be interrupted. */
 export type Steps<T> = Generator<void, T, void>;
 
+/** Call `callback` after at most `delayMs`, and return a function that cancels that. */
+export type SetTimer = (callback: () => void, delayMs: number) => () => void;
+
 export const getUnixTime = () => Date.now() / 1000;
 export const getMonotonicTime = () => performance.now() / 1000;
 export const SYSTEM_CLOCK = { getUnixTime, getMonotonicTime };
 export type Clock = typeof SYSTEM_CLOCK;
 
-/**
- * Call `callback` at the monotonic `dueTime`, and return a function that cancels that. In the background, React Native
- * on Android runs only timers without a delay, so with `isBackground` a short wait is a chain of those.
- */
-export function startTimer(callback: () => void, dueTime: number, isBackground = false): () => void {
-  let timer: ReturnType<typeof setTimeout>;
+export const sleep = (delayMs = 0) => new Promise<void>((resolve) => setTimeout(resolve, delayMs));
+
+/** Call `callback` at the monotonic `dueTime`, and return a function that cancels that. */
+export function startTimer(
+  callback: () => void,
+  dueTime: number,
+  setTimer: SetTimer = setSystemTimer,
+): () => void {
+  let cancelTimer: (() => void) | undefined;
   const wait = () => {
-    const delaySeconds = dueTime - getMonotonicTime();
-    const delayMs = isBackground && delaySeconds < MAX_POLLING_SECONDS ? 0 : Math.ceil(1000 * delaySeconds);
-    timer = setTimeout(() => (getMonotonicTime() < dueTime ? wait() : callback()), delayMs);
+    const delayMs = Math.ceil(1000 * (dueTime - getMonotonicTime()));
+    cancelTimer = setTimer(() => (getMonotonicTime() < dueTime ? wait() : callback()), delayMs);
   };
   if (dueTime < Infinity) wait();
-  return () => clearTimeout(timer);
+  return () => cancelTimer?.();
 }
 
-/** End the current task where a browser can resume without a timer's delay. */
-export const yieldThread = () =>
-  (globalThis as { scheduler?: { yield?(): Promise<void> } }).scheduler?.yield?.();
+const setSystemTimer: SetTimer = (callback, delayMs) => {
+  const timer = setTimeout(callback, delayMs);
+  return () => clearTimeout(timer);
+};
+
+/** In Android's background, the legacy architecture of React Native runs only timers without a delay. */
+export const setPollingTimer: SetTimer = (callback, delayMs) =>
+  setSystemTimer(callback, delayMs < MAX_POLLING_MS ? 0 : delayMs);
+
+/** In a browser, end the current task. Unlike a timer, a message has no delay, even on a hidden page. */
+export function yieldThread(): Promise<void> | undefined {
+  if (!globalThis.document || !globalThis.MessageChannel) return undefined;
+  const { port1, port2 } = new MessageChannel();
+  port2.postMessage(null);
+  return new Promise((resolve) => (port1.onmessage = () => resolve(port1.close())));
+}
 
 export function runSteps<T>(steps: Steps<T>): T {
   for (;;) {
@@ -53,7 +71,7 @@ export async function runInSlices<T>(steps: Steps<T>, pause: (sliceMs: number) =
 }
 
 /** A hidden page's timers are slow, and a closing page's never fire. */
-const isPageInteractive = () =>
+export const isPageInteractive = () =>
   globalThis.document?.visibilityState === "visible" && !/pagehide|unload/.test(globalThis.event?.type ?? "");
 
 /** Block the thread until a multiple of `periodMs` has passed since `startTime`. */
@@ -69,14 +87,19 @@ function padDuration(startTime: number, periodMs: number): void {
 
 /**
  * Run the steps in pauses of a fixed number and length, because a server can time those through any connection that
- * the thread serves. The steps get a multiple of `TRAINING_DURATION_MS`: in slices on an interactive page, and
- * otherwise in one pause. They must finish soon after `isExpired` returns true, which it does from half of that time.
+ * the thread serves. The steps get a multiple of `TRAINING_DURATION_MS`: in slices while `isInteractive`, and otherwise
+ * in one pause. They must finish soon after `isExpired` returns true, which it does from half of that time.
  */
-export async function runInFixedTime<T>(createSteps: (isExpired: () => boolean) => Steps<T>): Promise<T> {
+export async function runInFixedTime<T>(
+  createSteps: (isExpired: () => boolean) => Steps<T>,
+  isInteractive: () => boolean,
+): Promise<T> {
   let [startTime, spentMs] = [0, 0];
   const steps = createSteps(() => spentMs + performance.now() - startTime > TRAINING_DURATION_MS / 2);
   for (let step: IteratorResult<void, T> | undefined; ;) {
-    const isSliced = isPageInteractive();
+    if (isInteractive()) await sleep(TRAINING_GAP_MS); // No slice shares its task with the caller's work.
+    if (step?.done && spentMs % TRAINING_DURATION_MS === 0) return step.value;
+    const isSliced = isInteractive();
     const workMs = isSliced ? TRAINING_SLICE_MS / 2 : Infinity;
     startTime = performance.now();
     try {
@@ -84,8 +107,7 @@ export async function runInFixedTime<T>(createSteps: (isExpired: () => boolean) 
     } finally {
       padDuration(startTime, isSliced ? TRAINING_SLICE_MS : TRAINING_DURATION_MS);
     }
+    if (step?.done && !isSliced) return step.value;
     spentMs += workMs;
-    if (step?.done && (!isSliced || spentMs % TRAINING_DURATION_MS === 0)) return step.value;
-    await new Promise((resolve) => setTimeout(resolve, TRAINING_GAP_MS));
   }
 }

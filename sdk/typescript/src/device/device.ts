@@ -9,7 +9,6 @@ import { computeDwellStrength } from "../model/history.js";
 import { createExternalItem } from "../protocol/items.js";
 import { type DeviceOptions, checkBoolean, checkCount } from "./options.js";
 import { type DeviceEvent } from "./observer.js";
-import { yieldThread } from "./clock.js";
 import { warmUpEventPath } from "./warm-up.js";
 
 /** What the app knows of an item, for the case that the device does not hold it. */
@@ -54,7 +53,6 @@ export class Device {
       client.state.cache.slate && listeners.delete(warmUp) && warmUpEventPath(client.state);
     listeners.add(warmUp); // A new device has no items until its first install.
     void warmUp();
-    await yieldThread(); // The app's first tiles would otherwise lengthen the task that loaded the library.
     return new Device(client, listeners);
   }
 

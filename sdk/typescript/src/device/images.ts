@@ -52,18 +52,18 @@ export class ImagePlanner {
   getPictureFields(url: string) {
     return {
       canShowImage: url !== "" && (this.hasAnonymousPath || this.cached.has(url)),
-      preview: this.previews.packsByKey.size ? this.previews.getPreview(hashText(url)) : "",
+      preview: this.previews.hasPacks ? this.previews.getPreview(hashText(url)) : "",
     };
   }
 
   addPictureBonus(pool: Pool, rows: Int32Array, scores: { [index: number]: number }): void {
     const { previews } = this;
-    if (this.hasAnonymousPath || !(this.cached.size || previews.packsByKey.size)) return;
+    if (this.hasAnonymousPath || !(this.cached.size || previews.hasPacks)) return;
     const revision = this.revision + previews.revision;
     if (this.pictureStates?.pool !== pool || this.pictureStates.revision !== revision)
       this.pictureStates = { pool, revision, states: new Int8Array(pool.isListed.length) };
     const { states } = this.pictureStates;
-    const bonus = previews.packsByKey.size ? PREVIEW_BONUS : CACHED_IMAGE_BONUS;
+    const bonus = previews.hasPacks ? PREVIEW_BONUS : CACHED_IMAGE_BONUS;
     for (let index = rows.length - 1; index >= 0; index--) {
       const row = rows[index];
       if ((states[row] ||= this.hasPicture(pool, row) ? 1 : -1) > 0) scores[index] += bonus;
@@ -177,7 +177,7 @@ export class ImagePlanner {
   private hasPicture({ columns, slotCount }: Pool, row: number): boolean {
     const hash = columns.imageHash[row];
     return (
-      this.previews.packsByKey.has(hash) ||
+      this.previews.findPack(hash) !== undefined ||
       ((row < this.cached.size || row >= slotCount) && this.cachedHashes.has(hash))
     );
   }

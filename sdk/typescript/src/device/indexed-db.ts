@@ -6,11 +6,12 @@ const DATABASE_VERSION = 2;
 const RECORDS = "records";
 const COMMITS = "commits"; // The keys that each conditional commit wrote, by its sequence number.
 const RECORDS_PER_READ = 32; // The browser deserializes each result in a task of its own.
-const PREVIEW_PACKS_PER_READ = 8;
+const PREVIEW_PACKS_PER_READ = 4;
+const REQUESTS_PER_TASK = 64; // Only an install has more records, so a closing tab can commit all others.
 const UPGRADE_TIMEOUT_MS = 3000;
 const LOST_CONNECTION_ERRORS = ["InvalidStateError", "UnknownError", "AbortError"];
 
-function awaitRequest<T>(request: IDBRequest<T>): Promise<T> {
+export function awaitRequest<T>(request: IDBRequest<T>): Promise<T> {
   return new Promise((resolve, reject) => {
     request.onsuccess = () => resolve(request.result);
     request.onerror = () => reject(request.error);
@@ -136,9 +137,10 @@ export class IndexedDbStorage implements SharedStorage {
       transaction.objectStore(COMMITS).getAll(IDBKeyRange.lowerBound(this.sequence, true)),
     );
     const keys = [...new Set([HISTORY_KEY, ...commits.flat()])];
-    const values = await Promise.all(
-      keys.map((key) => awaitRequest(transaction.objectStore(RECORDS).get(key))),
-    );
+    const readRecord = (key: string) => awaitRequest(transaction.objectStore(RECORDS).get(key));
+    const values: (Uint8Array | undefined)[] = [];
+    for (let index = 0; index < keys.length; index += REQUESTS_PER_TASK)
+      values.push(...(await Promise.all(keys.slice(index, index + REQUESTS_PER_TASK).map(readRecord))));
     this.sequence += commits.length;
     return Object.fromEntries(keys.map((key, index) => [key, values[index]]).filter(([, value]) => value));
   }
@@ -149,12 +151,18 @@ export class IndexedDbStorage implements SharedStorage {
         durability: "strict",
       });
       if (sequence) transaction.objectStore(COMMITS).add(Object.keys(changes), sequence);
-      // A view would be stored with its whole buffer.
-      for (const [key, value] of Object.entries(changes))
-        transaction.objectStore(RECORDS).put(value.slice(), key);
       transaction.oncomplete = () => (this.channel?.postMessage(null), resolve());
       transaction.onabort = () => reject(transaction.error);
-      transaction.commit();
+      const [store, entries] = [transaction.objectStore(RECORDS), Object.entries(changes)];
+      const putRecords = () => {
+        // A view would be stored with its whole buffer.
+        const requests = entries
+          .splice(0, REQUESTS_PER_TASK)
+          .map(([key, value]) => store.put(value.slice(), key));
+        if (entries.length > 0) requests.pop()!.onsuccess = putRecords;
+        else transaction.commit();
+      };
+      putRecords();
     });
   }
 }

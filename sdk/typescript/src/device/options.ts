@@ -2,6 +2,7 @@
 
 import { BLOCK_SIZE, MIN_BLOCK_COUNT } from "../protocol/messages.js";
 import { type PrivacyLimits, type RandomSource, resolveLimits } from "../privacy/randomizer.js";
+import type { SetTimer } from "./clock.js";
 import type { DeviceEvent } from "./observer.js";
 import type { DeviceStorage } from "./storage.js";
 import { MAX_SLOT_COUNT } from "../protocol/tables.js";
@@ -40,6 +41,10 @@ export interface DeviceOptions {
   fetch?: typeof fetch;
   /** A UDP socket and AES-GCM, or false for HTTPS only. Default: Node's, unless `fetch` is passed. */
   datagrams?: DatagramPlatform | false;
+  /** Whether the app is on screen, so that long work must run in slices. Default: whether the page is visible. */
+  isInForeground?: () => boolean;
+  /** Replaces `setTimeout` outside a session, because React Native on Android stops its timers in the background. */
+  setBackgroundTimer?: SetTimer;
   onEvent?: (event: DeviceEvent) => void;
 }
 

@@ -1,5 +1,6 @@
 /** Prefetching and keeping photos. A download follows a sync, and never a tile or an event. */
 
+import { sleep } from "./clock.js";
 import { sendHttpRequest } from "./connection.js";
 import type { Device } from "./device.js";
 import { NO_BYTES, joinBytes } from "../protocol/framing.js";
@@ -22,8 +23,6 @@ export interface PhotoStore {
   writePhoto(url: string, photo: Photo): Promise<void>;
   deletePhoto(url: string): Promise<void>;
 }
-
-const sleep = (delayMs: number) => new Promise((resolve) => setTimeout(resolve, delayMs));
 
 function formatDataUrl({ mediaType, content }: Photo): string {
   let text = "";

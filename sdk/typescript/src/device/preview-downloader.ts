@@ -1,6 +1,7 @@
 /** Downloading previews. It starts only after a sync and stops with the session, whatever the shopper did. */
 
 import { check } from "../protocol/framing.js";
+import { sleep } from "./clock.js";
 import type { Runner } from "./runner.js";
 
 const TIMEOUT_MS = 60_000;
@@ -13,7 +14,7 @@ export class PreviewDownloader {
   constructor(private readonly runner: Runner) {
     const { previews } = runner.state.images;
     this.loading = previews.load().then(
-      () => void (previews.packsByKey.size && runner.emit({ type: "previews" })),
+      () => void (previews.hasPacks && runner.emit({ type: "previews" })),
       (error) => runner.emit({ type: "error", error }),
     );
   }
@@ -35,7 +36,7 @@ export class PreviewDownloader {
         runner.emit({ type: "previews" });
         await images.previews.saveRecords(changes).catch((error) => runner.emit({ type: "error", error }));
         // An immediate request would tell the image host whether this thread was busy with an event.
-        await new Promise((resolve) => setTimeout(resolve, MAX_PAUSE_MS * Math.random()));
+        await sleep(MAX_PAUSE_MS * Math.random());
       }
     } catch (error) {
       runner.emit({ type: "error", error });

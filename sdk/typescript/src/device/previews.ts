@@ -3,8 +3,9 @@
 import { NO_BYTES, check, readOrSkip } from "../protocol/framing.js";
 import { MAX_INDEX_BYTES, decodeIndex, getPackImage, readPackKeys } from "../protocol/previews.js";
 import type { DeviceStorage, Records } from "./storage.js";
-import { type Steps, runInSlices } from "./clock.js";
+import { type Steps, runInSlices, sleep } from "./clock.js";
 
+const SHARD_BIT_COUNT = 6;
 const INDEX_PREFIX = "index "; // Then the URL. Every other record is a pack, and an empty one is deleted.
 
 export interface PreviewFile {
@@ -20,8 +21,9 @@ interface Pack {
 
 /** Its storage is not the device's, so that previews neither displace other records nor delay the first tile. */
 export class PreviewCache {
-  readonly packsByKey = new Map<number, Pack>();
-  revision = 0; // It changes whenever `packsByKey` may have.
+  revision = 0; // It changes whenever the result of `findPack` may have.
+  // By the low bits of an image key, and then by the others. One map would block the thread whenever it grows.
+  private readonly shards = Array.from({ length: 1 << SHARD_BIT_COUNT }, () => new Map<number, Pack>());
   private readonly packs = new Map<string, Pack>();
   private indexUrl = "";
   private listedSizes = new Map<string, number>(); // Of the index's first packs, as far as they fit.
@@ -32,14 +34,19 @@ export class PreviewCache {
   ) {}
 
   async load(): Promise<void> {
-    await runInSlices(
-      this.adoptRecords(await this.storage.load()),
-      () => new Promise((resolve) => setTimeout(resolve)),
-    );
+    await runInSlices(this.adoptRecords(await this.storage.load()), () => sleep());
+  }
+
+  get hasPacks(): boolean {
+    return this.packs.size > 0;
+  }
+
+  findPack(imageKey: number): Pack | undefined {
+    return this.getShard(imageKey).get(imageKey >>> SHARD_BIT_COUNT);
   }
 
   getPreview(imageKey: number): string {
-    const pack = imageKey && this.packsByKey.get(imageKey);
+    const pack = imageKey && this.findPack(imageKey);
     if (!pack) return "";
     const image = getPackImage(pack.content, pack.keys.indexOf(imageKey)).subarray(0, 2 ** 14);
     return `data:image/webp;base64,${btoa(Reflect.apply(String.fromCharCode, undefined, image))}`;
@@ -63,7 +70,8 @@ export class PreviewCache {
     let byteCount = [...this.packs.values()].reduce((total, pack) => total + pack.content.length, 0);
     for (const [name, pack] of [...this.packs].reverse()) {
       if (this.listedSizes.has(name) || !(isComplete || byteCount > this.maxBytes)) continue;
-      for (const each of pack.keys) if (this.packsByKey.get(each) === pack) this.packsByKey.delete(each);
+      for (const each of pack.keys)
+        if (this.findPack(each) === pack) this.getShard(each).delete(each >>> SHARD_BIT_COUNT);
       this.packs.delete(name);
       byteCount -= pack.content.length;
       changes[name] = NO_BYTES;
@@ -73,6 +81,10 @@ export class PreviewCache {
 
   saveRecords(changes: Records): Promise<void> {
     return this.storage.commit(changes);
+  }
+
+  private getShard(imageKey: number): Map<number, Pack> {
+    return this.shards[imageKey & (this.shards.length - 1)];
   }
 
   private *adoptRecords(records: Records): Steps<void> {
@@ -91,7 +103,7 @@ export class PreviewCache {
     } else {
       const pack = { content, keys: readPackKeys(content) };
       this.packs.set(key, pack);
-      for (const each of pack.keys) this.packsByKey.set(each, pack);
+      for (const each of pack.keys) this.getShard(each).set(each >>> SHARD_BIT_COUNT, pack);
     }
   }
 }

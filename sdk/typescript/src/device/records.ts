@@ -7,7 +7,7 @@ import type { DeviceStorage, Records, SharedStorage } from "./storage.js";
 export const readRecord = <T>(records: Records, key: string, schema: Schema<T>) =>
   records[key] && readOrSkip(() => decodeFrame(schema, records[key]));
 
-export type Subscriber = (changes: Records) => void;
+export type Subscriber = (changes: Records) => Promise<void>;
 
 const recordStores = new WeakMap<DeviceStorage, RecordStore>();
 
@@ -40,7 +40,7 @@ export class RecordStore {
   async load(): Promise<void> {
     const records = await this.storage.load();
     if (this.subscribers.size === 0) this.records = {};
-    this.publishChanges(records);
+    await this.publishChanges(records);
   }
 
   /** Commit the result of `prepare`, which is called again whenever another writer was first. */
@@ -51,7 +51,7 @@ export class RecordStore {
         await this.loadChanges();
         continue;
       }
-      this.publishChanges(result.changes, author);
+      await this.publishChanges(result.changes, author);
       return result;
     }
     return undefined;
@@ -59,14 +59,14 @@ export class RecordStore {
 
   async overwrite(author: Subscriber, changes: Records): Promise<void> {
     await this.storage.commit(changes);
-    this.publishChanges(changes, author);
+    await this.publishChanges(changes, author);
   }
 
   private async loadChanges(): Promise<void> {
-    this.publishChanges(await this.shared!.loadChanges());
+    await this.publishChanges(await this.shared!.loadChanges());
   }
 
-  private publishChanges(records: Records, author?: Subscriber): void {
+  private async publishChanges(records: Records, author?: Subscriber): Promise<void> {
     const changes: Records = {};
     for (const [key, value] of Object.entries(records)) {
       const isCompared = this.subscribers.size > (author ? 1 : 0) && key in this.records;
@@ -77,6 +77,6 @@ export class RecordStore {
       if (isChanged) changes[key] = value;
       if (isChanged || author) this.records[key] = value; // The cache finds its changes by identity.
     }
-    this.subscribers.forEach((subscriber) => subscriber === author || subscriber(changes));
+    for (const subscriber of this.subscribers) if (subscriber !== author) await subscriber(changes);
   }
 }

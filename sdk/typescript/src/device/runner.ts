@@ -18,7 +18,15 @@ import type { DeviceEvent } from "./observer.js";
 import { ProtocolError } from "../protocol/framing.js";
 import { type Attempt, Scheduler, isFirst } from "./scheduler.js";
 import type { DeviceState } from "./state.js";
-import { SYSTEM_CLOCK, type Steps, getMonotonicTime, runInSlices } from "./clock.js";
+import {
+  SYSTEM_CLOCK,
+  type Steps,
+  getMonotonicTime,
+  isPageInteractive,
+  runInSlices,
+  setPollingTimer,
+  startTimer,
+} from "./clock.js";
 import { Transport } from "./transport.js";
 import { PreviewDownloader } from "./preview-downloader.js";
 
@@ -65,6 +73,14 @@ export class Runner {
     return this.scheduler.isInSession;
   }
 
+  readonly isInteractive = () => (this.options.isInForeground ?? isPageInteractive)();
+
+  /** Call `onChange` at the monotonic `dueTime`, and return a function that cancels that. */
+  schedulePoll(dueTime: number): () => void {
+    const { setBackgroundTimer = setPollingTimer } = this.options;
+    return startTimer(this.onChange, dueTime, this.isInSession ? undefined : setBackgroundTimer);
+  }
+
   /** Run `task` after all earlier ones on the storage, so that no two interleave. Nothing is sent meanwhile. */
   async enqueue(task: () => Promise<unknown>): Promise<void> {
     this.pendingTaskCount++;
@@ -85,13 +101,13 @@ export class Runner {
     return this.state.saveHistory(this.isInSession).catch((error) => this.emit({ type: "error", error }));
   }
 
-  /** During a session, the returned function runs its work in slices, so that it delays no event. */
+  /** While the feed or the app is on screen, the returned function runs its work in slices. */
   createSliceRunner() {
     const { scheduler } = this;
     let quietUntil = getMonotonicTime();
     return <T>(steps: Steps<T>) =>
       runInSlices(steps, (sliceMs) => {
-        if (!this.isInSession) return;
+        if (!this.isInSession && !this.isInteractive()) return;
         quietUntil += (INSTALL_QUIET_FACTOR * sliceMs) / 1000;
         scheduler.quietUntil = Math.max(scheduler.quietUntil, quietUntil);
         return new Promise<void>((resolve) => setTimeout((this.resumeInstall = resolve)));

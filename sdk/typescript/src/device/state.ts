@@ -27,7 +27,7 @@ import {
 import { BUDGET_KEY, MemoryStorage, HISTORY_KEY, type Records } from "./storage.js";
 import { type RecordStore, readRecord } from "./records.js";
 import { TicketStore, TicketsRecord } from "./tickets.js";
-import { SYSTEM_CLOCK, type Steps, getUnixTime, runSteps } from "./clock.js";
+import { SYSTEM_CLOCK, type Steps, getUnixTime, runInSlices, runSteps, yieldThread } from "./clock.js";
 import { UploadQueue } from "./uploads.js";
 
 const STORAGE_FORMAT = 2;
@@ -50,7 +50,7 @@ export interface StateUpdate {
 export const drawIdentifier = () => Math.floor(Math.random() * 2 ** 32);
 
 export function* loadPool(records: Records, previous?: Pool): Steps<Pool> {
-  const cache = loadCache(records);
+  const cache = yield* loadCache(records);
   yield;
   return yield* createPool(cache, getUnixTime(), previous, decodeOrders(records.orders, cache.blocks));
 }
@@ -99,7 +99,7 @@ export class DeviceState {
     this.adoptChanges(records, pool);
     // After a restore from a backup, the logged events may have been uploaded since.
     if (!records[BUDGET_KEY]) this.feed.changeBehaviour(() => ({ log: [] }));
-    store.subscribers.add(this.adoptChanges);
+    store.subscribers.add(this.adoptCommit);
   }
 
   get cache(): Cache {
@@ -141,7 +141,7 @@ export class DeviceState {
 
   /** Commit and apply the result of `prepare`, which may be called repeatedly. Return it, or undefined. */
   async update<T extends StateUpdate>(prepare: () => T | undefined): Promise<T | undefined> {
-    const result = await this.store.update(this.adoptChanges, () => {
+    const result = await this.store.update(this.adoptCommit, () => {
       const update = prepare();
       if (!update) return undefined;
       const { account, unsavedAccount, unsavedLogout } = this;
@@ -172,7 +172,7 @@ export class DeviceState {
 
   async saveHistory(isInSession: boolean): Promise<void> {
     const [behaviour, markSaved] = this.feed.exportBehaviour(isInSession);
-    await this.store.overwrite(this.adoptChanges, { [HISTORY_KEY]: encodeBehaviour(behaviour) });
+    await this.store.overwrite(this.adoptCommit, { [HISTORY_KEY]: encodeBehaviour(behaviour) });
     markSaved();
   }
 
@@ -185,7 +185,7 @@ export class DeviceState {
   }
 
   close(): void {
-    this.store.subscribers.delete(this.adoptChanges);
+    this.store.subscribers.delete(this.adoptCommit);
   }
 
   private installPool(pool: Pool): void {
@@ -202,7 +202,12 @@ export class DeviceState {
     if (historyId !== this.feed.behaviour.historyId) this.feed.reset(historyId);
   }
 
-  private readonly adoptChanges = (changes: Records, pool?: Pool): void => {
+  private readonly adoptCommit = async (changes: Records): Promise<void> => {
+    const steps = changes.cursor && loadPool(this.store.records, this.feed.pool);
+    this.adoptChanges(changes, steps && (await runInSlices(steps, yieldThread)));
+  };
+
+  private adoptChanges(changes: Records, pool?: Pool): void {
     const { historyId, trainingId } = this.storedAccount;
     this.storedAccount = readRecord(changes, "account", Account) ?? this.storedAccount;
     this.queue = readRecord(changes, "uploads", UploadQueue) ?? this.queue;
@@ -210,11 +215,10 @@ export class DeviceState {
     this.budget = readRecord(changes, BUDGET_KEY, Budget) ?? this.budget;
     this.applyAccount();
     this.images.storedSpending = readRecord(changes, "images", ImageSpending) ?? this.images.storedSpending;
-    if (pool || changes.cursor)
-      this.installPool(pool ?? runSteps(loadPool(this.store.records, this.feed.pool)));
+    if (pool) this.installPool(pool);
     const stored = changes[HISTORY_KEY] && decodeBehaviour(changes[HISTORY_KEY]);
     if (stored) this.feed.importBehaviour(stored);
     if (trainingId !== this.storedAccount.trainingId) this.feed.takeSession();
     this.onChange?.(changes, historyId !== this.storedAccount.historyId);
-  };
+  }
 }

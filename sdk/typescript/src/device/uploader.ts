@@ -119,7 +119,14 @@ export class Uploader {
     const random = this.options.getRandomValues ?? globalThis.crypto?.getRandomValues?.bind(crypto);
     if (!random) throw new TypeError("training needs crypto.getRandomValues or the option getRandomValues");
     const { cohortSeed } = isTrialDue(state.cache, state.queue) ? state.cache.model! : state.queue;
-    const upload = await createUpload(state.cache, session, log, state.queue, random);
+    const upload = await createUpload(
+      state.cache,
+      session,
+      log,
+      state.queue,
+      random,
+      this.runner.isInteractive,
+    );
     if (!upload) return;
     const debit = { epsilon: privacy.epsilon, deviceTime: getUnixTime(), serverTime: null };
     const update = await state.update(() =>

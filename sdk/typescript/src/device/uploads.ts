@@ -2,7 +2,12 @@
 
 import type { Cache } from "./cache.js";
 import { COMPARISON_UPLOAD, DELTA_UPLOAD, TRAINING_DELTA_UPLOAD } from "../protocol/messages.js";
-import { type RandomSource, randomizeComparison, randomizeDelta } from "../privacy/randomizer.js";
+import {
+  type RandomSource,
+  generateCodebook,
+  randomizeComparison,
+  randomizeDelta,
+} from "../privacy/randomizer.js";
 import {
   type Parsed,
   type Schema,
@@ -13,7 +18,7 @@ import {
   readOrSkip,
   uint32,
 } from "../protocol/framing.js";
-import { runInFixedTime } from "./clock.js";
+import { runInFixedTime, runInSlices, sleep } from "./clock.js";
 import { type TrainingLog, extendSession } from "../model/training-log.js";
 import { type Session, compareModels, trainSession } from "../model/training.js";
 import { compareRankings } from "../model/rank-quality.js";
@@ -52,6 +57,7 @@ export async function createUpload(
   log: TrainingLog,
   queue: UploadQueue,
   random: RandomSource,
+  isInteractive: () => boolean,
 ): Promise<QueuedUpload | undefined> {
   const { model, weights } = cache;
   const isTrial = isTrialDue(cache, queue);
@@ -69,6 +75,8 @@ export async function createUpload(
     return hasTrainingWeights ? decodeWeights(model.trainingWeights, WEIGHT_COUNT, 2) : weights;
   });
   if (!selectedWeights) return undefined;
+  const steps = generateCodebook(privacy, queue.deviceId, version, WEIGHT_COUNT);
+  const codebook = isComparison ? [] : await runInSlices(steps, () => isInteractive() && sleep());
   return {
     uploadId: new Uint8Array(random(new Uint32Array(UPLOAD_ID_SIZE / 4)).buffer),
     baseVersion: version,
@@ -81,7 +89,7 @@ export async function createUpload(
         return randomizeComparison(difference, privacy.epsilon, random);
       }
       const delta = yield* trainSession(selectedWeights, getExamples(), isExpired);
-      return yield* randomizeDelta(delta, privacy, queue.deviceId, version, random);
-    }),
+      return yield* randomizeDelta(delta, privacy, codebook, random);
+    }, isInteractive),
   };
 }

@@ -5,13 +5,16 @@ import type { DeviceState } from "./state.js";
 
 const EVENT_COUNT = 24;
 
+const waitUntilIdle = () => new Promise((resolve) => requestIdleCallback(resolve));
+
 /** While the page is idle, rank for invented events in a feed of their own, which has none of the shopper's. */
 export async function warmUpEventPath({ images, feed: { pool } }: DeviceState): Promise<void> {
   if (!globalThis.document || !globalThis.requestIdleCallback) return;
+  await waitUntilIdle();
   const feed = new Feed(images);
   feed.installPool({ ...pool, relatives: new Map() });
   for (let index = 0; index < EVENT_COUNT; index++) {
-    await new Promise((resolve) => requestIdleCallback(resolve));
+    await waitUntilIdle();
     const [first, second] = feed.getNextTiles(2);
     if (!second) return;
     feed.recordEvent(first, "skip", 0);

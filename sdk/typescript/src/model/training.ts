@@ -144,19 +144,23 @@ export function* trainSession(weights: number[], session: Session, isExpired = (
     const labelSum = computeSum(labels);
     const expectedLabels = probabilities.map((probability) => labelSum * probability);
     const residuals = labels.map((label, index) => label - expectedLabels[index]);
+    const products: number[][] = []; // By feature: its gradient, and then its curvatures up to the diagonal.
+    // The residuals sum to zero, and so does each `weighted`, so the other factor needs no centring.
+    for (let row = 0; row < FEATURE_COUNT && !isExpired(); row++) {
+      const mean = computeDotProduct(probabilities, features[row]);
+      const weighted = features[row].map((value, index) => expectedLabels[index] * (value - mean));
+      const curvatures = features.slice(0, row + 1).map((values) => computeDotProduct(weighted, values));
+      yield void products.push([computeDotProduct(residuals, features[row]), ...curvatures]);
+    }
+    if (products.length < FEATURE_COUNT) break;
+    products.forEach(([derivative, ...curvatures], row) => {
+      gradient[row] += derivative;
+      curvatures.forEach((value, column) => (curvature[column][row] = curvature[row][column] += value));
+    });
     categories.map(getBiasIndex).forEach((biasIndex, index) => {
       gradient[biasIndex] += CATEGORY_BIAS_SCALE * residuals[index];
       biasCurvature[biasIndex] += CATEGORY_BIAS_SCALE ** 2 * expectedLabels[index];
     });
-    // The residuals sum to zero, and so does each `weighted`, so the other factor needs no centring.
-    for (const [row, values] of features.entries()) {
-      yield;
-      const mean = computeDotProduct(probabilities, values);
-      const weighted = values.map((value, index) => expectedLabels[index] * (value - mean));
-      gradient[row] += computeDotProduct(residuals, values);
-      for (let column = 0; column <= row; column++)
-        curvature[column][row] = curvature[row][column] += computeDotProduct(weighted, features[column]);
-    }
   }
   const featureDelta = yield* solveLinearSystem(curvature, gradient.slice(0, FEATURE_COUNT));
   return gradient.map((value, index) => DELTA_SCALE * (featureDelta[index] ?? value / biasCurvature[index]));

@@ -134,10 +134,13 @@ function bisect(low: number, high: number, predicate: (value: number) => boolean
   return high;
 }
 
-export const computeGaussianQuantiles = () =>
-  Int8Array.from({ length: 256 }, (_, byte) =>
-    bisect(-128, 127, (level) => 1 - computeUpperTail((level + 0.5) / 32) > (byte + 0.5) / 256),
-  );
+export function computeGaussianQuantiles(): Int8Array {
+  let level = -MAX_LEVEL;
+  return Int8Array.from({ length: 256 }, (_, byte) => {
+    while (1 - computeUpperTail((level + 0.5) / 32) <= (byte + 0.5) / 256) level++;
+    return level;
+  });
+}
 
 export function computeSigma(epsilon: number): number {
   const isPrivate = (stepCount: number) => {
@@ -176,12 +179,24 @@ export function generateRow(deviceId: Uint8Array, baseVersion: number, row: numb
   return Array.from(computeDigest(seed, dimension), (byte) => quantiles[byte]);
 }
 
+/** Return the rows for `randomizeDelta`. They depend on no behaviour, so their time needs no padding. */
+export function* generateCodebook(
+  { mechanism, epsilon }: PrivacyParameters,
+  deviceId: Uint8Array,
+  baseVersion: number,
+  dimension: number,
+): Steps<number[][]> {
+  const rows = [];
+  while (MECHANISMS[mechanism] === "codebook" && rows.length < computeCodewordCount(epsilon) / 2)
+    yield void rows.push(generateRow(deviceId, baseVersion, rows.length, dimension));
+  return rows;
+}
+
 /** Clip `delta` and return its payload. A delta whose norm is not finite counts as zero. */
 export function* randomizeDelta(
   delta: number[],
   privacy: PrivacyParameters,
-  deviceId: Uint8Array,
-  baseVersion: number,
+  codebook: number[][],
   random: RandomSource,
 ): Steps<Uint8Array> {
   const { epsilon, clipNorm } = privacy;
@@ -197,8 +212,8 @@ export function* randomizeDelta(
   }
   const codewordCount = computeCodewordCount(epsilon);
   const alignments = [];
-  for (let row = 0; row < codewordCount / 2; row++) {
-    const alignment = computeDotProduct(generateRow(deviceId, baseVersion, row, delta.length), unitDelta);
+  for (const row of codebook) {
+    const alignment = computeDotProduct(row, unitDelta);
     yield void alignments.push(alignment, -alignment);
   }
   const unitNorm = Math.hypot(...unitDelta);

@@ -2,6 +2,9 @@ package splitrank
 
 import android.net.ConnectivityManager
 import android.net.Uri
+import android.os.Handler
+import android.os.Looper
+import expo.modules.kotlin.Promise
 import expo.modules.kotlin.exception.Exceptions
 import expo.modules.kotlin.modules.Module
 import expo.modules.kotlin.modules.ModuleDefinition
@@ -16,6 +19,9 @@ class SplitRankModule : Module() {
     Events("onSocketEvent")
     Function("getNoBackupDirectory") { Uri.fromFile(context.noBackupFilesDir).toString() }
     Function("isNetworkMetered") { context.getSystemService(ConnectivityManager::class.java).isActiveNetworkMetered }
+    AsyncFunction("sleep") { delayMs: Double, promise: Promise ->
+      Handler(Looper.getMainLooper()).postDelayed({ promise.resolve() }, delayMs.toLong())
+    }
     Function("openSocket") { socketId: Int, host: String, port: Int -> sockets.openSocket(socketId, host, port) }
     Function("sendDatagram") { socketId: Int, datagram: ByteArray -> sockets.sendDatagram(socketId, datagram) }
     Function("closeSocket") { socketId: Int -> sockets.closeSocket(socketId) }
