@@ -30,6 +30,10 @@ refused it as malformed. The app then dropped it.
 |---|---|
 | Upgraded gateways list and prefer only upgraded nodes, as above | A load balancer, an app's built-in address and an aggregator failover still reach the others |
 | Send the old kind with a new field, which 0.2.0 ignores | A retry through the other release would conflict with its original, whose checksum covers the kind |
-| **Withhold the training weights while a node of 0.2.0 is registered** | Chosen. Devices then train from the validated weights, as those of 0.2.0 do |
+| **Withhold the training weights while a node of 0.2.0 is running** | Chosen. Devices then train from the validated weights, as those of 0.2.0 do |
+
+The independent check then upgraded under continuous publication. The first version that an upgraded node published froze the other nodes'
+models and stopped their aggregators, because its record has more fields. An upgraded node's publisher now waits until no node of 0.2.0 has
+been alive for a minute.
 
 The preferences for upgraded nodes are gone, because 0.1.0 has no rolling upgrade to this release.

@@ -3,6 +3,7 @@
 import asyncio
 import os
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -22,6 +23,7 @@ from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.log import MissingBatchError, Seal, ShardLog
 from splitrank.aggregation.status import get_shard_statuses
 from splitrank.aggregation.version_records import LATEST_KEY, VersionError, VersionRecord, read_latest_record
+from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key
 from splitrank.model.shapes import ShapeError
 from splitrank.model.update_rule import DeltaSum, fold_deltas
 from splitrank.model.weights import (
@@ -155,6 +157,22 @@ async def test_publishers_flush_a_buffer_that_holds_only_a_stale_upload(start_ha
         harness.start_task(coroutine)
     assert (await follower.wait_for_version(3)).model.weights == create_starting_weights().tobytes()
     assert follower.get_outcome(position) == Outcome(OutcomeStatus.STALE, 3)
+
+
+@pytest.mark.virtual_time
+async def test_publisher_waits_while_a_node_runs_an_earlier_release(start_harness):
+    harness = await start_harness(time_scale=6000)
+    store = harness.stores.control
+    await harness.submit(create_upload())
+    for second in range(90):
+        heartbeat = msgspec.msgpack.encode(Heartbeat(second, True, protocol_version=2))
+        await store.commit(expected={}, puts={get_heartbeat_key("outdated"): heartbeat})
+        if not second:
+            harness.start_task(run_publisher(harness.config, harness.stores))
+        await asyncio.sleep(1)
+    assert (await read_latest_record(store)).version == 1
+    await asyncio.sleep(70)  # The node was stopped.
+    assert (await read_latest_record(store)).version > 1
 
 
 async def test_cluster_time_never_outruns_monotonic_time_with_several_drivers(start_harness):

@@ -16,6 +16,7 @@ from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailabl
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 MAX_MISSED_HEARTBEATS = 3
 _SUSPECT_MISSED_HEARTBEATS = 2
+_OUTDATED_MISSED_HEARTBEATS = 60
 _LOSS_SYNC_INTERVAL_COUNT = 1.5  # By then, every scrolling device has synced with a live gateway.
 _MIN_LOSS_FRACTION = 0.1  # Of the nodes. A smaller loss affects too few devices to count as recent.
 
@@ -129,9 +130,12 @@ class MembershipFollower:
         return self.is_alive(node_name) and self._heartbeats[node_name].is_ready
 
     def has_outdated_node(self) -> bool:
-        """Return whether a registered node, which may only be restarting, last ran an earlier release."""
-        heartbeats = (self._heartbeats.get(node.name) for node in self.list_nodes())
-        return any(each and each.protocol_version < _PROTOCOL_VERSION for each in heartbeats)
+        """Return whether a node has run an earlier release within the last minute."""
+        return any(
+            heartbeat.protocol_version < _PROTOCOL_VERSION
+            for name, heartbeat in self._heartbeats.items()
+            if self._missed_counts[name] < _OUTDATED_MISSED_HEARTBEATS
+        )
 
     def get_health(self, node_name: str) -> GatewayHealth:
         heartbeat = self._heartbeats[node_name]

@@ -5,17 +5,17 @@ import logging
 
 from splitrank.aggregation import metrics
 from splitrank.aggregation.heads import count_pending_uploads, read_heads
-from splitrank.aggregation.version_records import read_latest_record
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
+from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, MembershipFollower
 from splitrank.model.shapes import DEFAULT_SHAPE
 from splitrank.store.fencing import fence_store
 from splitrank.store.leases import yield_to_holder
 from splitrank.store.stores import Stores
 from splitrank.versions.clock import ClockDriver
 from splitrank.versions.folding import fold_logs
-from splitrank.versions.lineage import Draft, Version, commit_version, create_reshaped_manifest, read_parent
+from splitrank.versions.lineage import Draft, commit_version, create_reshaped_manifest, read_parent
 from splitrank.versions.precedence import RELEASE_LEASE_KEY
 
 logger = logging.getLogger(__name__)
@@ -35,21 +35,24 @@ def compute_required_count(settings: AggregationConfig, age_seconds: float) -> i
     return 1 if age_seconds < settings.staleness_limit_seconds else 0
 
 
-async def _replace_outdated_shape(settings: AggregationConfig, stores: Stores, parent: Version) -> bool:
-    """Return whether `parent` has the shape of an earlier release, after trying to supersede it."""
-    if parent.manifest.shape == DEFAULT_SHAPE:
-        return False
-    draft = Draft(
-        create_reshaped_manifest(settings, parent.manifest, DEFAULT_SHAPE), parent.record.upload_counts
-    )
-    await commit_version(settings, stores.control, draft, parent.record)
-    return True
+async def _wait_until_upgraded(config: NodeConfig, stores: Stores) -> None:
+    """Nodes of an earlier release cannot read this release's versions."""
+    membership = MembershipFollower(config, stores.control)
+    while True:
+        await membership.poll_store()
+        if not membership.has_outdated_node():
+            return
+        await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
 
 
 async def publish_if_due(settings: AggregationConfig, stores: Stores, cluster_time: float) -> bool:
     """Return False if a shard was unavailable."""
     parent = await read_parent(settings, stores.control)
-    if await _replace_outdated_shape(settings, stores, parent):
+    if parent.manifest.shape != DEFAULT_SHAPE:  # It has the shape of an earlier release.
+        manifest = create_reshaped_manifest(settings, parent.manifest, DEFAULT_SHAPE)
+        await commit_version(
+            settings, stores.control, Draft(manifest, parent.record.upload_counts), parent.record
+        )
         return True
     required_count = compute_required_count(settings, cluster_time - parent.record.cluster_time)
     if required_count is None:
@@ -71,12 +74,7 @@ async def run_publisher(config: NodeConfig, stores: Stores) -> None:
     while True:
         try:
             fenced_stores = stores.replace_control(await fence_store(stores.control))
-            # During a rolling upgrade, a node of the previous release drives the clock.
-            while await read_latest_record(fenced_stores.control):
-                parent = await read_parent(config.aggregation, fenced_stores.control)
-                if not await _replace_outdated_shape(config.aggregation, fenced_stores, parent):
-                    break
-                await asyncio.sleep(tick_seconds)
+            await _wait_until_upgraded(config, stores)
             clock = ClockDriver(fenced_stores.control, config.time_scale)
             while True:
                 await yield_to_holder(fenced_stores.control, RELEASE_LEASE_KEY)
