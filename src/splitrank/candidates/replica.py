@@ -14,7 +14,7 @@ from splitrank.candidates.steps import compute_steps
 from splitrank.catalog.blobs import BlobStore
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head
 from splitrank.catalog.revisions import RevisionBuilder
-from splitrank.environment import get_monotonic_time
+from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.store.follower import KeyFollower
 from splitrank.store.interface import Store
 
@@ -69,7 +69,9 @@ class CatalogReplica(KeyFollower):
     async def _wait_until_read_due(self) -> None:
         for index in self._indexes.values() if self._has_head else ():
             index.confirmed_at = self.confirmed_at
-        await asyncio.sleep(self._next_adoption_time - get_monotonic_time())
+        if self._next_adoption_time > get_monotonic_time():
+            # All workers read at the same times, because each refuses a device that has a later revision.
+            await asyncio.sleep(-get_unix_time() % self._adoption_interval)
 
     async def _adopt_head(self, head: CatalogHead) -> None:
         view = await self._builder.load_view(head)
