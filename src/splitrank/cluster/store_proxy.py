@@ -1,6 +1,8 @@
 """What a gateway node may do to the store. It has no access to etcd."""
 
 import asyncio
+from collections.abc import Mapping
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -10,15 +12,29 @@ from splitrank.access.formats import CREDENTIALS_NAME, REVOKED_PREFIX
 from splitrank.access.gateway_nodes import GatewayAuthenticator, NodeCredentialError
 from splitrank.access.records import ACCESS_PREFIX, REVISIONS_KEY
 from splitrank.admin.reports import NodeReport, get_report_key
+from splitrank.catalog.blobs import CHUNK_PREFIX
+from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.records import SETTINGS_PREFIX, TOKEN_ARMS_PREFIX, read_settings
 from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key
-from splitrank.membership.proxied_store import CATALOG_PREFIX, MAX_WAIT_SECONDS, STORE_PROXY_PATH
-from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError, get_prefix_range
+from splitrank.membership.proxied_store import (
+    CATALOG_PREFIX,
+    CHUNK_QUEUE_SECONDS,
+    MAX_WAIT_SECONDS,
+    STORE_PROXY_PATH,
+)
+from splitrank.store.interface import (
+    CorruptRecordError,
+    Store,
+    StoreUnavailableError,
+    get_prefix_range,
+)
+from splitrank.store.merging import CallMerger
 
+_MEMBERSHIP_PREFIX = "membership/"
 _READABLE_PREFIXES = (
     *("versions/latest", "versions/records/", "versions/manifests/"),
-    *(CATALOG_PREFIX, "membership/", "tickets/", SETTINGS_PREFIX),
+    *(CATALOG_PREFIX, _MEMBERSHIP_PREFIX, "tickets/", SETTINGS_PREFIX),
     *(REVISIONS_KEY, ACCESS_PREFIX + REVOKED_PREFIX, ACCESS_PREFIX + CREDENTIALS_NAME),
 )
 _READABLE_RANGES = [get_prefix_range(prefix) for prefix in _READABLE_PREFIXES]
@@ -26,6 +42,56 @@ _MAX_VALUE_BYTES = 16 << 10
 _MAX_RANGE_LENGTH = 4096
 _MAX_CATALOG_RANGE_LENGTH = 16  # Its values have up to 256 KiB.
 MAX_CONCURRENT_CHUNK_READS = 4
+_BATCH_INTERVAL_SECONDS = 0.25
+_MAX_BATCH_LENGTH = 32
+
+
+class _SharedStore:
+    """Merges the calls that every gateway node makes, so that etcd's load does not grow with their number."""
+
+    def __init__(self, store: Store) -> None:
+        self.direct = store
+        self._merger = CallMerger()
+        self._chunk_reads = asyncio.Semaphore(MAX_CONCURRENT_CHUNK_READS)
+        self._pending_writes: dict[str, bytes | None] = {}
+
+    async def get_range(self, start_key: str, end_key: str, limit: int) -> list[tuple[str, bytes]]:
+        read = partial(self.direct.get_range, start_key, end_key, limit)
+
+        async def read_chunks() -> list[tuple[str, bytes]]:
+            """They queue here. In etcd they would delay heartbeats, and be hedged to every member."""
+            deadline = get_monotonic_time() + CHUNK_QUEUE_SECONDS
+            async with self._chunk_reads:
+                if get_monotonic_time() > deadline:
+                    raise StoreUnavailableError(f"a chunk read has queued for over {CHUNK_QUEUE_SECONDS} s")
+                return await read()
+
+        if start_key.startswith(CHUNK_PREFIX):
+            return await self._merger.join_current_call(read.args, read_chunks)
+        if start_key.startswith(_MEMBERSHIP_PREFIX):
+            return await self._merger.join_next_call(read.args, read, _BATCH_INTERVAL_SECONDS)
+        return await read()
+
+    async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
+        """It may time out early."""
+        wait = partial(self.direct.wait_for_change, key, known_value, timeout)
+        return await self._merger.join_current_call(wait.args, wait)
+
+    async def write_values(self, values: Mapping[str, bytes | None]) -> bool:
+        """None deletes its key."""
+        self._pending_writes |= values
+        return await self._merger.join_next_call("commit", self._commit_writes, _BATCH_INTERVAL_SECONDS)
+
+    async def _commit_writes(self) -> bool:
+        writes, self._pending_writes = list(self._pending_writes.items()), {}
+        for start in range(0, len(writes), _MAX_BATCH_LENGTH):
+            batch = writes[start : start + _MAX_BATCH_LENGTH]
+            await self.direct.commit(
+                expected={},
+                puts={key: value for key, value in batch if value is not None},
+                deleted_ranges=[(key, key + "\0") for key, value in batch if value is None],
+            )
+        return True
 
 
 def _check_readable(start_key: str, end_key: str) -> None:
@@ -40,9 +106,9 @@ class _Call(msgspec.Struct, frozen=True, array_like=True):
 class _GetValue(_Call, frozen=True, tag="get_value"):
     key: str
 
-    async def run(self, store: Store, node_name: str) -> object:
+    async def run(self, store: _SharedStore, node_name: str) -> object:
         _check_readable(self.key, self.key + "\0")
-        return await store.get_value(self.key)
+        return await store.direct.get_value(self.key)
 
 
 class _GetRange(_Call, frozen=True, tag="get_range"):
@@ -50,7 +116,7 @@ class _GetRange(_Call, frozen=True, tag="get_range"):
     end_key: str
     limit: Annotated[int, msgspec.Meta(ge=0, le=_MAX_RANGE_LENGTH)]
 
-    async def run(self, store: Store, node_name: str) -> object:
+    async def run(self, store: _SharedStore, node_name: str) -> object:
         _check_readable(self.start_key, self.end_key)
         if self.start_key.startswith(CATALOG_PREFIX) and self.limit > _MAX_CATALOG_RANGE_LENGTH:
             raise SplitRankError(f"limit must be at most {_MAX_CATALOG_RANGE_LENGTH}, got {self.limit}")
@@ -62,7 +128,7 @@ class _WaitForChange(_Call, frozen=True, tag="wait_for_change"):
     known_value: bytes | None
     timeout: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)]
 
-    async def run(self, store: Store, node_name: str) -> object:
+    async def run(self, store: _SharedStore, node_name: str) -> object:
         _check_readable(self.key, self.key + "\0")
         return await store.wait_for_change(self.key, self.known_value, self.timeout)
 
@@ -82,7 +148,7 @@ class _Commit(_Call, frozen=True, tag="commit"):
     puts: dict[str, bytes]
     deleted_ranges: list[tuple[str, str]]
 
-    async def run(self, store: Store, node_name: str) -> object:
+    async def run(self, store: _SharedStore, node_name: str) -> object:
         own_types: dict[str, type[Heartbeat | NodeReport]] = {
             get_heartbeat_key(node_name): Heartbeat,
             get_report_key(node_name): NodeReport,
@@ -93,31 +159,21 @@ class _Commit(_Call, frozen=True, tag="commit"):
             if key in own_types:
                 _check_node_record(value, own_types[key], node_name)
             elif value != b"1" or all(
-                key != TOKEN_ARMS_PREFIX + name for name in (await read_settings(store)).experiments
+                key != TOKEN_ARMS_PREFIX + name for name in (await read_settings(store.direct)).experiments
             ):
                 refused_keys.append(key)
         if refused_keys:
             raise SplitRankError(
                 f"a gateway node may not write {refused_keys[0][:100]!r}; run commands on a store node"
             )
-        return await store.commit(expected={}, puts=self.puts, deleted_ranges=self.deleted_ranges)
+        return await store.write_values({key: None for key, _ in self.deleted_ranges} | self.puts)
 
 
 _CALL_DECODER = msgspec.msgpack.Decoder(_GetValue | _GetRange | _WaitForChange | _Commit)
 
 
 def create_store_proxy_route(store: Store, authenticator: GatewayAuthenticator) -> web.RouteDef:
-    chunk_reads = asyncio.Semaphore(MAX_CONCURRENT_CHUNK_READS)
-
-    async def run_call(request: web.Request, node_name: str) -> object:
-        """Chunk reads queue here. In etcd they would delay heartbeats, and be hedged to every member."""
-        call = _CALL_DECODER.decode(await request.read())
-        if not (isinstance(call, _GetRange) and call.start_key.startswith(CATALOG_PREFIX)):
-            return await call.run(store, node_name)
-        async with chunk_reads:
-            if request.transport is None:
-                raise StoreUnavailableError("the gateway node has abandoned its request")
-            return await call.run(store, node_name)
+    shared_store = _SharedStore(store)
 
     async def handle_request(request: web.Request) -> web.Response:
         credential = (
@@ -125,7 +181,7 @@ def create_store_proxy_route(store: Store, authenticator: GatewayAuthenticator) 
         )
         try:
             node_name = authenticator.verify_credential(credential).name
-            result = await run_call(request, node_name)
+            result = await _CALL_DECODER.decode(await request.read()).run(shared_store, node_name)
             authenticator.verify_credential(credential)  # It may have been revoked during a wait.
         except NodeCredentialError as error:
             raise web.HTTPUnauthorized(text=str(error)) from error

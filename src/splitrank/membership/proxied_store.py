@@ -1,6 +1,7 @@
 """A gateway node's access to the control group, through the store nodes' proxies."""
 
 import asyncio
+import math
 import zlib
 from http import HTTPStatus
 from typing import Any
@@ -92,14 +93,16 @@ class ProxiedStore(RemoteStore):
         return [(key, value) for key, value in entries]
 
     async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
-        deadline = get_monotonic_time() + timeout
-        while True:
-            seconds = min(max(deadline - get_monotonic_time(), 0), MAX_WAIT_SECONDS)
+        """It may time out early. All nodes send equal requests, which the proxy merges."""
+        request_count = max(math.ceil(timeout / MAX_WAIT_SECONDS), 1)
+        seconds = min(timeout / request_count, MAX_WAIT_SECONDS)
+        for _ in range(request_count):
             value: bytes | None = await self._forward_call(
                 "wait_for_change", key, known_value, seconds, wait_seconds=seconds
             )
-            if value != known_value or get_monotonic_time() >= deadline:
-                return value
+            if value != known_value:
+                break
+        return value
 
     async def close(self) -> None:
         await self._session.close()

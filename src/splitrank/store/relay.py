@@ -6,6 +6,7 @@ Each call has its own connection, and each of its two messages ends with the sen
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
@@ -14,10 +15,10 @@ import msgspec
 
 from splitrank.errors import SplitRankError
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError
+from splitrank.store.merging import CallMerger
 from splitrank.store.remote import RemoteStore
 
-# The minimum time between the starts of equal reads. A read joins only one that has not started yet, so it
-# stays linearizable.
+# The minimum time between the starts of equal reads.
 _READ_INTERVAL_SECONDS = {"get_value": 0.1, "get_range": 0.5}
 _VALUE_READS_PER_SECOND = 100  # A client without a token can cause these, by asking for manifests.
 _SOCKET_CHECK_INTERVAL_SECONDS = 2.0
@@ -34,15 +35,14 @@ class StoreRelay:
         self._writable_prefixes = writable_prefixes
         self._store = store
         self._methods: dict[str, Callable[..., Awaitable[object]]] = {
-            "get_value": store.get_value,
+            "get_value": self._get_value,
             "get_range": get_range or store.get_range,
             "wait_for_change": store.wait_for_change,
             "commit": self._commit,
             "get_usage_fraction": store.get_usage_fraction,
             "reclaim_space": store.reclaim_space,
         }
-        self._joinable_calls: dict[bytes, asyncio.Task[bytes]] = {}  # By request.
-        self._cooldowns: dict[bytes, asyncio.Task[None]] = {}
+        self._merger = CallMerger()
         self._next_value_read_time = 0.0
 
     async def serve(self, socket_path: Path) -> None:
@@ -59,20 +59,17 @@ class StoreRelay:
         # Python 3.11 logs the cancellation of a connection's handler as an error.
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
             if request := await reader.read():
-                if request not in self._joinable_calls:
-                    self._joinable_calls[request] = asyncio.create_task(self._run_call(request))
-                writer.write(await asyncio.shield(self._joinable_calls[request]))
+                writer.write(await self._run_call(request))
 
     async def _run_call(self, request: bytes) -> bytes:
         method_name, *arguments = msgspec.msgpack.decode(request)
+        call = functools.partial(self._methods[method_name], *arguments)
+        if interval_seconds := _READ_INTERVAL_SECONDS.get(method_name):
+            result = self._merger.join_next_call(request, call, interval_seconds)
+        else:
+            result = self._merger.join_current_call(request, call)
         try:
-            try:
-                if method_name not in _READ_INTERVAL_SECONDS:
-                    return msgspec.msgpack.encode(("", await self._methods[method_name](*arguments)))
-                await self._wait_until_read_due(request, method_name)
-            finally:
-                del self._joinable_calls[request]
-            return msgspec.msgpack.encode(("", await self._methods[method_name](*arguments)))
+            return msgspec.msgpack.encode(("", await result))
         except SplitRankError as error:
             return msgspec.msgpack.encode((type(error).__name__, str(error)))
 
@@ -83,16 +80,12 @@ class StoreRelay:
             )
         return await self._store.commit(expected={}, puts=puts)
 
-    async def _wait_until_read_due(self, request: bytes, method_name: str) -> None:
-        if request in self._cooldowns:
-            await asyncio.wait([self._cooldowns[request]])  # Resumes only after its done callback.
-        if method_name == "get_value":
-            now = asyncio.get_running_loop().time()
-            start_time = max(self._next_value_read_time, now)
-            self._next_value_read_time = start_time + 1 / _VALUE_READS_PER_SECOND
-            await asyncio.sleep(start_time - now)
-        self._cooldowns[request] = asyncio.create_task(asyncio.sleep(_READ_INTERVAL_SECONDS[method_name]))
-        self._cooldowns[request].add_done_callback(lambda _: self._cooldowns.pop(request))
+    async def _get_value(self, key: str) -> bytes | None:
+        now = asyncio.get_running_loop().time()
+        start_time = max(self._next_value_read_time, now)
+        self._next_value_read_time = start_time + 1 / _VALUE_READS_PER_SECOND
+        await asyncio.sleep(start_time - now)
+        return await self._store.get_value(key)
 
 
 class RelayedStore(RemoteStore):

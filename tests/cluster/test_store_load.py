@@ -1,4 +1,4 @@
-"""Gateway nodes that start together read each chunk of the catalog once, however slow the store is."""
+"""The store's load grows neither with the number of gateway nodes nor with its own delay."""
 
 import asyncio
 import os
@@ -15,7 +15,7 @@ from splitrank.cluster import chunk_sharing
 from splitrank.cluster.chunk_sharing import ChunkSharer
 from splitrank.cluster.peers import PEER_TIMEOUT_SECONDS, serve_peers
 from splitrank.cluster.store_proxy import MAX_CONCURRENT_CHUNK_READS, create_store_proxy_route
-from splitrank.membership.heartbeats import NodeLoad, send_heartbeat
+from splitrank.membership.heartbeats import NodeLoad, get_heartbeat_key, send_heartbeat
 from splitrank.membership.proxied_store import ProxiedStore
 from splitrank.runtime.secrets import SecretFiles
 
@@ -76,16 +76,33 @@ async def test_starting_nodes_share_a_download_and_survive_silent_peers(
         assert store.call_count == READ_COUNT
 
 
-async def test_proxy_queues_slow_chunk_reads_and_its_client_does_not_repeat_them(harness, tmp_path):
-    store, files = SlowStore(harness.stores.control, 0.6), SecretFiles(harness.config.secrets_directory)
+async def open_proxied_store(harness, store):
+    files = SecretFiles(harness.config.secrets_directory)
     authenticator = GatewayAuthenticator(harness.stores.control, files)
     files.node_credential.write_bytes(authenticator.issue_credential(harness.config.address))
     for config in harness.configs:
         routes = [create_store_proxy_route(store, authenticator)]
         await harness.exit_stack.enter_async_context(serve_peers(config, routes))
-    async with ProxiedStore(harness.config) as client:
-        await assert_downloads_succeed(harness, [BlobStore(client, tmp_path / "reader")])
+    return await harness.exit_stack.enter_async_context(ProxiedStore(harness.config))
+
+
+async def test_proxy_queues_slow_chunk_reads_and_its_client_does_not_repeat_them(harness, tmp_path):
+    client = await open_proxied_store(harness, store := SlowStore(harness.stores.control, 0.6))
+    await assert_downloads_succeed(harness, [BlobStore(client, tmp_path / "reader")])
     assert store.call_count == READ_COUNT and store.max_open_count <= MAX_CONCURRENT_CHUNK_READS
+
+
+async def test_proxy_merges_waits_heartbeats_and_polls(harness):
+    client = await open_proxied_store(harness, store := SlowStore(harness.stores.control, 0))
+    key = get_heartbeat_key(harness.config.name)
+
+    async def announce_node():
+        await send_heartbeat(client, harness.config.name, is_ready=True, address=harness.config.address)
+        return dict(await client.get_range(key, key + "\0", 1))[key]
+
+    waits = [client.wait_for_change(key, None, 60) for _ in range(40)]
+    assert all(await asyncio.gather(*waits, *(announce_node() for _ in range(40))))
+    assert store.call_count < 40
 
 
 async def test_processes_of_a_node_wait_for_a_download_that_progresses(harness, tmp_path, monkeypatch):
