@@ -128,7 +128,11 @@ async def run_recovery(operator: Operator) -> None:
     while get_topology(operator.config).groups:
         try:
             with contextlib.suppress(StoreUnavailableError):
-                await finish_recovery(operator)
+                for store in operator.stores.groups:
+                    # Unlike `get_value`, this costs no Raft entry on any etcd while the key is absent.
+                    if await store.wait_for_change(RESTORING_KEY, None, 0) is not None:
+                        await finish_recovery(operator)
+                        break
         except SplitRankError as error:
             logger.error("cannot start the epoch of a recovery: %s", error)
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
