@@ -63,6 +63,7 @@ def test_a_buyer_is_the_user_or_else_the_session_or_else_the_row(tmp_path):
         "user_pseudo_id,ga_session_id,item_id\n1.1,7,A\n2.2,7,A\n1.1,7,B\n",
         "user_id,user_pseudo_id,ga_session_id,item_id\n,1.1,7,A\n,2.2,7,A\nada,1.1,7,B\n",
         "user_id,session_id,item_id\n,7,A\n,8,A\nada,7,B\n",
+        "distinct_id,session_id,item_id\n1,7,A\n2,7,A\n1,7,B\n",
         "visitor_id,item_id\nada,A\nbob,A\nada,B\n",
     ],
 )

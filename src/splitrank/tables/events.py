@@ -40,7 +40,10 @@ _COLUMNS: ColumnNames = {
     ),
     "event": ("event_type", "event_name", "action", "type"),
     "user_id": ("user", "customer_id"),
-    "visitor_id": ("visitor", "user_pseudo_id", "full_visitor_id", "client_id", "anonymous_id"),
+    "visitor_id": (
+        *("visitor", "user_pseudo_id", "full_visitor_id", "client_id", "anonymous_id"),
+        *("distinct_id", "device_id", "domain_userid", "cookie_id"),
+    ),
     "dwell_ms": (),
 }
 _POINT_GROUPING, _COMMA_GROUPING = (re.compile(rf"(?<!\d{{4}})[{mark}\s](?=\d{{3}}\b)") for mark in ".,")

@@ -37,8 +37,10 @@ _VALIDITY_COLUMNS: ColumnNames = {
     "event": ("event_type", "event_name"),
     "quantity": ("qty", "lineitem_quantity"),
     "status": ("order_status", "post_status", "order_state", "bestellstatus"),
-    "payment_status": ("financial_status", "zahlungsstatus"),
-    "cancelled_at": ("canceled_at",),
+    "payment_status": ("financial_status", "payment_state", "zahlungsstatus"),
+    "fulfillment_status": ("fulfilment_status", "shipping_status", "shipment_state", "delivery_status"),
+    "cancelled_at": ("canceled_at", "cancelled", "canceled", "is_cancelled", "is_canceled"),  # Or a flag.
+    "is_test": ("test", "test_order"),
 }
 # Both have the buyer, the order, the fields of _VALIDITY_COLUMNS, and then their own.
 _PURCHASE_COLUMNS: ColumnNames = {
@@ -52,7 +54,7 @@ _REVENUE_COLUMNS: ColumnNames = {
     "order_id": _ORDER_ID_NAMES,
     **_VALIDITY_COLUMNS,
     "revenue": ("total", "order_total", "total_price", "grand_total", "total_amount", "amount", "value"),
-    "refund": ("refunded_amount", "total_refunded"),
+    "refund": ("refunded_amount", "refund_amount", "amount_refunded", "total_refunded"),
     "currency": ("currency_code", "order_currency", "order_currency_code", "währung"),
     "timestamp": ("created_at", "date_created_gmt", "order_date", "ordered_at", "date_created", "event_time",
                   "event_timestamp", "purchase_date", "invoice_date", "datetime", "date", "time", "datum"),
@@ -60,9 +62,12 @@ _REVENUE_COLUMNS: ColumnNames = {
 # fmt: on
 _QUANTITY = re.compile(r"'?[-+(\N{MINUS SIGN}]?[0-9][0-9.,' ]*\)?")
 _POSITIVE_QUANTITY = re.compile(r"['+0.,]*[1-9]")
+_UNSET_VALUE = re.compile(r"[-0:., ]*|false|f|no|n|nat|nein|falsch", re.IGNORECASE)
+_STATUS_NAME = re.compile(r"status|statut|estado|stato")
 _DATE_NAME = re.compile(r"date|datum|time$|timestamp|created")
 _DATE_TEXT = re.compile(
     r"\d[-./]\d\d?[-./]\d\d|\d:\d\d|^[A-Za-z]{3,9} \d\d?, \d{4}|^\d\d?\W[A-Za-z]{3,9}\W\d\d"
+    r"|^1[4-9]\d{8}(\d{3})*(\.\d+)?$|^20\d\d[01]\d[0-3]\d$"
 )
 
 
@@ -110,14 +115,12 @@ def read_revenues(
     required_fields = [["device"], ["revenue"]] + [["timestamp"]] * requires_times
     with open_fields(path, _REVENUE_COLUMNS, required_fields, options) as fields:
         for index, name, values in _sample_unused_columns(fields):
-            if "currency" not in options.columns and values <= CURRENCY_CODES:
+            if "currency" not in options.columns and set(map(str.upper, values)) <= CURRENCY_CODES:
                 fields.indexes.setdefault("currency", index)
-            has_dates = _DATE_NAME.search(normalize_name(name)) or all(map(_DATE_TEXT.search, values))
-            if has_dates and "timestamp" not in {*fields.indexes, *options.columns}:
-                raise TableError(
-                    f"the column {name[:60]!r} may hold the time of each order; pass --column timestamp=NAME,"
-                    " or --column timestamp= to count all orders"
-                )
+            if _DATE_NAME.search(normalize_name(name)) or all(map(_DATE_TEXT.search, values)):
+                _require_field(fields, options, "timestamp", name, "the time of each order")
+            elif "refund" in name.lower() and not all(map(_UNSET_VALUE.fullmatch, values)):
+                _require_field(fields, options, "refund", name, "refunds")
         rows, ignored_counts = _read_valid_rows(fields, options)
         orders = [row for row in rows if row.buyer and row.cells[0]]
         ignored_counts["have no device or no revenue"] = len(rows) - len(orders)
@@ -145,6 +148,17 @@ def _sample_unused_columns(fields: FieldTable) -> list[tuple[int, str, set[str]]
     ]
 
 
+def _require_field(
+    fields: FieldTable, options: OrderOptions, field: str, column_name: str, description: str
+) -> None:
+    """Refuse to ignore a column that resembles `field`, unless the field has a column or an option."""
+    if field not in {*fields.indexes, *options.columns}:
+        raise TableError(
+            f"the column {column_name[:60]!r} may hold {description}; pass --column {field}=NAME,"
+            f" or --column {field}= to ignore it"
+        )
+
+
 def _read_valid_rows(fields: FieldTable, options: OrderOptions) -> tuple[list[_OrderRow], Counter[str]]:
     """Return the rows of orders that stand, and the number of other rows by reason."""
     validities = VALIDITY_BY_STATUS | dict.fromkeys(map(normalize_status, options.valid_statuses), True)
@@ -153,13 +167,18 @@ def _read_valid_rows(fields: FieldTable, options: OrderOptions) -> tuple[list[_O
     for index, name, values in _sample_unused_columns(fields):
         named_fields = {*fields.indexes, *options.columns}
         statuses = set(map(normalize_status, values))
-        is_status = statuses & {"cancelled", "canceled", "refunded", "completed", "paid"} or (
-            normalize_name(name).endswith(("status", "statut", "estado")) and statuses & validities.keys()
+        is_status = (
+            statuses & {"cancelled", "canceled", "refunded", "completed", "paid"}
+            or (statuses <= validities.keys() and "failed" in statuses)
+            or (statuses & validities.keys() and _STATUS_NAME.search(normalize_name(name)))
         )
         if is_shopify and normalize_name(name) == "name" and "order_id" not in named_fields:
             fields.indexes["order_id"] = index
         elif is_status and named_fields.isdisjoint({"status", "payment_status"}):
             fields.indexes["status"] = index
+    for _, name, values in _sample_unused_columns(fields) if "status" not in fields.indexes else ():
+        if "cancel" in name.lower() and not all(map(_UNSET_VALUE.fullmatch, values)):
+            _require_field(fields, options, "cancelled_at", name, "cancellations")
     ignored_counts: Counter[str] = Counter()
     own_fields = list(fields.column_names)[2 + len(_VALIDITY_COLUMNS) :]
 
@@ -173,6 +192,11 @@ def _read_valid_rows(fields: FieldTable, options: OrderOptions) -> tuple[list[_O
         return is_valid
 
     @cache
+    def is_void(fulfillment_status: str, *flags: str) -> bool:
+        is_set = not all(map(_UNSET_VALUE.fullmatch, flags))
+        return is_set or validities.get(normalize_status(fulfillment_status)) is False
+
+    @cache
     def is_purchase(event: str, quantity: str) -> bool:
         """A return has a negative quantity."""
         if not _QUANTITY.fullmatch(number := unicodedata.normalize("NFKC", quantity or "1")):
@@ -180,11 +204,12 @@ def _read_valid_rows(fields: FieldTable, options: OrderOptions) -> tuple[list[_O
         return bool(_POSITIVE_QUANTITY.match(number)) and normalize_name(event) in ("", *PURCHASE_EVENTS)
 
     def convert_row(line_number: int, row: Row) -> _OrderRow | None:
-        buyer, order_id, event, quantity, status, payment_status, cancelled_at, *cells = map(clean_cell, row)
+        buyer, order_id, event, quantity, status, payment_status, *cells = map(clean_cell, row)
+        fulfillment_status, cancelled_at, is_test, *cells = cells
         if not is_purchase(event, quantity):
             ignored_counts["are returns or other events"] += 1
             return None
-        is_cancelled = bool(cancelled_at.strip("0-: "))
+        is_cancelled = is_void(fulfillment_status, cancelled_at, is_test)
         is_valid = parse_status(status) and parse_status(payment_status) and not is_cancelled
         return _OrderRow(
             line_number,

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from datetime import tzinfo
 from pathlib import Path
 from typing import TypeVar
+from uuid import UUID
 
 from splitrank.protocol.digests import normalize_text
 from splitrank.tables.columns import ColumnNames, Row, find_columns, select_columns
@@ -14,7 +15,7 @@ from splitrank.tables.delimited import DEFAULT_ENCODING, Table, TableError, norm
 
 MAX_LINE_COUNT = 50_000_000
 _MISSING_VALUES = frozenset({"", "null", "none", "nan", "na", "n/a", "#n/a", "\\n", "-", "(not set)"})
-_GUEST_NAMES = frozenset({"0", "-1", "guest", "anonymous", "undefined", "unknown"})
+_GUEST_NAMES = frozenset({"0", "-1", "guest", "gast", "anonymous", "undefined", "unknown", str(UUID(int=0))})
 _SCIENTIFIC_NOTATION = re.compile(r"[0-9][.,][0-9]+E\+[0-9]+")
 
 _Value = TypeVar("_Value")

@@ -17,7 +17,9 @@ _NUMBER = re.compile(r"[0-9]{1,32}(?:[.,][0-9]+)?")
 _DAY_AND_MONTH = re.compile(r"([0-9]{1,2})([-./])([0-9]{1,2})\2[0-9]{2}")
 _TIME_OF_DAY = re.compile(r":|[0-9]T[0-9]|[0-9] ?[AP]M|^[0-9]{9}|^[0-9]{5}[.,]", re.IGNORECASE)
 # dateutil would invert the sign of `GMT+0900`, as POSIX does. JavaScript appends the zone's name.
-_NAMED_OFFSET = re.compile(r"(?:UTC|GMT) ?([-+][0-9:]+)(?: \(.*\))?", re.IGNORECASE)
+_NAMED_OFFSET = re.compile(
+    r"(?:UTC|GMT|(?<=:[0-9]{2} )(?![AP]M)[A-Z]{1,5}) ?([-+][0-9:]+)(?: \(.*\))?", re.IGNORECASE
+)
 _MONTH_COUNT = 12
 _SPREADSHEET_EPOCH = datetime(1899, 12, 30)
 _DAY_SECONDS = 86400.0
