@@ -133,6 +133,13 @@ async def test_sale_price_after_an_ended_sale_starts_a_new_one(tmp_path, stored_
     assert (offer.sale_price, offer.sale_start, offer.sale_end) == ("4.00", None, None)
 
 
+@pytest.mark.parametrize(("currency", "expected"), [("EUR", "4.00"), ("JPY", "")])
+async def test_sale_price_does_not_outlive_its_currency(tmp_path, currency, expected):
+    async with open_catalog(tmp_path, [create_item(0, currency="EUR", sale_price="4.00")]) as catalog:
+        await catalog.writer.apply_changes([parse_upsert("item-0", price="3000", currency=currency)], [])
+        assert (await catalog.get_served_items())["item-0"].offer.sale_price == expected
+
+
 async def test_unavailable_item_is_hidden_in_every_region_that_the_upsert_does_not_exempt(tmp_path):
     offers = (Offer("DE", "9.00", available=True), Offer("FR", available=True), Offer("IT", available=False))
     async with open_catalog(tmp_path, [create_item(0, offers=offers)]) as catalog:

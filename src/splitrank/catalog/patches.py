@@ -31,13 +31,17 @@ Upsert = CatalogItem | ItemPatch  # A CatalogItem replaces every field.
 def complete_patch(item: CatalogItem, patch: ItemPatch, unix_time: float) -> ItemPatch:
     """Make `patch` also clear the stored values of `item` that would cancel its effect.
 
-    Those are an ended sale, for a new `sale_price`, and regional availability, for `available: false`.
+    Those are an ended sale, for a new `sale_price`; any sale, for a `price` in another currency; and regional
+    availability, for `available: false`.
     """
 
     def has_ended(sale: CatalogItem | Offer) -> bool:
         return sale.sale_end is not None and sale.sale_end <= unix_time
 
     def renew_sale(sale: CatalogItem | Offer, values: Mapping[str, Any]) -> Mapping[str, Any]:
+        currency = sale.currency or item.currency
+        if values.get("price") and currency and (values.get("currency") or currency) != currency:
+            values = {"sale_price": None, **values}
         return {**_NO_SALE_PERIOD, **values} if values.get("sale_price") and has_ended(sale) else values
 
     values = renew_sale(item, patch.values)

@@ -26,6 +26,7 @@ PLAIN_ITEMS = [
         PLAIN,
         "\N{BYTE ORDER MARK}" + PLAIN.replace("\n", "\r\n"),
         PLAIN.replace("\n", "\r"),
+        PLAIN.replace("NA,,,,", "NA,NULL,\\N,NULL,NULL"),
         "```csv\n" + PLAIN + "Total,,,,129.99\n```\n",
         "Products, spring export\n\n" + PLAIN + ",,,,\n  \n",
         PLAIN.replace("NA,,,,", "item_id,title,category,brand,price\nNA"),

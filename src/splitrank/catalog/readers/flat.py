@@ -81,6 +81,7 @@ COLUMN_NAMES: ColumnNames = {
 
 _STATE_INDEX = list(COLUMN_NAMES).index("published")
 STATE_FIELDS = list(COLUMN_NAMES)[_STATE_INDEX:]
+_DATABASE_NULLS = frozenset({"NULL", "\\N"})
 _STATUS_CODE = re.compile(r"0*([2-9]|[1-9][0-9]+)([.,]0+)?")
 _DIGITAL_SOURCE_TYPE = re.compile(r'^\s*"?(default|trained_algorithmic_media)?"?:', re.IGNORECASE)
 
@@ -102,6 +103,8 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         return _find_exclusion(cells, context)
 
     def convert_row(line_number: int, row: Row) -> list[Listing]:
+        if not _DATABASE_NULLS.isdisjoint(row):
+            row = tuple("" if cell in _DATABASE_NULLS else cell for cell in row)
         (
             item_id, variant_id, group_id, title, structured_title, category, subcategory, taxonomy_category,
             brand, price, compare_at_price, currency, sale_price, on_sale, sale_period, sale_start, sale_end,
