@@ -7,7 +7,6 @@ from dataclasses import dataclass, field
 from datetime import tzinfo
 from pathlib import Path
 from typing import TypeVar
-from uuid import UUID
 
 from splitrank.protocol.digests import normalize_text
 from splitrank.tables.columns import ColumnNames, Row, find_columns, select_columns
@@ -15,7 +14,8 @@ from splitrank.tables.delimited import DEFAULT_ENCODING, Table, TableError, norm
 
 MAX_LINE_COUNT = 50_000_000
 _MISSING_VALUES = frozenset({"", "null", "none", "nan", "na", "n/a", "#n/a", "\\n", "-", "(not set)"})
-_GUEST_NAMES = frozenset({"0", "-1", "guest", "gast", "anonymous", "undefined", "unknown", str(UUID(int=0))})
+_NIL_UUID = "00000000-0000-0000-0000-000000000000"
+_GUEST_NAMES = frozenset({"0", "-1", "guest", "gast", "anonymous", "undefined", "unknown", _NIL_UUID})
 _SCIENTIFIC_NOTATION = re.compile(r"[0-9][.,][0-9]+E\+[0-9]+")
 
 _Value = TypeVar("_Value")

@@ -20,13 +20,16 @@ PLAIN_ITEMS = [
 ]
 
 
+def test_database_nulls_are_empty_cells(read_text):
+    assert read_text(PLAIN.replace("NA,,,,", "NA,NULL,\\N,NULL,NULL")).items == PLAIN_ITEMS
+
+
 @pytest.mark.parametrize(
     "content",
     [
         PLAIN,
         "\N{BYTE ORDER MARK}" + PLAIN.replace("\n", "\r\n"),
         PLAIN.replace("\n", "\r"),
-        PLAIN.replace("NA,,,,", "NA,NULL,\\N,NULL,NULL"),
         "```csv\n" + PLAIN + "Total,,,,129.99\n```\n",
         "Products, spring export\n\n" + PLAIN + ",,,,\n  \n",
         PLAIN.replace("NA,,,,", "item_id,title,category,brand,price\nNA"),
