@@ -30,6 +30,10 @@ lease that deletes its garbage. I filled a real 0.1.0 cluster (16 MiB) with one 
 The later migration to catalog format 4 broke this: it waited for space under the rebuild lease, which protected the garbage.
 A rebuild now protects only blobs that appeared after it began. The first removal, migration included, takes 38 s.
 
+A test once saw a file of 1.30 times its quota. A compaction copies each page that loses a revision, with the catalog chunks on it,
+before it frees the page, so the file can double at once. With a quota of 100 MiB that was 72% full, etcd then refused every write.
+The margin is therefore the whole quota, up to 512 MiB.
+
 ## Defragmentation
 
 I had planned to move the leadership away first. That is needless: a member that rewrites its file still replicates and votes.

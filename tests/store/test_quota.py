@@ -1,14 +1,17 @@
 """Bulk writers cannot exhaust the quota, and space returns without an operator."""
 
+import asyncio
 import contextlib
 import itertools
 import os
 
 import pytest
+from aetcd import rpc
 
 from fixtures.etcd import EtcdCluster
 from fixtures.waiting import wait_until
 from splitrank.store import quota
+from splitrank.store.etcd_maintenance import SpaceMaintainer
 from splitrank.store.interface import StoreUnavailableError, get_prefix_range
 from splitrank.store.quota import StoreFullError, allow_reserved_space, wait_for_space
 from splitrank.store.sqlite import SqliteStore
@@ -108,3 +111,18 @@ async def test_group_that_an_earlier_release_left_with_an_alarm_recovers(tmp_pat
         await wait_until(publish_version)
         assert await store.get_value("bulk/0000") == bytes(CHUNK_BYTES)
         await delete_and_wait_for_shrinking(store)
+
+
+async def test_compaction_that_doubles_the_file_stops_no_write(tmp_path, monkeypatch):
+    """etcd copies each page that loses a revision, with the large values on it, before it frees the page."""
+    monkeypatch.setattr(SpaceMaintainer, "maintain_space", lambda _: asyncio.sleep(0))
+    settings = {"store": {"quota_bytes": 100 << 20}}
+    async with EtcdCluster(tmp_path, node_count=1, settings=settings) as cluster:
+        store = cluster.stores.control
+        for index in range(4 * 72):
+            await store.commit(expected={}, puts={str(index): bytes(1 << 18), "heartbeat": b""})
+        (member,) = store.client.members
+        revision = (await member.get_status()).header.revision
+        await member.kv.Compact(rpc.CompactionRequest(revision=revision, physical=True))
+        assert await store.get_file_size_fraction() > 1.4
+        assert await store.commit(expected={}, puts={"heartbeat": b""})

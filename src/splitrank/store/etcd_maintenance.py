@@ -16,6 +16,7 @@ from splitrank.store.quota import RESERVED_QUOTA_SHARE, UPLOAD_QUOTA_SHARE, URGE
 MAINTENANCE_INTERVAL_SECONDS = 2.0
 COMPACTION_INTERVAL_SECONDS = 60.0
 _COMPACTION_GROWTH_SHARE = 0.02  # Of the quota. This much growth makes a compaction due at once.
+_MAX_COMPACTION_COPY_BYTES = 512 << 20  # A transaction covers 1,000 revisions, and few exceed 512 KiB.
 _DEFRAGMENTATION_TIMEOUT_SECONDS = 600.0
 
 _logger = logging.getLogger(__name__)
@@ -24,9 +25,10 @@ _logger = logging.getLogger(__name__)
 def get_backend_limit(quota_bytes: int) -> int:
     """Return the file size at which a supervised etcd refuses every write.
 
-    The margin absorbs fragmentation, and lets a group that release 0.1.0 filled delete its garbage.
+    The margin absorbs fragmentation, and lets a group that release 0.1.0 filled delete its garbage. It also
+    holds the pages that one transaction of a compaction copies, which can be all those in use.
     """
-    return quota_bytes + max(quota_bytes // 4, 32 << 20)
+    return quota_bytes + max(quota_bytes // 4, min(quota_bytes, _MAX_COMPACTION_COPY_BYTES), 32 << 20)
 
 
 def _is_defragmentation_due(status: Any, quota_bytes: int) -> bool:
