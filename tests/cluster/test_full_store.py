@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fixtures.cluster import create_items, run_cluster
+from fixtures.waiting import wait_until
 from splitrank.catalog import maintenance
 from splitrank.catalog.blobs import BlobStore
 from splitrank.catalog.head import REBUILD_LEASE_KEY
@@ -43,7 +44,13 @@ async def test_changes_and_an_oversized_import_stop_no_urgent_command(tmp_path, 
                 await operator.apply_catalog_changes(removed_item_ids=[items.pop().item_id])
         status = await operator.get_status()
         assert status.catalog.item_count == len(items) < 2000
-        assert status.store_usage_fractions[0] < 1.25
+
+        async def is_within_quota():
+            """A compaction can double etcd's file, until the defragmentation that follows it."""
+            (usage_fraction,) = (await operator.get_status()).store_usage_fractions
+            return usage_fraction and usage_fraction < 1
+
+        await wait_until(is_within_quota)
 
 
 async def test_running_rebuild_protects_its_own_blobs_and_not_abandoned_ones(tmp_path, monkeypatch):

@@ -4,6 +4,7 @@ import contextlib
 import shutil
 from collections import Counter
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -103,11 +104,20 @@ async def test_external_etcd_is_used_and_requires_its_own_certificates(tmp_path)
 
 
 @pytest.mark.slow
-async def test_client_leaves_a_silent_member_and_reports_a_missing_quorum(tmp_path):
+async def test_client_leaves_a_silent_member_and_reports_a_missing_quorum(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.store.etcd_client._FAILBACK_INTERVAL_SECONDS", 3600)
     async with EtcdCluster(tmp_path) as cluster:
         store = cluster.stores.control
         assert await store.commit(expected={"head": None}, puts={"head": b"1"})
-        cluster.list_processes(0)[0].suspend()
+        # After a slow answer, the client may already have moved from the first member.
+        (process,) = cluster.list_processes(store.client.members.index(store.client.get_responsive_member()))
+        process.suspend()
+        # Its threads answer requests until one of them has been scheduled to take the signal.
+        await wait_until(
+            lambda: all(
+                psutil.Process(each.id).status() == psutil.STATUS_STOPPED for each in process.threads()
+            )
+        )
         with pytest.raises(StoreUnavailableError, match="outcome of a commit is unknown"):
             await store.commit(expected={"head": b"1"}, puts={"head": b"lost"})
 
@@ -116,7 +126,7 @@ async def test_client_leaves_a_silent_member_and_reports_a_missing_quorum(tmp_pa
                 return await store.commit(expected={}, puts={"head": b"2"})
 
         await wait_until(commit_once)
-        cluster.list_processes(0)[0].resume()  # It now forwards the commit that it had received.
+        process.resume()  # It now forwards the commit that it had received.
         await cluster.wait_until_healthy()
         assert await store.get_value("head") == b"2"
         await cluster.kill(1, 2)
