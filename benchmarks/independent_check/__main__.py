@@ -5,6 +5,7 @@ python -m benchmarks.independent_check [--nodes 1 3 5] [--seed 1] [--release bui
 
 import argparse
 import asyncio
+import gc
 import logging
 import pickle
 import re
@@ -194,6 +195,7 @@ async def record_history(directory, node_count, seed, fault_pattern, client_coun
 
 def report_failures(history):
     """Print each check's result. Return its first violations, or else the undetected planted ones."""
+    gc.freeze()  # Otherwise each full collection traverses the millions of objects in `history`.
     evidence = Evidence(history)
     statuses = Counter(status for outcomes in evidence.outcomes.values() for status, _ in outcomes)
     acceptances = Counter(

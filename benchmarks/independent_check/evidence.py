@@ -12,29 +12,50 @@ from benchmarks.independent_check.library_checks import CatalogModel
 class Evidence:
     def __init__(self, history):
         self.history = history
-        self.syncs = [each for each in history.syncs if each.response]
-        self.manifests = {  # As read after the last fault.
+
+    @cached_property
+    def syncs(self):
+        return [each for each in self.history.syncs if each.response]
+
+    @cached_property
+    def manifests(self):
+        """By version, as read after the last fault."""
+        return {
             each.response.model.version: each.response
-            for each in history.manifest_reads
-            if each.response and each.start >= history.drain_time
+            for each in self.history.manifest_reads
+            if each.response and each.start >= self.history.drain_time
         }
-        models = [each.response.model for each in (*self.syncs, *history.manifest_reads) if each.response]
-        self.models = {each.version: each for each in models if each}  # Lost versions too.
-        self.attempts = defaultdict(list)
-        for exchange in history.uploads:
-            self.attempts[exchange.request].append(exchange)
-        self.receipts = {
+
+    @cached_property
+    def models(self):
+        """By version, including lost ones."""
+        responses = (each.response for each in (*self.syncs, *self.history.manifest_reads))
+        return {each.model.version: each.model for each in responses if each and each.model}
+
+    @cached_property
+    def attempts(self):
+        attempts = defaultdict(list)
+        for exchange in self.history.uploads:
+            attempts[exchange.request].append(exchange)
+        return attempts
+
+    @cached_property
+    def receipts(self):
+        return {
             upload: receipts
             for upload, attempts in self.attempts.items()
             if (receipts := {each.response[1] for each in attempts if each.response})
         }
-        self.outcomes_by_receipt = defaultdict(set)
+
+    @cached_property
+    def outcomes(self):
+        outcomes_by_receipt = defaultdict(set)
         for sync in self.syncs:
             for receipt, (status, version) in zip(sync.request.receipts, sync.response.outcomes, strict=True):
-                if status != wire.PENDING and not history.is_version_lost(version):
-                    self.outcomes_by_receipt[sync.request.token, receipt].add((status, version))
-        self.outcomes = {
-            upload: set().union(*(self.outcomes_by_receipt[upload.token, receipt] for receipt in receipts))
+                if status != wire.PENDING and not self.history.is_version_lost(version):
+                    outcomes_by_receipt[sync.request.token, receipt].add((status, version))
+        return {
+            upload: set().union(*(outcomes_by_receipt[upload.token, receipt] for receipt in receipts))
             for upload, receipts in self.receipts.items()
         }
 

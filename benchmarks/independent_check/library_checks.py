@@ -4,7 +4,8 @@ import math
 from bisect import bisect_right
 from collections import Counter, defaultdict, namedtuple
 from functools import cache
-from itertools import product
+from itertools import accumulate, chain, product
+from operator import itemgetter
 
 from benchmarks.independent_check import wire
 
@@ -19,24 +20,37 @@ DEFAULT_VALUES = {
 _MIN_RESTORED_REVISION = 1_000_000  # A restore raises the revision far above the number of changes in a run.
 
 # The write took effect at a revision from `first` to `last`, or never unless `is_confirmed`.
-_Write = namedtuple("Write", "first last is_confirmed values")
+_Write = namedtuple("Write", "first last is_confirmed value")
+
+
+def _list_periods(writes):
+    """Return each (value, start, end) for which a field may have that value from revision `start` to `end`.
+
+    A value ends when a confirmed write that certainly followed it has certainly taken effect.
+    """
+    confirmed = [each for each in writes if each.is_confirmed]
+    firsts = [each.first for each in confirmed]
+    ends = list(accumulate((each.last for each in reversed(confirmed)), min, initial=math.inf))[::-1]
+    periods = defaultdict(list)
+    for first, last, _, value in writes:
+        end, earlier = ends[bisect_right(firsts, last)], periods[value]
+        if earlier and first <= earlier[-1][2]:
+            _, first, earlier_end = earlier.pop()
+            end = max(end, earlier_end)
+        earlier.append((value, first, end))
+    return list(chain(*periods.values()))
 
 
 class CatalogModel:
     """The values that each field of each item may have at a revision, given the operator's writes."""
 
     def __init__(self, history):
-        self._writes = defaultdict(lambda: [_Write(-1, -1, True, DEFAULT_VALUES)])
-        for is_restored in {False, bool(history.restore)}:
-            for *bounds, values in self._list_writes(history, is_restored):
-                for item_id, fields in values.items():
-                    self._writes[is_restored, item_id].append(_Write(*bounds, fields))
-        self._boundaries = {
-            key: sorted({revision for write in writes for revision in write[:2]})
-            for key, writes in self._writes.items()
+        self._writes = {
+            is_restored: sorted(self._list_writes(history, is_restored), key=itemgetter(0))
+            for is_restored in {False, bool(history.restore)}
         }
-        self._compare_item = cache(self._compare_item)
-        self._list_values = cache(self._list_values)
+        for name in ("_get_writes", "_get_periods", "_list_boundaries", "_compare_item"):
+            setattr(self, name, cache(getattr(self, name)))
 
     @staticmethod
     def _list_writes(history, is_restored):
@@ -56,15 +70,37 @@ class CatalogModel:
                 is_confirmed &= write.end < history.restore.backup_start
             yield min(first, last), last, is_confirmed, write.values
 
-    def _list_values(self, key, revision, detail_revision, has_lag):
-        values = {}
-        for name in DEFAULT_VALUES:
-            writes = [each for each in self._writes[key] if each.first <= revision and name in each.values]
-            floor = max(each.first for each in writes if each.is_confirmed and each.last <= revision)
-            if name in _DETAIL_NAMES and has_lag and any(each.last > detail_revision for each in writes):
-                floor = -1  # A column that changed within `detail_lag` may have any earlier value.
-            values[name] = {each.values[name] for each in writes if each.last >= floor}
-        return values
+    def _get_writes(self, key):
+        """Return the writes of each field in the order of `first`."""
+        is_restored, item_id = key
+        writes = {name: [_Write(-1, -1, True, value)] for name, value in DEFAULT_VALUES.items()}
+        for first, last, is_confirmed, values in self._writes.get(is_restored, ()):
+            if item_id in values:
+                for name, value in values[item_id].items():
+                    writes[name].append(_Write(first, last, is_confirmed, value))
+        return writes
+
+    def _get_periods(self, key):
+        return {name: _list_periods(writes) for name, writes in self._get_writes(key).items()}
+
+    def _list_boundaries(self, key):
+        return sorted({each for _, *bounds in chain(*self._get_periods(key).values()) for each in bounds})
+
+    def _list_values(self, key, name, revision, detail_lag=0):
+        """A column that changed within `detail_lag` may have any earlier value."""
+        may_lag = (
+            detail_lag
+            and name in _DETAIL_NAMES
+            and any(
+                each.first <= revision < each.last + detail_lag
+                for each in reversed(self._get_writes(key)[name])
+            )
+        )
+        periods = self._get_periods(key)[name]
+        return {value for value, start, end in periods if start <= revision and (may_lag or revision < end)}
+
+    def _get_values(self, key, revision, detail_lag=0):
+        return {name: self._list_values(key, name, revision, detail_lag) for name in DEFAULT_VALUES}
 
     @staticmethod
     def _list_availabilities(values, region):
@@ -75,8 +111,8 @@ class CatalogModel:
             )
         }
 
-    def _compare_item(self, key, revisions, region, display, offer):
-        values = self._list_values(key, *revisions)
+    def _compare_item(self, key, revision, detail_lag, region, display, offer):
+        values = self._get_values(key, revision, detail_lag)
         offers = {
             (german_price, "", 0) if german_price and region == "DE" else (price, *sale)
             for price, sale, german_price in product(values["price"], values["sale"], values["german_price"])
@@ -90,32 +126,27 @@ class CatalogModel:
                 return f"has the {name} {getattr(display, name)!r} instead of {values[name]}"
         return ""
 
-    def _locate_item(self, item, revision, detail_lag):
-        """Return the item's key, and arguments of `_list_values` that equivalent revisions share."""
-        key = revision >= _MIN_RESTORED_REVISION, item.display.item_id
-        boundaries = self._boundaries.get(key, [-1])
-        revisions = (boundaries[bisect_right(boundaries, revision - lag) - 1] for lag in (0, detail_lag))
-        return key, (*revisions, detail_lag > 0)
-
     def may_have_old_title(self, item, revision, detail_lag):
-        key, revisions = self._locate_item(item, revision, detail_lag)
-        return len(self._list_values(key, *revisions)["title"]) > 1
+        key = revision >= _MIN_RESTORED_REVISION, item.display.item_id
+        return len(self._list_values(key, "title", revision, detail_lag)) > 1
 
     def list_differences(self, items, region, revision, detail_lag):
         """Yield an error for each of `items` that may not be shown as it is. A sale's end may be None."""
         for item in items:
-            offer = (item.price, item.sale_price, item.sale_period[1])[: 3 - (item.sale_period[1] is None)]
-            if error := self._compare_item(
-                *self._locate_item(item, revision, detail_lag), region, item.display, offer
+            key, sale_end = (revision >= _MIN_RESTORED_REVISION, item.display.item_id), item.sale_period[1]
+            shown = region, item.display, (item.price, item.sale_price, sale_end)[: 3 - (sale_end is None)]
+            boundaries = self._list_boundaries(key)  # Without a lag, the result changes only at these.
+            if self._compare_item(key, boundaries[bisect_right(boundaries, revision) - 1], 0, *shown) and (
+                error := self._compare_item(key, revision, detail_lag, *shown)
             ):
                 yield f"{item.display.item_id} {error} in region {region!r} at revision {revision}"
 
     def list_available_ids(self, region, revision):
+        is_restored = revision >= _MIN_RESTORED_REVISION
         return {
-            key[1]
-            for key in self._writes
-            if key[0] == (revision >= _MIN_RESTORED_REVISION)
-            and self._list_availabilities(self._list_values(key, revision, revision, False), region) == {True}
+            item_id
+            for item_id in set().union(*(values for *_, values in self._writes.get(is_restored, ())))
+            if self._list_availabilities(self._get_values((is_restored, item_id), revision), region) == {True}
         }
 
 
