@@ -5,12 +5,13 @@ from itertools import product
 
 import pytest
 
-from benchmarks.independent_check.__main__ import record_history, report_failures
+from benchmarks.independent_check.__main__ import record_history
 from benchmarks.independent_check.apps import SDK_NAMES
 from benchmarks.independent_check.hostile_server.__main__ import find_violations
 from benchmarks.independent_check.hostile_server.attack_runs import find_attack_violations
 from benchmarks.independent_check.hostile_server.attacks import ATTACKS
 from benchmarks.independent_check.hostile_server.scenarios import SCENARIOS
+from benchmarks.independent_check.report import report_failures
 
 pytestmark = pytest.mark.slow
 

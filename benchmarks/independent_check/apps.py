@@ -1,7 +1,4 @@
-"""Apps in their own processes, whose SDKs reach the gateways by their own transports.
-
-They have no consent, because the harness could not record their uploads.
-"""
+"""Apps in their own processes, whose SDKs reach the gateways by their own transports."""
 
 import asyncio
 import contextlib
@@ -9,18 +6,27 @@ import json
 import os
 import shutil
 import sys
+import tempfile
 import time
 from pathlib import Path
 
 from benchmarks.independent_check import wire
-from benchmarks.independent_check.history import Display
+from benchmarks.independent_check.history import Display, Exchange
 
+_TYPESCRIPT_APP = Path(__file__).with_name("typescript_app.mjs")
 COMMANDS = {
     "python": (sys.executable, "-P", Path(__file__).with_name("python_app.py")),
-    "typescript": ("node", Path(__file__).with_name("typescript_app.mjs")),
+    "typescript": ("node", "--no-experimental-websocket", _TYPESCRIPT_APP),
+    "typescript-websocket": ("node", "--experimental-websocket", _TYPESCRIPT_APP),
 }
 SDK_NAMES = [name for name, command in COMMANDS.items() if shutil.which(command[0])]
 _TIMEOUT_SECONDS = 90
+_DAILY_EPSILON = 100_000  # An app's clock runs in real time, so its budget must last for a whole run.
+
+
+def create_environment(source_directory):
+    """Return the variables with which a Python process imports the release in `source_directory`."""
+    return {"PYTHONPATH": f"{source_directory}/src:{source_directory}/sdk/python"}
 
 
 @contextlib.asynccontextmanager
@@ -36,7 +42,7 @@ async def start_app(sdk_name, options, command_prefix=(), source_directory=wire.
         stdin=asyncio.subprocess.PIPE,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.DEVNULL,
-        env=os.environ | {"PYTHONPATH": f"{source_directory}/src:{source_directory}/sdk/python"},
+        env=os.environ | create_environment(source_directory),
     )
     try:
         yield call_app
@@ -46,49 +52,82 @@ async def start_app(sdk_name, options, command_prefix=(), source_directory=wire.
         await asyncio.wait_for(process.wait(), _TIMEOUT_SECONDS)
 
 
-async def run_app(recorder, name, region, start, options, is_stopping):
-    """The app gets a new list of gateways, as recovery.md says, but only once none of its own exists."""
-    lineage = 0
-    while not await _record_tiles(recorder, name, region, start, options, lineage, is_stopping):
-        lineage += 1
+class App:
+    """Records the tiles and uploads of an app that `start` launches with a list of gateways."""
 
+    def __init__(self, recorder, name, token, region, start):
+        self._recorder, self._name, self._region, self._start = recorder, name, region, start
+        self._history, self._token = recorder.history, wire.decode_token(token)
+        self._lineage = self._revision = 0
+        self._queued, self._receipts = {}, {}  # By upload identifier.
 
-async def _record_tiles(recorder, name, region, start, options, lineage, is_stopping):
-    """Return True once the faults have ended and the app has caught up with the catalog, or has stalled."""
-    history, revision, urls = recorder.history, 0, recorder.urls
-    async with start([urls, *options]) as call_app:
-        while not is_stopping.is_set() or revision < max(
-            each.revision or 0 for each in history.catalog_writes
-        ):
-            if set(urls).isdisjoint(recorder.urls):
-                return False
-            if is_stopping.is_set() and time.time() > history.drain_time + _TIMEOUT_SECONDS:
-                history.stalls.append(f"{name} stays at catalog revision {revision}")
-                return True
+    def _record_event(self, event_time, kind, upload_id, *values):
+        """The SDK reports only the last attempt of an upload, so an earlier one may have had no response."""
+        if kind == "queued":
+            upload = wire.UploadRequest(
+                self._token, bytes.fromhex(upload_id), *values[:2], bytes.fromhex(values[2])
+            )
+            self._queued[upload_id] = Exchange(
+                self._name, event_time, event_time, upload, "no_response", None
+            )
+            self._history.uploads.append(self._queued[upload_id])
+        elif kind == "outcome":
+            self._history.app_outcomes.append((self._name, self._token, self._receipts[upload_id], *values))
+        elif kind == "refused":
+            self._recorder.record_upload(self._queued.pop(upload_id)._replace(end=event_time, code=values[0]))
+        else:
+            self._receipts[upload_id] = receipt = bytes.fromhex(values[0])
+            attempt, response = self._queued.pop(upload_id), (bytes.fromhex(upload_id), receipt)
+            self._recorder.record_upload(attempt._replace(end=event_time, code="ok", response=response))
+
+    def _record_tiles(self, version, revision, detail_lag, is_reranked, tag, tiles):
+        self._revision = revision
+        items = [
+            wire.Item((), wire.Display(*display), price=price, sale_price=sale_price, sale_period=(0, None))
+            for *display, price, sale_price in tiles
+        ]
+        ranking = self._name, self._lineage, False, version, is_reranked, bytes.fromhex(tag)
+        self._history.displays.append(Display(*ranking, self._region, revision, detail_lag, items))
+
+    async def _run_sessions(self, call_app, urls, is_stopping):
+        """Return True once the faults have ended and the app has caught up, or has stalled."""
+        history = self._history
+        while True:
             for command in ("start_session", "request_sync"):
                 await call_app(command)
-            await asyncio.sleep(recorder.random.uniform(1, 8))
+            await asyncio.sleep(self._recorder.random.uniform(1, 8))
             if feed := await call_app("list_tiles"):
-                version, revision, detail_lag, is_reranked, tag, tiles = feed
-                items = [
-                    wire.Item(
-                        (), wire.Display(*display), price=price, sale_price=sale_price, sale_period=(0, None)
-                    )
-                    for *display, price, sale_price in tiles
-                ]
-                history.displays.append(
-                    Display(
-                        name,
-                        lineage,
-                        False,
-                        version,
-                        is_reranked,
-                        bytes.fromhex(tag),
-                        region,
-                        revision,
-                        detail_lag,
-                        items,
-                    )
+                self._record_tiles(*feed)
+            for event in await call_app("pop_events"):
+                self._record_event(*event)
+            if set(urls).isdisjoint(self._recorder.urls):
+                return False
+            if not is_stopping.is_set():
+                await call_app("end_session")
+            elif not self._queued and self._revision >= max(
+                each.revision or 0 for each in history.catalog_writes
+            ):
+                return True
+            elif time.time() > history.drain_time + _TIMEOUT_SECONDS:
+                history.stalls.append(
+                    f"{self._name} stays at revision {self._revision} with {len(self._queued)} queued uploads"
                 )
-            await call_app("end_session")
-    return True
+                return True
+
+    async def run(self, is_stopping):
+        """It is reinstalled with new gateways, as recovery.md says, but only once none of its own exists."""
+        is_finished = False
+        while not is_finished:
+            async with self._start(urls := self._recorder.urls) as call_app:
+                is_finished = await self._run_sessions(call_app, urls, is_stopping)
+            self._lineage += 1
+            while self._queued:
+                await self._recorder.resolve_upload(self._name, self._queued.popitem()[1].request)
+
+
+def create_app(recorder, name, token, region, sdk_name, source_directory, directory):
+    def start(urls):
+        options = [urls, token, tempfile.mkdtemp(prefix=f"{name}-", dir=directory), True, _DAILY_EPSILON]
+        return start_app(sdk_name, options, source_directory=source_directory)
+
+    return App(recorder, name, token, region, start)

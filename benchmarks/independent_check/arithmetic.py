@@ -12,7 +12,8 @@ import numpy as np
 
 from benchmarks.independent_check.wire import get_device_id
 
-_WEIGHT_COUNT = 171
+_LINEAR_COUNT = 171
+LINEAR_BYTES = 4 * _LINEAR_COUNT
 _QUANTILES = np.array([round(32 * NormalDist().inv_cdf((byte + 0.5) / 256)) for byte in range(256)])
 _EXPECTED_MAXIMA = [None, 0.7979, 1.1284, 1.4647, 1.7834, 2.0772, 2.3471, 2.5961, 2.8276]
 _VECTOR_INDEXES = [8, 20, 21, 22, 32, 33]
@@ -25,8 +26,8 @@ _MODEL_PAGE = Path(__file__).parents[2] / "docs" / "contributor/model.md"
 def _read_feature_table():
     """Return the priors and the weights' lower and upper bounds, as the manual states them."""
     prior, bounds = (
-        np.zeros(_WEIGHT_COUNT),
-        {">=": np.full(_WEIGHT_COUNT, -64.0), "<=": np.full(_WEIGHT_COUNT, 64.0)},
+        np.zeros(_LINEAR_COUNT),
+        {">=": np.full(_LINEAR_COUNT, -64.0), "<=": np.full(_LINEAR_COUNT, 64.0)},
     )
     row_pattern = r"^\| (\d+)-?(\d*) \|.*\| ([-\d., ]+?)(?: each)? \|([^|]*)\|$"
     for first, last, values, limits in re.findall(row_pattern, _MODEL_PAGE.read_text(), re.MULTILINE):
@@ -43,6 +44,15 @@ def _read_feature_table():
 _PRIOR, _LOWER_BOUNDS, _UPPER_BOUNDS = _read_feature_table()
 
 
+@cache
+def _get_priors(dimensions):
+    """A network of release 0.2.0 follows the linear weights: 12 inputs of each unit, and then the outputs."""
+    unit_count, anchor_count, skip_count, _ = dimensions or (0, 0, 0, 0)
+    streams = [hashlib.shake_128(b"splitrank unit" + bytes([unit])).digest(12) for unit in range(unit_count)]
+    inputs = [(byte - 127.5) / 192 for byte in b"".join(streams)]
+    return np.array([*_PRIOR, *inputs, *[0] * (anchor_count + skip_count) * unit_count], "<f4")
+
+
 def compute_initial_weights():
     return np.array([_FIRST_VERSION_WEIGHTS.get(*each) for each in enumerate(_PRIOR)], "<f4").tobytes()
 
@@ -51,7 +61,8 @@ def _compute_codeword(upload, model):
     row, is_negated = divmod(upload.payload[0], 2)
     seed = b"splitrank codebook 1" + struct.pack("<I", upload.base_version) + get_device_id(upload.token)
     stream = hashlib.shake_128(seed + bytes([row])).digest(len(model.weights) // 4)
-    return _QUANTILES[list(stream)] * (-1 if is_negated else 1)
+    factor = 31 if any(model.dimensions[3:]) and get_device_id(upload.token)[0] % 4 == 0 else 1
+    return _QUANTILES[list(stream)] * (-factor if is_negated else factor)
 
 
 def _compute_scale(privacy):
@@ -71,10 +82,13 @@ def move_to_feature_space(model, feature_space):
 
 def compute_weights(manifest, manifests, deltas):
     """Return the training weights and optimizer state that `manifest` must have if it counted `deltas`."""
+    priors = _get_priors(manifest.model.dimensions)
     if manifest.kind == "initial":
-        return compute_initial_weights(), b""
-    if manifest.kind == "rollback":
-        return manifests[manifest.source_version].model.weights, b""
+        has_gate = manifest.training_state.validation.validated_version
+        return compute_initial_weights() if has_gate else priors.tobytes(), b""
+    if manifest.kind in ("rollback", "shape"):  # Only the linear model precedes a network.
+        source = manifests[manifest.source_version or manifest.parent_version].model
+        return source.weights[:LINEAR_BYTES] + priors[_LINEAR_COUNT:].tobytes(), b""
     parent = manifests[manifest.parent_version]
     state = parent.training_state
     weights = np.frombuffer(state.weights, "<f4").astype(np.float64)
@@ -85,26 +99,30 @@ def compute_weights(manifest, manifests, deltas):
     if not deltas:
         return state.weights, state.optimizer_state
     learning_rate, weight_decay, buffer_size, annealing_rate, max_divisor = manifest.update_rule[:5]
-    lag_tolerance, max_step_size, _, validated_decay = manifest.update_rule[5:]
+    lag_tolerance, *max_step_sizes, validated_decay = manifest.update_rule[5:]
     (divisor,) = struct.unpack("<d", state.optimizer_state) if state.optimizer_state else (1.0,)
     total, weighted_count, validated_count = np.zeros(len(weights)), 0.0, 0.0
     for base in sorted({delta.base_version for delta in deltas}, reverse=True):
         model = manifests[base].model
         codewords = [_compute_codeword(each, model) for each in deltas if each.base_version == base]
         discount = min(lag_tolerance * divisor / (1 + manifest.parent_version - base), 1)
-        total += (discount * _compute_scale(model.privacy)) * sum(codewords)
+        scale = _compute_scale(model.privacy) / (8 if any(model.dimensions[3:]) else 1)
+        integer_sum = sum(codewords)[: len(total)]
+        total[: len(integer_sum)] += (discount * scale) * integer_sum
         weighted_count += discount * len(codewords)
         validated_count += discount * sum(each.base_version == base and each.kind == 0 for each in deltas)
     count, step = max(len(deltas), buffer_size), learning_rate * total
-    step -= (weight_decay * weighted_count) * (weights - _PRIOR.astype("<f4"))
+    step -= (weight_decay * weighted_count) * (weights - priors)
     step -= (validated_decay * validated_count) * (weights - np.frombuffer(parent.model.weights, "<f4"))
-    if step.any():
-        size = math.sqrt(math.fsum((step / (count * divisor)) ** 2) / len(step))
-        gains = (
-            max_step_size * weighted_count / len(deltas) / size,
-            weighted_count * divisor / (1000 * max_divisor),
-        )
-        step *= max(min(gains), 1)
-    weights = np.clip(weights + step / (count * divisor), _LOWER_BOUNDS, _UPPER_BOUNDS)
+    for part, limit in zip(np.split(step, [_LINEAR_COUNT]), max_step_sizes, strict=True):
+        if part.any():
+            size = math.sqrt(math.fsum((part / (count * divisor)) ** 2) / len(part))
+            gains = (
+                limit * weighted_count / len(deltas) / size,
+                weighted_count * divisor / (1000 * max_divisor),
+            )
+            part *= max(min(gains), 1)
+    weights = np.clip(weights + step / (count * divisor), -64, 64)
+    weights[:_LINEAR_COUNT] = np.clip(weights[:_LINEAR_COUNT], _LOWER_BOUNDS, _UPPER_BOUNDS)
     divisor = min(divisor + (annealing_rate * weighted_count) / count, max_divisor)
     return weights.astype("<f4").tobytes(), struct.pack("<d", divisor)

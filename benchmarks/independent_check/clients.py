@@ -24,7 +24,6 @@ class Recorder:
             timeout=aiohttp.ClientTimeout(TIMEOUT_SECONDS),
         )
         self._transports = Transports(self.session, history, random)
-        self.unanswered = set()  # Uploads without a final answer.
         self.receipts = {}  # By token.
         self.highest_version = 0
         self.acknowledged, self.published = asyncio.Event(), asyncio.Event()
@@ -32,6 +31,10 @@ class Recorder:
     @property
     def urls(self):
         return self._cluster.gateway_urls
+
+    @property
+    def is_upgraded(self):
+        return not any(node.environment for node in self._cluster.nodes)
 
     async def _send_request(self, path, body, url):
         status, content = await self._transports.send_request(
@@ -71,18 +74,19 @@ class Recorder:
         code, status, body = await self._send_request(wire.UPLOADS_PATH, wire.encode_frame(upload), None)
         if code == "ok":
             acknowledgment = wire.decode_message("UploadResponse", wire.split_frames(body)[0])
-            self.receipts.setdefault(upload.token, {})[acknowledgment[1]] = None
-            self.acknowledged.set()
-        exchange = Exchange(client, start, time.time(), upload, code, acknowledgment)
-        self.history.uploads.append(exchange)
+        self.record_upload(exchange := Exchange(client, start, time.time(), upload, code, acknowledgment))
         return exchange, status, body
+
+    def record_upload(self, exchange):
+        self.history.uploads.append(exchange)
+        if exchange.response:
+            self.receipts.setdefault(exchange.request.token, {})[exchange.response[1]] = None
+            self.acknowledged.set()
 
     async def resolve_upload(self, client, upload):
         """Repeat `upload` until its answer is final."""
-        self.unanswered.add(upload)
         while (await self.send_upload(client, upload))[0].code not in _FINAL_CODES:
             await asyncio.sleep(self.random.uniform(0.2, 1.5))
-        self.unanswered.discard(upload)
 
     async def read_manifest(self, name, url=None):
         start = time.time()
@@ -211,6 +215,7 @@ async def run_client(recorder, name, token, tasks, is_stopping):
             request = create_next_request(request, exchange.response)
         base_version = random.choice(versions) if random.random() < 0.2 else versions[-1]
         kind = 1 if random.random() < 0.25 else random.choice((0, 2))
+        kind *= recorder.is_upgraded
         win_probability = (0.5, 0.97)[base_version // 30 % 2]  # Some trials then accept their candidate.
         payload = bytes([random.random() < win_probability if kind == 1 else random.randrange(16)])
         upload = wire.UploadRequest(token, os.urandom(16), base_version, kind, payload)

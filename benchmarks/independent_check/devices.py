@@ -6,9 +6,11 @@ import importlib
 import sys
 import time
 from dataclasses import replace
+from pathlib import Path
 from unittest import mock
 
 from benchmarks.independent_check import wire
+from benchmarks.independent_check.apps import create_environment
 from benchmarks.independent_check.history import TIME_SCALE, Display, Training
 from splitrank.device.clock import Clock
 from splitrank.device.storage import MemoryStorage
@@ -19,8 +21,11 @@ def import_sdk(source_directory):
     if source_directory == wire.REPOSITORY:
         return importlib.import_module("splitrank.device")
     current = {name: sys.modules.pop(name) for name in list(sys.modules) if name.split(".")[0] == "splitrank"}
-    with mock.patch.object(sys, "path", [f"{source_directory}/src", *sys.path]):
+    import_paths = create_environment(source_directory)["PYTHONPATH"].split(":")
+    with mock.patch.object(sys, "path", [*import_paths, *sys.path]):
         package = importlib.import_module("splitrank.device")
+    if not Path(package.__file__).is_relative_to(source_directory):
+        raise ValueError(f"source_directory {source_directory} has no Python SDK")
     for name in [name for name in sys.modules if name.split(".")[0] == "splitrank"]:
         del sys.modules[name]
     sys.modules.update(current)

@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from collections import defaultdict
 from functools import cached_property
-from itertools import accumulate
+from itertools import accumulate, chain
 
 from benchmarks.independent_check import wire
 from benchmarks.independent_check.library_checks import CatalogModel
@@ -50,10 +50,14 @@ class Evidence:
     @cached_property
     def outcomes(self):
         outcomes_by_receipt = defaultdict(set)
-        for sync in self.syncs:
-            for receipt, (status, version) in zip(sync.request.receipts, sync.response.outcomes, strict=True):
-                if status != wire.PENDING and not self.history.is_version_lost(version):
-                    outcomes_by_receipt[sync.request.token, receipt].add((status, version))
+        reports = (
+            (sync.client, sync.request.token, receipt, *outcome)
+            for sync in self.syncs
+            for receipt, outcome in zip(sync.request.receipts, sync.response.outcomes, strict=True)
+        )
+        for _, token, receipt, status, version in chain(reports, self.history.app_outcomes):
+            if status != wire.PENDING and not self.history.is_version_lost(version):
+                outcomes_by_receipt[token, receipt].add((status, version))
         return {
             upload: set().union(*(outcomes_by_receipt[upload.token, receipt] for receipt in receipts))
             for upload, receipts in self.receipts.items()

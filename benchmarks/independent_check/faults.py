@@ -8,7 +8,6 @@ import contextlib
 import json
 import shutil
 import signal
-import sys
 import time
 from collections import defaultdict
 from functools import partial
@@ -17,7 +16,6 @@ import psutil
 
 from benchmarks.independent_check.history import Restore
 from benchmarks.independent_check.operators import Command
-from splitrank.admin.backup import create_backup
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalNode
 from splitrank.cluster.ports import reserve_port_block
@@ -25,7 +23,7 @@ from splitrank.errors import SplitRankError
 
 RECOVERY_TIMEOUT_SECONDS = 90
 ABSENCE_SECONDS = 8
-_VERSION_FLOOR = 1_800_000_000  # Any value at or above the highest version is documented as harmless.
+VERSION_FLOOR = 1_800_000_000  # Any value at or above the highest version is documented as harmless.
 
 
 async def _run_command(*arguments):
@@ -35,9 +33,17 @@ async def _run_command(*arguments):
     return await process.wait()
 
 
-async def _wait_for_next(event):
+async def wait_for_next(event):
     event.clear()
     await event.wait()
+
+
+async def wait_for_health(cluster, recorder):
+    await wait_for_next(recorder.acknowledged)
+    await cluster.wait_until_ready(2 * RECOVERY_TIMEOUT_SECONDS)
+    while len(cluster.store_nodes) > 1 and not await Command(cluster.store_nodes[0], "store", "status").run():
+        await asyncio.sleep(1)
+    await wait_for_next(recorder.published)
 
 
 class Nemesis:
@@ -57,12 +63,12 @@ class Nemesis:
     def _minority_count(self):
         return (len(self._cluster.store_nodes) - 1) // 2
 
-    def list_faults(self):
+    def list_faults(self, has_new_epoch):
         faults = {
             "kill nodes": self._kill_nodes,
             "pause nodes": self._pause_nodes,
             "kill all nodes": partial(self._kill_nodes, len(self._cluster.store_nodes)),
-            **self._epoch_fault,
+            **(self._epoch_fault if has_new_epoch else {}),
             "suspend an import": partial(self._suspend_commands, "import"),
             "suspend a re-encoding": partial(self._suspend_commands, "reencode"),
             "suspend publications": partial(self._suspend_commands, "publish"),
@@ -88,18 +94,20 @@ class Nemesis:
             faults["old disks beside a silent node"] = self._replace_disk_beside_silence
         return faults
 
-    async def run(self, names):
-        for name in names:
+    async def run(self, faults):
+        for name, run_fault in faults:
             await self._copy_disks()
             # The fault follows an acknowledgment or the first sight of a version at once.
             event = self._random.choice([self._recorder.acknowledged, self._recorder.published])
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(_wait_for_next(event), 3)
+                await asyncio.wait_for(wait_for_next(event), 3)
             start, healed = time.time(), None
             try:
-                await asyncio.wait_for(self.list_faults()[name](), 3 * RECOVERY_TIMEOUT_SECONDS)
+                await asyncio.wait_for(run_fault(), 3 * RECOVERY_TIMEOUT_SECONDS)
                 healed = time.time()
-                await asyncio.wait_for(self._wait_for_health(), RECOVERY_TIMEOUT_SECONDS)
+                await asyncio.wait_for(
+                    wait_for_health(self._cluster, self._recorder), RECOVERY_TIMEOUT_SECONDS
+                )
             except TimeoutError:
                 stage = "the recovery" if healed else "the fault's own steps"
                 self._history.stalls.append(f"{name}: {stage} timed out")
@@ -109,14 +117,6 @@ class Nemesis:
                 return
             self._history.faults.append((name, start, healed, time.time()))
             print(f"  {name}: healthy {time.time() - healed:.1f} s after the fault ended", flush=True)
-
-    async def _wait_for_health(self):
-        await _wait_for_next(self._recorder.acknowledged)
-        await self._cluster.wait_until_ready(2 * RECOVERY_TIMEOUT_SECONDS)
-        command = (sys.executable, "-m", "splitrank", "store", "status", "--config")
-        while self._minority_count and await _run_command(*command, self._cluster.store_nodes[0].config_path):
-            await asyncio.sleep(1)
-        await _wait_for_next(self._recorder.published)
 
     def _choose_nodes(self, count=None):
         return self._random.sample(
@@ -208,7 +208,7 @@ class Nemesis:
         lagging, damaged, intact = nodes[:count], nodes[count : 2 * count], nodes[2 * count :]
         await self._kill(lagging)
         await asyncio.sleep(lag_seconds)
-        await _wait_for_next(self._recorder.acknowledged)
+        await wait_for_next(self._recorder.acknowledged)
         await self._kill(damaged + intact)
         await self._damage_disks(damaged, disk)
         await self._start(lagging + damaged)
@@ -221,7 +221,7 @@ class Nemesis:
         damaged, lagging = others[:2], others[2:]
         await self._kill(lagging)
         await asyncio.sleep(2)
-        await _wait_for_next(self._recorder.acknowledged)
+        await wait_for_next(self._recorder.acknowledged)
         await self._kill([silent, *damaged])
         await self._damage_disks(damaged, "old")
         await self._start(others)
@@ -250,13 +250,8 @@ class Nemesis:
 
         await asyncio.gather(*map(disturb_node, self._cluster.store_nodes))
 
-    async def _run_until_success(self, *arguments):
-        while (output := await Command(self._cluster.store_nodes[0], *arguments).run()) is None:
-            await asyncio.sleep(1)
-        return output
-
     async def _create_credential(self):
-        output = await self._run_until_success(
+        output = await self._operators.run_until_success(
             "credential", "create", "leaked", "--scope", "metrics", "--json"
         )
         return json.loads(output)["secret"]
@@ -269,48 +264,78 @@ class Nemesis:
         if are_suspended:
             secret = (self._cluster.config.secrets_directory / "admin-credential").read_text().strip()
             await self._operators.record_forbidden_requests("admin", secret)
-            await self._run_until_success("credential", "confirm", "admin")
+            await self._operators.run_until_success("credential", "confirm", "admin")
             await self._probe_credentials(revoked_secret, are_suspended=False)
 
+    async def _find_leader(self):
+        statuses = json.loads(await self._operators.run_until_success("store", "status", "--json"))
+        names = {each["node_name"] for each in statuses if each["state"] == "leader"}
+        return max(self._cluster.store_nodes, key=lambda node: node.config.name in names)
+
     async def _recover_store(self):
-        """The only survivor lags, so acknowledged uploads, versions and a revocation are lost."""
-        secret, (survivor, *lost_nodes) = await self._create_credential(), self._choose_nodes(3)
+        """The only survivor lags, so acknowledged uploads, versions and a revocation are lost.
+
+        It was the leader, so its log ends with writes that were never committed. A second `store recover`
+        resumes in a later outage, where it must not act.
+        """
+        secret, recovery = await self._create_credential(), ("store", "recover", "--accept-data-loss")
         async with (
             self._operators.slots,
             self._operators.slots,
             self._operators.suspend_commands("rollback", self._random.choice(["import", "reencode"])),
+            contextlib.AsyncExitStack() as stack,
         ):
             start = time.time()
             await asyncio.sleep(3)  # Lets the survivor receive every write from before `start`.
+            survivor = await self._find_leader()
+            await self._kill(
+                lost_nodes := [each for each in self._cluster.store_nodes if each is not survivor]
+            )
+            await asyncio.sleep(1)
             await survivor.kill()
             end = time.time()
-            await _wait_for_next(self._recorder.acknowledged)
+            await self._start(lost_nodes)
+            await wait_for_next(self._recorder.acknowledged)
             await Command(lost_nodes[0], "credential", "revoke", "leaked").run()
             await self._kill(lost_nodes)
             loss_time = time.time()
             for node in lost_nodes:
                 self._cluster.nodes.remove(node)
             await survivor.start()
-            await self._run_until_success("store", "recover", "--accept-data-loss")
+            late_command = Command(survivor, *recovery)
+            await stack.enter_async_context(self._operators.suspend_command(late_command, 1))
+            await self._operators.run_until_success(*recovery)
             for node in lost_nodes:
                 arguments = self._prepare_addition("replace-node", node.config.name)
-                await self._run_until_success(*arguments)
+                await self._operators.run_until_success(*arguments)
                 await self._start_added_node(arguments[-1])
             while not ((latest := await self._recorder.read_manifest("latest")) and latest.epoch > 1):
                 await asyncio.sleep(0.5)
             while not (first := await self._recorder.read_manifest(latest.epoch)):
                 await asyncio.sleep(0.5)
             self._history.restore = Restore(start, end, first.parent_version, loss_time, latest.epoch)
+            await wait_for_health(self._cluster, self._recorder)
+            await self._kill([survivor])
+            await wait_for_next(self._recorder.published)
+            await self._kill(
+                new_nodes := [each for each in self._cluster.store_nodes if each is not survivor]
+            )
+            await survivor.start()
+            late_command.may_resume.set()
+            await asyncio.sleep(ABSENCE_SECONDS)
+            await self._start(new_nodes)
         await self._probe_credentials(secret, are_suspended=True)
         self._copies.clear()
 
     async def _restore_backup(self, loses_access_records=False):
         secret = await self._create_credential()
         path, backup_start = self._directory / "backup", time.time()
-        async with open_operator(self._cluster.config) as operator:
-            summary = await create_backup(operator, path, lambda *_: None)
+        command = Command(*self._choose_nodes(1), *(arguments := ("store", "backup", path, "--json")))
+        async with self._operators.suspend_command(command, 0.5):
+            await self._sleep_randomly()
+        output = command.result or await self._operators.run_until_success(*arguments)
         backup_end = time.time()
-        await self._run_until_success("credential", "revoke", "leaked")
+        await self._operators.run_until_success("credential", "revoke", "leaked")
         await asyncio.sleep(4)
         async with (
             self._operators.slots,
@@ -319,14 +344,14 @@ class Nemesis:
         ):
             await self._kill(nodes := self._cluster.store_nodes)
             self._history.restore = Restore(
-                backup_start, backup_end, summary.version, time.time(), _VERSION_FLOOR + 1
+                backup_start, backup_end, json.loads(output)["version"], time.time(), VERSION_FLOOR + 1
             )
             await self._damage_disks(nodes, "empty")
             for node in nodes if loses_access_records else ():
                 shutil.rmtree(node.config.secrets_directory / "access")
             await self._start(nodes)
             async with open_operator(self._cluster.config):  # Waits for a leader.
-                arguments = ("store", "restore", path, "--version-floor", _VERSION_FLOOR)
+                arguments = ("store", "restore", path, "--version-floor", VERSION_FLOOR)
             async with self._operators.suspend_command(Command(nodes[0], *arguments), 0.25):
                 await Command(nodes[-1], *arguments).run()
                 await asyncio.sleep(4)
@@ -387,7 +412,7 @@ class Nemesis:
         """One of the remaining nodes returns with a disk from before both changes."""
         removed, other, damaged = self._choose_nodes(3)
         await self._add_store_node(other, "add-node")
-        await self._wait_for_health()
+        await wait_for_health(self._cluster, self._recorder)
         command = Command(other, "store", "remove-node", removed.config.name)
         async with self._operators.suspend_command(command, 2):
             await self._kill(nodes := self._cluster.store_nodes)

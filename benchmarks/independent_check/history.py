@@ -30,6 +30,7 @@ Erasure = namedtuple("Erasure", "time clients upload_count remaining_identifiers
 class History:
     syncs: list = field(default_factory=list)
     uploads: list = field(default_factory=list)
+    app_outcomes: list = field(default_factory=list)  # (app, token, receipt, status, version), from its SDK.
     manifest_reads: list = field(default_factory=list)
     installs: list = field(default_factory=list)
     response_counts: Counter = field(default_factory=Counter)  # By transport.

@@ -39,6 +39,7 @@ def list_missing_events(history):
         "frozen weights": any(map(_has_frozen_model, history.syncs)),
         "trainings": history.trainings,
         "rankings": history.displays,
+        "outcomes in apps": history.app_outcomes,
         "candidates": any(map(_has_candidate, history.syncs)),
         "applied packs": any(each.response.applied_pack_count for each in history.installs),
         "compact offers": sum(bool(each.response.offers) for each in history.installs) >= 10,
@@ -176,6 +177,11 @@ def _list_mutations(history):
         upload_checks.check_outcomes,
         "counted too early",
         change_outcome([wire.COUNTED, upload.base_version]),
+    )
+    yield (
+        upload_checks.check_outcomes,
+        "another outcome in an app",
+        add_records("app_outcomes", ("app", *key, wire.STALE, version)),
     )
     yield (
         upload_checks.check_retries,

@@ -53,15 +53,17 @@ class Command:
         self.name = " ".join(each for each in arguments[:2] if isinstance(each, str) and "--" not in each)
         self._arguments = [*map(str, arguments), "--config", node.config_path]
         self.is_suspended, self.may_resume = asyncio.Event(), asyncio.Event()
-        self.active_seconds = self.exit_status = None
+        self._environment = os.environ | node.environment
+        self.active_seconds = self.exit_status = self.result = None
         self.was_interrupted = False  # Whether the suspension preceded the result.
 
     async def run(self, suspension_delay=None):
-        """Return the output, or None if the command failed. `is_suspended` is set at its exit too."""
+        """Return stdout, or None if the command failed. `is_suspended` is set at its exit too."""
         process = await asyncio.create_subprocess_exec(
             *(sys.executable, "-m", "splitrank", *self._arguments),
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,
+            env=self._environment,
         )
         first_byte = asyncio.create_task(process.stdout.read(1))  # Of the result; progress goes to stderr.
         try:
@@ -74,9 +76,10 @@ class Command:
                     process.send_signal(signal.SIGCONT)
             output = await first_byte
             self.active_seconds = time.time() - start
-            self.output = b"".join([output, *await process.communicate()]).decode()
-            self.exit_status = await process.wait()
-            return None if self.exit_status else self.output
+            remainder, errors = await process.communicate()
+            self.output, self.exit_status = (output + remainder + errors).decode(), await process.wait()
+            self.result = None if self.exit_status else (output + remainder).decode()
+            return self.result
         finally:
             self.is_suspended.set()
             with contextlib.suppress(ProcessLookupError):
@@ -157,12 +160,15 @@ class Operators:
         self._history.settings_writes.append(SettingsWrite(start, bool(result), 0, label))
         return result
 
+    async def freeze_arm(self, version):
+        start, body = time.time(), {"fraction": 0.3, "frozen_version": version}
+        result = await self._call_api("PATCH", "/v1/experiments/model/arms/frozen", body)
+        self._history.settings_writes.append(SettingsWrite(start, bool(result), version, ""))
+        return result
+
     async def run_settings_writer(self, is_stopping):
         while not is_stopping.is_set():
-            start, version = time.time(), self._recorder.highest_version
-            body = {"fraction": 0.3, "frozen_version": version}
-            result = await self._call_api("PATCH", "/v1/experiments/model/arms/frozen", body)
-            self._history.settings_writes.append(SettingsWrite(start, bool(result), version, ""))
+            await self.freeze_arm(self._recorder.highest_version)
             await self._set_campaign()
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(is_stopping.wait(), self._random.choice([0.5, 3, 20]))
@@ -225,11 +231,11 @@ class Operators:
 
         return ("catalog", "import", path), record_result
 
-    def _prepare_command(self, name):
+    def _prepare_command(self, name, rollback_version=None):
         """Return the arguments, and a function that records the output."""
         if name == "import":
             return self._prepare_import()
-        version = max(self._recorder.highest_version - self._random.randrange(3), 1)
+        version = rollback_version or max(self._recorder.highest_version - self._random.randrange(3), 1)
         arguments, kind = {
             "reencode": (("catalog", "reencode"), "feature_space"),
             "rollback": (("rollback", version), "rollback"),
@@ -242,8 +248,13 @@ class Operators:
 
         return arguments, record_result
 
-    async def run_command(self, name):
-        arguments, record_result = self._prepare_command(name)
+    async def run_until_success(self, *arguments):
+        while (output := await Command(self._cluster.store_nodes[0], *arguments).run()) is None:
+            await asyncio.sleep(1)
+        return output
+
+    async def run_command(self, name, rollback_version=None):
+        arguments, record_result = self._prepare_command(name, rollback_version)
         command = Command(self._choose_node(), *arguments)
         record_result(await command.run())
         self._active_seconds[name] = min(command.active_seconds, 3)

@@ -1,7 +1,7 @@
 """The promises about experiments and campaigns. Each check yields its violations."""
 
 from benchmarks.independent_check import wire
-from benchmarks.independent_check.arithmetic import move_to_feature_space
+from benchmarks.independent_check.arithmetic import LINEAR_BYTES, move_to_feature_space
 
 
 def check_arms(evidence):
@@ -24,7 +24,8 @@ def check_arms(evidence):
             yield f"{client} holds frozen weights with another tag, or with a version number"
         versions = {each.frozen_version for each in history.settings_writes if each.start < end} - {0}
         if response.rules and not any(
-            frozen.weights == move_to_feature_space(evidence.models[version], frozen.feature_space)
+            frozen.weights
+            == move_to_feature_space(evidence.models[version], frozen.feature_space)[:LINEAR_BYTES]
             for version in versions
         ):
             yield f"{client} got frozen weights of no chosen version"

@@ -53,9 +53,24 @@ function listTiles() {
   ];
 }
 
-const commands = { browseFeed, listTiles };
+function onEvent({ type, uploadId, code, status, version }) {
+  if (!uploadId) return;
+  const formatHex = (bytes) => Buffer.from(bytes).toString("hex");
+  const { queued, receipts } = device.client.state.queue;
+  const getValues = {
+    queued: ({ baseVersion, kind, payload } = queued.at(-1)) => [baseVersion, kind, formatHex(payload)],
+    acknowledged: () => [formatHex(receipts.at(-1).receipt)],
+    refused: () => [code],
+    outcome: () => [["pending", "counted", "stale", "lost"].indexOf(status), version],
+  }[type];
+  events.push([Date.now() / 1e3, type, formatHex(uploadId), ...getValues()]);
+}
+
+const events = [];
+const commands = { browseFeed, listTiles, popEvents: () => events.splice(0) };
 Math.random = () => 0.5 + 2 ** -20 / 3; // Equal jitter on every device.
-const device = await Device.open({ gateways, token, storage, hasConsent, privacyLimits: { dailyEpsilon } });
+const datagrams = globalThis.WebSocket && false; // Like a browser, it then has no UDP.
+const device = await Device.open({ gateways, token, storage, hasConsent, privacyLimits: { dailyEpsilon }, onEvent, datagrams });
 for await (const line of createInterface({ input: process.stdin })) {
   const [name, ...parameters] = JSON.parse(line);
   const method = name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());

@@ -63,6 +63,7 @@ Validation = namedtuple(
     "Validation",
     "validated_version round_version trial_version accepted_by set_name gain standard_error report_count "
     "win_count",
+    defaults=[0] * 9,
 )
 # `rows` are dictionaries with the table's columns only, by the field names of Item.
 Table = namedtuple("Table", "feature_space slots scores rows")
@@ -125,10 +126,14 @@ def decode_manifest(body):
     manifest = Manifest(*msgspec.msgpack.decode(split_frames(body)[0]))
     model = _RECORD_CLASSES["Model"](*manifest.model)
     privacy = _RECORD_CLASSES["PrivacyParameters"](*model.privacy)
-    *state, validation = manifest.training_state
+    state = manifest.training_state
+    if isinstance(state, bytes):  # Release 0.2.0 has one set of weights, and fewer fields.
+        state = state, model.weights, ()
     return manifest._replace(
         model=model._replace(privacy=privacy, dimensions=tuple(model.dimensions)),
-        training_state=TrainingState(*state, Validation(*validation)),
+        tallies=[[*each, 0][:5] for each in manifest.tallies],
+        update_rule=[*manifest.update_rule, 0][:9],
+        training_state=TrainingState(*state[:2], Validation(*state[2])),
     )
 
 

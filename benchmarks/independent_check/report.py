@@ -1,0 +1,68 @@
+"""Running every check, and then every planted violation, on a history."""
+
+import gc
+from collections import Counter
+
+from benchmarks.independent_check import (
+    gate_checks,
+    library_checks,
+    rule_checks,
+    serving_checks,
+    transport_checks,
+    upload_checks,
+    wire,
+)
+from benchmarks.independent_check.evidence import Evidence
+from benchmarks.independent_check.mutations import detect_mutations, list_missing_events
+
+_CHECKS = [
+    function
+    for module in (upload_checks, serving_checks, library_checks, rule_checks, gate_checks, transport_checks)
+    for name, function in vars(module).items()
+    if name.startswith("check_")
+]
+
+
+def report_failures(history):
+    """Print each check's result. Return its first violations, or else the undetected planted ones."""
+    gc.freeze()  # Otherwise each full collection traverses the millions of objects in `history`.
+    evidence = Evidence(history)
+    statuses = Counter(status for outcomes in evidence.outcomes.values() for status, _ in outcomes)
+    acceptances = Counter(
+        each.training_state.validation.accepted_by
+        for version, each in evidence.manifests.items()
+        if each.kind == "fold" and each.training_state.validation.validated_version == version
+    )
+    print(f"  upload answers: {dict(Counter(each.code for each in history.uploads).most_common())}")
+    print(
+        f"  {len(evidence.receipts)} acknowledged uploads: {statuses[wire.COUNTED]} counted, "
+        f"{statuses[wire.STALE]} stale, {statuses[wire.LOST]} lost; "
+        f"{sum(each.upload_count for each in history.erasures)} erased\n"
+        f"  versions: {dict(Counter(each.kind for each in evidence.manifests.values()))}\n"
+        f"  responses: {dict(history.response_counts)}; "
+        f"packs: {dict(Counter(result for _, result in history.pack_downloads))}\n"
+        f"  outcomes in apps: {dict(Counter(each[0] for each in history.app_outcomes))}\n"
+        f"  weights accepted by: {dict(acceptances)}\n"
+        f"  suspended commands by exit status: {dict(Counter(history.suspensions))}\n"
+        f"  {len(evidence.syncs)} syncs, {len(history.installs)} library states, "
+        f"{len(history.catalog_writes)} catalog writes "
+        f"({sum(not each.revision for each in history.catalog_writes)} unconfirmed), "
+        f"{len(history.trainings)} trainings, "
+        f"{len(history.displays)} rankings ({sum(each.is_offline for each in history.displays)} offline)"
+    )
+    failures = []
+    for check in _CHECKS if evidence.manifests else [serving_checks.check_recovery]:
+        violations = list(dict.fromkeys(check(evidence)))
+        failures += [f"{check.__name__}: {each}" for each in violations[:3]]
+        print(f"  {check.__name__}: {len(violations)} violations", *violations[:3], sep="\n    ")
+    failures += [f"the history has no {name}" for name in list_missing_events(history)]
+    if failures:
+        return failures
+    detections = detect_mutations(history)
+    missed = [name for name, is_detected in detections.items() if not is_detected]
+    print(
+        f"  detected {sum(detections.values())} of {len(detections)} planted violations",
+        *missed,
+        sep="\n    ",
+    )
+    return [f"the planted violation {name!r} was not detected" for name in missed]
