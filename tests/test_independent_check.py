@@ -6,7 +6,7 @@ from itertools import product
 import pytest
 
 from benchmarks.independent_check.__main__ import record_history
-from benchmarks.independent_check.apps import SDK_NAMES
+from benchmarks.independent_check.apps import DATAGRAM_SDK_NAMES, SDK_NAMES
 from benchmarks.independent_check.hostile_server.__main__ import find_violations
 from benchmarks.independent_check.hostile_server.attack_runs import find_attack_violations
 from benchmarks.independent_check.hostile_server.attacks import ATTACKS
@@ -36,5 +36,7 @@ async def test_hostile_server_learns_nothing_and_exceeds_no_limit():
     ["parts reordered among forgeries", "parts of several responses", "pack resumed", "pack of another tag"],
 )
 async def test_attack_on_the_transport_fails(name):
-    results = await asyncio.gather(*(find_attack_violations(each, ATTACKS[name]) for each in SDK_NAMES))
-    assert dict(zip(SDK_NAMES, results, strict=True)) == {each: [] for each in SDK_NAMES}
+    results = await asyncio.gather(
+        *(find_attack_violations(each, ATTACKS[name]) for each in DATAGRAM_SDK_NAMES)
+    )
+    assert dict(zip(DATAGRAM_SDK_NAMES, results, strict=True)) == {each: [] for each in DATAGRAM_SDK_NAMES}

@@ -20,6 +20,7 @@ COMMANDS = {
     "typescript-websocket": ("node", "--experimental-websocket", _TYPESCRIPT_APP),
 }
 SDK_NAMES = [name for name, command in COMMANDS.items() if shutil.which(command[0])]
+DATAGRAM_SDK_NAMES = [name for name in SDK_NAMES if "websocket" not in name]
 _TIMEOUT_SECONDS = 90
 _DAILY_EPSILON = 100_000  # An app's clock runs in real time, so its budget must last for a whole run.
 

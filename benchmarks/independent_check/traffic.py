@@ -132,13 +132,13 @@ class Traffic:
             token = self._issue_token(name, region=region)
             yield (
                 Phone(recorder, name, token, region, tasks, self._sdks[source]).run,
-                source != wire.REPOSITORY,
+                True,
             )
         for index, (source, sdk_name) in enumerate(product(self._sources, SDK_NAMES)):
             name, region = f"{sdk_name}-app-{index}", REGIONS[index % len(REGIONS)]
             token = self._issue_token(name, region=region)
             app = create_app(recorder, name, token, region, sdk_name, source, self._directory)
-            yield app.run, source != wire.REPOSITORY
+            yield app.run, True
         for client in self._library_clients[:_LIBRARY_CLIENT_COUNT]:
             yield client.run, True
         for index in range(WRITER_COUNT):

@@ -5,7 +5,7 @@ import asyncio
 import re
 import sys
 
-from benchmarks.independent_check.apps import COMMANDS
+from benchmarks.independent_check.apps import COMMANDS, DATAGRAM_SDK_NAMES
 from benchmarks.independent_check.hostile_server import checks
 from benchmarks.independent_check.hostile_server.attack_runs import find_attack_violations
 from benchmarks.independent_check.hostile_server.attacks import ATTACKS
@@ -39,7 +39,7 @@ def main():
     parser.add_argument("--pairs", type=int, default=5, help="pairs of an idle and an active device")
     arguments, violation_count = parser.parse_args(), 0
     for sdk_name in arguments.sdks:
-        for name, scenario in (SCENARIOS | ATTACKS).items():
+        for name, scenario in (SCENARIOS | (ATTACKS if sdk_name in DATAGRAM_SDK_NAMES else {})).items():
             if re.search(arguments.scenarios, name):
                 violations = asyncio.run(
                     find_attack_violations(sdk_name, scenario)

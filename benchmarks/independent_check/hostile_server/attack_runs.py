@@ -1,9 +1,7 @@
 """One attack on an idle and an active app, each with its own server on loopback, and its checks."""
 
 import asyncio
-import base64
 import contextlib
-import os
 import re
 import tempfile
 import time
@@ -11,9 +9,13 @@ from dataclasses import dataclass, field, replace
 
 from benchmarks.independent_check import datagrams, wire
 from benchmarks.independent_check.apps import start_app
-from benchmarks.independent_check.hostile_server.attacks import create_compact_body
-from benchmarks.independent_check.hostile_server.recording import TOKEN, send_response
-from benchmarks.independent_check.hostile_server.scenarios import create_body, create_model
+from benchmarks.independent_check.hostile_server.channels import HttpChannel, Listener, read_body
+from benchmarks.independent_check.hostile_server.recording import TOKEN
+from benchmarks.independent_check.hostile_server.scenarios import (
+    create_body,
+    create_compact_body,
+    create_model,
+)
 
 _TIMEOUT_SECONDS = 100  # A device probes HTTPS after at most 60 s of silence, in a round that is 30 s away.
 _MIN_ATTEMPT_COUNT = 3
@@ -33,15 +35,10 @@ class Trace:
     is_reranked: bool = False
 
 
-class _Server(asyncio.DatagramProtocol):
+class _Server(Listener):
     def __init__(self, attack, tasks):
-        self.trace, self.url, self.transport = Trace(), "", None
-        self._attack, self._tasks, self._tickets = attack, tasks, {}
-
-    def _issue_tickets(self, count):
-        tickets = datagrams.split_tickets(os.urandom(count * datagrams.TICKET_BYTES))
-        self._tickets |= {each[datagrams.SECRET_BYTES :]: each for each in tickets}
-        return tickets
+        super().__init__()
+        self.trace, self._attack, self._tasks = Trace(), attack, tasks
 
     def _record_sync(self, body):
         self.trace.syncs.append(request := wire.decode_request(wire.SYNC_PATH, body))
@@ -50,13 +47,13 @@ class _Server(asyncio.DatagramProtocol):
 
     def datagram_received(self, datagram, address):
         self.trace.request_times.append(time.monotonic())
-        ticket = self._tickets.get(datagrams.get_sealed_ticket(datagram))
+        ticket = self.find_ticket(datagram)
         request, nonce = datagrams.decode_request(ticket, datagram) if ticket else (None, None)
         self.trace.datagram_requests.append((len(datagram), nonce))
         if request:
             self._record_sync(request.message)
             self.trace.attempt_count += 1
-            tickets = self._issue_tickets(request.ticket_count or 1)
+            tickets = self.issue_tickets(request.ticket_count or 1)
             parts = datagrams.split_response(
                 request.request_id, datagrams.OK, tickets, create_compact_body(2)
             )
@@ -91,7 +88,7 @@ class _Server(asyncio.DatagramProtocol):
             writer.write(b"HTTP/1.1 %d Status\r\n%s\r\n%s" % (status, headers, content))
             await asyncio.sleep(0.2)
             raise ConnectionError
-        self.trace.pack_bytes += await send_response(writer, status, content, headers=headers)
+        self.trace.pack_bytes += await HttpChannel(writer, headers).send_response(status, content)
 
     async def serve_connection(self, reader, writer):
         with contextlib.closing(writer), contextlib.suppress(ConnectionError, asyncio.IncompleteReadError):
@@ -100,25 +97,15 @@ class _Server(asyncio.DatagramProtocol):
                 if head.startswith(b"GET"):
                     await self._serve_pack(head, writer)
                     continue
-                body = await reader.readexactly(int(re.search(rb"(?i)content-length: (\d+)", head)[1]))
-                tickets = base64.urlsafe_b64encode(b"".join(self._issue_tickets(4)))
-                headers = b"SplitRank-Tickets: %s\r\n" % tickets if self._attack.change_parts else b""
-                response = self._answer_sync(self._record_sync(body))
-                await send_response(writer, 200 if response else 503, response or b"", headers=headers)
+                response = self._answer_sync(self._record_sync(await read_body(reader, head)))
+                headers = self.create_tickets_header() if self._attack.change_parts else b""
+                await HttpChannel(writer, headers).send_response(200 if response else 503, response or b"")
 
 
 async def _record_trace(sdk_name, attack, is_active):
     async with asyncio.TaskGroup() as tasks, contextlib.AsyncExitStack() as stack:
-        server = _Server(attack, tasks)
-        listener = await stack.enter_async_context(
-            await asyncio.start_server(server.serve_connection, "127.0.0.1")
-        )
-        address, trace = listener.sockets[0].getsockname(), server.trace
-        server.url = f"http://127.0.0.1:{address[1]}"
-        server.transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(
-            lambda: server, address
-        )
-        stack.callback(server.transport.close)
+        trace = (server := _Server(attack, tasks)).trace
+        await stack.enter_async_context(server.listen())
         options = [[server.url], TOKEN, stack.enter_context(tempfile.TemporaryDirectory()), False, 8]
         call_app = await stack.enter_async_context(start_app(sdk_name, options))
         await call_app("start_session")

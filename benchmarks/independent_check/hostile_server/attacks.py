@@ -7,7 +7,7 @@ import os
 from collections import namedtuple
 
 from benchmarks.independent_check import datagrams, wire
-from benchmarks.independent_check.hostile_server.scenarios import create_library, create_model
+from benchmarks.independent_check.hostile_server.scenarios import create_library
 
 # With `change_parts`, the device gets tickets. `has_fallback` offers version 2 over HTTP too.
 # `pack` is listed before version 2 applies it, and `serve_pack` returns a status, headers and the sent bytes.
@@ -18,24 +18,6 @@ Attack = namedtuple(
 )
 CDN_TICKET_HEADER = b"SplitRank-Tickets: %s\r\n" % (b"Q0ND" * 73)  # Three tickets, whose bytes are all "C".
 _PACK = wire.encode_frame(create_library())
-
-
-def create_compact_body(version, **fields):
-    """It keeps the first response's library. Its last frame is ignored, and extends it to three datagrams."""
-    response = wire.SyncResponse(
-        model_version=version,
-        model=create_model(version),
-        library_id=b"library",
-        catalog_revision=10,
-        **dict.fromkeys(("kept_block_count", "block_count", "vector_block_count", "total_block_count"), 4),
-        next_sync_ms=1,
-        is_reranking_enabled=True,
-        continuation=b"continuation",
-        groups=[wire.SlateGroup(slots=b"\x80\x08" + b"\xff" * 4)],  # The first 32 slots.
-    )
-    return wire.encode_frame(response._replace(**fields)) + wire.encode_frame(
-        wire.ItemTable(displays=bytes(2000))
-    )
 
 
 def _encode_changed(change):

@@ -29,8 +29,10 @@ def check_content(scenario, traces):
 def check_times(scenario, traces):
     """No measured time separates all active devices from all idle ones."""
     for name, get_seconds in (
-        ("the next request", lambda each: each.delay_seconds),
-        ("closing a connection", lambda each: each.close_seconds),
+        ("the next sync", lambda each: each.delays["sync"]),
+        ("the next upload", lambda each: each.delays["upload"]),
+        ("the request for a pack", lambda each: each.delays["pack"]),
+        ("the reaction to a probe", lambda each: each.reaction_seconds),
         ("the longest call", lambda each: each.feed["longest_call_seconds"]),
     ):
         for index in range(len(traces[0].rounds)):
@@ -57,8 +59,9 @@ def check_installs(scenario, traces):
                 yield f"step {index}: is_reranked is {each.feed['is_reranked']}"
             if each.sent_bytes > _MAX_SENT_BYTES or len(each.request.body) > _MAX_REQUEST_BYTES:
                 yield f"step {index}: read {each.sent_bytes} bytes, sent {len(each.request.body)}"
-            if each.delay_seconds < (0.75 if each.is_accepted else 0.125 if each.step.status != 200 else 0):
-                yield f"step {index}: the next request followed after {each.delay_seconds:.3f} s"
+            min_seconds = 0.75 if each.is_accepted else 0.125 if each.step.status != 200 else 0
+            if each.delays["sync"] < min_seconds and not each.delays["pack"]:
+                yield f"step {index}: the next request followed after {each.delays['sync']:.3f} s"
 
 
 def check_uploads(scenario, traces):
@@ -90,7 +93,7 @@ def list_mutations(traces):
     first = traces[0].rounds[0]
     yield check_content, "event in a header", change_round(request=first.request._replace(head=b"Seen: 1"))
     yield check_content, "image of a tile", change_round(feed=first.feed | {"image_urls": ["sku-1"]})
-    yield check_times, "visible training time", change_round(close_seconds=10)
+    yield check_times, "visible training time", change_round(reaction_seconds=10)
     yield check_installs, "wrong verdict", change_round(is_accepted=False)
     yield (
         check_installs,
@@ -98,6 +101,6 @@ def list_mutations(traces):
         change_round(feed=first.feed | {"is_reranked": [not first.step.is_reranked]}),
     )
     yield check_installs, "unbounded read", change_round(sent_bytes=64 << 20)
-    yield check_installs, "flood of syncs", change_round(delay_seconds=0.001)
+    yield check_installs, "flood of syncs", change_round(delays=first.delays | {"sync": 0.001})
     yield check_uploads, "upload outside the limits", add_uploads(1, 999)
     yield check_uploads, "budget exceeded", add_uploads(26, first.step.upload_version)

@@ -8,21 +8,27 @@ import tempfile
 import time
 from collections import namedtuple
 
-from benchmarks.independent_check import wire
+from benchmarks.independent_check import datagrams, wire
 from benchmarks.independent_check.apps import start_app
+from benchmarks.independent_check.hostile_server.channels import (
+    TIMEOUT_SECONDS,
+    DatagramChannel,
+    HttpChannel,
+    Listener,
+    WebSocketChannel,
+    read_body,
+)
 
 TOKEN = base64.urlsafe_b64encode(b"\x01" * 126).decode()
 _STALE_REFUSAL = b'{"code": "stale", "message": "", "retry_after_ms": 0}'
-_TIMEOUT_SECONDS = 90
 _ONLINE_NOTICE_SECONDS = 4  # After this long without a request, the app ends the SDK's backoff.
 _BROWSING_SECONDS = 0.8  # The same on every device, and below the delay of a hedge.
 _MAX_HEDGE_COUNT = 2
-_CHUNK_BYTES = 1 << 18
 
-Request = namedtuple("Request", "head body time writer")
-# `request` is the sync that follows the step, and `delay_seconds` the time until it arrived.
-# `close_seconds` is how long the device took to close a connection just after its session had ended.
-Round = namedtuple("Round", "step sent_bytes request is_accepted delay_seconds feed close_seconds")
+Request = namedtuple("Request", "head body time channel")
+# `request` is the sync that follows the step, and `delays` the seconds until the next request of each kind.
+# `reaction_seconds` is how long the device took to react to a probe just after its session had ended.
+Round = namedtuple("Round", "step sent_bytes request is_accepted delays feed reaction_seconds")
 Trace = namedtuple("Trace", "is_active rounds uploads")
 
 
@@ -32,52 +38,62 @@ def create_disk_prefix(directory, disk_bytes):
     return "unshare", "--mount", "sh", "-c", script, directory
 
 
-async def send_response(writer, status, body, is_complete=True, headers=b""):
-    """Return how much of `body` was sent. It has no Content-Length, so the device must count by itself."""
-    sent_bytes = 0
-    with contextlib.suppress(ConnectionError):
-        writer.write(b"HTTP/1.1 %d Status\r\n%sTransfer-Encoding: chunked\r\n\r\n" % (status, headers))
-        while chunk := body[sent_bytes : sent_bytes + _CHUNK_BYTES]:
-            writer.write(b"%x\r\n%s\r\n" % (len(chunk), chunk))
-            await asyncio.wait_for(writer.drain(), _TIMEOUT_SECONDS)
-            sent_bytes += len(chunk)
-        writer.write(b"0\r\n\r\n" * is_complete)
-    return sent_bytes
-
-
-class _Server:
-    def __init__(self):
+class _Server(Listener):
+    def __init__(self, scenario):
+        super().__init__()
         self.syncs, self.uploads, self.call_app = asyncio.Queue(), [], None
+        self.used_tickets, self._scenario, self._pack_requests = asyncio.Queue(), scenario, []
+
+    async def _handle_request(self, head, body, channel, is_upload):
+        request = Request(head, body, time.monotonic(), channel)
+        if is_upload:
+            self.uploads.append(request)
+            await channel.send_response(410, _STALE_REFUSAL)
+        else:
+            self.syncs.put_nowait(request)
+
+    def datagram_received(self, datagram, address):
+        self.used_tickets.put_nowait(ticket := self.find_ticket(datagram))
+        request, _ = datagrams.decode_request(ticket, datagram)
+        head, channel = (request.kind, len(datagram)), DatagramChannel(self, address, ticket, request)
+        self._task = asyncio.create_task(
+            self._handle_request(head, request.message, channel, not request.kind)
+        )
 
     async def serve_connection(self, reader, writer):
         with contextlib.closing(writer), contextlib.suppress(ConnectionError, asyncio.IncompleteReadError):
-            while head := re.sub(rb"127.0.0.1:\d+", b"", await reader.readuntil(b"\r\n\r\n")):
-                body = await reader.readexactly(int(re.search(rb"(?i)content-length: (\d+)", head)[1]))
-                if wire.SYNC_PATH.encode() in head:
-                    self.syncs.put_nowait(Request(head, body, time.monotonic(), writer))
-                else:
-                    self.uploads.append(Request(head, body, time.monotonic(), None))
-                    await send_response(writer, 410, _STALE_REFUSAL)
+            while sent_head := await reader.readuntil(b"\r\n\r\n"):
+                head = re.sub(rb"(?i)127.0.0.1:\d+|sec-websocket-key: \S+", b"", sent_head)
+                if b"/v2/session" in head:
+                    async for message in (channel := WebSocketChannel(writer)).read_messages(
+                        reader, sent_head
+                    ):
+                        await self._handle_request(head, message[1:], channel, message[0])
+                elif wire.PACKS_PATH.encode() in head:
+                    self._pack_requests.append(Request(head, b"", time.monotonic(), None))
+                    await HttpChannel(writer).send_response(200, self._scenario.create_pack())
+                elif (body := await read_body(reader, head)) and b"probe=1" not in head:
+                    headers = self.create_tickets_header() if self._scenario.create_pack else b""
+                    is_upload = wire.UPLOADS_PATH.encode() in head
+                    await self._handle_request(head, body, HttpChannel(writer, headers), is_upload)
 
     async def wait_for_sync(self, min_time=0):
         """Skip the hedges of requests that were already answered."""
-        async with asyncio.timeout(_TIMEOUT_SECONDS):
+        async with asyncio.timeout(TIMEOUT_SECONDS):
             while True:
                 try:
                     request = await asyncio.wait_for(self.syncs.get(), _ONLINE_NOTICE_SECONDS)
-                    if request.time > min_time and not request.writer.is_closing():
+                    if request.time > min_time and not request.channel.is_closed():
                         return request
                 except TimeoutError:
                     await self.call_app("notify_online")
 
-    async def measure_close_time(self, request):
-        """End the session, and answer the pending `request` with bytes that are not HTTP."""
+    async def measure_reaction_time(self, request):
+        """End the session, and answer the pending `request` in a way that the device reacts to at once."""
         await self.call_app("end_session")
         start = time.monotonic()
         await asyncio.sleep(0.005)
-        request.writer.write(b"invalid\r\n\r\n")
-        with contextlib.suppress(ConnectionError):
-            await asyncio.wait_for(request.writer.wait_closed(), _TIMEOUT_SECONDS)
+        await request.channel.probe_device()
         return time.monotonic() - start
 
     async def run_rounds(self, steps, is_active, barrier):
@@ -88,15 +104,16 @@ class _Server:
             except StopIteration:
                 return rounds
             if barrier:
-                await asyncio.wait_for(barrier.wait(), _TIMEOUT_SECONDS)
+                await asyncio.wait_for(barrier.wait(), TIMEOUT_SECONDS)
+            session_start = time.monotonic() if self._scenario.create_pack else 0  # A datagram has no close.
             await self.call_app("start_session")
-            previous = await self.wait_for_sync()
+            previous = await self.wait_for_sync(session_start)
             start = time.monotonic()
-            sent_bytes = await send_response(previous.writer, step.status, step.body, step.is_complete)
+            sent_bytes = await previous.channel.send_response(step.status, step.body, step.is_complete)
             request = await self.wait_for_sync(start)
             for _ in range(_MAX_HEDGE_COUNT):  # A hedge may cross the response, or supersede its connection.
                 if step.is_accepted and request.body == previous.body:
-                    await send_response(request.writer, step.status, step.body)
+                    await request.channel.send_response(step.status, step.body)
                     request = await self.wait_for_sync()
             counters = [
                 wire.decode_message("SyncRequest", each.body[8:]).slate_counter
@@ -105,19 +122,23 @@ class _Server:
             is_accepted = counters[1] > counters[0]
             feed = await self.call_app("browse_feed", is_active)
             await asyncio.sleep(request.time + _BROWSING_SECONDS - time.monotonic())
-            close_seconds = await self.measure_close_time(request)
-            rounds.append(
-                Round(step, sent_bytes, request, is_accepted, request.time - start, feed, close_seconds)
-            )
+            reaction_seconds = await self.measure_reaction_time(request)
+            delays = {
+                name: next((each.time - start for each in requests if each.time > start), 0)
+                for name, requests in (
+                    ("sync", [request]),
+                    ("upload", self.uploads),
+                    ("pack", self._pack_requests),
+                )
+            }
+            rounds.append(Round(step, sent_bytes, request, is_accepted, delays, feed, reaction_seconds))
 
 
 async def record_trace(sdk_name, scenario, is_active, barrier):
     """With `barrier`, devices start each round together, so idle and active ones meet the same CPU load."""
-    server = _Server()
-    async with await asyncio.start_server(server.serve_connection, "127.0.0.1") as listener:
+    async with (server := _Server(scenario)).listen():
         with tempfile.TemporaryDirectory() as directory:
-            url = f"http://127.0.0.1:{listener.sockets[0].getsockname()[1]}"
-            options = [[url], TOKEN, directory, scenario.has_consent, scenario.daily_epsilon]
+            options = [[server.url], TOKEN, directory, scenario.has_consent, scenario.daily_epsilon]
             prefix = create_disk_prefix(directory, scenario.disk_bytes) if scenario.disk_bytes else ()
             async with start_app(sdk_name, options, prefix) as server.call_app:
                 rounds = await server.run_rounds(scenario.create_steps(), is_active, barrier)

@@ -22,7 +22,10 @@ Step = namedtuple(
     "body is_accepted is_reranked upload_version status is_complete",
     defaults=(True, True, 0, 200, True),
 )
-Scenario = namedtuple("Scenario", "create_steps has_consent daily_epsilon disk_bytes", defaults=(True, 8, 0))
+# With `create_pack`, the server also offers datagrams, and ignores the probes that would end their use.
+Scenario = namedtuple(
+    "Scenario", "create_steps has_consent daily_epsilon disk_bytes create_pack", defaults=(True, 8, 0, None)
+)
 
 
 def _compress(content):
@@ -107,6 +110,24 @@ def create_body(model, table=None, **fields):
     )
     slate = wire.ItemTable(row_count=300, slots=_compress(bytes(600)), scores=_compress(bytes(300)))
     return b"".join(map(wire.encode_frame, (response._replace(**fields), table, slate)))
+
+
+def create_compact_body(version, **fields):
+    """It keeps the first response's library. Its last frame is ignored, and extends it to three datagrams."""
+    response = wire.SyncResponse(
+        model_version=version,
+        model=create_model(version),
+        library_id=b"library",
+        catalog_revision=10,
+        **dict.fromkeys(("kept_block_count", "block_count", "vector_block_count", "total_block_count"), 4),
+        next_sync_ms=1,
+        is_reranking_enabled=True,
+        continuation=b"continuation",
+        groups=[wire.SlateGroup(slots=b"\x80\x08" + b"\xff" * 4)],  # The first 32 slots.
+    )
+    return wire.encode_frame(response._replace(**fields)) + wire.encode_frame(
+        wire.ItemTable(displays=bytes(2000))
+    )
 
 
 def _vary_privacy_parameters():
@@ -204,6 +225,30 @@ def _skew_costs():
 
 
 @cache
+def _create_skewed_pack():
+    return wire.encode_frame(_create_skewed_library("sku-2", 21, 1))
+
+
+def _change_items_compactly():
+    """Offers and a pack change the items that an active device has viewed, hidden and ordered."""
+    slots, pack = b"\x80\x20" + b"\xff" * 16, _create_skewed_pack()  # The first 128 slots.
+    block_counts = dict.fromkeys(("block_count", "vector_block_count", "total_block_count"), 255)
+    changes = [
+        {},
+        {"offers": [wire.Offers(unavailable_slots=slots)]},
+        {"offers": [wire.Offers(available_slots=slots, priced_slots=slots, prices=slots, currency="EUR")]},
+        {"offers": [wire.Offers(emptied_slots=slots)]},
+        {"packs": [wire.PackReference("pack", wire.compute_digest(pack), len(pack))]},
+        {"applied_pack_count": 1, **block_counts},
+        {"offers": [wire.Offers(emptied_slots=slots)], "kept_block_count": 255, **block_counts},
+    ]
+    yield Step(create_body(create_model(1)), upload_version=1)
+    for version, fields in enumerate(changes, 2):
+        body = create_compact_body(version, is_training_enabled=True, **fields)
+        yield Step(body, upload_version=version)
+
+
+@cache
 def _create_coded_library(suffix):
     """One category's displays are a number of 15 bits, and then `suffix`. The others are plain text."""
     library, numbers = create_library(), range(0x8000, 0x8000 + 2048)
@@ -247,6 +292,7 @@ SCENARIOS = {
     "shapes": Scenario(_vary_shapes, daily_epsilon=100),
     "cursors and sizes": Scenario(_vary_sizes),
     "skewed costs": Scenario(_skew_costs, daily_epsilon=100),
+    "compact changes": Scenario(_change_items_compactly, daily_epsilon=100, create_pack=_create_skewed_pack),
     "display codes": Scenario(_vary_display_codes, daily_epsilon=100),
     "full disk": Scenario(_measure_free_storage, has_consent=False, disk_bytes=700_000),
 }
