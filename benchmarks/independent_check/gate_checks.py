@@ -50,7 +50,7 @@ def check_validated_weights(evidence):
         sent_weights = np.frombuffer(model.training_weights, "<f2").astype("<f4").tobytes() or model.weights
         if sent_weights != _round_weights(state.weights).tobytes():
             yield f"devices get other training weights than version {version} has"
-        if manifest.kind in ("initial", "rollback"):
+        if manifest.kind in ("initial", "rollback", "shape"):
             is_expected = model.weights == _round_weights(state.weights).tobytes()
         elif not parent:
             continue  # Reported by check_versions.

@@ -41,6 +41,8 @@ async def _watch_outages(cluster, recorder, duration_seconds):
 
 async def _record_history(arguments):
     cluster, releases = LocalCluster(arguments.directory / "cluster"), map(Path.resolve, arguments.release)
+    for node in cluster.nodes:
+        node.config.data_directory.mkdir(exist_ok=True)  # Operator commands expect a node's own machine.
     traffic = Traffic(cluster, arguments.directory, arguments.seed, releases)
     return await traffic.record_history(partial(_watch_outages, cluster, traffic.recorder, arguments.seconds))
 

@@ -23,9 +23,9 @@ def check_arms(evidence):
         if frozen.feature_space != wire.get_tag(request, response) or frozen.version:
             yield f"{client} holds frozen weights with another tag, or with a version number"
         versions = {each.frozen_version for each in history.settings_writes if each.start < end} - {0}
+        size = None if any(frozen.dimensions) else LINEAR_BYTES
         if response.rules and not any(
-            frozen.weights
-            == move_to_feature_space(evidence.models[version], frozen.feature_space)[:LINEAR_BYTES]
+            frozen.weights == move_to_feature_space(evidence.models[version], frozen.feature_space)[:size]
             for version in versions
         ):
             yield f"{client} got frozen weights of no chosen version"
