@@ -232,7 +232,7 @@ def _create_skewed_pack():
 def _change_items_compactly():
     """Offers and a pack change the items that an active device has viewed, hidden and ordered."""
     slots, pack = b"\x80\x20" + b"\xff" * 16, _create_skewed_pack()  # The first 128 slots.
-    block_counts = dict.fromkeys(("block_count", "vector_block_count", "total_block_count"), 255)
+    block_counts = dict.fromkeys(("block_count", "vector_block_count", "total_block_count"), 128)
     changes = [
         {},
         {"offers": [wire.Offers(unavailable_slots=slots)]},
@@ -240,7 +240,7 @@ def _change_items_compactly():
         {"offers": [wire.Offers(emptied_slots=slots)]},
         {"packs": [wire.PackReference("pack", wire.compute_digest(pack), len(pack))]},
         {"applied_pack_count": 1, **block_counts},
-        {"offers": [wire.Offers(emptied_slots=slots)], "kept_block_count": 255, **block_counts},
+        {"offers": [wire.Offers(emptied_slots=slots)], "kept_block_count": 128, **block_counts},
     ]
     yield Step(create_body(create_model(1)), upload_version=1)
     for version, fields in enumerate(changes, 2):
