@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import ssl
 import time
 
 import aiohttp
@@ -19,8 +20,9 @@ class Recorder:
 
     def __init__(self, history, cluster, random):
         self.history, self._cluster, self.random = history, cluster, random
+        tls_context = ssl.create_default_context(cafile=cluster.config.secrets_directory / "ca.crt")
         self.session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, force_close=True),
+            connector=aiohttp.TCPConnector(limit=0, force_close=True, ssl=tls_context),
             timeout=aiohttp.ClientTimeout(TIMEOUT_SECONDS),
         )
         self._transports = Transports(self.session, history, random)

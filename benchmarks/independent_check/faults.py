@@ -256,16 +256,18 @@ class Nemesis:
         )
         return json.loads(output)["secret"]
 
-    async def _probe_credentials(self, revoked_secret, are_suspended):
-        """Suspension takes a moment to reach every node, but a revoked credential must never work."""
+    async def _probe_revoked_credential(self, secret):
         for _ in range(20):
-            await self._operators.record_forbidden_requests("leaked", revoked_secret)
+            await self._operators.record_forbidden_requests("leaked", secret)
             await asyncio.sleep(0.25)
-        if are_suspended:
-            secret = (self._cluster.config.secrets_directory / "admin-credential").read_text().strip()
-            await self._operators.record_forbidden_requests("admin", secret)
-            await self._operators.run_until_success("credential", "confirm", "admin")
-            await self._probe_credentials(revoked_secret, are_suspended=False)
+
+    async def _probe_credentials(self, revoked_secret):
+        """Suspension takes a moment to reach every node, but a revoked credential must never work."""
+        await self._probe_revoked_credential(revoked_secret)
+        secret = (self._cluster.config.secrets_directory / "admin-credential").read_text().strip()
+        await self._operators.record_forbidden_requests("admin", secret)
+        await self._operators.run_until_success("credential", "confirm", "admin")
+        await self._probe_revoked_credential(revoked_secret)
 
     async def _find_leader(self):
         statuses = json.loads(await self._operators.run_until_success("store", "status", "--json"))
@@ -324,7 +326,7 @@ class Nemesis:
             late_command.may_resume.set()
             await asyncio.sleep(ABSENCE_SECONDS)
             await self._start(new_nodes)
-        await self._probe_credentials(secret, are_suspended=True)
+        await self._probe_credentials(secret)
         self._copies.clear()
 
     async def _restore_backup(self, loses_access_records=False):
@@ -355,7 +357,7 @@ class Nemesis:
             async with self._operators.suspend_command(Command(nodes[0], *arguments), 0.25):
                 await Command(nodes[-1], *arguments).run()
                 await asyncio.sleep(4)
-        await self._probe_credentials(secret, are_suspended=loses_access_records)
+        await self._probe_credentials(secret)
         self._copies.clear()
 
     async def _suspend_commands(self, name):

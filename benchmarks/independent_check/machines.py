@@ -66,7 +66,8 @@ def main():
             node_count=len(arguments.hosts),
             base_port=arguments.base_port,
             hosts=arguments.hosts,
-            settings=create_settings(len(arguments.hosts), arguments.seed) | {"listen_host": "0.0.0.0"},
+            settings=create_settings(len(arguments.hosts), arguments.seed)
+            | dict.fromkeys(("listen_host", "admin_listen_host"), "0.0.0.0"),
         )
     elif failures := report_failures(asyncio.run(_record_history(arguments))):
         sys.exit("\n    ".join([f"  FAILED; the history is in {arguments.directory}", *failures]))

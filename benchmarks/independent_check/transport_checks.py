@@ -33,7 +33,7 @@ def check_packs(evidence):
 
 
 def check_credentials(evidence):
-    """A new epoch revives no revoked credential, and suspends all if it may have lost a revocation."""
+    """A new epoch revives no revoked credential, and suspends all the others."""
     for name, status in evidence.history.forbidden_requests:
         if status == 200:
             yield f"the credential {name} was accepted in the new epoch"
