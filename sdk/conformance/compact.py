@@ -20,13 +20,14 @@ from splitrank.catalog.display_encoder import encode_displays
 from splitrank.device.cache import Cache, apply_sync_response
 from splitrank.device.candidates import build_candidate_set
 from splitrank.device.tiles import read_catalog_fields
+from splitrank.protocol.compression import deflate
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import ProtocolError, read_single_frame
 from splitrank.protocol.integers import encode_rice_list, encode_slot_list
 from splitrank.protocol.messages import Offers, PackReference, SlateGroup, SyncResponse
 from splitrank.protocol.rows import encode_items, encode_rows
 from splitrank.protocol.sync_body import decode_sync_body
-from splitrank.protocol.tables import NO_SLOT, PRIOR_DTYPE, SALE_PERIOD_DTYPE, encode_table
+from splitrank.protocol.tables import DERIVED_BUCKETS, NO_SLOT, PRIOR_DTYPE, SALE_PERIOD_DTYPE, encode_table
 from splitrank.protocol.wire import encode_message
 
 MODEL = ScriptedGateway(VirtualClock()).model
@@ -40,6 +41,19 @@ def create_rows(first_number, slots, **columns):
     related_slots = np.array([[1, 2, 300, *[NO_SLOT] * 5]] * len(slots), np.uint16)
     items = create_items(MODEL.feature_space, first_number, len(slots))
     return replace(items, slots=np.array(slots), related_slots=related_slots, **columns)
+
+
+def create_short_rows(first_number, slots):
+    """Return items with derived buckets, narrow vectors and short offers."""
+    items = create_rows(first_number, slots, currencies=["EUR"] * len(slots))
+    items.attributes[["category", "department", "brand"]] = DERIVED_BUCKETS
+    names = ("Home > Kitchen > Pots", "ACME & Co"), ("Toys", "")
+    displays = [
+        create_display(first_number + index)._replace(category=category, brand=brand)
+        for index, (category, brand) in enumerate(names[: len(slots)])
+    ]
+    vectors = np.resize(np.array([0x36, 0x9C, 0xC3, 0x66, 0x39], np.uint8), items.vectors.shape)
+    return replace(items, displays=encode_displays(displays, DICTIONARY), vectors=vectors)
 
 
 def join_rows(*tables):
@@ -73,14 +87,13 @@ def create_changes():
     rows = join_rows(
         create_overlay([7, 0, 9, 0], priors=np.array([(1, 1), (2, 2), (3, 3), (250, 4)], PRIOR_DTYPE)),
         create_rows(20, [7], **sale),
+        create_short_rows(23, [8]),
         create_rows(21, [6, 600], availabilities=np.array([0, 1]), prices=None),
         create_overlay([2, 9], kept_lengths=[kept_length] * 2, displays=[displays[1][kept_length:]] * 2),
         create_overlay([3], related_slots=np.array([[7, *[NO_SLOT] * 7]], np.uint16)),
     )
     groups = (
-        SlateGroup(
-            slots=list_slots(0, 2, 9, 256), score_offsets=encode_rice_list(np.array([999, 1000, 0, 3]))
-        ),
+        SlateGroup(slots=list_slots(0, 2, 9, 256), score_offsets=deflate([bytes([0, 255, 128, 126])])),
         SlateGroup(score=24, items=b"".join(encode_items(create_items(MODEL.feature_space, 30, 2)))),
     )
     return {"offers": offers, "rows": rows, "groups": groups}
@@ -107,7 +120,7 @@ def create_compact_syncs(mutation_count=40):
     half_weights = np.frombuffer(MODEL.weights, "<f4").astype("<f2")
     digest = compute_digest(half_weights.astype("<f4").tobytes())
     model = {"model": msgspec.structs.replace(MODEL, weights=b"", weights_digest=digest)}
-    pack = deflate_vectors(encode_table(create_rows(10, [256, 300])))
+    pack = deflate_vectors(encode_table(create_short_rows(10, [256, 300])))
     changes = create_changes()
     first_response = encode_response(
         deflate_vectors(encode_table(create_rows(0, [0, 1, 2, 3, 4]))),
@@ -120,7 +133,9 @@ def create_compact_syncs(mutation_count=40):
         packs=(PackReference("pack", compute_digest(pack), len(pack)),),
     )
     other_pack = encode_table(replace(create_rows(10, [256]), feature_space=b"other"))
+    other_model = msgspec.structs.replace(MODEL, weights=b"", weights_digest=bytes(16))
     steps = [
+        ("no weights", encode_response(**model, kept_block_count=0)),
         ("first block", first_response),
         ("pack that was not downloaded", encode_response(kept_block_count=1, applied_pack_count=1)),
         ("pack with another tag", encode_response(kept_block_count=1, applied_pack_count=1), other_pack),
@@ -132,6 +147,8 @@ def create_compact_syncs(mutation_count=40):
         ("offers", encode_response(offers=changes["offers"], detail_lag=9)),
         ("offers, rows and groups", encode_response(**changes)),
         ("wrong weights", encode_response(**model, half_weights=bytes(half_weights.nbytes))),
+        ("installed weights", encode_response(**model)),
+        ("other digest than the installed weights", encode_response(model=other_model)),
         ("lag before revision 0", encode_response(detail_lag=10)),
         ("more hidden blocks than blocks", encode_response(hidden_block_count=3)),
         ("pack name with a path", encode_response(packs=(PackReference("../x", digest, 1),))),
@@ -144,10 +161,11 @@ def create_compact_syncs(mutation_count=40):
 
 
 def describe_item(candidates, row):
-    """Return `item_id|image|price|currency|popularity|last byte of the vector|related slots`."""
+    """Return `item_id|image|price|currency|popularity|buckets|last two bytes of the vector|related slots`."""
     tile, (library, slot) = read_catalog_fields(candidates, row, 0), candidates.locate_row(row)
     related_slots = " ".join(str(each) for each in library.columns["related_slots"][slot] if each != NO_SLOT)
-    numbers = library.columns["popularity"][slot], library.columns["vector"][slot][-1]
+    numbers = [library.columns[name][slot] for name in ("popularity", "category", "department", "brand")]
+    numbers += library.columns["vector"][slot][-2:].tolist()
     texts = (tile[name] for name in ("item_id", "image", "price", "currency"))
     return "|".join(map(str, (*texts, *numbers, related_slots)))
 

@@ -7,8 +7,15 @@ from fixtures.mutations import generate_mutations
 from sdk.conformance.compact import create_compact_syncs, evaluate_compact_syncs
 from splitrank.candidates.offers import _parse_prices
 from splitrank.candidates.packs import PackKey, parse_pack_name
-from splitrank.protocol.integers import MAX_RICE_VALUE, decode_rice_list, encode_rice_list
-from splitrank.protocol.sync_body import format_price
+from splitrank.protocol.integers import (
+    MAX_RICE_VALUE,
+    decode_rice_list,
+    decode_slot_list,
+    encode_rice_list,
+    encode_short_slot_list,
+)
+from splitrank.protocol.rows import RowItem, _Reader, encode_item, format_price
+from splitrank.protocol.tables import DERIVED_BUCKETS
 
 
 @given(st.lists(st.integers(0, 20) | st.integers(0, MAX_RICE_VALUE)))
@@ -24,6 +31,36 @@ def test_price_is_sent_as_an_integer_only_if_that_keeps_its_text(price):
     assert is_exact or len(price) > 9 or price[:1] in ("", "0")
 
 
+@given(st.sets(st.integers(0, 40) | st.integers(0, 65_279), min_size=1).map(sorted))
+def test_short_slot_list_round_trips(slots):
+    assert decode_slot_list(encode_short_slot_list(slots)).tolist() == slots
+
+
+PRICES = st.from_regex(r"([0-9]{1,10}(\.[0-9]{2}|\.[0-9]{1,3})?)?", fullmatch=True)
+NARROW_VECTORS = st.text("369c", min_size=24, max_size=24).map(bytes.fromhex)
+
+
+@given(
+    st.builds(
+        RowItem,
+        st.integers(0, 2**32 - 1),
+        st.sampled_from([DERIVED_BUCKETS, (0, 0, 0), (65_535, 255, 7)]),
+        st.binary(min_size=2, max_size=2),
+        NARROW_VECTORS | st.binary(min_size=12, max_size=12),
+        PRICES,
+        st.sampled_from(["", "USD"]),
+        st.just("") | PRICES,
+        st.sampled_from([(0, 0), (0, 9), (5, 2**32 - 1)]),
+        st.binary(),
+        st.sampled_from([b"", b"ab", bytes(range(16))]),
+        st.just(True),
+    )
+)
+def test_item_round_trips_in_its_short_and_long_forms(item):
+    reader = _Reader(encode_item(item))
+    assert reader.read_item(True) == item and not reader.has_content
+
+
 def test_only_the_canonical_name_of_a_pack_is_accepted():
     name = PackKey(1, 77, b"A" * 16, 4, 16, "DE").format_name()
     assert parse_pack_name(name).region == "DE" and parse_pack_name(name.replace("-4-", "-5-")) is None
@@ -37,7 +74,7 @@ def test_mutated_compact_response_is_refused_or_leaves_readable_items():
     responses = create_compact_syncs(mutation_count=1200)
     states = evaluate_compact_syncs(responses)["states"]
     is_accepted = [state is not None for state in states]
-    assert is_accepted[:10] == [True, False, False, True, True, True, False, False, False, False]
+    assert np.flatnonzero(is_accepted[:13]).tolist() == [1, 4, 5, 6, 8]
     assert 0.05 < np.mean(is_accepted) < 0.6
-    assert [item.split("|")[0] for item in states[3]] == [f"item-{index}" for index in range(5)]
-    assert states[5][0].startswith("item-2|https://images.test/new.jpg|") and states[5][0].endswith("|2")
+    assert [item.split("|")[0] for item in states[4]] == [f"item-{index}" for index in range(5)]
+    assert states[6][0].startswith("item-2|https://images.test/new.jpg|") and states[6][0].endswith("|2")

@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -21,6 +22,8 @@ const (
 	maxRegularOutcome  = 2 // Counted or stale, as opposed to lost or invalid.
 	validCodewordCount = 8 // The server's work does not depend on which codeword an upload names.
 )
+
+const relatedCountMask, hasBucketsFlag, hasWideVectorFlag, hasOfferTextFlag = 15, 16, 32, 64
 
 // cursor is what a device holds, as far as its next sync tells.
 type cursor struct {
@@ -72,12 +75,23 @@ func widenWeights(halfWeights []byte) (weights []byte) {
 	return weights
 }
 
+// weightDigests holds the verified digest of each version.
+var weightDigests sync.Map
+
 // verifyModel returns the model's feature space.
-func verifyModel(encoded message, halfWeights []byte, version uint64) string {
+func verifyModel(encoded message, halfWeights []byte, version, installedVersion uint64) string {
 	model := encoded.decodeFields()
 	digest := sha3.SumSHAKE128(append(widenWeights(halfWeights), model[4].content...), digestSize)
 	require(model[1].integer == version, "the model has another version than the response")
+	if len(halfWeights)+len(model[4].content) == 0 {
+		installedDigest, isKnown := weightDigests.Load(installedVersion)
+		if !isKnown { // The device installed that version before the run.
+			return string(model[2].content)
+		}
+		digest = installedDigest.([]byte)
+	}
 	require(bytes.Equal(digest, model[5].content), "the weights do not match their digest")
+	weightDigests.LoadOrStore(version, digest)
 	return string(model[2].content)
 }
 
@@ -89,10 +103,19 @@ func countGroupRows(group message) (count uint64) {
 	}
 	for items := fields[4].content; len(items) > 0; count++ {
 		items.readInteger()
-		items.readBytes(19) // The attributes, the priors and the vector.
-		for range 3 {       // The offer, the display fields and the related slots.
-			items.readBytes(items.readInteger())
+		flags, size := uint64(items.readBytes(1)[0]), uint64(8) // The priors and a narrow vector.
+		if flags&hasBucketsFlag != 0 {
+			size += 5
 		}
+		if flags&hasWideVectorFlag != 0 {
+			size += 6
+		}
+		items.readBytes(size)
+		if size = items.readInteger(); flags&hasOfferTextFlag == 0 {
+			size = 3 // The currency follows the price.
+		}
+		items.readBytes(size)
+		items.readBytes(items.readInteger() + 2*(flags&relatedCountMask))
 	}
 	return count
 }
@@ -109,7 +132,7 @@ func verifySync(previous cursor, receiptCount int, body message) syncResult {
 	require(fields[5].integer <= previous.blockCount, "the response keeps blocks that the device lacks")
 	require(fields[27].integer <= previous.downloadedPackCount, "the response applies packs that the device lacks")
 	if fields[2].content != nil {
-		next.featureSpace = verifyModel(fields[2].content, fields[33].content, next.modelVersion)
+		next.featureSpace = verifyModel(fields[2].content, fields[33].content, next.modelVersion, previous.modelVersion)
 	} else {
 		require(next.modelVersion == previous.modelVersion, "the response lacks the new model")
 	}

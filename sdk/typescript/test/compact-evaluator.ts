@@ -16,7 +16,19 @@ function describeItem(pool: Pool, row: number): string {
     (column) => Array.from(readValues(pool.blocks, column, row)),
   );
   const relatedSlots = related.filter(Boolean).map((value) => value - 1);
-  return [itemId, image, price, currency, popularity, vector.pop(), relatedSlots.join(" ")].join("|");
+  const buckets = [COLUMNS.category, COLUMNS.department, COLUMNS.brand].map(
+    (column) => readValues(pool.blocks, column, row)[0],
+  );
+  return [
+    itemId,
+    image,
+    price,
+    currency,
+    popularity,
+    ...buckets,
+    ...vector.slice(-2),
+    relatedSlots.join(" "),
+  ].join("|");
 }
 
 export function evaluateCompactSyncs({ responses }: any) {

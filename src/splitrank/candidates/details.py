@@ -6,6 +6,7 @@ A row always holds its slot's current values, and moves only forward, when its o
 """
 
 from bisect import bisect_left, bisect_right
+from dataclasses import replace
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -54,7 +55,7 @@ def discard_rows(rows: RowCache, slots: list[int]) -> None:
 
 def encode_details(step: LibraryStep, rows: RowCache, since_revision: int, block_count: int) -> DetailLog:
     """Add the missing ones to `rows`."""
-    encoder = step.encoder
+    encoder = replace(step.encoder, omits_buckets=True)
     changed_slots = step.find_slots(DETAIL_CHANGES, since_revision)
     changed_slots = changed_slots[changed_slots < block_count * BLOCK_SIZE]
     revisions, positions = step.select_revisions(changed_slots), list[int]()

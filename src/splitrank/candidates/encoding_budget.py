@@ -20,7 +20,7 @@ class EncodingPendingError(Exception):
 
 
 class EncodingBudget:
-    """A token bucket of time. While it is empty, overlays are coarser and optional groups are left out."""
+    """A token bucket of time. While it is empty, overlays are coarser."""
 
     def __init__(self, time_fraction: float = 0.05) -> None:
         self.executor: ThreadPoolExecutor | None = None  # None while the budget is not enforced.
@@ -37,11 +37,6 @@ class EncodingBudget:
     @property
     def is_exhausted(self) -> bool:
         return self.executor is not None and self.get_wait_seconds() > 0
-
-    @property
-    def is_half_full(self) -> bool:
-        """Work that is limited to the upper half cannot exhaust the bucket."""
-        return self.executor is None or self.get_wait_seconds() < -_BURST_SECONDS / self._time_fraction / 2
 
     def yield_to_event_loop(self) -> None:
         if self.executor:

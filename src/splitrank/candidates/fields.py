@@ -1,10 +1,12 @@
 """Cached encodings of single fields of a SyncResponse."""
 
-from functools import cache, lru_cache
+from functools import lru_cache
 
 from splitrank.protocol.integers import encode_varint
 from splitrank.protocol.messages import SyncResponse
-from splitrank.protocol.wire import encode_fields
+from splitrank.protocol.wire import MESSAGE_CLASSES, encode_fields
+
+_LENGTH_DELIMITED = 2  # The wire type.
 
 
 @lru_cache(maxsize=1 << 14)
@@ -23,12 +25,8 @@ def encode_value(field_name: str, value: int | bytes | str) -> bytes:
     return encode_fields(SyncResponse, **{field_name: value})
 
 
-@cache
-def _encode_tag(field_name: str) -> bytes:
-    return encode_fields(SyncResponse, **{field_name: b"\0"})[:-2]
-
-
 @lru_cache(maxsize=1 << 14)
 def encode_prefix(field_name: str, length: int) -> bytes:
     """Return what precedes a value of `length` bytes in its field."""
-    return _encode_tag(field_name) + encode_varint(length) if length else b""
+    number = MESSAGE_CLASSES["SyncResponse"].DESCRIPTOR.fields_by_name[field_name].number
+    return encode_varint(number << 3 | _LENGTH_DELIMITED) + encode_varint(length) if length else b""

@@ -1,5 +1,6 @@
 """Encoding one region's items, at one revision and in one feature space, as item tables."""
 
+from bisect import bisect_left
 from collections.abc import Iterable
 from dataclasses import dataclass
 from enum import IntEnum
@@ -31,16 +32,25 @@ from splitrank.catalog.view import (
 )
 from splitrank.model.arrays import IndexArray
 from splitrank.protocol.compression import deflate
-from splitrank.protocol.displays import PLAIN_PREFIX
+from splitrank.protocol.displays import PLAIN_PREFIX, decode_fields
 from splitrank.protocol.framing import create_frame, read_frame
 from splitrank.protocol.items import NO_ITEM_NUMBER
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
-from splitrank.protocol.tables import ATTRIBUTE_DTYPE, NO_SLOT, ItemTable, encode_table, move_unused_last
+from splitrank.protocol.rows import RowItem
+from splitrank.protocol.tables import (
+    ATTRIBUTE_DTYPE,
+    DERIVED_BUCKETS,
+    NO_SLOT,
+    ItemTable,
+    encode_table,
+    move_unused_last,
+)
 from splitrank.protocol.wire import parse_message
 
 MAX_OVERLAY_ITEM_BYTES = 1 << 20  # A device that lacks more than this refills its later blocks instead.
 _ROW_BYTES = 32
 _EMPTY_DISPLAY = PLAIN_PREFIX + b"\t" * 6
+_OFFER_NAMES = "price", "currency", "sale_price", "start", "end"
 _LENGTH_DTYPE = np.dtype([("length", "<u4")])
 _BUCKET_DTYPE = np.dtype(ATTRIBUTE_DTYPE.descr[1:])
 _REGIONAL_REVISION_DTYPE = np.dtype(OVERRIDE_DTYPE.descr + REVISION_DTYPE.descr)
@@ -73,6 +83,7 @@ class Plan:
         self.sorted_slots = np.argsort(item_numbers).astype(np.uint16)
         self.shared_overlays: dict[object, list[Any]] = {}  # See `share_encoding`.
         self._sorted_numbers = item_numbers[self.sorted_slots]
+        self._number_buffer, self._slot_buffer = self._sorted_numbers.data, self.sorted_slots.data
 
     def find_slots(self, item_numbers: ItemNumbers) -> NDArray[np.uint16]:
         """Return NO_SLOT for an item that is not in the plan."""
@@ -81,6 +92,11 @@ class Plan:
         indexes = self._sorted_numbers.searchsorted(item_numbers)
         is_found = self._sorted_numbers.take(indexes, mode="clip") == item_numbers
         return np.where(is_found, self.sorted_slots.take(indexes, mode="clip"), NO_SLOT)
+
+    def find_slot(self, item_number: int) -> int:
+        numbers = self._number_buffer
+        index = bisect_left(numbers, item_number)
+        return self._slot_buffer[index] if index < len(numbers) and numbers[index] == item_number else NO_SLOT
 
 
 class ChangedSlots(NamedTuple):
@@ -131,6 +147,13 @@ def encode_references(slots: bytes, scores: bytes) -> bytes:
     )
 
 
+@lru_cache(maxsize=1 << 16)
+def _has_ascii_names(display: bytes, dictionary: bytes) -> bool:
+    """Devices derive only the buckets of such names, because platforms fold other letters differently."""
+    _, _, category, brand, *_ = decode_fields(display, dictionary)
+    return (category + brand).isascii()
+
+
 def _create_table(slots: NDArray[np.integer], **columns: Any) -> ItemTable:
     return ItemTable(row_count=len(slots), slots=slots.astype(np.uint16), **columns)
 
@@ -148,6 +171,7 @@ class FrameEncoder:
     region: str
     feature_space: bytes
     plan: Plan
+    omits_buckets: bool = False  # Those that a client of compact syncs derives.
 
     @cached_property
     def first_revision(self) -> int:
@@ -294,9 +318,22 @@ class FrameEncoder:
     def read_related(self, slots: IndexArray) -> ItemTable:
         return _create_table(slots, related_slots=self._get_related_slots(self.plan.item_numbers[slots]))
 
-    def read_inline_items(self, item_numbers: ItemNumbers) -> ItemTable:
-        columns = self._get_item_columns(item_numbers)
-        return ItemTable(row_count=len(item_numbers), scores=columns["priors"]["popularity"], **columns)
+    def read_inline_item(self, item_number: int, omits_buckets: bool) -> RowItem | None:
+        """Return None unless it is available. A sync waits for this, so it reads single rows."""
+        view, region = self.view, self.region
+        availability = view.read_regional_row(AVAILABILITIES, region, item_number, "availability")
+        if availability != [Availability.AVAILABLE]:
+            return None
+        description = view.get_chain(ITEMS).read_row(item_number, "category", "department", "brand")
+        vector = view.get_chain(VECTORS + self.feature_space.hex()).read_row(item_number, "vector")
+        offer = view.read_regional_row(PRICES, region, item_number, *_OFFER_NAMES)
+        assert description and vector and offer
+        display = description.pop()
+        is_derived = omits_buckets and _has_ascii_names(display, view.display_dictionary)
+        buckets = DERIVED_BUCKETS if is_derived else tuple(description)
+        texts = offer[0].decode(), offer[1].decode(), offer[2].decode()
+        priors, period = view.read_priors(item_number), (offer[3], offer[4])
+        return RowItem(item_number, buckets, priors, bytes(vector[0]), *texts, period, display)
 
     def get_popularities(self, item_numbers: ItemNumbers) -> NDArray[np.uint8]:
         return self.view.get_priors(item_numbers)["popularity"]
@@ -332,9 +369,13 @@ class FrameEncoder:
         attributes = np.zeros(len(item_numbers), ATTRIBUTE_DTYPE)
         attributes["item_number"] = item_numbers
         attributes[["category", "department", "brand"]] = items.get_rows(item_numbers, _BUCKET_DTYPE)
+        displays = items.get_contents(item_numbers)
+        if self.omits_buckets:
+            is_derived = [_has_ascii_names(each, self.view.display_dictionary) for each in displays]
+            attributes[["category", "department", "brand"]][is_derived] = DERIVED_BUCKETS
         return {
             "attributes": attributes,
-            "displays": items.get_contents(item_numbers),
+            "displays": displays,
             "priors": self.view.get_priors(item_numbers),
             **self._get_vectors(item_numbers),
             **self._get_prices(item_numbers, has_defaults=True),

@@ -100,7 +100,8 @@ class CandidateIndex:
         self._regions: dict[str, _Region] = {}
         self._model: Model | None = None
         self._version_field = b""
-        self._model_fields: list[list[bytes]] = []
+        self._model_fields: list[list[bytes]] = []  # Plain, compact, and compact without the weights.
+        self._versions_with_weights: set[int] = set()  # Those known to have the weights of `_model`.
         self.state = state
         self.adopt_state(state)
 
@@ -302,7 +303,11 @@ class CandidateIndex:
         if model is not self._model:
             assert model.feature_space == self.feature_space
             self._version_field = encode_fields(SyncResponse, model_version=model.version)
-            self._model_fields = [_encode_models(model, is_compact) for is_compact in (False, True)]
+            forms = (model, False), (model, True), (replace(model, weights=b""), True)
+            self._model_fields = [_encode_models(*form) for form in forms]
+            if self._model and self._model.weights != model.weights:
+                self._versions_with_weights.clear()
+            self._versions_with_weights.add(model.version)
             self._model = model
         has_space = request.feature_space == self.feature_space
         fields = [self._version_field, region.encoded_fields]
@@ -310,7 +315,8 @@ class CandidateIndex:
             is_asked = is_in_cohort(
                 claims.device_id, model.version, model.cohort_seed, model.comparison_fraction
             )
-            fields[0] = self._model_fields[request.accepts_compact][is_asked]
+            has_weights = has_space and request.model_version in self._versions_with_weights
+            fields[0] = self._model_fields[request.accepts_compact and 1 + has_weights][is_asked]
         if variant and not (variant.has_rules or request.rules_digest):
             fields.append(variant.switch_fields)
         elif variant:

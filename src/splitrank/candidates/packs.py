@@ -133,7 +133,7 @@ def list_checkpoints(view: CatalogView) -> dict[int, list[Segment]]:
 
 def _encode_pack(view: CatalogView, key: PackKey) -> Pack:
     plan = Plan(*view.get_plan(key.region))
-    encoder = FrameEncoder(view, key.revision, key.region, key.feature_space, plan)
+    encoder = FrameEncoder(view, key.revision, key.region, key.feature_space, plan, omits_buckets=True)
     block_count = min(key.block_count, plan.block_count)
     if key.kind == PackKind.DETAILS:
         revisions = encoder.read_slot_revisions(plan.sorted_slots)

@@ -1,9 +1,10 @@
 """Assembling a region's slates from cached groups.
 
 Every slate has one page of the device's best sellers (see catalog/pages.py). Under overload it has nothing
-else, and a gateway that is busy encoding omits the groups that it has not cached.
+else. A sync encodes the groups that are not cached, so their items are read as single rows, without NumPy.
 """
 
+from array import array
 from bisect import bisect_right
 from collections.abc import Callable, Collection, Sequence
 from functools import lru_cache
@@ -15,18 +16,21 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from splitrank.candidates.fields import encode_prefix
 from splitrank.candidates.frames import encode_references
 from splitrank.candidates.library import RegionLibrary
 from splitrank.candidates.ordered_items import OrderedItem
 from splitrank.catalog.pages import MAX_PAGE_COUNT, PAGE_SIZE, PREFIX_BLOCK_COUNTS, SLATE_SIZE, Page, PageSets
 from splitrank.catalog.segments import Table
-from splitrank.catalog.view import PAGES, Availability, ItemNumbers
+from splitrank.catalog.view import PAGES, RELATED, SUPPLIED, ItemNumbers
 from splitrank.model.arrays import IndexArray
-from splitrank.protocol.integers import encode_rice_list, encode_slot_list
-from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, SyncResponse
-from splitrank.protocol.rows import encode_items
+from splitrank.protocol.compression import deflate
+from splitrank.protocol.integers import encode_short_slot_list, encode_slot_list
+from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
+from splitrank.protocol.rows import RowItem, encode_item, join_items
+from splitrank.protocol.sync_body import ZERO_OFFSET
 from splitrank.protocol.tables import ItemTable, encode_table
-from splitrank.protocol.wire import encode_fields
+from splitrank.protocol.wire import MESSAGE_CLASSES
 
 # Group scores, on the scale of popularity. A page has 0.
 RELATED_SCORE = 80
@@ -52,7 +56,7 @@ _PREFIXES = [
     PREFIX_BLOCK_COUNTS[max(bisect_right(PREFIX_BLOCK_COUNTS, count) - 1, 0)] for count in range(256)
 ]
 
-_ListItems = Callable[["SlateBuilder", int, int], ItemNumbers]
+_ListItems = Callable[["SlateBuilder", int], list[int]]
 _GroupKey = tuple[_ListItems, int, int]  # A function, its argument, and the held block count.
 
 
@@ -83,6 +87,7 @@ def _decode_pages(table: Table) -> PageSets:
 class SlateBuilder:
     _max_inline_group_bytes = 100_000
     _min_new_group_size = 4  # They share the overhead of a table.
+    _omits_buckets = False
 
     def __init__(self, library: RegionLibrary, counts: CatalogCounts) -> None:
         self._library = library
@@ -228,62 +233,57 @@ class SlateBuilder:
         return cached[0]
 
     def _create_group(self, key: _GroupKey) -> _Group:
-        budget = self._library.budget
-        if key[0] is not SlateBuilder._list_new_items and budget.is_exhausted:
-            return _EMPTY_GROUP
-        if key[0] is SlateBuilder._list_related_items and not budget.is_half_full:
-            return _EMPTY_GROUP
         if self._encoded_group_count >= _MAX_CACHED_GROUP_COUNT:
             self._discard_groups()
         self._encoded_group_count += 1
-        group = self._groups[key] = budget.run_encoding(lambda: self._encode_group(key))
-        return group
-
-    def _encode_group(self, key: _GroupKey) -> _Group:
         (list_items, argument, held_count), encoder = key, self._encoder
         score, max_inline_count = _GROUP_KINDS[list_items]
-        item_numbers = list_items(self, argument, held_count)
-        slots = encoder.plan.find_slots(item_numbers)
-        is_held = slots < held_count * BLOCK_SIZE
-        references = inline_items = _EMPTY_GROUP
-        if is_held.any():  # The device knows whether these are available.
-            references = self._encode_references(slots[is_held].tobytes(), b"", score)
-        others = item_numbers[~is_held]
-        for item_number in others.tolist() + [argument] * (list_items is SlateBuilder._list_related_items):
-            self._group_keys.setdefault(item_number, []).append(key)
-        if len(others):
-            is_available = encoder.view.get_availabilities(encoder.region, others) == Availability.AVAILABLE
-            others = others[is_available][:max_inline_count]
-        while len(others):
-            group = self._encode_items(encoder.read_inline_items(others), score)
-            if len(group.content) <= self._max_inline_group_bytes:
-                inline_items = group
+        slots, items = array("H"), list[RowItem]()
+        if list_items is SlateBuilder._list_related_items:
+            self._group_keys.setdefault(argument, []).append(key)
+        for item_number in list_items(self, argument):
+            if (slot := encoder.plan.find_slot(item_number)) < held_count * BLOCK_SIZE:
+                slots.append(slot)  # The device knows whether it is available.
+            elif len(items) < max_inline_count:
+                self._group_keys.setdefault(item_number, []).append(key)
+                if item := encoder.read_inline_item(item_number, self._omits_buckets):
+                    items.append(item)
+        group = self._encode_references(slots.tobytes(), b"", score) if slots else _EMPTY_GROUP
+        while items:
+            content, scores = self._encode_items(items, score)
+            if len(content) <= self._max_inline_group_bytes:
+                group = _Group(group.content + content, group.scores + scores)
                 break
-            others = others[: len(others) // 2]
-        return _Group(references.content + inline_items.content, references.scores + inline_items.scores)
+            del items[len(items) // 2 :]
+        self._groups[key] = group
+        return group
 
     def _encode_page(self, slots: IndexArray, scores: NDArray[np.uint8]) -> _Group:
         return _Group(encode_references(slots.astype(np.uint16).tobytes(), scores.tobytes()), b"\0")
 
     def _encode_references(self, slots: bytes, popularities: bytes, score: int) -> _Group:
         """Empty `popularities` are looked up."""
-        item_numbers = self._encoder.plan.item_numbers[np.frombuffer(slots, np.uint16)]
-        popularities = popularities or self._encoder.get_popularities(item_numbers).tobytes()
+        view, item_numbers = self._encoder.view, self._encoder.plan.item_numbers
+        popularities = popularities or bytes(
+            [view.read_priors(item_numbers.item(slot))[0] for slot in array("H", slots)]
+        )
         return _Group(encode_references(slots, popularities), bytes([score]))
 
-    def _encode_items(self, table: ItemTable, score: int) -> _Group:
-        return _Group(encode_table(table), bytes([score]))
+    def _encode_items(self, items: list[RowItem], score: int) -> _Group:
+        columns = join_items(items)
+        columns.update(feature_space=self._encoder.feature_space, scores=columns["priors"]["popularity"])
+        return _Group(encode_table(ItemTable(row_count=len(items), **columns)), bytes([score]))
 
-    def _list_explored_items(self, turn: int, _held_count: int) -> ItemNumbers:
+    def _list_explored_items(self, turn: int) -> list[int]:
         return _sample_range(0, self._counts.first_new_item_number, turn, EXPLORATION_GROUP_SIZE)
 
-    def _list_new_items(self, turn: int, _held_count: int) -> ItemNumbers:
+    def _list_new_items(self, turn: int) -> list[int]:
         _, first_number, next_number = self._counts
         return _sample_range(first_number, next_number, turn, self._new_group_size)
 
-    def _list_related_items(self, item_number: int, _held_count: int) -> ItemNumbers:
-        related_items = self._encoder.view.get_related_items(np.array([item_number], np.uint32))[0]
-        return np.asarray(related_items[related_items < self._counts.next_item_number])
+    def _list_related_items(self, item_number: int) -> list[int]:
+        row = self._encoder.view.read_regional_row(RELATED, SUPPLIED, item_number, "references")
+        return [each - 1 for each in row[0] if 0 < each <= self._counts.next_item_number] if row else []
 
     def _encode_category(self, category: int, held_count: int) -> list[_Group]:
         parts = self._categories.list_groups(
@@ -299,6 +299,7 @@ class CompactSlateBuilder(SlateBuilder):
 
     _max_inline_group_bytes = 4500
     _min_new_group_size = 1
+    _omits_buckets = True
 
     def follow_library(self, counts: CatalogCounts, changed_items: ItemNumbers) -> None:
         super().follow_library(counts, changed_items)
@@ -326,39 +327,36 @@ class CompactSlateBuilder(SlateBuilder):
     def _encode_page(self, slots: IndexArray, scores: NDArray[np.uint8]) -> _Group:
         order = slots.argsort()
         popularities = self._encoder.get_popularities(self._encoder.plan.item_numbers[slots[order]])
-        offsets = scores[order].astype(np.int64) - popularities
-        return _encode_compact_page(
-            np.array([slots[order], offsets << 1 ^ offsets >> 63], np.uint16).tobytes()
-        )
+        codes = (scores[order].astype(np.int64) - popularities + ZERO_OFFSET).clip(0, 255)
+        return _encode_compact_page(slots[order].astype(np.uint16).tobytes(), codes.astype("u1").tobytes())
 
     def _encode_references(self, slots: bytes, popularities: bytes, score: int) -> _Group:
         return _encode_compact_references(slots, score)
 
-    def _encode_items(self, table: ItemTable, score: int) -> _Group:
-        return _create_compact_group(score=score, items=b"".join(encode_items(table)))
+    def _encode_items(self, items: list[RowItem], score: int) -> _Group:
+        return _create_compact_group(score=score, items=b"".join(map(encode_item, items)))
 
 
 def _create_compact_group(**fields: object) -> _Group:
-    return _Group(encode_fields(SyncResponse, groups=[fields]), b"")
+    content = MESSAGE_CLASSES["SlateGroup"](**fields).SerializeToString()
+    return _Group(encode_prefix("groups", len(content)) + content, b"")
 
 
 @lru_cache(maxsize=1 << 14)
 def _encode_compact_references(slots: bytes, score: int) -> _Group:
-    return _create_compact_group(
-        score=score, slots=encode_slot_list(np.sort(np.frombuffer(slots, np.uint16)))
-    )
+    return _create_compact_group(score=score, slots=encode_short_slot_list(sorted(array("H", slots))))
 
 
 @lru_cache(maxsize=1 << 10)
-def _encode_compact_page(slots_and_codes: bytes) -> _Group:
-    slots, codes = np.frombuffer(slots_and_codes, np.uint16).reshape(2, -1)
-    return _create_compact_group(slots=encode_slot_list(slots), score_offsets=encode_rice_list(codes))
+def _encode_compact_page(slots: bytes, offsets: bytes) -> _Group:
+    slot_list = encode_slot_list(np.frombuffer(slots, np.uint16))
+    return _create_compact_group(slots=slot_list, score_offsets=deflate([offsets], has_repeats=False))
 
 
-def _sample_range(start: int, end: int, turn: int, count: int) -> ItemNumbers:
+def _sample_range(start: int, end: int, turn: int, count: int) -> list[int]:
     """Consecutive turns cover the item numbers in [start, end) before any repeats."""
     indexes = range(turn * count, turn * count + min(count, end - start))
-    return np.array([start + index * _LARGE_PRIME % (end - start) for index in indexes], np.uint32)
+    return [start + index * _LARGE_PRIME % (end - start) for index in indexes]
 
 
 # The group score, and the most items that are sent inline.

@@ -5,6 +5,7 @@ Decoding a segment copies nothing: its columns are views of the mapped file.
 """
 
 import struct
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -173,6 +174,27 @@ class TableChain:
             if found_count:
                 yield table, key_indexes[is_found], row_indexes[is_found]
                 keys, key_indexes = keys[~is_found], key_indexes[~is_found]
+
+    @cached_property
+    def _key_buffers(self) -> list[tuple[Table, memoryview, int]]:
+        return [(table, table.keys.data, len(table.keys) - 1) for table in reversed(self.tables)]
+
+    def read_row(self, key: int, *names: str) -> list[Any] | None:
+        """Return the columns `names`, then the content if the table has any; or None for an absent key.
+
+        For one key, this is over ten times as fast as `get_rows`.
+        """
+        for table, keys, last_index in self._key_buffers:
+            if keys[index := bisect_left(keys, key, 0, last_index)] == key:
+                columns, values = table.columns, []
+                for name in names:
+                    column = columns[name]
+                    values.append(column.item(index) if column.ndim == 1 else column[index].tolist())
+                if "offset" in columns:
+                    start = columns["offset"].item(index)
+                    values.append(bytes(table.content[start : start + columns["length"].item(index)]))
+                return values
+        return None
 
     def get_rows(self, keys: NDArray[np.integer], dtype: np.dtype[np.void]) -> NDArray[np.void]:
         """Return the columns that `dtype` names, with zeros for an absent key."""

@@ -6,6 +6,7 @@ What changes independently has a table of its own, so a change writes and resend
 from collections.abc import Collection, Sequence
 from enum import IntEnum
 from functools import cached_property
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -137,6 +138,10 @@ class CatalogView:
             rows[overrides["is_set"]] = overrides[overrides["is_set"]]
         return rows
 
+    def read_regional_row(self, prefix: str, region: str, item_number: int, *names: str) -> list[Any] | None:
+        row = region and self.get_chain(prefix + region).read_row(item_number, *names, "is_set")
+        return row if row and row.pop() else self.get_chain(prefix).read_row(item_number, *names)
+
     def list_changed_items(self, prefix: str, region: str, since_revision: int) -> ItemNumbers:
         item_numbers = self.get_chain(prefix).list_keys(since_revision)
         if prefix == PRIORS and (offsets := self._chains.get(POPULARITY_OFFSETS)):
@@ -157,6 +162,12 @@ class CatalogView:
             offsets = chain.get_rows(item_numbers, OFFSET_DTYPE)["popularity_offset"]
             rows["popularity"] = (rows["popularity"] + offsets).clip(0, 255)
         return rows
+
+    def read_priors(self, item_number: int) -> bytes:
+        if POPULARITY_OFFSETS in self._chains:
+            return self.get_priors(np.array([item_number], np.uint32)).tobytes()
+        row = self.get_chain(PRIORS).read_row(item_number, "popularity", "typical_price_bucket")
+        return bytes(row or (0, 0))
 
     def get_related_items(self, item_numbers: ItemNumbers) -> NDArray[np.uint32]:
         """Return MAX_RELATED_COUNT item numbers for each item, padded with NO_ITEM_NUMBER."""

@@ -151,7 +151,9 @@ def _validate_response(cache: Cache, body: SyncBody, promoted_updates: list[Item
         raise ProtocolError(f"catalog_revision {response.catalog_revision} is below {state.catalog_revision}")
     if model is None or model.version != response.model_version or not model.feature_space:
         raise ProtocolError(f"version {response.model_version} has no model, or an empty feature_space")
-    for received in filter(None, (response.model, (response.rules or NO_RULES).frozen_model)):
+    if not model.weights and cache.model:
+        model = msgspec.structs.replace(model, weights=cache.model.weights)
+    for received in filter(None, (response.model and model, (response.rules or NO_RULES).frozen_model)):
         if compute_digest(received.weights) != received.weights_digest:
             raise ProtocolError(f"the weights of version {received.version} do not match their digest")
     for table in (*body.updates, *body.groups, *promoted_updates):

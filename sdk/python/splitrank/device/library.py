@@ -16,12 +16,14 @@ from splitrank.protocol.items import (
     ITEM_DTYPE,
     MAX_ITEM_ID_LENGTH,
     NO_ITEM_NUMBER,
+    compute_bucket,
+    compute_department,
     compute_identifier_code,
     compute_price_bucket,
 )
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.previews import compute_image_key
-from splitrank.protocol.tables import MAX_RELATED_COUNT, NO_SLOT, ItemTable, move_unused_last
+from splitrank.protocol.tables import DERIVED_BUCKETS, MAX_RELATED_COUNT, NO_SLOT, ItemTable, move_unused_last
 
 # Every numeric column, with its value in an empty slot. `price_bucket` is that of the regular price.
 EMPTY_SLOT = np.zeros(
@@ -173,7 +175,11 @@ class _Editor:
                     values[f"{name}_bucket"] = np.array([buckets[price] for price in texts[name]])
         if table.displays is not None:
             derived = np.array([self._derive_fields(display) for display in texts["display"]])
-            is_valid, values["identifier_code"], values["image_key"] = derived.T
+            is_valid, values["identifier_code"], values["image_key"], *bucket_columns = derived.T
+            if table.attributes is not None:
+                is_derived = (values["category"] == 0) & (values["department"] == DERIVED_BUCKETS[1])
+                for name, column in zip(("category", "department", "brand"), bucket_columns, strict=True):
+                    values[name] = np.where(is_derived, column, values[name])
             values["item_number"][is_valid == 0] = NO_ITEM_NUMBER
             for index in np.flatnonzero(is_valid == 0).tolist():
                 texts["display"][index] = b""
@@ -211,14 +217,15 @@ class _Editor:
             rows = np.where(is_emptied[related[slots]], NO_SLOT, related[slots])
             self._set_rows(slots.astype(np.uint16), {"related_slots": move_unused_last(rows)}, {})
 
-    def _derive_fields(self, display: bytes) -> tuple[bool, int, int]:
+    def _derive_fields(self, display: bytes) -> tuple[int, ...]:
         try:
-            item_id, _, _, _, image, *_ = decode_fields(display, self._library.dictionary)
+            item_id, _, category, brand, image, *_ = decode_fields(display, self._library.dictionary)
         except ProtocolError:
-            return False, 0, 0
+            return (0,) * 6
         if not 0 < len(item_id) <= MAX_ITEM_ID_LENGTH:
-            return False, 0, 0
-        return True, compute_identifier_code(item_id), compute_image_key(image)
+            return (0,) * 6
+        buckets = compute_bucket(category), compute_department(category), compute_bucket(brand)
+        return True, compute_identifier_code(item_id), compute_image_key(image), *buckets
 
     def _set_rows(
         self, slots: NDArray[np.uint16], values: Mapping[str, NDArray[Any]], texts: Mapping[str, list[bytes]]

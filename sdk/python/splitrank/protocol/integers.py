@@ -58,5 +58,18 @@ def encode_slot_list(slots: NDArray[np.integer]) -> bytes:
     return encode_rice_list(compute_slot_gaps(slots))
 
 
+def encode_short_slot_list(slots: list[int]) -> bytes:
+    """Like `encode_slot_list`, and ten times as fast for a few slots. There is at least one."""
+    bit_count = max((slots[-1] // len(slots)).bit_length() - 1, 0)
+    low_bits, unary_bits, next_slot = 0, 1, 0  # The leading 1 records the length.
+    for slot in slots:
+        high_part, low_part = divmod(slot - next_slot, 1 << bit_count)
+        low_bits, unary_bits = low_bits << bit_count | low_part, unary_bits << high_part + 1 | 1
+        next_slot = slot + 1
+    unary_length = unary_bits.bit_length() - 1
+    bits, length = (low_bits - 1 << unary_length) + unary_bits, bit_count * len(slots) + unary_length
+    return encode_varint(32 * len(slots) + bit_count) + (bits << -length % 8).to_bytes(-(-length // 8))
+
+
 def decode_slot_list(content: bytes) -> NDArray[np.uint16]:
     return accumulate_slots(decode_rice_list(content))

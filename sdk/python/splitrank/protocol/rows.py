@@ -4,7 +4,7 @@ import re
 import struct
 from collections.abc import Sequence
 from enum import IntEnum
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -12,6 +12,7 @@ from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.integers import encode_varint, read_varint
 from splitrank.protocol.tables import (
     ATTRIBUTE_DTYPE,
+    DERIVED_BUCKETS,
     MAX_RELATED_COUNT,
     NO_SLOT,
     PRICE_PATTERN,
@@ -30,49 +31,82 @@ class RowKind(IntEnum):
     RELATED = 4
 
 
+class RowItem(NamedTuple):
+    item_number: int
+    buckets: tuple[int, ...]  # The category, the department and the brand.
+    priors: bytes
+    vector: bytes
+    price: str
+    currency: str
+    sale_price: str
+    sale_period: tuple[int, int]
+    display: bytes
+    related_slots: bytes = b""
+    is_available: bool = True
+
+
 _HEADER = struct.Struct("<BH")
-_ITEM_FIELDS = struct.Struct(f"<HBH2s{VECTOR_SIZE}s")
+_BUCKETS = struct.Struct("<HBH")
+_RELATED_COUNT_MASK, _HAS_BUCKETS, _HAS_WIDE_VECTOR, _HAS_OFFER_TEXT = 15, 16, 32, 64
+_NARROW_LEVELS = "369c"
+_NARROW_DIGITS = str.maketrans(_NARROW_LEVELS, "0123")
+_WIDE_BYTES = [
+    bytes.fromhex("".join(_NARROW_LEVELS[byte >> shift & 3] for shift in (2, 0, 6, 4))) for byte in range(256)
+]
+_SHORT_OFFER_PATTERN = re.compile(rb"(0|[1-9][0-9]{0,6})\.([0-9]{2}) ([A-Z]{3})")
 _OFFER_PATTERN = re.compile(
     rb"(%b) ((?:[A-Z]{3})?) (%b) ([0-9]{0,10}) ([0-9]{0,10}) *" % (PRICE_PATTERN, PRICE_PATTERN)
 )
+
+
+def format_price(units: int, decimal_digits: int) -> str:
+    whole, fraction = divmod(units, 10**decimal_digits)
+    return f"{whole}.{fraction:0{decimal_digits}}" if decimal_digits else str(whole)
 
 
 def _encode_bytes(content: bytes) -> bytes:
     return encode_varint(len(content)) + content
 
 
-def _encode_related(table: ItemTable) -> list[bytes]:
+def _list_related(table: ItemTable) -> list[bytes]:
     if table.related_slots is None:
-        return [b"\0"] * table.row_count
-    return [_encode_bytes(row[row != NO_SLOT].astype("<u2").tobytes()) for row in table.related_slots]
+        return [b""] * table.row_count
+    return [row[row != NO_SLOT].astype("<u2").tobytes() for row in table.related_slots]
+
+
+def encode_item(item: RowItem) -> bytes:
+    """Return the content of a row, without a kind and a slot."""
+    number, buckets, priors, vector, price, currency, sale_price, (start, end), display, related, _ = item
+    flags, levels = len(related) // 2, vector[::-1].hex()
+    if buckets != DERIVED_BUCKETS:
+        flags, priors = flags | _HAS_BUCKETS, _BUCKETS.pack(*buckets) + priors
+    if levels.strip(_NARROW_LEVELS):
+        flags |= _HAS_WIDE_VECTOR
+    else:
+        vector = int(levels.translate(_NARROW_DIGITS), 4).to_bytes(VECTOR_SIZE // 2, "little")
+    offer = f"{price} {currency} {sale_price} {start or ''} {end or ''}".rstrip().encode()
+    if match := _SHORT_OFFER_PATTERN.fullmatch(offer):
+        offer = encode_varint(int(match[1] + match[2])) + match[3]
+    else:
+        flags, offer = flags | _HAS_OFFER_TEXT, _encode_bytes(offer)
+    parts = encode_varint(number), bytes([flags]), priors, vector, offer, _encode_bytes(display), related
+    return b"".join(parts)
 
 
 def encode_items(table: ItemTable) -> list[bytes]:
-    """Return the content of each whole item, without a kind and a slot."""
     assert table.attributes is not None and table.priors is not None and table.vectors is not None
-    blanks = [""] * table.row_count
-    periods = [(0, 0)] * table.row_count if table.sale_periods is None else table.sale_periods.tolist()
-    offers = (
-        f"{price} {currency} {sale_price} {start or ''} {end or ''}".rstrip().encode()
-        for price, currency, sale_price, (start, end) in zip(
-            table.prices or blanks,
-            table.currencies or blanks,
-            table.sale_prices or blanks,
-            periods,
-            strict=True,
-        )
+    blanks, attributes = [""] * table.row_count, table.attributes.tolist()
+    columns = (
+        [each[0] for each in attributes],
+        [each[1:] for each in attributes],
+        [each.tobytes() for each in table.priors],
+        [each.tobytes() for each in table.vectors],
+        *(texts or blanks for texts in (table.prices, table.currencies, table.sale_prices)),
+        [(0, 0)] * table.row_count if table.sale_periods is None else table.sale_periods.tolist(),
+        table.displays or (),
+        _list_related(table),
     )
-    columns = table.attributes.tolist(), table.priors, table.vectors, offers, table.displays or ()
-    return [
-        encode_varint(attributes[0])
-        + _ITEM_FIELDS.pack(*attributes[1:], priors.tobytes(), vector.tobytes())
-        + _encode_bytes(offer)
-        + _encode_bytes(display)
-        + related
-        for attributes, priors, vector, offer, display, related in zip(
-            *columns, _encode_related(table), strict=True
-        )
-    ]
+    return [encode_item(RowItem(*fields)) for fields in zip(*columns, strict=True)]
 
 
 def encode_rows(table: ItemTable) -> list[bytes]:
@@ -91,7 +125,7 @@ def encode_rows(table: ItemTable) -> list[bytes]:
     elif table.priors is not None:
         contents, kinds[:] = [priors.tobytes() for priors in table.priors], RowKind.PRIORS
     else:
-        contents, kinds[:] = _encode_related(table), RowKind.RELATED
+        contents, kinds[:] = list(map(_encode_bytes, _list_related(table))), RowKind.RELATED
     headers = map(_HEADER.pack, kinds.tolist(), table.slots.tolist())
     return [header + content for header, content in zip(headers, contents, strict=True)]
 
@@ -116,50 +150,62 @@ class _Reader:
         value, self._offset = read_varint(self._content, self._offset)
         return value
 
-    def read_related(self) -> bytes:
-        slots = self.read_bytes()
+    def read_related(self, length: int | None = None) -> bytes:
+        slots = self.read_bytes(length)
         if len(slots) % 2 or len(slots) > 2 * MAX_RELATED_COUNT:
             raise ProtocolError(f"a row has at most {MAX_RELATED_COUNT} related slots, got {len(slots) / 2}")
-        return slots.ljust(2 * MAX_RELATED_COUNT, b"\xff")
+        return slots
 
-    def read_item(self, is_available: bool) -> tuple[Any, ...]:
-        item_number = self.read_integer()
-        *buckets, priors, vector = _ITEM_FIELDS.unpack(self.read_bytes(_ITEM_FIELDS.size))
-        match = _OFFER_PATTERN.fullmatch((offer := self.read_bytes()) + b"    ")
+    def read_item(self, is_available: bool) -> RowItem:
+        item_number, (flags,) = self.read_integer(), self.read_bytes(1)
+        buckets = _BUCKETS.unpack(self.read_bytes(_BUCKETS.size)) if flags & _HAS_BUCKETS else DERIVED_BUCKETS
+        priors = self.read_bytes(PRIOR_DTYPE.itemsize)
+        if flags & _HAS_WIDE_VECTOR:
+            vector = self.read_bytes(VECTOR_SIZE)
+        else:
+            vector = b"".join([_WIDE_BYTES[byte] for byte in self.read_bytes(VECTOR_SIZE // 2)])
+        if flags & _HAS_OFFER_TEXT:
+            offer = self.read_bytes()
+        else:
+            offer = format_price(self.read_integer(), 2).encode() + b" " + self.read_bytes(3)
+        match = _OFFER_PATTERN.fullmatch(offer + b"    ")
         if not match or max(period := (int(match[4] or 0), int(match[5] or 0))) >= 2**32:
             raise ProtocolError(f"invalid price, currency or sale in a row: {offer[:80]!r}")
-        texts = (text.decode() for text in match.group(1, 2, 3))
-        fields = (item_number, *buckets), priors, vector, *texts, period
-        return *fields, is_available, self.read_bytes(), self.read_related()
+        texts = match[1].decode(), match[2].decode(), match[3].decode()
+        display, related = self.read_bytes(), self.read_related(2 * (flags & _RELATED_COUNT_MASK))
+        return RowItem(item_number, buckets, priors, vector, *texts, period, display, related, is_available)
 
 
 def _join_related(rows: Sequence[bytes]) -> Any:
-    return np.frombuffer(b"".join(rows), "<u2").reshape(-1, MAX_RELATED_COUNT)
+    padded_rows = [row.ljust(2 * MAX_RELATED_COUNT, b"\xff") for row in rows]
+    return np.frombuffer(b"".join(padded_rows), "<u2").reshape(-1, MAX_RELATED_COUNT)
 
 
-def _join_items(items: Sequence[tuple[Any, ...]]) -> dict[str, Any]:
-    attributes, priors, vectors, *texts, periods, availabilities, displays, related = zip(*items, strict=True)
-    return dict(
-        zip(("prices", "currencies", "sale_prices"), texts, strict=True),
-        attributes=np.array(list(attributes), ATTRIBUTE_DTYPE),
-        priors=np.frombuffer(b"".join(priors), PRIOR_DTYPE),
-        feature_space=None,
-        vectors=np.frombuffer(b"".join(vectors), np.uint8).reshape(-1, VECTOR_SIZE),
-        sale_periods=np.array(list(periods), SALE_PERIOD_DTYPE),
-        availabilities=np.array(availabilities, np.uint8),
-        displays=displays,
-        related_slots=_join_related(related),
-    )
+def join_items(items: Sequence[RowItem]) -> dict[str, Any]:
+    """Return the columns of an ItemTable, without those that have only defaults."""
+    numbers, buckets, priors, vectors, *texts, periods, displays, related, flags = zip(*items, strict=True)
+    attributes = [(number, *each) for number, each in zip(numbers, buckets, strict=True)]
+    named_texts = zip(("prices", "currencies", "sale_prices"), texts, strict=True)
+    return {name: lines for name, lines in named_texts if any(lines)} | {
+        "attributes": np.array(attributes, ATTRIBUTE_DTYPE),
+        "priors": np.frombuffer(b"".join(priors), PRIOR_DTYPE),
+        "feature_space": None,
+        "vectors": np.frombuffer(b"".join(vectors), np.uint8).reshape(-1, VECTOR_SIZE),
+        "displays": displays,
+        "sale_periods": np.array(list(periods), SALE_PERIOD_DTYPE) if any(map(any, periods)) else None,
+        "availabilities": None if all(flags) else np.array(flags, np.uint8),
+        "related_slots": _join_related(related) if any(related) else None,
+    }
 
 
 def decode_items(content: bytes, max_count: int) -> ItemTable:
     """Return the inline items of a slate group. `content` is not empty."""
-    reader, items = _Reader(content), list[tuple[Any, ...]]()
+    reader, items = _Reader(content), list[RowItem]()
     while reader.has_content:
         if len(items) == max_count:
             raise ProtocolError(f"a slate has more than {max_count} inline items")
         items.append(reader.read_item(is_available=True))
-    return ItemTable(row_count=len(items), **_join_items(items))
+    return ItemTable(row_count=len(items), **join_items(items))
 
 
 def decode_rows(content: bytes) -> list[ItemTable]:
@@ -180,7 +226,7 @@ def decode_rows(content: bytes) -> list[ItemTable]:
             raise ProtocolError(f"a row's kind must be at most {RowKind.RELATED}, got {kind}")
     edits = displays.values()
     tables: tuple[tuple[dict[int, Any], dict[str, Any]], ...] = (
-        (items, _join_items(list(items.values())) if items else {}),
+        (items, join_items(list(items.values())) if items else {}),
         (displays, {"kept_lengths": [kept for kept, _ in edits], "displays": [rest for _, rest in edits]}),
         (priors, {"priors": np.frombuffer(b"".join(priors.values()), PRIOR_DTYPE)}),
         (related, {"related_slots": _join_related(list(related.values()))}),

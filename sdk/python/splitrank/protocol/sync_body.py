@@ -11,9 +11,9 @@ import numpy as np
 from splitrank.protocol.framing import ProtocolError, read_frame
 from splitrank.protocol.integers import decode_rice_list, decode_slot_list
 from splitrank.protocol.messages import Offers, SlateGroup, SyncResponse
-from splitrank.protocol.rows import decode_items, decode_rows
+from splitrank.protocol.rows import decode_items, decode_rows, format_price
 from splitrank.protocol.rules import MAX_PROMOTED_ITEM_COUNT
-from splitrank.protocol.tables import SALE_PERIOD_DTYPE, ItemTable, decode_table
+from splitrank.protocol.tables import SALE_PERIOD_DTYPE, ItemTable, decode_planes, decode_table
 from splitrank.protocol.wire import decode_content
 
 MAX_UPDATE_COUNT = 2048
@@ -21,6 +21,7 @@ MAX_UPDATE_ROW_COUNT = 1 << 19
 MAX_SLATE_GROUP_COUNT = 64
 MAX_SLATE_ITEM_COUNT = 2048
 MAX_PROMOTED_UPDATE_COUNT = 8
+ZERO_OFFSET = 128  # In `score_offsets`.
 
 
 class SyncBody(NamedTuple):
@@ -57,11 +58,6 @@ def decode_promoted_updates(frames: bytes) -> list[ItemTable]:
     return tables
 
 
-def format_price(units: int, decimal_digits: int) -> str:
-    whole, fraction = divmod(units, 10**decimal_digits)
-    return f"{whole}.{fraction:0{decimal_digits}}" if decimal_digits else str(whole)
-
-
 def _decode_slot_table(slot_list: bytes) -> ItemTable:
     slots = decode_slot_list(slot_list)
     return ItemTable(row_count=len(slots), slots=slots)
@@ -96,10 +92,10 @@ def _decode_group(group: SlateGroup) -> ItemTable:
     table = (
         _decode_slot_table(group.slots) if group.slots else decode_items(group.items, MAX_SLATE_ITEM_COUNT)
     )
-    codes = decode_rice_list(group.score_offsets) if group.score_offsets else np.zeros(table.row_count, int)
-    if len(codes) != table.row_count:
-        raise ProtocolError(f"a slate group of {table.row_count} items has {len(codes)} score_offsets")
-    return replace(table, score_offsets=group.score + (codes >> 1 ^ -(codes & 1)))
+    offsets = np.full(table.row_count, group.score, np.int64)
+    if group.score_offsets and table.row_count:
+        offsets += decode_planes(group.score_offsets, table.row_count, "u1").astype(np.int64) - ZERO_OFFSET
+    return replace(table, score_offsets=offsets)
 
 
 def _split_body(body: bytes) -> tuple[SyncResponse, list[bytes]]:

@@ -29,6 +29,7 @@ VECTOR_SIZE = VECTOR_DIMENSION // 2
 ATTRIBUTE_DTYPE = np.dtype(
     [("item_number", "<u4"), ("category", "<u2"), ("department", "u1"), ("brand", "<u2")]
 )
+DERIVED_BUCKETS = 0, 255, 0  # As a category, department and brand: they follow from the display fields.
 PRIOR_DTYPE = np.dtype([("popularity", "u1"), ("typical_price_bucket", "u1")])
 # Unix seconds. A sale applies from `start` until just before `end`; 0 means no bound.
 SALE_PERIOD_DTYPE = np.dtype([("start", "<u4"), ("end", "<u4")])
@@ -96,7 +97,7 @@ def _encode_planes(rows: NDArray[Any], dtype: DTypeLike) -> bytes:
     return deflate([plane.tobytes() for plane in matrix.T])
 
 
-def _decode_planes(column: bytes, row_count: int, dtype: DTypeLike) -> NDArray[Any]:
+def decode_planes(column: bytes, row_count: int, dtype: DTypeLike) -> NDArray[Any]:
     size = row_count * np.dtype(dtype).itemsize
     planes = inflate(column, size)
     if len(planes) != size:
@@ -138,7 +139,7 @@ def _decode_lines(column: bytes, row_count: int, name: str) -> list[str]:
 
 
 def _split_displays(length_column: bytes, displays: bytes, row_count: int) -> list[bytes]:
-    ends = np.cumsum(_decode_planes(length_column, row_count, "<u2")).tolist()
+    ends = np.cumsum(decode_planes(length_column, row_count, "<u2")).tolist()
     if ends[-1] != len(displays):
         raise ProtocolError(f"display_lengths sum to {ends[-1]}, but displays has {len(displays)} bytes")
     return [displays[start:end] for start, end in pairwise([0, *ends])]
@@ -163,10 +164,10 @@ def decode_table(content: bytes, max_row_count: int = MAX_SLOT_COUNT) -> ItemTab
         raise ProtocolError(f"row_count must be in [1, {max_row_count}], got {row_count}")
     columns: dict[str, Any] = {}
     if column := message.slots:
-        columns["slots"] = accumulate_slots(_decode_planes(column, row_count, "<u2"))
+        columns["slots"] = accumulate_slots(decode_planes(column, row_count, "<u2"))
     for name, dtype in _ARRAY_COLUMNS.items():
         if column := getattr(message, name):
-            columns[name] = _decode_planes(column, row_count, dtype)
+            columns[name] = decode_planes(column, row_count, dtype)
     for name in _TEXT_COLUMNS:
         if column := getattr(message, name):
             columns[name] = _decode_lines(column, row_count, name)

@@ -140,6 +140,7 @@ export function* applySyncResponse(
     model?.version === modelVersion && model.featureSpace.length > 0,
     `version ${modelVersion} has no model, or an empty feature_space`,
   );
+  if (model.weights.length === 0 && previous.model) model.weights = previous.model.weights;
   check(
     [response.model, response.rules?.frozenModel].every(
       (each) => !each || areBytesEqual(computeDigest(each.weights), each.weightsDigest),

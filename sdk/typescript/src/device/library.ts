@@ -4,7 +4,13 @@
  */
 
 import { decodeFields } from "../protocol/displays.js";
-import { VECTOR_SIZE, computeIdentifierCode, computePriceBucket } from "../protocol/items.js";
+import {
+  DERIVED_DEPARTMENT,
+  VECTOR_SIZE,
+  computeBuckets,
+  computeIdentifierCode,
+  computePriceBucket,
+} from "../protocol/items.js";
 import { BLOCK_SIZE } from "../protocol/messages.js";
 import { NO_BYTES, areBytesEqual, encodeText, hashText, joinBytes, readOrSkip } from "../protocol/framing.js";
 import { MAX_RELATED_COUNT, type Table } from "../protocol/tables.js";
@@ -221,14 +227,17 @@ const isTooLong = (itemId: string) =>
   [...itemId.slice(0, 2 * MAX_ITEM_ID_LENGTH + 1)].length > MAX_ITEM_ID_LENGTH;
 
 /** Return the columns that follow from `display`, or undefined if it is invalid. */
-function deriveFromDisplay(display: Uint8Array, dictionary: Uint8Array) {
+function deriveFromDisplay(display: Uint8Array, dictionary: Uint8Array, derivesBuckets: boolean) {
   const fields = readOrSkip(() => decodeFields(display, dictionary));
   if (!fields?.[0] || isTooLong(fields[0])) return undefined;
+  const buckets = derivesBuckets ? computeBuckets(fields[2] ?? "", fields[3] ?? "") : undefined;
   return {
+    category: buckets && [buckets.category],
+    department: buckets && [buckets.department],
+    brand: buckets && [buckets.brand],
     identifierCode: [computeIdentifierCode(fields[0])],
     itemIdHash: [hashText(fields[0])],
     imageHash: [hashText(fields[4] ?? "")],
-    availability: [1], // The default.
   };
 }
 
@@ -248,8 +257,12 @@ function applyRow(
   let display = table.displays?.[index];
   if (table.keptLengths)
     display = joinBytes([editor.getDisplay(row).subarray(0, table.keptLengths[index]), display!]);
-  const derived: ColumnValues | undefined = display ? deriveFromDisplay(display, dictionary) : {};
+  const derivesBuckets = table.department?.[index] === DERIVED_DEPARTMENT && !table.category![index];
+  const derived: ColumnValues | undefined = display
+    ? deriveFromDisplay(display, dictionary, derivesBuckets)
+    : {};
   if (!derived) return editor.emptyRow(row);
+  if (isWhole && !table.availability) derived.availability = [1];
   if (display) editor.setText(TEXT_COLUMNS.display, row, display);
   const setPrice = (column: Column, price = "") => (
     editor.setText(column, row, encodeText(price)),
@@ -260,8 +273,8 @@ function applyRow(
     derived.salePriceBucket = setPrice(TEXT_COLUMNS.salePrice, table.salePrices?.[index]);
   if (table.currencies?.[index]) derived.currency = encodeText(table.currencies[index]);
   for (const name of names) {
-    const values = (table as ColumnValues)[name];
-    editor.setValues(COLUMNS[name], row, values ?? derived[name], values ? index : 0);
+    const values = derived[name];
+    editor.setValues(COLUMNS[name], row, values ?? (table as ColumnValues)[name], values ? 0 : index);
   }
 }
 

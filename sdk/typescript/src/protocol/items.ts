@@ -8,8 +8,10 @@ export const LEVEL_OFFSET = 7.5;
 export const NO_VECTOR: number[] = Array(VECTOR_SIZE).fill(0);
 export const NO_ITEM_NUMBER = 2 ** 32 - 1; // Of an item that the device does not hold.
 export const UNRANKED_POPULARITY = 128;
+export const DERIVED_DEPARTMENT = 255; // With category 0, the buckets follow from the display fields.
 
 const CATEGORY_SEPARATOR = " > ";
+const MAX_CACHED_BUCKET_COUNT = 8192;
 
 // A value of 0 in `category`, `department`, `brand` or a price bucket means unknown.
 const SCALAR_FIELDS = {
@@ -77,18 +79,30 @@ export function computeIdentifierCode(itemId: string): number {
 const foldCase = (name: string) =>
   name.replace(/[^ı]+/g, (part) => part.toLowerCase().toUpperCase().toLowerCase()).replace(/ς/g, "σ");
 
-const computeBucket = (name: string) => (name ? 1 + (hashText(foldCase(name)) % 65535) : 0);
+const bucketsByName = new Map<string, number>();
+
+function computeBucket(name: string): number {
+  let bucket = bucketsByName.get(name);
+  if (bucket === undefined) {
+    if (bucketsByName.size >= MAX_CACHED_BUCKET_COUNT) bucketsByName.clear();
+    bucketsByName.set(name, (bucket = name ? 1 + (hashText(foldCase(name)) % 65535) : 0));
+  }
+  return bucket;
+}
+
+export function computeBuckets(category: string, brand: string) {
+  const parent = category.slice(0, Math.max(category.lastIndexOf(CATEGORY_SEPARATOR), 0));
+  const department = parent ? 1 + (computeBucket(parent) % 255) : 0;
+  return { category: computeBucket(category), department, brand: computeBucket(brand) };
+}
 
 /** Return an item that the device does not hold, from the fields that the app knows. */
 export function createExternalItem(itemId: string, category: string, brand: string, price: string): Item {
-  const parent = category.split(CATEGORY_SEPARATOR).slice(0, -1).join(CATEGORY_SEPARATOR);
   return {
     vector: NO_VECTOR,
     itemNumber: NO_ITEM_NUMBER,
     identifierCode: computeIdentifierCode(itemId),
-    category: computeBucket(category),
-    department: parent ? 1 + (computeBucket(parent) % 255) : 0,
-    brand: computeBucket(brand),
+    ...computeBuckets(category, brand),
     priceBucket: computePriceBucket(price),
     popularity: UNRANKED_POPULARITY,
     typicalPriceBucket: 0,

@@ -2,11 +2,12 @@
 
 import { check, decodeText } from "./framing.js";
 import { ByteReader } from "./integers.js";
-import { VECTOR_SIZE } from "./items.js";
+import { DERIVED_DEPARTMENT, VECTOR_SIZE } from "./items.js";
 import { MAX_RELATED_COUNT, PRICE_SOURCE, type Table } from "./tables.js";
 import type { Steps } from "../device/clock.js";
 
 const ROWS_PER_STEP = 32;
+const [RELATED_COUNT_MASK, HAS_BUCKETS, HAS_WIDE_VECTOR, HAS_OFFER_TEXT] = [15, 16, 32, 64];
 const OFFER_PATTERN = new RegExp(
   `^(${PRICE_SOURCE}) ((?:[A-Z]{3})?) (${PRICE_SOURCE}) (\\d{0,10}) (\\d{0,10}) *$`,
 );
@@ -24,28 +25,48 @@ const readDisplay = (reader: ByteReader): Row => ({
   displays: reader.readBytes(),
 });
 
-function readRelated(reader: ByteReader): Row {
-  const count = reader.readVarint() / 2;
+function readRelated(reader: ByteReader, count = reader.readVarint() / 2): Row {
   check(count % 1 === 0 && count <= MAX_RELATED_COUNT, `a row has ${count} related slots`);
   const relatedSlots = Array<number>(MAX_RELATED_COUNT).fill(0);
   for (let index = 0; index < count; index++) relatedSlots[index] = (reader.readUint16() + 1) & 0xffff;
   return { relatedSlots };
 }
 
+export function formatPrice(units: number, decimalDigits: number): string {
+  const digits = String(units).padStart(decimalDigits + 1, "0");
+  return decimalDigits ? `${digits.slice(0, -decimalDigits)}.${digits.slice(-decimalDigits)}` : digits;
+}
+
+function readNarrowVector(reader: ByteReader): number[] {
+  const vector = [];
+  for (let bits = 0; vector.length < VECTOR_SIZE; bits >>= 4) {
+    if (vector.length % 2 === 0) bits = reader.readUint8();
+    vector.push(0x33 + 3 * (bits & 3) + 12 * (bits & 12));
+  }
+  return vector;
+}
+
 function readItem(reader: ByteReader, availability = 1): Row {
+  const [itemNumber, flags] = [reader.readVarint(), reader.readUint8()];
+  const hasBuckets = flags & HAS_BUCKETS;
   const features = {
-    itemNumber: reader.readVarint(),
-    category: reader.readUint16(),
-    department: reader.readUint8(),
-    brand: reader.readUint16(),
+    itemNumber,
+    category: hasBuckets && reader.readUint16(),
+    department: hasBuckets ? reader.readUint8() : DERIVED_DEPARTMENT,
+    brand: hasBuckets && reader.readUint16(),
     ...readPriors(reader),
-    vector: Array.from(reader.readBytes(VECTOR_SIZE)),
+    vector: flags & HAS_WIDE_VECTOR ? Array.from(reader.readBytes(VECTOR_SIZE)) : readNarrowVector(reader),
   };
-  const match = OFFER_PATTERN.exec(`${decodeText(reader.readBytes())}    `);
+  const offerText =
+    flags & HAS_OFFER_TEXT
+      ? decodeText(reader.readBytes())
+      : `${formatPrice(reader.readVarint(), 2)} ${decodeText(reader.readBytes(3))}`;
+  const match = OFFER_PATTERN.exec(`${offerText}    `);
   check(match && Math.max(+match[4], +match[5]) < 2 ** 32, "invalid price, currency or sale in a row");
   const [, prices, currencies, salePrices, start, end] = match;
   const offer = { prices, currencies, salePrices, saleStart: +start, saleEnd: +end, availability };
-  return { ...features, ...offer, displays: reader.readBytes(), ...readRelated(reader) };
+  const displays = reader.readBytes();
+  return { ...features, ...offer, displays, ...readRelated(reader, flags & RELATED_COUNT_MASK) };
 }
 
 const ROW_READERS = [

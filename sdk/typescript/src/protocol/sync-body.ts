@@ -11,8 +11,8 @@ import {
   type SlateGroup,
   SyncResponse,
 } from "./messages.js";
-import { decodeItems, decodeRows } from "./rows.js";
-import { type Table, decodeTable } from "./tables.js";
+import { decodeItems, decodeRows, formatPrice } from "./rows.js";
+import { type Table, decodePlanes, decodeTable } from "./tables.js";
 import type { Steps } from "../device/clock.js";
 
 const MAX_UPDATE_COUNT = 2048;
@@ -24,6 +24,7 @@ const MAX_GROUP_COUNT = 64;
 const MAX_SLATE_ROW_COUNT = 2048;
 const MAX_DICTIONARY_BYTES = 1 << 15;
 const MAX_PACK_COUNT = 32;
+const ZERO_OFFSET = 128;
 
 export interface SyncBody {
   response: SyncResponse;
@@ -82,11 +83,6 @@ function decodeSlotTable(slotList: Uint8Array): Table {
   return { rowCount: slots.length, slots };
 }
 
-function formatPrice(units: number, decimalDigits: number): string {
-  const digits = String(units).padStart(decimalDigits + 1, "0");
-  return decimalDigits ? `${digits.slice(0, -decimalDigits)}.${digits.slice(-decimalDigits)}` : digits;
-}
-
 function* decodeOffers(offers: Offers): Generator<Table> {
   const { decimalDigits, currency } = offers;
   check(decimalDigits <= 9 && /^([A-Z]{3})?$/.test(currency), "invalid decimal_digits or currency");
@@ -109,12 +105,11 @@ function* decodeOffers(offers: Offers): Generator<Table> {
 function decodeGroup({ score, slots, scoreOffsets, items }: SlateGroup): Table {
   check(score <= 255 && !slots.length !== !items.length, "a slate group must have either slots or items");
   const table = slots.length > 0 ? decodeSlotTable(slots) : decodeItems(items, MAX_SLATE_ROW_COUNT);
-  const codes = scoreOffsets.length > 0 ? decodeRiceList(scoreOffsets) : new Uint8Array(table.rowCount);
-  check(
-    codes.length === table.rowCount,
-    `a slate group of ${table.rowCount} items has ${codes.length} score_offsets`,
-  );
-  return { ...table, scoreOffsets: Array.from(codes, (code) => score + ((code >> 1) ^ -(code & 1))) };
+  const codes =
+    scoreOffsets.length > 0 && table.rowCount > 0
+      ? decodePlanes(scoreOffsets, table.rowCount, { code: 1 }).code
+      : new Uint32Array(table.rowCount).fill(ZERO_OFFSET);
+  return { ...table, scoreOffsets: Array.from(codes, (code) => score + code - ZERO_OFFSET) };
 }
 
 /** Return a function that appends to `tables`, and throws at the first table that exceeds a limit. */

@@ -81,7 +81,11 @@ export function inflateInto(input: Uint8Array, output: Uint8Array, dictionary?: 
   return output.subarray(0, stream.next_out);
 }
 
-function decodePlanes<K extends string>(column: Uint8Array, rowCount: number, sizes: Record<K, number>) {
+export function decodePlanes<K extends string>(
+  column: Uint8Array,
+  rowCount: number,
+  sizes: Record<K, number>,
+) {
   const size = rowCount * Object.values<number>(sizes).reduce((sum, each) => sum + each);
   const planes = inflateInto(column, new Uint8Array(size));
   check(planes.length === size, `a column of ${rowCount} rows must have ${size} bytes, got ${planes.length}`);
