@@ -27,6 +27,7 @@ class Recorder:
         )
         self._transports = Transports(self.session, history, random)
         self.receipts = {}  # By token.
+        self._weights = {}  # By version and tag.
         self.highest_version = 0
         self.acknowledged, self.published = asyncio.Event(), asyncio.Event()
 
@@ -66,7 +67,10 @@ class Recorder:
         start, response = time.time(), None
         code, status, body = await self._send_request(wire.SYNC_PATH, wire.encode_frame(request), url)
         if code == "ok":
-            response = wire.decode_sync_response(body)
+            installed_weights = self._weights.get((request.model_version, request.feature_space), b"")
+            response = wire.decode_sync_response(body, installed_weights)
+            if model := response.model:
+                self._weights.setdefault((model.version, model.feature_space), model.weights)
             self._observe_version(response.model_version)
         self.history.syncs.append(exchange := Exchange(client, start, time.time(), request, code, response))
         return exchange, status, body

@@ -16,25 +16,29 @@ def _read_string(stream):
     return stream.read(_read_varint(stream))
 
 
-def _read_related_slots(stream):
-    return tuple(slot for (slot,) in struct.iter_unpack("<H", _read_string(stream)))
+def _decode_related_slots(content):
+    return tuple(slot for (slot,) in struct.iter_unpack("<H", content))
+
+
+def _read_short_vector(stream):
+    levels = [(3, 6, 9, 12)[byte >> shift & 3] for byte in stream.read(6) for shift in (0, 2, 4, 6)]
+    return bytes(low + 16 * high for low, high in zip(levels[::2], levels[1::2], strict=True))
 
 
 def _read_item(stream, dictionary, is_available=True):
-    number = _read_varint(stream)
-    *buckets, priors, vector = struct.unpack("<HBH2s12s", stream.read(19))
-    price, currency, sale_price, start, end = (_read_string(stream).decode() + " " * 4).split(" ")[:5]
-    display = _read_string(stream)
+    number, [flags] = _read_varint(stream), stream.read(1)
+    buckets = struct.unpack("<HBH", stream.read(5)) if flags & 16 else (0, 255, 0)
+    priors, vector = tuple(stream.read(2)), stream.read(12) if flags & 32 else _read_short_vector(stream)
+    if flags & 64:
+        offer = _read_string(stream).decode()
+    else:
+        offer = "{}.{:02} {}".format(*divmod(_read_varint(stream), 100), stream.read(3).decode())
+    price, currency, sale_price, start, end = (offer + " " * 4).split(" ")[:5]
+    display = wire.decode_display(encoded_display := _read_string(stream), dictionary)
     return wire.Item(
-        *((number, *buckets), wire.decode_display(display, dictionary), tuple(priors), vector, is_available),
-        *(
-            price,
-            currency,
-            sale_price,
-            (int(start or 0), int(end or 0)),
-            _read_related_slots(stream),
-            display,
-        ),
+        *(wire.resolve_buckets((number, *buckets), display), display, priors, vector, is_available),
+        *(price, currency, sale_price, (int(start or 0), int(end or 0))),
+        *(_decode_related_slots(stream.read(2 * (flags & 15))), encoded_display),
     )._asdict()
 
 
@@ -81,7 +85,7 @@ def _decode_rows(field, dictionary, tag):
             row = (
                 {"priors": tuple(stream.read(2))}
                 if kind == 3
-                else {"related_slots": _read_related_slots(stream)}
+                else {"related_slots": _decode_related_slots(_read_string(stream))}
             )
         rows_by_kind[max(kind, 1)][slot] = row
     return [wire.Table(tag, list(rows), None, list(rows.values())) for rows in rows_by_kind.values()]

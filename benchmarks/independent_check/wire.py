@@ -137,12 +137,12 @@ def decode_manifest(body):
     )
 
 
-def decode_sync_response(body):
+def decode_sync_response(body, installed_weights):
     response = decode_message("SyncResponse", split_frames(body)[0])
-    if not response.half_weights:
+    if not (response.model and response.continuation) or response.model.weights:
         return response
     weights = b"".join(struct.pack("<f", *each) for each in struct.iter_unpack("<e", response.half_weights))
-    return response._replace(model=response.model._replace(weights=weights))
+    return response._replace(model=response.model._replace(weights=weights or installed_weights))
 
 
 def compute_digest(content):
@@ -214,6 +214,16 @@ def decode_display(content, dictionary):
     return Display(*line.replace("\x03", line.split("\t")[0]).split("\t")[:7])
 
 
+def resolve_buckets(attributes, display):
+    if attributes[1:3] != (0, 255):
+        return attributes
+    names = display.category, display.category.rpartition(" > ")[0], display.brand
+    category, department, brand = (
+        bool(each) * (1 + zlib.crc32(each.lower().encode()) % 65535) for each in names
+    )
+    return attributes[0], category, department and 1 + department % 255, brand
+
+
 def _decode_related_slots(column, row_count):
     content = zlib.decompress(column, -15)
     middle = (len(content) + row_count) // 2
@@ -246,6 +256,7 @@ def decode_table(message, dictionary):
     displays = _split_by_lengths(table.displays, decode_numbers(table.display_lengths, "<H") or ())
     columns["display"] = [decode_display(each, dictionary) for each in displays]
     columns["encoded_display"] = displays
+    columns["attributes"] = list(map(resolve_buckets, columns["attributes"], columns["display"]))
     vectors = zlib.decompress(table.deflated_vectors, -15) if table.deflated_vectors else table.vectors
     columns["vector"] = vectors and _split_by_lengths(vectors, [12] * count)
     columns["is_available"] = [value == 1 for value in decode_numbers(table.availabilities, "B") or ()]

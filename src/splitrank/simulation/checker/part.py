@@ -183,9 +183,10 @@ class PartChecker:
             self._observe_version(response.model_version, exchange.end_time)
             if (model := response.model) is not None:
                 weights = np.frombuffer(response.half_weights, "<f2").astype("<f4").tobytes() or model.weights
-                self.summary.observed_models.add(
-                    (model.version, compute_digest(weights), model.feature_space)
-                )
+                digest = compute_digest(weights) if weights else model.weights_digest
+                self.summary.observed_models.add((model.version, digest, model.feature_space))
+                if not weights:  # The installed version must then have the same weights.
+                    self.summary.observed_models.add((request.model_version, digest, request.feature_space))
             if request.receipts or response.outcomes:
                 self.ledger.add_outcomes(request, response.outcomes)
                 for outcome in response.outcomes:

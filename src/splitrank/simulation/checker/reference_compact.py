@@ -9,6 +9,7 @@ from decimal import Decimal
 import numpy as np
 from numpy.typing import NDArray
 
+from splitrank.protocol.compression import inflate
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import Offers, SlateGroup
 from splitrank.protocol.tables import (
@@ -44,17 +45,27 @@ class _Reader(io.BytesIO):
     def read_priors(self) -> NDArray[np.void]:
         return np.frombuffer(self.read_exactly(2), PRIOR_DTYPE)
 
-    def read_related_slots(self) -> NDArray[np.uint16]:
-        content = self.read_string()
+    def read_related_slots(self, size: int) -> NDArray[np.uint16]:
+        content = self.read_exactly(size)
         if len(content) % 2 or len(content) > 2 * MAX_RELATED_COUNT:
             raise ProtocolError(f"a row has {len(content)} bytes of related slots")
         slots = np.frombuffer(content, "<u2").tolist()
         return np.array([slots + [NO_SLOT] * (MAX_RELATED_COUNT - len(slots))], np.uint16)
 
+    def read_short_vector(self) -> bytes:
+        bits = self.read_integer(6)
+        return sum(3 + 3 * (bits >> 2 * index & 3) << 4 * index for index in range(24)).to_bytes(12, "little")
+
     def read_item(self, availability: int) -> ItemTable:
-        attributes = self.read_varint(), self.read_integer(2), self.read_integer(1), self.read_integer(2)
-        priors, vector = self.read_priors(), self.read_exactly(12)
-        price, _, sale_price, start, end, *_ = self.read_string().decode().split(" ") + [""] * 4
+        item_number, flags = self.read_varint(), self.read_integer(1)
+        attributes = item_number, *(map(self.read_integer, (2, 1, 2)) if flags & 16 else (0, 255, 0))
+        priors = self.read_priors()
+        vector = self.read_exactly(12) if flags & 32 else self.read_short_vector()
+        if flags & 64:
+            offer = self.read_string().decode()
+        else:
+            offer = f"{Decimal(self.read_varint()).scaleb(-2):f} {self.read_exactly(3).decode()}"
+        price, _, sale_price, start, end, *_ = offer.split(" ") + [""] * 4
         return ItemTable(
             row_count=1,
             attributes=np.array([attributes], ATTRIBUTE_DTYPE),
@@ -65,7 +76,7 @@ class _Reader(io.BytesIO):
             sale_prices=[sale_price],
             sale_periods=np.array([(int(start or 0), int(end or 0))], SALE_PERIOD_DTYPE),
             displays=[self.read_string()],
-            related_slots=self.read_related_slots(),
+            related_slots=self.read_related_slots(2 * (flags & 15)),
         )
 
 
@@ -117,7 +128,8 @@ def decode_rows(field: bytes) -> tuple[list[ItemTable], dict[int, tuple[int, byt
             case 3:
                 tables[kind, slot] = ItemTable(row_count=1, priors=reader.read_priors())
             case 4:
-                tables[kind, slot] = ItemTable(row_count=1, related_slots=reader.read_related_slots())
+                related_slots = reader.read_related_slots(reader.read_varint())
+                tables[kind, slot] = ItemTable(row_count=1, related_slots=related_slots)
             case _:
                 raise ProtocolError(f"a row has the kind {kind}")
     return [replace(tables[key], slots=np.array(key[1:], np.uint16)) for key in sorted(tables)], display_edits
@@ -130,7 +142,7 @@ def decode_group(group: SlateGroup) -> tuple[list[ItemTable], Sequence[int]]:
     while reader.has_more():
         tables.append(reader.read_item(availability=1))
     item_count = sum(table.row_count for table in tables)
-    codes = decode_rice_list(group.score_offsets) or [0] * item_count
+    codes = inflate(group.score_offsets, item_count) if group.score_offsets else b"\x80" * item_count
     if len(codes) != item_count:
         raise ProtocolError(f"a group of {item_count} items has {len(codes)} score_offsets")
-    return tables, [group.score + (-(code + 1) if code % 2 else code) // 2 for code in codes]
+    return tables, [group.score + code - 128 for code in codes]

@@ -80,6 +80,14 @@ def _read_identifier(display: bytes, dictionary: bytes) -> tuple[str, int]:
     return item_id, zlib.crc32(item_id.encode())
 
 
+@lru_cache(maxsize=1 << 17)
+def _derive_buckets(display: bytes, dictionary: bytes) -> tuple[int, int, int]:
+    fields = decode_display(display, dictionary)
+    names = fields.category, fields.category.rpartition(" > ")[0], fields.brand
+    category, parent, brand = (1 + zlib.crc32(name.lower().encode()) % 65535 if name else 0 for name in names)
+    return category, parent and 1 + parent % 255, brand
+
+
 def _apply_table(rows: RowArray, table: ItemTable, dictionary: bytes) -> RowArray:
     """Return `rows`, one for each row of `table`, after the table. It may modify the argument."""
     if table.attributes is not None:
@@ -94,6 +102,10 @@ def _apply_table(rows: RowArray, table: ItemTable, dictionary: bytes) -> RowArra
         if column is not None:
             for name in column.dtype.names or ():
                 rows["item"][name] = column[name]
+    if table.attributes is not None:
+        buckets = rows["item"][["category", "department", "brand"]]
+        for row in np.flatnonzero((buckets["category"] == 0) & (buckets["department"] == 255)).tolist():
+            buckets[row] = _derive_buckets(rows["display"][row], dictionary)
     for name in _COLUMN_DEFAULTS:
         if getattr(table, name) is not None:
             rows[name] = getattr(table, name)
