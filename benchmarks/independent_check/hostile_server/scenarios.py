@@ -238,7 +238,7 @@ def _change_items_compactly():
         {"offers": [wire.Offers(unavailable_slots=slots)]},
         {"offers": [wire.Offers(available_slots=slots, priced_slots=slots, prices=slots, currency="EUR")]},
         {"offers": [wire.Offers(emptied_slots=slots)]},
-        {"packs": [wire.PackReference("pack", wire.compute_digest(pack), len(pack))]},
+        *[{"packs": [wire.PackReference("pack", wire.compute_digest(pack), len(pack))]}] * 2,
         {"applied_pack_count": 1, **block_counts},
         {"offers": [wire.Offers(emptied_slots=slots)], "kept_block_count": 128, **block_counts},
     ]
