@@ -26,6 +26,7 @@ from splitrank.cluster.peers import PeerClient
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
 from splitrank.membership.heartbeats import Heartbeat, NodeLoad, get_heartbeat_key, send_heartbeat
+from splitrank.membership.probes import probe_gateway
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.interface import StoreUnavailableError
 
@@ -186,3 +187,16 @@ async def test_replacement_of_the_authority_invalidates_earlier_client_certifica
             port = config.address.get_etcd_client_port(0)
             assert await is_certificate_accepted(files, files.ca_certificate, port)
             assert not await is_certificate_accepted(old_files, files.ca_certificate, port)
+
+
+async def test_revoked_gateway_node_does_not_keep_serving_as_in_an_outage(tmp_path):
+    async with run_cluster(tmp_path, settings=SETTINGS) as (cluster, operator):
+        await (node := await cluster.add_gateway_node()).start()
+        await cluster.wait_until_ready()
+        await operator.revoke_gateway_node(node.config.name)
+
+        async def is_unready():
+            health = await probe_gateway(node.config, node.config.address)
+            return health and "stopped following the store" in health.detail
+
+        await wait_until(is_unready)

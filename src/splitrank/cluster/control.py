@@ -23,6 +23,7 @@ from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.health import NodeInspector
 from splitrank.config.node import NodeConfig
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
+from splitrank.membership.proxied_store import NodeRevokedError
 from splitrank.membership.ticket_seeds import rotate_ticket_seeds
 from splitrank.model.quality_signal import QUALITY_WINDOW
 from splitrank.runtime.files import write_atomically
@@ -83,8 +84,10 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
     async def announce_node() -> None:
         try:
             await announcer.announce_node()
-        except StoreUnavailableError:
+        except StoreUnavailableError as error:
             STORE_AVAILABLE.set(0)
+            if isinstance(error, NodeRevokedError):  # This is no outage, so the workers must stop serving.
+                record_progress(get_heartbeat_progress_path(config))
         else:
             STORE_AVAILABLE.set(1)
             record_progress(get_heartbeat_progress_path(config))

@@ -31,6 +31,10 @@ _ERROR_BY_STATUS: dict[int, type[SplitRankError]] = {
 }
 
 
+class NodeRevokedError(StoreUnavailableError):
+    """A majority of the store nodes refuses this gateway node's credential."""
+
+
 class ProxiedStore(RemoteStore):
     """Every call that the proxy permits is idempotent, so a late one is hedged."""
 
@@ -65,6 +69,7 @@ class ProxiedStore(RemoteStore):
         idle_nodes, cause = self._list_nodes(), "no answer"
         first_node, deadline = idle_nodes[0], get_monotonic_time() + wait_seconds + _TIMEOUT_SECONDS
         attempts: dict[asyncio.Task[tuple[int, bytes]], NodeAddress] = {}
+        min_refusal_count, refusal_count = len(idle_nodes) // 2 + 1, 0
         try:
             while (idle_nodes or attempts) and (remaining_seconds := deadline - get_monotonic_time()) > 0:
                 if idle_nodes:
@@ -80,12 +85,14 @@ class ProxiedStore(RemoteStore):
                             self._failback_time = get_monotonic_time() + _FAILBACK_INTERVAL_SECONDS
                         return msgspec.msgpack.decode(body)
                     cause = f"{node.name}: {body.decode(errors='replace')}"
+                    refusal_count += status == HTTPStatus.UNAUTHORIZED
                     if status in _ERROR_BY_STATUS:
                         raise _ERROR_BY_STATUS[status](cause)
         finally:
             for attempt in attempts:
                 attempt.cancel()
-        raise StoreUnavailableError(f"no store node served this gateway node ({cause})")
+        error_type = NodeRevokedError if refusal_count >= min_refusal_count else StoreUnavailableError
+        raise error_type(f"no store node served this gateway node ({cause})")
 
     async def get_range(self, start_key: str, end_key: str, limit: int) -> list[tuple[str, bytes]]:
         wait_seconds = CHUNK_QUEUE_SECONDS if start_key.startswith(CATALOG_PREFIX) else 0.0
