@@ -58,7 +58,6 @@ class Measurements(msgspec.Struct):
     initial_load_average: float
     rates: dict[str, list[int]] = {}
     response_bytes: dict[str, int] = {}
-    incomplete_fraction: float = 0.0
 
     def add_rate(self, name: str, rate: float) -> None:
         self.rates.setdefault(name, []).append(round(rate))
@@ -111,9 +110,6 @@ async def measure_slates(directory: Path, arguments: argparse.Namespace, measure
                 )
                 measurements.add_rate(name, result.requests_per_cpu_second)
                 measurements.response_bytes[name] = result.bytes_per_response
-                measurements.incomplete_fraction = max(
-                    measurements.incomplete_fraction, result.incomplete_fraction
-                )
 
 
 async def measure_rates(directory: Path, arguments: argparse.Namespace) -> dict[str, Any]:
@@ -127,7 +123,6 @@ async def measure_rates(directory: Path, arguments: argparse.Namespace) -> dict[
         "ratios": {name: round(medians[ours] / medians[peer], 3) for name, (ours, peer) in _RATIOS.items()},
         "rates_per_server_cpu_second": measurements.rates,
         "response_bytes": measurements.response_bytes,
-        "fraction_of_slates_lacking_related_items": measurements.incomplete_fraction,
         "seconds_per_round": seconds,
         "initial_load_average": measurements.initial_load_average,
     }

@@ -5,7 +5,6 @@ Usage: python -m benchmarks.slates [--items 1000000] [--seconds 10] [--rounds 3]
 
 import argparse
 import asyncio
-import dataclasses
 import statistics
 import tempfile
 import time
@@ -24,7 +23,6 @@ from benchmarks.serving.cluster import create_items, get_supervisors, run_cluste
 from benchmarks.serving.history import record_history
 from benchmarks.serving.saturation import SaturationLoad, SaturationResult, fetch_responses
 from benchmarks.serving.verification import WrongAnswerError, draw_token, verify_sync_response
-from splitrank.candidates.slates import RELATED_SCORE
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.protocol.messages import SyncRequest
 from splitrank.protocol.sync_body import decode_sync_body
@@ -74,25 +72,19 @@ def count_slate_rows(request: SyncRequest, body: bytes) -> Counter[int]:
     )
 
 
-async def verify_samples(load: SaturationLoad, url: str) -> float:
-    """Check the responses that were sampled under load, and that none was degraded by shedding.
-
-    Return the fraction that lacks an order's related items, which a busy gateway omits unless cached.
-    """
-    idle_responses, incomplete_count = await fetch_responses(url, load.sample_bodies, WARMUP_SECONDS), 0
+async def verify_samples(load: SaturationLoad, url: str) -> None:
+    """Check the responses that were sampled under load, and that none was degraded by shedding."""
+    idle_responses = await fetch_responses(url, load.sample_bodies)
     for body, *responses in zip(load.sample_bodies, load.sample_responses, idle_responses, strict=True):
         loaded, idle = (count_slate_rows(decode_request(body, SyncRequest), each) for each in responses)
-        incomplete_count += loaded.pop(RELATED_SCORE, 0) != idle.pop(RELATED_SCORE, 0)
         if loaded != idle:
             raise WrongAnswerError(f"rows by group score: {loaded} under load, but {idle} when idle")
-    return incomplete_count / len(idle_responses)
 
 
 async def measure_node(cluster: LocalCluster, load: SaturationLoad, seconds: int) -> SaturationResult:
     result = await load.measure(cluster.gateway_urls[0], get_supervisors(cluster), seconds)
-    return dataclasses.replace(
-        result, incomplete_fraction=await verify_samples(load, cluster.gateway_urls[0])
-    )
+    await verify_samples(load, cluster.gateway_urls[0])
+    return result
 
 
 async def measure_datagrams(cluster: LocalCluster, population: Population, seconds: int) -> float:

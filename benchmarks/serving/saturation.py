@@ -27,7 +27,6 @@ class SaturationResult:
     requests_per_cpu_second: int
     bytes_per_response: int
     p99_ms: float
-    incomplete_fraction: float = 0.0  # Of the sampled slates.
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -104,6 +104,31 @@ def test_sync_in_mid_session_fits_one_datagram_and_repeats_no_directory(catalog,
     check_equals_new_library(catalog, client)
 
 
+def test_new_version_has_weights_only_for_a_device_that_lacks_them(catalog, client):
+    first_cache, sizes = client.cache, []
+    for version, offset, cache in ((2, 0, None), (3, 1, None), (4, 1, None), (4, 1, first_cache)):
+        model = create_model(catalog.feature_space, create_initial_weights() + offset)
+        model, cache = msgspec.structs.replace(model, version=version), cache or client.cache
+        request = cache.create_request(b"", accepts_compact=True)
+        body = decode_sync_body(catalog.answer_sync(request, client.claims, model))
+        client.cache = apply_sync_response(cache, body, 0.0)
+        assert client.cache.model == model
+        sizes.append(len(body.response.model.weights))
+    assert sizes == [0, len(model.weights)] * 2
+
+
+def test_packs_and_rows_give_names_of_any_script_the_buckets_of_the_catalog():
+    names = ["Straße > İÇ GİYİM", "ΟΔΟΣ", "Home > > KITCHEN", "a > b > C", ""]
+    items = [
+        create_item(index, category=names[index % 5], brand=names[index % 4 + 1]) for index in range(1400)
+    ]
+    catalog, client = LocalCatalog(items[:1350]), CompactClient()
+    assert client.catch_up(catalog)[-1].applied_pack_count
+    catalog.apply_changes(items[1350:])
+    assert client.sync_catalog(catalog).rows
+    check_equals_new_library(catalog, client)
+
+
 def test_compact_slate_has_the_order_of_a_plain_one(catalog, client):
     plain = IndexClient(orders=["item-5", "item-700", "item-3000"])
     plain.cache, client.claims = client.cache, plain.claims

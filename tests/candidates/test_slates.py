@@ -4,8 +4,9 @@ from itertools import islice
 import numpy as np
 import pytest
 
-from fixtures.catalog import IndexClient, create_item, create_items, create_model
+from fixtures.catalog import CompactClient, IndexClient, create_item, create_items, create_model
 from fixtures.datasets import get_dataset_path
+from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.indexing import get_display_fields
 from splitrank.catalog.patches import ItemPatch
@@ -68,6 +69,18 @@ def test_orders_add_their_related_items_and_categories_but_not_themselves(shared
     assert all({"item-7999", "item-4000"} <= slate.keys() and "item-3" not in slate for slate in slates)
     counts = count_categories(slates) - count_categories(list_slates(shared_catalog, 16))
     assert counts["Shop > Category 3"] >= 16 * 8
+
+
+@pytest.mark.parametrize("is_compact", [False, True])
+def test_gateway_without_encoding_budget_omits_no_group(is_compact, monkeypatch):
+    slates, related_items = [], {"item-3": ["item-999", "item-400"]}
+    for is_exhausted in (False, True):
+        monkeypatch.setattr(EncodingBudget, "is_exhausted", is_exhausted)
+        catalog = LocalCatalog(create_items(1000), related_items=related_items, slot_count=512)
+        client = CompactClient(orders=["item-3"])
+        client.sync_catalog(catalog) if is_compact else client.sync(catalog.get_index())
+        slates.append(client.get_slate())
+    assert slates[0] == slates[1] and {"item-999", "item-400"} <= slates[1].keys()
 
 
 def test_cached_inline_item_follows_changes():
