@@ -14,11 +14,12 @@ from fixtures.catalog import (
     create_items,
     create_model,
 )
-from fixtures.libraries import check_client
+from fixtures.libraries import REGIONS, check_client, draw_values
 from splitrank.candidates import offers
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.local import LocalCatalog
 from splitrank.candidates.packs import RETENTION_SECONDS, PackStore, list_checkpoints
+from splitrank.candidates.steps import compute_steps, read_library
 from splitrank.catalog.indexing import get_display_fields
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.view import CatalogView, compact_segments
@@ -316,6 +317,20 @@ def test_regions_that_differ_in_one_price_share_their_memory_and_their_encodings
     byte_count = tracemalloc.get_traced_memory()[0]
     tracemalloc.stop()
     assert len(encodings) == 1 and byte_count / len(regions) < 250_000
+
+
+def test_step_that_a_region_shares_equals_its_own_reading_of_the_catalog():
+    rng, catalog, shared_count = random.Random(0), LocalCatalog(create_items(40)), 0
+    steps = [read_library(catalog.view, 1, region, catalog.feature_space) for region in REGIONS]
+    for index in range(200):
+        patch = ItemPatch(f"item-{rng.randrange(12)}", draw_values(rng))
+        catalog.apply_changes([patch if index else create_item(40)], plans_libraries=not index)
+        steps = compute_steps(steps, catalog.view, catalog.revision)
+        for step in steps[1:]:
+            expected = read_library(catalog.view, catalog.revision, step.encoder.region, b"")
+            assert np.array_equal(step.slot_revisions, expected.slot_revisions)
+            shared_count += any(step.summary is each.summary for each in steps[0].shared_steps.values())
+    assert 100 < shared_count < 590
 
 
 def test_lagging_details_leave_a_full_slate_and_the_vector_of_a_returned_item(catalog):

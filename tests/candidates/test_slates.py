@@ -78,7 +78,7 @@ def test_gateway_without_encoding_budget_omits_no_group(is_compact, monkeypatch)
         monkeypatch.setattr(EncodingBudget, "is_exhausted", is_exhausted)
         catalog = LocalCatalog(create_items(1000), related_items=related_items, slot_count=512)
         client = CompactClient(orders=["item-3"])
-        client.sync_catalog(catalog) if is_compact else client.sync(catalog.get_index())
+        client.sync_catalog(catalog, max_bytes=1 << 20) if is_compact else client.sync(catalog.get_index())
         slates.append(client.get_slate())
     assert slates[0] == slates[1] and {"item-999", "item-400"} <= slates[1].keys()
 

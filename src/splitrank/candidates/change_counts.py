@@ -5,19 +5,26 @@ from bisect import bisect_left, bisect_right
 import numpy as np
 from numpy.typing import NDArray
 
+Tally = tuple[list[int], list[int]]  # Ascending revisions, and the number of changes in each.
+
+
+def tally_changes(revisions: NDArray[np.uint64], since_revision: int) -> Tally:
+    if not len(revisions := revisions[revisions > since_revision]):
+        return [], []
+    distinct_revisions, counts = np.unique(revisions, return_counts=True)
+    return distinct_revisions.tolist(), counts.tolist()
+
 
 class ChangeCounts:
     def __init__(self, first_revision: int) -> None:
         self.revisions = [first_revision]  # Ascending.
         self._totals = [0]
 
-    def add_changes(self, revisions: NDArray[np.uint64]) -> None:
-        """Count one change for each element of `revisions` that is newer than every recorded one."""
-        if not len(revisions := revisions[revisions > self.revisions[-1]]):
-            return
-        new_revisions, counts = np.unique(revisions, return_counts=True)
-        self.revisions += new_revisions.tolist()
-        self._totals += (self._totals[-1] + counts.cumsum()).tolist()
+    def add_changes(self, tally: Tally) -> None:
+        for revision, count in zip(*tally, strict=True):
+            if revision > self.revisions[-1]:
+                self.revisions.append(revision)
+                self._totals.append(self._totals[-1] + count)
 
     def count_changes(self, since_revision: int) -> int:
         return self._totals[-1] - self._totals[bisect_right(self.revisions, since_revision, 1) - 1]

@@ -11,12 +11,13 @@ from typing import Annotated
 import msgspec
 
 from splitrank.candidates.change_counts import round_start
-from splitrank.candidates.details import DETAIL_UNIT_BYTES, INDEX_BITS
+from splitrank.candidates.details import INDEX_BITS
 from splitrank.candidates.encoding_budget import EncodingPendingError
 from splitrank.candidates.fields import encode_cursor, encode_prefix, encode_value
 from splitrank.candidates.library import RegionLibrary
 from splitrank.candidates.offers import select_chunks
 from splitrank.candidates.packs import PACK_BOUNDARIES, Pack, PackKey, PackKind, PackStore
+from splitrank.candidates.steps import DETAIL_UNIT_BYTES
 from splitrank.environment import get_monotonic_time
 from splitrank.protocol.framing import UInt32, UInt53
 from splitrank.protocol.messages import BLOCK_SIZE, BlockCount, SyncRequest, SyncResponse

@@ -11,16 +11,14 @@ from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.candidates.frames import Change, FrameEncoder
-from splitrank.candidates.steps import LibraryStep
+from splitrank.candidates.steps import DETAIL_CHANGES, LibraryStep
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.rows import encode_rows
 
 INDEX_BITS = 18
-DETAIL_UNIT_BYTES = 20
-# Each occurs about once for each DETAIL_UNIT_BYTES of its row.
-DETAIL_CHANGES = [*[Change.WHOLE_ITEM] * 4, *[Change.ITEM] * 2, Change.PRIORS, Change.RELATED]
 _ROW_KINDS = (
     (Change.WHOLE_ITEM, FrameEncoder.read_whole_items),
     (Change.ITEM, FrameEncoder.read_edits),
@@ -47,9 +45,9 @@ class DetailLog(NamedTuple):
         return rows, self.positions[end] if remaining_bytes else None, remaining_bytes
 
 
-def discard_rows(rows: RowCache, slots: list[int]) -> None:
+def discard_rows(rows: RowCache, slots: NDArray[np.uint16]) -> None:
     for kind in range(len(_ROW_KINDS)) if rows else ():
-        for slot in slots:
+        for slot in slots.tolist():
             rows.pop(kind << 16 | slot, None)
 
 

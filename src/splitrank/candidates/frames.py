@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.catalog.edits import read_edits
+from splitrank.catalog.segments import TableChain
 from splitrank.catalog.view import (
     AVAILABILITIES,
     DICTIONARY,
@@ -121,10 +122,10 @@ class Frames(NamedTuple):
 def find_changed_slots(
     revisions: SlotRevisions, since_revision: int, block_count: int = MAX_BLOCK_COUNT
 ) -> ChangedSlots:
-    is_changed = np.stack([row[: block_count * BLOCK_SIZE] > since_revision for row in revisions])
-    is_changed[Change.RELATED] |= is_changed[Change.LOST_RELATIVE]
-    is_changed[1:] &= ~is_changed[Change.ITEM]
-    return ChangedSlots(*map(np.flatnonzero, is_changed[: len(ChangedSlots._fields)]))
+    rows = revisions[: Change.LOST_RELATIVE + 1]
+    is_whole, *masks, has_lost_relative = (row[: block_count * BLOCK_SIZE] > since_revision for row in rows)
+    masks[-1] |= has_lost_relative
+    return ChangedSlots(is_whole.nonzero()[0], *((mask > is_whole).nonzero()[0] for mask in masks))
 
 
 def deflate_vectors(frames: bytes) -> bytes:
@@ -197,13 +198,14 @@ class FrameEncoder:
         """Return those of the whole catalog. An item may repeat."""
         return np.concatenate([self.view.list_changed_items(*each, since_revision) for each in self._sources])
 
-    def has_overrides(self, slots: IndexArray) -> bool:
-        """Return whether this region has its own price or availability for any of `slots`."""
-        chains = (self.view.get_chain("".join(self._sources[each])) for each in self.list_regional_changes())
-        item_numbers = self.plan.item_numbers[slots]
-        return bool(self.region) and any(
-            chain.get_rows(item_numbers, OVERRIDE_DTYPE)["is_set"].any() for chain in chains
-        )
+    def list_override_chains(self) -> list[TableChain]:
+        chains = (self.view.get_chain(prefix + self.region) for prefix in (AVAILABILITIES, PRICES))
+        return [chain for chain in chains if self.region and chain.tables]
+
+    def has_overrides(self, item_numbers: ItemNumbers) -> bool:
+        """Return whether this region has its own price or availability for any of `item_numbers`."""
+        chains = self.list_override_chains()
+        return any(chain.get_rows(item_numbers, OVERRIDE_DTYPE)["is_set"].any() for chain in chains)
 
     def list_regional_changes(self) -> list[Change]:
         """Return those in which this region may differ from the default one, if it has the same plan."""

@@ -14,7 +14,6 @@ import numpy as np
 
 from splitrank.candidates.change_counts import ChangeCounts
 from splitrank.candidates.details import (
-    DETAIL_CHANGES,
     INDEX_BITS,
     DetailLog,
     RowCache,
@@ -29,9 +28,9 @@ from splitrank.candidates.frames import (
     deflate_vectors,
     find_changed_slots,
 )
-from splitrank.candidates.offers import OFFER_CHANGES, OfferOverlay, list_offer_overlays
+from splitrank.candidates.offers import OfferOverlay, list_offer_overlays
 from splitrank.candidates.overlays import OverlayCache, OverlayKey, share_encoding
-from splitrank.candidates.steps import LibraryStep
+from splitrank.candidates.steps import LibraryStep, summarize_slots
 from splitrank.catalog.pages import PREFIX_BLOCK_COUNTS, SLATE_SIZE
 from splitrank.environment import get_monotonic_time
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT
@@ -91,30 +90,31 @@ class RegionLibrary:
         # The previous encoder would keep the files of its view mapped.
         self.last_step = step._replace(previous=None, changed_items=np.zeros(0, np.uint32))
         self.encoder = step.encoder
-        plan, revisions = step.encoder.plan, step.select_revisions(step.changed_slots)
+        plan, summary = step.encoder.plan, step.summary
         self._full_updates: dict[tuple[int, int], Updates] = {}  # For full libraries, at this revision.
         self._offer_chains: dict[int, list[OfferOverlay]] = {}  # By starting revision.
         self._detail_logs: dict[int, DetailLog] = {}  # By block count.
         self._returns: list[tuple[int, int]] | None = None  # Revisions and slots.
         self._returned_vectors: dict[tuple[int, bytes], bytes] = {}
-        discard_rows(self._rows, step.changed_slots.tolist())
+        discard_rows(self._rows, step.changed_slots)
         self.first_revision = step.encoder.first_revision
         max_bytes = _MAX_CACHED_OVERLAY_BYTES // max(len(step.encoder.view.named_regions), 8)
         self._overlays.max_bytes = self._offers.max_bytes = max_bytes // 2
         self._vector_overlays.max_bytes = max_bytes // 16
-        np.maximum.at(self._block_revisions, step.changed_slots // BLOCK_SIZE, revisions.max(axis=0))
+        np.maximum(self._block_revisions, summary.block_revisions, out=self._block_revisions)
         counted_revisions = self._change_counts.revisions
         if counted_revisions[0] != self.first_revision or len(counted_revisions) > len(Change) * len(
             plan.revisions
         ):
             self._reset_counts(self.first_revision)
-            revisions = step.select_revisions(slice(None))
-        self._change_counts.add_changes(revisions[: Change.WHOLE_ITEM])
-        self._offer_counts.add_changes(revisions[OFFER_CHANGES])
-        self.detail_counts.add_changes(revisions[DETAIL_CHANGES])
+            summary = summarize_slots(step.slot_revisions, plan.sorted_slots, self.first_revision)
+        all_counts = self._change_counts, self._offer_counts, self.detail_counts
+        for counts, tally in zip(all_counts, summary.tallies, strict=True):
+            counts.add_changes(tally)
         self.is_available[step.changed_slots] = step.is_available
         self.is_available[len(plan.item_numbers) :] = False
-        slots = np.flatnonzero(self.is_available)[:SLATE_SIZE]
+        slots = np.flatnonzero(self.is_available[: MIN_BLOCK_COUNT * BLOCK_SIZE])
+        slots = (slots if len(slots) >= SLATE_SIZE else np.flatnonzero(self.is_available))[:SLATE_SIZE]
         self.slate_block_count = int(slots.max(initial=0)) // BLOCK_SIZE + 1  # These can fill a slate.
         self.min_block_count = max(MIN_BLOCK_COUNT, self.slate_block_count)
 

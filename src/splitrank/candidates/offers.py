@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from splitrank.candidates.change_counts import ChangeCounts
 from splitrank.candidates.frames import Change, FrameEncoder
 from splitrank.candidates.overlays import OverlayCache, share_encoding
-from splitrank.candidates.steps import LibraryStep
+from splitrank.candidates.steps import OFFER_CHANGES, LibraryStep
 from splitrank.catalog.view import PRICE_DTYPE, PRICES, Availability
 from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.protocol.framing import read_frame
@@ -21,7 +21,6 @@ from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, SyncRespons
 from splitrank.protocol.tables import encode_table
 from splitrank.protocol.wire import encode_fields
 
-OFFER_CHANGES = [Change.AVAILABILITY, Change.PRICE, Change.ASSIGNMENT]
 _CHUNK_ROW_COUNT = 512
 # A cursor is rounded down by less than 2**-bits of the changes since. The second applies to a busy gateway.
 _PRECISION_BITS = 5, 1

@@ -12,7 +12,7 @@ from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPending
 from splitrank.candidates.frames import FrameEncoder
 from splitrank.model.arrays import IndexArray
 
-_MAX_SHARED_COUNT = 128
+_MAX_SHARED_COUNT, _MAX_SHARED_ROW_COUNT = 128, 8192
 ENTRY_BYTES = 512  # The memory of an empty entry.
 _MAX_INLINE_ROW_COUNT = 1500  # About 1 ms. A larger overlay is encoded outside the event loop.
 
@@ -30,7 +30,8 @@ def share_encoding(
     encoder: FrameEncoder, slots: IndexArray, description: Hashable, encode: Callable[[], _OverlayT]
 ) -> Callable[[], _OverlayT]:
     """Return `encode`, or a function that calls it once for all regions that override none of `slots`."""
-    if not encoder.region or len(slots) > _MAX_INLINE_ROW_COUNT or encoder.has_overrides(slots):
+    is_shareable = encoder.region and len(slots) <= _MAX_SHARED_ROW_COUNT
+    if not is_shareable or encoder.has_overrides(encoder.plan.item_numbers[slots]):
         return encode
     shared, key = encoder.plan.shared_overlays, (encoder.revision, slots.tobytes(), description)
     if key not in shared and len(shared) >= _MAX_SHARED_COUNT:
