@@ -99,6 +99,25 @@ def test_unknown_categories_are_not_penalized_as_repeats():
     assert select_tiles(scores, create_candidates(items), DisplayState(), 4)[0] == [0, 2, 4, 6]
 
 
+@given(st.lists(st.sampled_from(EventKind), max_size=4))
+def test_an_opened_item_rises_and_one_with_only_dwells_falls_against_an_equal_item(kinds):
+    items, history = np.repeat(create_uniform_items(1, 1), 3), History()
+    items["item_number"] = [0, 1, 2]
+    for kind in kinds:
+        history = history.add_events(create_event(items[1], kind, dwell_ms=3000))
+    scores = score_candidates(create_initial_weights(), create_candidates(items), history)
+    expected = 1 if {EventKind.TAP, EventKind.VIEW} & set(kinds) else -(EventKind.DWELL in kinds)
+    assert scores - scores[0] == pytest.approx([0, expected, 0], abs=1e-5)
+
+
+def test_a_tap_on_an_item_without_a_category_raises_other_such_items():
+    items = np.repeat(create_uniform_items(1, 1), 3)
+    items["item_number"], items["category"] = [0, 1, 2], [0, 0, 7]
+    history = History().add_events(create_event(items[0], EventKind.TAP))
+    scores = score_candidates(create_initial_weights(), create_candidates(items), history)
+    assert scores[1] > scores[2] + 0.2
+
+
 def test_dropping_vectors_removes_only_similarity_features():
     generator = np.random.default_rng(2)
     items = create_items(generator, 30)

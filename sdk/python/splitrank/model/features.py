@@ -67,6 +67,8 @@ _ROW_OFFSETS = 256 * np.arange(len(_ATTENTION_NAMES))[:, None]
 _MISSING_EVENT = np.zeros(1, EVENT_DTYPE)  # It matches nothing.
 _NO_NUMBER: NDArray[np.integer] = np.array([-1])
 _NO_WEIGHT: NDArray[np.float64] = np.zeros(1)
+# With the negative weight of `revisit`, a viewed item rises, and one that had only dwells falls.
+_REVISIT_SIGNS = np.array([0, -1, 1, 0], np.float32)
 
 _PRICE_KERNEL = create_triangular_kernel(8)
 _PRICE_RANGE_KERNEL = create_triangular_kernel(24)
@@ -199,10 +201,12 @@ class HistorySummary:
         self._price_sums = interest_attention.dot(_PRICE_KERNEL.take(fields[PRICE, :interest_count], 0))
         self._queries = attention.dot(vectors)
         self._queries[_SKIP_COUNT_ROW] = vectors[interest_count - 1]  # No feature needs that row's own sum.
-        self._interest_numbers = np.array([-1, *sorted(fields[ITEM_NUMBER, :interest_count].tolist())])
+        is_view = find_views(interests)
+        # Twice the item number, plus 1 for a dwell, so that an item's first key is a view if it has one.
+        self._interest_keys = np.append(-1, np.sort(2 * fields[ITEM_NUMBER, :interest_count] + ~is_view))
 
         # A dwell could displace a stronger anchor of its category, and so lower that category.
-        views = find_anchors(interests, find_views(interests))
+        views = find_anchors(interests, is_view)
         shares = _list_anchor_shares(views)
         kinds = interests["kind"]
         dwells = [each for each in history.anchors if kinds.item(each.event_index) == EventKind.DWELL]
@@ -243,10 +247,7 @@ class HistorySummary:
 
     def _sum_views(self, shares: FloatArray) -> None:
         fields = self._compared_fields[:, 1:]
-        buckets = fields[0:3:2, :, None]
-        self._view_buckets = buckets - (
-            buckets == 0
-        )  # Of categories and brands. An unknown one matches nothing.
+        self._view_buckets = fields[0:3:2, :, None]  # Of categories and brands. Two unknown ones match.
         self._view_price_kernels = _PRICE_KERNEL.take(fields[PRICE], 0)
         self._popularity_sums = shares.dot(_POPULARITY_KERNEL.take(fields[POPULARITY], 0))
         self._price_range_sums = shares.dot(_PRICE_RANGE_KERNEL.take(fields[PRICE], 0))
@@ -256,7 +257,8 @@ class HistorySummary:
         fields, vectors = candidates.columns
         prices, popularities, numbers = fields[PRICE], fields[POPULARITY], fields[ITEM_NUMBER]
         premiums = _PRICE_PREMIUMS[prices, fields[TYPICAL_PRICE]]
-        interest_numbers = self._interest_numbers
+        keys = 2 * numbers
+        key_offsets = self._interest_keys.take(self._interest_keys.searchsorted(keys), mode="clip") - keys
         attribute_sums = self._attribute_sums.take(
             self._sum_indexes.take(fields[_ATTRIBUTE_FIELDS] + _KEY_OFFSETS), 1
         )
@@ -268,7 +270,7 @@ class HistorySummary:
             candidates.server_scores,
             premiums,
             np.abs(premiums),
-            interest_numbers.take(interest_numbers.searchsorted(numbers), mode="clip") == numbers,
+            _REVISIT_SIGNS.take(key_offsets + 1, mode="clip"),
             attribute_sums[_SKIP_COUNT_ROW, CATEGORY] >= _REPEATED_SKIP_COUNT,
             self._related_sums.take(self._related_numbers.searchsorted(numbers, "right"))
             - self._related_sums.take(self._related_numbers.searchsorted(numbers)),

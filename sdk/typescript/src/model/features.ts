@@ -166,6 +166,17 @@ export function listRepeatedSkips(skips: BehaviourEvent[]): number[] {
   return repeated;
 }
 
+/** Return `weight` times the feature `revisit`, by item number. A tap or a view reverses its sign. */
+export function computeRevisits(interests: BehaviourEvent[], weight: number): Map<number, number> {
+  const values = new Map<number, number>();
+  interests.forEach((event) => {
+    const { itemNumber } = event.item;
+    if (isView(event)) values.set(itemNumber, -2 * weight);
+    else if (!values.has(itemNumber)) values.set(itemNumber, 2 * weight);
+  });
+  return values;
+}
+
 /** A dwell could displace a stronger anchor of its category, so most anchor features use taps and views. */
 export const findViews = (interests: BehaviourEvent[]) => findAnchors(interests.filter(isView));
 
@@ -189,7 +200,7 @@ function getCloseness(offset: number): number {
 
 /** Set the features that depend on the candidate alone, and on whether events had its item or category. */
 function setItemFeatures(features: Float64Array[], { columns, rows }: Candidates, history: History): void {
-  const interestNumbers = new Set(history.interests.map(({ item }) => item.itemNumber));
+  const revisits = computeRevisits(history.interests, 1);
   const skippedCategories = listRepeatedSkips(history.skips);
   rows.forEach((row, index) => {
     const price = columns.priceBucket[row];
@@ -199,7 +210,7 @@ function setItemFeatures(features: Float64Array[], { columns, rows }: Candidates
     features[1][index] = (columns.serverScore[row] - columns.popularity[row]) / SERVER_SCORE_UNIT;
     features[9][index] = premium;
     features[10][index] = premium < 0 ? -premium : premium;
-    if (interestNumbers.has(columns.itemNumber[row])) features[3][index] = 2;
+    features[3][index] = revisits.get(columns.itemNumber[row]) ?? 0;
     if (skippedCategories.includes(columns.category[row])) features[34][index] = 1;
   });
 }
@@ -228,7 +239,7 @@ function addViewFeatures(
 ): void {
   rows.forEach((row, index) => {
     const closeness = share * getCloseness(columns.identifierCode[row] - item.identifierCode);
-    const hasCategory = columns.category[row] === item.category && item.category !== 0;
+    const hasCategory = columns.category[row] === item.category;
     if (!closeness && !hasCategory) return;
     const price = columns.priceBucket[row];
     const priceKernel =
@@ -236,7 +247,7 @@ function addViewFeatures(
     features[35][index] += closeness;
     features[36][index] += closeness * priceKernel;
     if (!hasCategory) return;
-    if (item.brand && columns.brand[row] === item.brand) features[37][index] += share;
+    if (columns.brand[row] === item.brand) features[37][index] += share;
     features[38][index] += share * priceKernel;
     features[39][index] +=
       (share * Math.max(columns.popularity[row] - UNRANKED_POPULARITY, 0)) / POPULARITY_UNIT;

@@ -19,6 +19,7 @@ import {
   SKIP_RATES,
   computeAnchorShare,
   computeAttention,
+  computeRevisits,
   computeVectorScale,
   createDotProduct,
   findViews,
@@ -66,7 +67,7 @@ class KernelSum {
 /** Scores any number of lists of rows for one history. Only one scorer may exist until its `release`. */
 export class Scorer {
   private readonly departmentScores = new Float64Array(256);
-  private readonly itemScores = new Map<number, number>(); // By item number.
+  private readonly itemScores: Map<number, number>; // By item number.
   private readonly priceScores: Float64Array;
   private readonly popularityScores: Float64Array;
   private readonly skippedCategories: number[];
@@ -79,11 +80,10 @@ export class Scorer {
     private readonly history: History,
     private readonly pool: Pool,
   ) {
-    const { itemScores } = this;
     const { interests } = history;
+    const itemScores = (this.itemScores = computeRevisits(interests, weights[3]));
     const prices = new KernelSum();
     const popularities = new KernelSum();
-    interests.forEach(({ item }) => itemScores.set(item.itemNumber, 2 * weights[3]));
     this.views = findViews(interests);
     listRelatingAnchors(interests, this.views).forEach(({ item, share }) => {
       const score = weights[42] * share;
@@ -235,8 +235,7 @@ export class Scorer {
     const { weights } = this;
     const { columns } = this.pool;
     const { identifierCode: codes, priceBucket: prices, category: categories } = columns;
-    const { identifierCode, priceBucket, brand } = view.item;
-    const category = view.item.category || -1;
+    const { identifierCode, priceBucket, category, brand } = view.item;
     const closenessWeight = (share * weights[35]) / MAX_CLOSENESS;
     const closePriceWeight = (share * weights[36]) / MAX_CLOSENESS;
     const priceKernel = new Float32Array(256);
@@ -254,7 +253,7 @@ export class Scorer {
       const excess = columns.popularity[row] - UNRANKED_POPULARITY;
       scores[index] +=
         share *
-        ((brand && columns.brand[row] === brand ? weights[37] : 0) +
+        ((columns.brand[row] === brand ? weights[37] : 0) +
           weights[38] * priceKernel[prices[row]] +
           (excess > 0 ? (weights[39] * excess) / POPULARITY_UNIT : 0));
     }
