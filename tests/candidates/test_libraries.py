@@ -117,7 +117,7 @@ def test_new_feature_space_keeps_the_items_and_paces_their_vectors():
 
 
 def test_slots_change_only_by_the_allowed_swaps_unless_the_ranking_is_replaced():
-    items = create_items(6000)
+    items = [create_item(index, title="") for index in range(6000)]
     catalog, client = LocalCatalog(items, slot_count=3072), IndexClient()
     client.sync(catalog.get_index())
     # Every rank moves a little, 40 items rise into the library's range, and one of them to the top.
@@ -137,7 +137,8 @@ def test_slots_change_only_by_the_allowed_swaps_unless_the_ranking_is_replaced()
 
 def test_related_slots_follow_the_table_the_orders_and_reassigned_slots():
     orders = [(buyer, f"item-{index}") for buyer in "abc" for index in (1, 2, 3)]
-    catalog = LocalCatalog(create_items(400), orders=orders, related_items={"item-1": ["item-9", "unknown"]})
+    items = [create_item(index, title="") for index in range(400)]
+    catalog = LocalCatalog(items, orders=orders, related_items={"item-1": ["item-9", "unknown"]})
     client = IndexClient()
 
     def list_related_ids(item_number):

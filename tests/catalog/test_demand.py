@@ -28,6 +28,10 @@ def create_records(count):
     return records
 
 
+def list_slots(records, slot_count, is_in_sequence=True):
+    return order_library(records, np.full(len(records), is_in_sequence))[:slot_count]
+
+
 @pytest.mark.parametrize("field", ["category", "brand", "identifier_code"])
 def test_unsold_items_are_ordered_by_the_sales_of_their_group(field):
     records = create_records(512)
@@ -37,6 +41,14 @@ def test_unsold_items_are_ordered_by_the_sales_of_their_group(field):
     demand = estimate_demand(records, buyer_counts)
     assert demand[1:256].max() < demand[256:].min()
     assert demand[buyer_counts == 0].max() < demand[buyer_counts == 1].min()
+
+
+def test_arbitrary_identifiers_do_not_outweigh_a_small_difference_between_brands():
+    records, generator = create_records(20_000), np.random.default_rng(0)
+    records["identifier_code"], records["brand"] = generator.permutation(20_000), 1 + np.arange(20_000) % 2
+    buyer_counts = generator.poisson(0.05 * (1 + records["brand"]))
+    demand = np.ma.array(estimate_demand(records, buyer_counts), mask=buyer_counts > 0)
+    assert demand[0::2].max() < demand[1::2].min()
 
 
 @pytest.mark.parametrize("item_count", [0, 5])
@@ -53,7 +65,7 @@ def test_library_has_best_sellers_then_every_category_then_the_rest_by_popularit
     records = create_records(30_000)
     records["category"] = np.arange(30_000) // 100
     records["popularity"] = compute_popularities(np.arange(30_000.0))
-    library = records[order_library(records, 10_000)]
+    library = records[list_slots(records, 10_000)]
     assert len(set(library["item_number"].tolist())) == 10_000
     assert library["popularity"][:TOP_ITEM_COUNT].min() >= library["popularity"][TOP_ITEM_COUNT:].max()
     assert set(range(28_100, 30_000)) <= set(library["item_number"][: BEST_SELLER_COUNT + 640].tolist())
@@ -67,16 +79,26 @@ def test_thousands_of_categories_get_one_round_and_leave_the_other_slots_to_popu
     records = create_records(60_000)
     records["category"] = np.arange(60_000) // 20
     records["popularity"] = compute_popularities(np.arange(60_000.0))
-    library, round_end = records[order_library(records, 30_000)], BEST_SELLER_COUNT + 4 * 3000
+    library, round_end = records[list_slots(records, 30_000)], BEST_SELLER_COUNT + 4 * 3000
     assert np.bincount(library["category"][:round_end], minlength=3000).min() == 4
     assert (np.diff(library["popularity"][round_end:].astype(int)) <= 0).all()
+
+
+@pytest.mark.parametrize(("is_in_sequence", "expected_count"), [(False, 8), (True, 0)])
+def test_a_small_brand_displaces_the_tail_of_a_large_one_unless_shoppers_viewed_that(
+    is_in_sequence, expected_count
+):
+    records = create_records(5000)
+    records["brand"], records["popularity"] = 1, 140
+    records["brand"][:8], records["popularity"][:8] = 2, 130
+    assert np.count_nonzero(list_slots(records, 3000, is_in_sequence) < 8) == expected_count
 
 
 def test_a_first_sync_brings_four_items_of_every_category_that_fits():
     records = create_records(30_000)
     records["category"] = np.arange(30_000) // 200
     records["popularity"] = compute_popularities(np.arange(30_000.0))
-    assert np.bincount(records["category"][order_library(records, 1024)], minlength=150).min() == 4
+    assert np.bincount(records["category"][list_slots(records, 1024)], minlength=150).min() == 4
 
 
 @pytest.mark.parametrize(
@@ -100,7 +122,7 @@ def test_unranked_library_prefers_large_brands_and_complete_records_without_excl
     groups = np.arange(40_000) // 10_000
     records["brand"] = np.where(groups % 2, 1 + np.arange(40_000) % 100, 1000 + np.arange(40_000) // 4)
     records["category"] = groups // 2
-    counts = np.bincount(groups[order_library(records, 8000)])
+    counts = np.bincount(groups[list_slots(records, 8000)])
     assert counts[0] > 50 and counts[3] > 2 * counts[1] > 4 * counts[0] and counts[3] > 2 * counts[2]
 
 

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.arrays import IndexArray, count_earlier_occurrences
+from splitrank.model.arrays import IndexArray, MaskArray, count_earlier_occurrences
 from splitrank.protocol.items import POPULARITY_PER_DOUBLING, UNRANKED_POPULARITY, ItemArray
 
 BEST_SELLER_COUNT = 2048
@@ -18,8 +18,10 @@ _CATEGORY_ROUND_SIZE = 4  # One item to dwell on, and the three tiles that are t
 # Further rounds are left out if they would end beyond this slot, because the popular categories need the
 # slots more. See journal/library-simulation.md.
 _MAX_ROUND_END_SLOT = 8192
+# Popularity lost by an item's rank within its category and brand. See journal/realistic-hit-rate.md.
+_RANK_PENALTIES = (POPULARITY_PER_DOUBLING * np.log2(1 + np.arange(57) / 8)).astype(np.int16)
 _IDENTIFIER_RUN_LENGTHS = (256, 32)
-_GROUP_PSEUDO_COUNT = 2.0
+_GROUP_PSEUDO_COUNTS = (2.0, 16.0, 1024.0)
 _BUYER_COUNT_CAP_QUANTILE = 0.85  # Of sold items. One best seller must not lift its whole group.
 _MAX_BRAND_SIZE = 1024  # Keeps a brand such as "Generic" from taking the whole library.
 _KNOWN_FIELD_WEIGHT = 3.0
@@ -39,7 +41,8 @@ def estimate_demand(records: ItemArray, buyer_counts: NDArray[np.number]) -> NDA
     """Return each item's buyer count, plus less than 1 that grows with the sales of similar items.
 
     Most items have no sale, so the fraction decides their order. Similar items have the same category,
-    the same brand or a nearby identifier; each of these groups contributes one shrunken factor.
+    the same brand or a nearby identifier; each of these groups contributes one shrunken factor. Its
+    pseudo-count maximizes the leave-one-out likelihood, so arbitrary identifiers contribute no noise.
     """
     if not buyer_counts.any():
         return np.zeros(len(records))
@@ -47,7 +50,10 @@ def estimate_demand(records: ItemArray, buyer_counts: NDArray[np.number]) -> NDA
     rates = np.full(len(records), counts.mean())
     for groups in list_item_groups(records):
         observed, expected = (np.bincount(groups, each)[groups] - each for each in (counts, rates))
-        rates *= (observed + _GROUP_PSEUDO_COUNT) / (expected + _GROUP_PSEUDO_COUNT)
+        rates = max(
+            (rates * (observed + each) / (expected + each) for each in _GROUP_PSEUDO_COUNTS),
+            key=lambda each: counts @ np.log(each / each.sum()),
+        )
     return np.asarray(buyer_counts + rates / (1 + rates), np.float64)
 
 
@@ -80,15 +86,28 @@ def _compute_tie_breakers(records: ItemArray) -> NDArray[np.floating]:
     return np.asarray(-np.log1p(records["item_number"] * _HASH_MULTIPLIER / -(2.0**32)) / weights, np.float32)
 
 
-def order_library(records: ItemArray, slot_count: int) -> IndexArray:
-    """Return the indexes of up to `slot_count` of `records`, in the order in which a device receives them.
+def _order_by_expected_hits(records: ItemArray, is_in_sequence: MaskArray) -> IndexArray:
+    """Order by popularity, with a penalty for items that a device would seldom select.
+
+    An item in no order or view is selected mostly for its category and brand, of which only the first few
+    items reach a screen.
+    """
+    order = np.lexsort((_compute_tie_breakers(records), ~records["popularity"]))
+    ranks = count_earlier_occurrences((records["category"].astype(np.uint32) << 16 | records["brand"])[order])
+    penalties = _RANK_PENALTIES.take(ranks, mode="clip") * ~is_in_sequence[order]
+    penalties[:BEST_SELLER_COUNT] = 0
+    return np.asarray(order[(penalties - records["popularity"][order]).argsort(kind="stable")])
+
+
+def order_library(records: ItemArray, is_in_sequence: MaskArray) -> IndexArray:
+    """Return the indexes of `records` in the order in which a device receives them.
 
     The first slots hold the top items, and the first round of as many categories as fit, so that a new device
     can react to a dwell. The other best sellers follow. Rounds over all categories then give each up to
-    CATEGORY_ITEM_COUNT items, and the rest follow by popularity. Ties are broken so that a plan changes
-    little when items are added.
+    CATEGORY_ITEM_COUNT items, and the rest follow by expected hits. Ties are broken so that a plan
+    changes little when items are added.
     """
-    order = np.lexsort((_compute_tie_breakers(records), ~records["popularity"]))
+    order = _order_by_expected_hits(records, is_in_sequence)
     categories = records["category"][order]
     category_ranks = count_earlier_occurrences(categories)
     rounds = 1 + np.minimum(category_ranks, CATEGORY_ITEM_COUNT) // _CATEGORY_ROUND_SIZE
@@ -100,4 +119,4 @@ def order_library(records: ItemArray, slot_count: int) -> IndexArray:
     fitting_count = int(np.bincount(rounds).cumsum().searchsorted(_MAX_ROUND_END_SLOT, "right"))
     rounds = 1 + np.minimum(rounds, max(fitting_count, 2))
     rounds[:TOP_ITEM_COUNT] = rounds[early_indexes[: FIRST_SLOT_COUNT - TOP_ITEM_COUNT]] = 0
-    return np.asarray(order[np.argsort(rounds.astype(np.uint8), kind="stable")[:slot_count]])
+    return np.asarray(order[np.argsort(rounds.astype(np.uint8), kind="stable")])

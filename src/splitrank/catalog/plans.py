@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from splitrank.catalog.demand import FIRST_SLOT_COUNT, TOP_ITEM_COUNT, order_library
 from splitrank.catalog.indexing import finish_segment
 from splitrank.catalog.pages import PAGE_SIZE, SLATE_SIZE, plan_pages
-from splitrank.catalog.related_items import estimate_related_counts, relate_items
+from splitrank.catalog.related_items import estimate_related_counts, find_sequence_items, relate_items
 from splitrank.catalog.segments import Segment, Table, assign_revision, create_table, merge_segments
 from splitrank.catalog.view import (
     AVAILABILITIES,
@@ -163,7 +163,7 @@ def _order_candidates(
     rows = view.get_regional_rows(AVAILABILITIES, region, records["item_number"][is_retained], _STOCK_DTYPE)
     is_retained[is_retained.copy()] = rows["revision"] <= stock_revision
     candidates["popularity"] -= penalties * is_retained[indexes]
-    return indexes[order_library(candidates, len(candidates))]
+    return indexes[order_library(candidates, find_sequence_items(view, candidates["item_number"]))]
 
 
 def _assign_slots(

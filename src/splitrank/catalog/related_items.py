@@ -56,6 +56,11 @@ def get_sequence_counts(view: CatalogView, source: Source, item_numbers: ItemNum
     )
 
 
+def find_sequence_items(view: CatalogView, item_numbers: ItemNumbers) -> MaskArray:
+    """Return which items occur in the imported orders or views."""
+    return np.asarray(sum(get_sequence_counts(view, source, item_numbers) for source in get_args(Source)) > 0)
+
+
 def estimate_related_counts(view: CatalogView, item_numbers: ItemNumbers) -> IndexArray:
     """Return how many related items each item may get. A plan needs that before they are derived from it."""
     sample = view.get_chain(ITEMS).get_contents(item_numbers[:: 1 + len(item_numbers) // _TITLE_SAMPLE_SIZE])
@@ -188,7 +193,9 @@ def _score_titles(view: CatalogView, item_numbers: ItemNumbers, is_held: MaskArr
     if not entries:
         return join_pairs([])
     indexes = np.array([index for _, _, index in entries])
-    doublings = view.get_priors(item_numbers[indexes])["popularity"] / POPULARITY_PER_DOUBLING
+    records = view.get_records(item_numbers[indexes])
+    doublings = records["popularity"] / POPULARITY_PER_DOUBLING
     factors = _TITLE_WEIGHT * 2 ** (_TITLE_POPULARITY_EXPONENT * (doublings - np.median(doublings)))
-    sources, targets, weights = compare_titles([title for _, title, _ in entries], factors, MAX_PAIR_COUNT)
+    titles = [title for _, title, _ in entries]
+    sources, targets, weights = compare_titles(titles, records["price_bucket"], factors, MAX_PAIR_COUNT)
     return Pairs(indexes[sources], indexes[targets], weights)
