@@ -101,12 +101,13 @@ def _compute_anchor_features(
     for index, anchor in enumerate(list_anchors(interests)):
         item, kernels = anchor["item"], _compute_kernels(items, _unpack_vectors(items), anchor)
         identifier = compute_closeness(items, item) / 16
+        category, brand = (1.0 * (items[name] == item[name]) for name in ("category", "brand"))
         for name, kernel in {
             "identifier": identifier,
             "identifier_price": identifier * kernels["price"],
-            "category_brand": kernels["category"] * kernels["brand"],
-            "category_price": kernels["category"] * kernels["price"],
-            "category_popularity": kernels["category"] * np.maximum(popularity - 128, 0) / 48,
+            "category_brand": category * brand,
+            "category_price": category * kernels["price"],
+            "category_popularity": category * np.maximum(popularity - 128, 0) / 48,
             "popularity": np.maximum(1 - np.abs(popularity - item["popularity"]) / 64, 0)
             * (popularity * item["popularity"] > 0),
             "price_range": kernels["price_range"],
@@ -129,20 +130,20 @@ def compute_scores(
     premiums = np.where(
         np.minimum(prices, typical_prices) > 0, np.clip((prices - typical_prices) / 8, -2, 2), 0
     )
+    openings = history.interests[np.isin(history.interests["kind"], (EventKind.TAP, EventKind.VIEW))]
+    is_opened = np.isin(items["item_number"], openings["item"]["item_number"])
     features = {
         "price_premium": premiums,
         "price_deviation": np.abs(premiums),
         "popularity": popularity / 48,
         "group_score": (server_scores - popularity) / 128,
         "position": np.zeros(len(items)),
-        "revisit": np.isin(items["item_number"], history.interests["item"]["item_number"]),
+        "revisit": np.where(
+            is_opened, -1, np.isin(items["item_number"], history.interests["item"]["item_number"])
+        ),
         "repeated_skips": ((items["category"][:, None] == skipped_categories).sum(axis=1) >= 3)
         & (items["category"] != 0),
-        **_compute_anchor_features(
-            items,
-            history.interests[np.isin(history.interests["kind"], (EventKind.TAP, EventKind.VIEW))],
-            pool,
-        ),
+        **_compute_anchor_features(items, openings, pool),
         **_compute_newest_interest_features(items, history.interests),
         **_compute_attention_features(items, history.interests, "_"),
         **_compute_attention_features(items, history.skips, "_skipped_"),
