@@ -80,6 +80,7 @@ class Recorder:
         code, status, body = await self._send_request(wire.UPLOADS_PATH, wire.encode_frame(upload), None)
         if code == "ok":
             acknowledgment = wire.decode_message("UploadResponse", wire.split_frames(body)[0])
+            self.acknowledged.set()
         self.record_upload(exchange := Exchange(client, start, time.time(), upload, code, acknowledgment))
         return exchange, status, body
 
@@ -87,7 +88,6 @@ class Recorder:
         self.history.uploads.append(exchange)
         if exchange.response:
             self.receipts.setdefault(exchange.request.token, {})[exchange.response[1]] = None
-            self.acknowledged.set()
 
     async def resolve_upload(self, client, upload):
         """Repeat `upload` until its answer is final."""

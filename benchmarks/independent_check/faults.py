@@ -298,6 +298,7 @@ class Nemesis:
             end = time.time()
             await self._start(lost_nodes)
             await wait_for_next(self._recorder.acknowledged)
+            await wait_for_next(self._recorder.published)
             await Command(lost_nodes[0], "credential", "revoke", "leaked").run()
             await self._kill(lost_nodes)
             loss_time = time.time()

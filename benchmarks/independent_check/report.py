@@ -33,12 +33,21 @@ def report_failures(history):
         for version, each in evidence.manifests.items()
         if each.kind == "fold" and each.training_state.validation.validated_version == version
     )
+    converted_count = sum(
+        tally[1]
+        for each in evidence.manifests.values()
+        for tally in each.tallies
+        if each.training_state.validation.validated_version
+        and tally[0] >= each.min_base_version
+        and any(evidence.models.get(tally[0], wire.Model()).dimensions)
+    )
     print(f"  upload answers: {dict(Counter(each.code for each in history.uploads).most_common())}")
     print(
         f"  {len(evidence.receipts)} acknowledged uploads: {statuses[wire.COUNTED]} counted, "
         f"{statuses[wire.STALE]} stale, {statuses[wire.LOST]} lost; "
         f"{sum(each.upload_count for each in history.erasures)} erased\n"
         f"  versions: {dict(Counter(each.kind for each in evidence.manifests.values()))}\n"
+        f"  deltas on a grown model that this release folded: {converted_count}\n"
         f"  responses: {dict(history.response_counts)}; "
         f"packs: {dict(Counter(result for _, result in history.pack_downloads))}\n"
         f"  outcomes in apps: {dict(Counter(each[0] for each in history.app_outcomes))}\n"

@@ -91,6 +91,8 @@ class Transports:
                         datagram = await asyncio.get_running_loop().sock_recv(udp_socket, 1 << 16)
                     if datagram == datagrams.UNKNOWN_TICKET_PREFIX + request.request_id:
                         return None, b""
+                    if datagram[2:10] != request.request_id:
+                        continue  # A late response to an earlier socket on this port.
                     part = datagrams.decode_part(ticket, datagram)
                     record.parts.append((len(datagram), part.count, part.nonce, hash(datagram)))
                     if not parts or self._random.random() > 0.1:

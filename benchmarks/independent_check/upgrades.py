@@ -60,6 +60,7 @@ class Upgrade:
         grown_version = self._recorder.highest_version
         async with self._operators.slots, self._operators.slots:  # Releases would drop its feature space.
             await {"rolling": self._restart_nodes, "backup": self._restore_backup}[name]()
+            await wait_for_health(self._cluster, self._recorder)
             while not await self._operators.freeze_arm(grown_version):
                 await asyncio.sleep(1)
             await asyncio.sleep(DAY_SECONDS)  # A rollback would make the uploads on grown versions stale.

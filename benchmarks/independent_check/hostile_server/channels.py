@@ -12,8 +12,9 @@ from itertools import cycle
 from benchmarks.independent_check import datagrams
 
 TIMEOUT_SECONDS = 90
-_RETRY_TIMEOUT_SECONDS = 2
+_PROBE_TIMEOUT_SECONDS = 2
 _CHUNK_BYTES = 1 << 18
+_BINARY_FRAME, _PING_FRAME, _PONG_FRAME = 0x82, 0x89, 0x8A
 _WEBSOCKET_GUID = b"258EAFA5-E914-47DA-95CA-C5AB0DC85B11"  # From RFC 6455.
 
 
@@ -48,7 +49,15 @@ async def read_body(reader, head):
     return await reader.readexactly(int(re.search(rb"(?i)content-length: (\d+)", head)[1]))
 
 
-class HttpChannel:
+class _Channel:
+    def is_closed(self):
+        return False
+
+    async def wait_for_turn(self):
+        """Wait until an upload may be answered."""
+
+
+class HttpChannel(_Channel):
     def __init__(self, writer, headers=b""):
         self._writer, self._headers = writer, headers
 
@@ -81,33 +90,51 @@ class HttpChannel:
 
 
 class WebSocketChannel(HttpChannel):
+    def __init__(self, writer):
+        super().__init__(writer)
+        self._pongs, self._is_sync_answered = asyncio.Queue(), asyncio.Event()
+
+    async def wait_for_turn(self):
+        await self._is_sync_answered.wait()
+
     async def read_messages(self, reader, head):
-        """Accept the handshake `head`, and yield each binary message until any other frame."""
+        """Accept the handshake `head`, and yield each binary message until the device closes."""
         digest = hashlib.sha1(re.search(rb"(?i)sec-websocket-key: (\S+)", head)[1] + _WEBSOCKET_GUID).digest()
         self._writer.write(
             b"HTTP/1.1 101 Status\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
             b"Sec-WebSocket-Accept: %s\r\n\r\n" % base64.b64encode(digest)
         )
-        while (start := await reader.readexactly(2))[0] == 0x82:
+        while (start := await reader.readexactly(2))[0] in (_BINARY_FRAME, _PONG_FRAME):
             length = int.from_bytes(await reader.readexactly(2)) if start[1] == 0xFE else start[1] & 0x7F
             mask, content = await reader.readexactly(4), await reader.readexactly(length)
-            yield bytes(map(int.__xor__, content, cycle(mask)))
+            if start[0] == _PONG_FRAME:
+                self._pongs.put_nowait(content)
+            else:
+                if not (message := bytes(map(int.__xor__, content, cycle(mask))))[0]:
+                    self._is_sync_answered.clear()
+                yield message
+        self._writer.close()
+
+    async def probe_device(self):
+        """Wait for the answer to a ping. After invalid bytes, the device would no longer use a WebSocket."""
+        self._writer.write(bytes([_PING_FRAME, 0]))
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._pongs.get(), _PROBE_TIMEOUT_SECONDS)
 
     async def send_response(self, status, body, is_complete=True):
         """Return 0, because the platform reads a whole message before an SDK can refuse it."""
-        head = struct.pack(">BBQ", 0x82, 127, 3 + len(body) + (not is_complete)) + b"%d" % status
+        head = struct.pack(">BBQ", _BINARY_FRAME, 127, 3 + len(body) + (not is_complete)) + b"%d" % status
         await self._send_chunks(head, body, bytes, b"")
+        if is_complete:
+            self._is_sync_answered.set()
         return 0
 
 
-class DatagramChannel:
+class DatagramChannel(_Channel):
     """`listener.used_tickets` is a queue of the ticket of each later datagram."""
 
     def __init__(self, listener, address, ticket, request):
         self._listener, self._address, self._ticket, self._request = listener, address, ticket, request
-
-    def is_closed(self):
-        return False
 
     def _send_parts(self, status, tickets, message):
         for part in datagrams.split_response(self._request.request_id, status, tickets, message):
@@ -122,6 +149,6 @@ class DatagramChannel:
         """Demand a new exchange, and wait until the device starts it."""
         self._send_parts(datagrams.RETRY, tickets := self._listener.issue_tickets(1), b"")
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_RETRY_TIMEOUT_SECONDS):
+            async with asyncio.timeout(_PROBE_TIMEOUT_SECONDS):
                 while await self._listener.used_tickets.get() not in tickets:
                     pass

@@ -41,14 +41,18 @@ def create_disk_prefix(directory, disk_bytes):
 class _Server(Listener):
     def __init__(self, scenario):
         super().__init__()
-        self.syncs, self.uploads, self.call_app = asyncio.Queue(), [], None
+        self.syncs, self.uploads, self.call_app, self._tasks = asyncio.Queue(), [], None, []
         self.used_tickets, self._scenario, self._pack_requests = asyncio.Queue(), scenario, []
 
-    async def _handle_request(self, head, body, channel, is_upload):
+    async def _refuse_upload(self, channel):
+        await channel.wait_for_turn()
+        await channel.send_response(410, _STALE_REFUSAL)
+
+    def _handle_request(self, head, body, channel, is_upload):
         request = Request(head, body, time.monotonic(), channel)
         if is_upload:
             self.uploads.append(request)
-            await channel.send_response(410, _STALE_REFUSAL)
+            self._tasks.append(asyncio.create_task(self._refuse_upload(channel)))
         else:
             self.syncs.put_nowait(request)
 
@@ -56,9 +60,7 @@ class _Server(Listener):
         self.used_tickets.put_nowait(ticket := self.find_ticket(datagram))
         request, _ = datagrams.decode_request(ticket, datagram)
         head, channel = (request.kind, len(datagram)), DatagramChannel(self, address, ticket, request)
-        self._task = asyncio.create_task(
-            self._handle_request(head, request.message, channel, not request.kind)
-        )
+        self._handle_request(head, request.message, channel, not request.kind)
 
     async def serve_connection(self, reader, writer):
         with contextlib.closing(writer), contextlib.suppress(ConnectionError, asyncio.IncompleteReadError):
@@ -68,14 +70,14 @@ class _Server(Listener):
                     async for message in (channel := WebSocketChannel(writer)).read_messages(
                         reader, sent_head
                     ):
-                        await self._handle_request(head, message[1:], channel, message[0])
+                        self._handle_request(head, message[1:], channel, message[0])
                 elif wire.PACKS_PATH.encode() in head:
                     self._pack_requests.append(Request(head, b"", time.monotonic(), None))
                     await HttpChannel(writer).send_response(200, self._scenario.create_pack())
                 elif (body := await read_body(reader, head)) and b"probe=1" not in head:
                     headers = self.create_tickets_header() if self._scenario.create_pack else b""
                     is_upload = wire.UPLOADS_PATH.encode() in head
-                    await self._handle_request(head, body, HttpChannel(writer, headers), is_upload)
+                    self._handle_request(head, body, HttpChannel(writer, headers), is_upload)
 
     async def wait_for_sync(self, min_time=0):
         """Skip the hedges of requests that were already answered."""
@@ -97,7 +99,7 @@ class _Server(Listener):
         return time.monotonic() - start
 
     async def run_rounds(self, steps, is_active, barrier):
-        rounds, is_accepted = [], None
+        rounds, is_accepted, request = [], None, None
         while True:
             try:
                 step = steps.send(is_accepted)
@@ -107,7 +109,10 @@ class _Server(Listener):
                 await asyncio.wait_for(barrier.wait(), TIMEOUT_SECONDS)
             session_start = time.monotonic() if self._scenario.create_pack else 0  # A datagram has no close.
             await self.call_app("start_session")
-            previous = await self.wait_for_sync(session_start)
+            is_open = (
+                request and isinstance(request.channel, WebSocketChannel) and not request.channel.is_closed()
+            )
+            previous = request if is_open else await self.wait_for_sync(session_start)
             start = time.monotonic()
             sent_bytes = await previous.channel.send_response(step.status, step.body, step.is_complete)
             request = await self.wait_for_sync(start)
