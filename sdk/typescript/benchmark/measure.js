@@ -5,10 +5,12 @@ const GATEWAY_URL = "https://a.test";
 
 /** It allocates no string, because collecting those would count as a pause of the SDK. */
 function parseHex(hex) {
-  const readDigit = (index) => (hex.charCodeAt(index) & 15) + 9 * (hex.charCodeAt(index) >> 6);
-  return new Uint8Array(hex.length / 2).map(
-    (_, index) => 16 * readDigit(2 * index) + readDigit(2 * index + 1),
-  );
+  const bytes = new Uint8Array(hex.length / 2);
+  for (let index = 0; index < hex.length; index++) {
+    const code = hex.charCodeAt(index);
+    bytes[index >> 1] = 16 * bytes[index >> 1] + (code & 15) + 9 * (code >> 6);
+  }
+  return bytes;
 }
 
 function recordEvent(device, tile, kind, dwellMs) {

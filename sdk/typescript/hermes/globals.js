@@ -1,22 +1,25 @@
 // The globals that the SDK needs beyond the language. Every React Native app has them.
 import { AbortController } from "abort-controller/dist/abort-controller.mjs";
 
-const BASE64_DIGITS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
+const BASE64_CODES = Array.from("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/", (digit) =>
+  digit.charCodeAt(0),
+);
+const codes = []; // Reused, because the native `btoa` of React Native allocates only its result.
 
 Object.assign(globalThis, {
   AbortController,
   btoa(text) {
-    let encoded = "";
-    for (let index = 0; index < text.length; index += 3) {
+    const { length } = text;
+    for (let index = 0, end = 0; index < length; index += 3) {
       const bits =
         (text.charCodeAt(index) << 16) | (text.charCodeAt(index + 1) << 8) | text.charCodeAt(index + 2);
-      encoded +=
-        BASE64_DIGITS[bits >> 18] +
-        BASE64_DIGITS[(bits >> 12) & 63] +
-        (index + 1 < text.length ? BASE64_DIGITS[(bits >> 6) & 63] : "=") +
-        (index + 2 < text.length ? BASE64_DIGITS[bits & 63] : "=");
+      codes[end++] = BASE64_CODES[bits >> 18];
+      codes[end++] = BASE64_CODES[(bits >> 12) & 63];
+      codes[end++] = BASE64_CODES[(bits >> 6) & 63];
+      codes[end++] = BASE64_CODES[bits & 63];
     }
-    return encoded;
+    codes.length = 4 * Math.ceil(length / 3);
+    return String.fromCharCode.apply(null, codes.fill("=".charCodeAt(0), Math.ceil((4 * length) / 3)));
   },
   performance: { now: Date.now },
   console: { assert() {}, error: print, log: print },

@@ -44,6 +44,7 @@ const TABLE_BIT_COUNT = 19;
 export interface Relatives {
   relatedSlots: number[];
   relatedness: Map<number, number>; // By item number.
+  relatedNumbers: number[]; // Its keys, some repeatedly.
   neighbours?: Neighbours;
 }
 
@@ -114,9 +115,10 @@ export interface Offer {
 
 export function getOffer({ blocks, cache }: Pool, row: number, unixTime: number): Offer {
   const regularPrice = decodeText(readText(blocks, TEXT_COLUMNS.price, row));
-  const end = readValues(blocks, COLUMNS.saleEnd, row)[0];
+  const hasSalePrice = readValues(blocks, COLUMNS.salePriceBucket, row)[0] > 0;
+  const end = hasSalePrice ? readValues(blocks, COLUMNS.saleEnd, row)[0] : 0;
   const isOnSale =
-    readValues(blocks, COLUMNS.salePriceBucket, row)[0] > 0 &&
+    hasSalePrice &&
     isWithinPeriod(unixTime + cache.clockOffset, readValues(blocks, COLUMNS.saleStart, row)[0], end);
   const salePrice = isOnSale ? decodeText(readText(blocks, TEXT_COLUMNS.salePrice, row)) : "";
   const currency = readValues(blocks, COLUMNS.currency, row) as Uint8Array;

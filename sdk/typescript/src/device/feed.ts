@@ -30,6 +30,7 @@ const MAX_REPEAT_COUNT = 4;
 const MAX_CARRIED_TILE_COUNT = 400; // Short sessions accumulate avoided tiles only up to this many.
 const MAX_TILES_PER_RANKING = 128;
 const MAX_VIEWED_COUNT = 256;
+const HASH_MASK = 16383;
 const MAX_UNSAVED_COUNT = 1024;
 const MAX_UNCONFIRMED_SECONDS = 300; // For which a tile stays valid after the slate that carried its item.
 
@@ -78,6 +79,9 @@ export class Feed {
   private readonly viewedHashes = new Set<number>(); // Since the end of the previous session.
   private readonly repeatableNumbers = new Set<number>();
   private readonly lastPositions = new Map<number, number>(); // In this session, by campaign.
+  // By the low bits of an identifier's hash. It spares most rows the lookups in the sets of excluded items.
+  private readonly mayBeExcluded = new Uint8Array(HASH_MASK + 1);
+  private readonly markedSets = new WeakSet<object>();
 
   constructor(private readonly images: ImagePlanner) {}
 
@@ -102,7 +106,7 @@ export class Feed {
   }
 
   changeBehaviour(change: BehaviourChange): void {
-    this.behaviour = { ...this.behaviour, ...change(this.behaviour) };
+    this.behaviour = Object.assign({}, this.behaviour, change(this.behaviour));
     if (this.unsavedChanges.push(change) > MAX_UNSAVED_COUNT) this.unsavedChanges.shift();
   }
 
@@ -111,6 +115,7 @@ export class Feed {
     this.unsavedChanges = [];
     this.selector = new TileSelector();
     this.pool.relatives.clear();
+    this.mayBeExcluded.fill(0);
     this.viewedHashes.clear();
     this.page = new ProductPage();
     this.startSession();
@@ -236,8 +241,12 @@ export class Feed {
   }
 
   private excludeViewed(itemId: string): void {
-    addBounded(this.viewedHashes, hashText(itemId), MAX_VIEWED_COUNT);
+    const hash = hashText(itemId);
+    addBounded(this.viewedHashes, hash, MAX_VIEWED_COUNT);
+    this.markHash(hash);
   }
+
+  private readonly markHash = (hash: number) => void (this.mayBeExcluded[hash & HASH_MASK] = 1);
 
   private recordDisplayed(itemNumber: number): void {
     this.displayedBitmap[(itemNumber & 65535) >> 5] |= 1 << itemNumber;
@@ -246,10 +255,9 @@ export class Feed {
 
   private readCurrentFields(row: number) {
     const display = getDisplay(this.pool, row);
-    const own = {
-      ...this.images.getPictureFields(display.image),
+    const own = Object.assign(this.images.getPictureFields(display.image), {
       isInLibrary: row < this.pool.slotCount,
-    };
+    });
     return Object.assign(display, getOffer(this.pool, row, getUnixTime()), own);
   }
 
@@ -286,15 +294,15 @@ export class Feed {
 
   /** Rows are tested only as retrieval reaches them, so no work after an install depends on behaviour. */
   private createFilter(withheld?: WithheldRows, avoidedBitmap?: Int32Array): RowFilter {
-    const { displayed, displayedBitmap, repeatableNumbers, viewedHashes } = this;
+    const { displayed, displayedBitmap, repeatableNumbers, viewedHashes, mayBeExcluded } = this;
     const {
       isListed,
       campaignBits,
       columns: { itemNumber, itemIdHash },
     } = this.pool;
     const { hiddenItems, orderedItems } = this.behaviour;
-    const [hasHidden, hasOrdered] = [hiddenItems.size > 0, orderedItems.size > 0];
-    const hasViewed = viewedHashes.size > 0;
+    for (const hashes of [hiddenItems, orderedItems])
+      if (!this.markedSets.has(hashes) && this.markedSets.add(hashes)) hashes.forEach(this.markHash);
     const withheldBits = withheld ? withheld.buriedBits | withheld.pinnedBits : 0;
     return (row) => {
       if (!isListed[row]) return false;
@@ -309,9 +317,10 @@ export class Feed {
       if (displayedBitmap[word] & (1 << number) && displayed.has(number)) return false;
       if (avoidedBitmap && avoidedBitmap[word] & (1 << number) && !repeatableNumbers.has(number))
         return false;
-      if (hasViewed && viewedHashes.has(itemIdHash[row])) return false;
-      return (
-        !(hasHidden && hiddenItems.has(itemIdHash[row])) && !(hasOrdered && orderedItems.has(itemIdHash[row]))
+      const hash = itemIdHash[row];
+      return !(
+        mayBeExcluded[hash & HASH_MASK] &&
+        (viewedHashes.has(hash) || hiddenItems.has(hash) || orderedItems.has(hash))
       );
     };
   }

@@ -6,14 +6,22 @@ export const MAX_INTEREST_COUNT = 48;
 export const MAX_SKIP_COUNT = 32;
 export const MIN_ANCHOR_STRENGTH = 0.1875;
 
-const MAX_ANCHOR_COUNT = 4;
+export const MAX_ANCHOR_COUNT = 4;
 const MIN_DWELL_MS = 500;
 const HALF_STRENGTH_DWELL_MS = 4000;
 const MAX_POSITION = 255;
 
+/** Return `vector` as groups of eight axes. Hermes reads a property several times as fast as an array element. */
+// prettier-ignore
+const groupAxes = (vector?: Float64Array) =>
+  vector && [0, 8, 16].map((axis) => ({
+    x0: vector[axis], x1: vector[axis + 1], x2: vector[axis + 2], x3: vector[axis + 3],
+    x4: vector[axis + 4], x5: vector[axis + 5], x6: vector[axis + 6], x7: vector[axis + 7],
+  }));
+
 export interface BehaviourEvent {
   item: Item;
-  unitVector?: Float64Array;
+  unitVector?: ReturnType<typeof groupAxes>;
   kind: "skip" | "tap" | "dwell" | "view";
   position: number;
   strength: number; // Interest in (0, 1], or 0 for a skip.
@@ -37,7 +45,7 @@ export const createEvent = (
   position = 0,
 ): BehaviourEvent => ({
   item,
-  unitVector: unpackVector(item),
+  unitVector: groupAxes(unpackVector(item)),
   kind,
   position: Math.min(position, MAX_POSITION),
   strength,

@@ -47,6 +47,7 @@ function computeRelatives(pool: Pool, { identifierCode, itemNumber }: Item): Rel
   const { blocks, slotCount } = pool;
   const { itemNumber: numbers, itemIdHash } = pool.columns;
   const relatedSlots: number[] = [];
+  const relatedNumbers: number[] = [];
   const relatedness = new Map<number, number>();
   const addRow = (slot: number, factor: number, isOwn: boolean) => {
     const values = readValues(blocks, COLUMNS.relatedSlots, slot);
@@ -55,6 +56,7 @@ function computeRelatives(pool: Pool, { identifierCode, itemNumber }: Item): Rel
       if (end < 0 || end >= slotCount || itemIdHash[end] === 0) continue;
       const weight = (factor * 9) / (6 + index);
       relatedness.set(numbers[end], (relatedness.get(numbers[end]) ?? 0) + weight);
+      relatedNumbers.push(numbers[end]);
       if (!isOwn) continue;
       relatedSlots.push(end);
       addRow(end, weight / 10, false);
@@ -62,7 +64,7 @@ function computeRelatives(pool: Pool, { identifierCode, itemNumber }: Item): Rel
   };
   const slot = findSlots(pool, "identifierCode", identifierCode).find((each) => numbers[each] === itemNumber);
   if (slot !== undefined) addRow(slot, 1, true);
-  return { relatedSlots, relatedness };
+  return { relatedSlots, relatedness, relatedNumbers };
 }
 
 /**

@@ -21,8 +21,8 @@ export interface DisplayFields {
   attributes: Record<string, string>;
 }
 
-/** The canonical code of one field: its symbols with code length 1, those with 2, and so on. */
-type PrefixCode = string[][];
+/** The canonical code of one field: its symbols with code length 1, and in `next` those with 2, and so on. */
+type PrefixCode = { symbols: string[]; next: PrefixCode } | undefined;
 
 const codesByDictionary = new WeakMap<Uint8Array, PrefixCode[]>();
 
@@ -37,7 +37,10 @@ function getCodes(dictionary: Uint8Array): PrefixCode[] {
       decodeText(inflateInto(dictionary, new Uint8Array(MAX_DICTIONARY_TEXT_BYTES))),
     );
     codes = splitTerminated(text ?? "", "\n", FIELD_COUNT).map((code) =>
-      splitTerminated(code, "\r", MAX_CODE_LENGTH).map((symbols) => splitTerminated(symbols, "\0")),
+      splitTerminated(code, "\r", MAX_CODE_LENGTH).reduceRight<PrefixCode>(
+        (next, symbols) => ({ symbols: splitTerminated(symbols, "\0"), next }),
+        undefined,
+      ),
     );
     codesByDictionary.set(dictionary, codes);
   }
@@ -46,45 +49,54 @@ function getCodes(dictionary: Uint8Array): PrefixCode[] {
 
 function decodeSymbols(encoded: Uint8Array, codes: PrefixCode[]): string {
   const bitCount = 8 * encoded.length;
-  let line = "";
+  const parts = []; // Hermes would copy the line at each concatenation.
+  let lineLength = 0;
   let position = 1;
   for (let field = 0; field < codes.length;) {
-    const code = codes[field];
+    let code = codes[field];
     let index = 0;
-    let symbols = code[0];
-    for (let length = 0; symbols; symbols = code[++length]) {
-      index = 2 * index + ((encoded[position >> 3] >> (~position++ & 7)) & 1);
-      if (index < symbols.length) break;
-      index -= symbols.length;
+    for (let byte = encoded[position >> 3]; code; code = code.next) {
+      index = 2 * index + ((byte >> (~position++ & 7)) & 1);
+      const { length } = code.symbols;
+      if (index < length) break;
+      index -= length;
+      if ((position & 7) === 0) byte = encoded[position >> 3];
     }
-    check(!!symbols && position <= bitCount, "a display has an unassigned or truncated code");
-    const symbol = symbols[index];
+    check(code && position <= bitCount, "a display has an unassigned or truncated code");
+    let symbol = code.symbols[index];
     if (symbol === "") {
       let codePoint = 0;
       for (const end = position + CODE_POINT_BIT_COUNT; position < end; position++)
         codePoint = 2 * codePoint + ((encoded[position >> 3] >> (~position & 7)) & 1);
       check(codePoint <= 0x10ffff && codePoint >> 11 !== 0xd800 >> 11, "a display has an invalid code point");
-      line += String.fromCodePoint(codePoint);
-    } else {
-      line += symbol;
-      if (symbol[symbol.length - 1] === "\t") field++;
+      symbol = String.fromCodePoint(codePoint);
+    } else if (symbol[symbol.length - 1] === "\t") {
+      field++;
     }
-    checkLength(line.length);
+    parts.push(symbol);
+    lineLength += symbol.length;
   }
-  return line;
+  checkLength(lineLength);
+  return parts.join("");
 }
 
 const checkLength = (length: number, maxLength = MAX_DISPLAY_LENGTH) =>
   check(length <= maxLength, "a display exceeds its length limit");
 
 const computeSlug = (title: string) =>
-  (title.replace(/'/g, "").match(/[A-Za-z0-9]+/g) ?? []).join("-").toLowerCase();
+  title
+    .split("'")
+    .join("")
+    .split(/[^A-Za-z0-9]+/)
+    .filter(Boolean)
+    .join("-")
+    .toLowerCase();
 
 // A line refers to its own fields with these characters, which are expanded in this order.
-const REFERENCES: { character: string; getText: (fields: string[]) => string }[] = [
-  { character: "\x01", getText: (fields) => fields[3] ?? "" },
-  { character: "\x02", getText: (fields) => computeSlug(fields[1] ?? "") },
-  { character: "\x03", getText: (fields) => fields[0] },
+const REFERENCES = [
+  { character: "\x01", field: 3, convert: String },
+  { character: "\x02", field: 1, convert: computeSlug },
+  { character: "\x03", field: 0, convert: String },
 ];
 
 /** Return the text of up to FIELD_COUNT fields, or throw ProtocolError. */
@@ -92,10 +104,10 @@ export function decodeFields(encoded: Uint8Array, dictionary: Uint8Array): strin
   const isCoded = encoded[0] >= 128;
   checkLength(encoded.length, isCoded ? MAX_CODED_BYTES : MAX_DISPLAY_LENGTH);
   let line = isCoded ? decodeSymbols(encoded, getCodes(dictionary)) : decodeText(encoded.subarray(1));
-  for (const { character, getText } of REFERENCES) {
+  for (const { character, field, convert } of REFERENCES) {
     if (!line.includes(character)) continue;
     const parts = line.split(character);
-    const text = getText(line.split("\t", 4));
+    const text = convert(line.split("\t", field + 1)[field] ?? "");
     checkLength(line.length + (parts.length - 1) * (text.length - 1));
     line = parts.join(text);
   }

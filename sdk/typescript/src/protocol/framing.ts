@@ -78,7 +78,9 @@ export function defineRecord<T extends object>(fields: { [K in keyof T]: Schema<
   return {
     parse(value) {
       check(Array.isArray(value) && value.length === names.length, `expected ${names.length} fields`);
-      return Object.fromEntries(names.map((name, index) => [name, fields[name].parse(value[index])])) as T;
+      const record = {} as T;
+      names.forEach((name, index) => (record[name] = fields[name].parse(value[index])));
+      return record;
     },
     format: (value) => names.map((name) => fields[name].format(value[name])),
   };

@@ -37,11 +37,18 @@ export interface ItemColumns extends Record<keyof Item, ArrayLike<number>> {
   vectorScale: Float32Array; // The inverse of each vector's length, or 0 until the model has needed it.
 }
 
-export function getItem(columns: ItemColumns, row: number): Item {
-  const item = { vector: NO_VECTOR.map((_, index) => columns.vector[row * VECTOR_SIZE + index]) } as Item;
-  for (const name of SCALAR_NAMES) item[name] = columns[name][row];
-  return item;
-}
+export const getItem = (columns: ItemColumns, row: number): Item => ({
+  itemNumber: columns.itemNumber[row],
+  identifierCode: columns.identifierCode[row],
+  category: columns.category[row],
+  department: columns.department[row],
+  brand: columns.brand[row],
+  priceBucket: columns.priceBucket[row],
+  popularity: columns.popularity[row],
+  typicalPriceBucket: columns.typicalPriceBucket[row],
+  serverScore: columns.serverScore[row],
+  vector: NO_VECTOR.map((_, index) => columns.vector[row * VECTOR_SIZE + index]),
+});
 
 export function createColumns(items: Item[]): ItemColumns {
   const vector = new Uint8Array(items.flatMap((item) => item.vector));
