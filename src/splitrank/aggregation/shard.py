@@ -53,7 +53,7 @@ MAX_STORE_USAGE = 0.7
 _MAX_BATCH_BYTES = 384 << 10
 _SEGMENT_BYTES = 256 << 10  # A sealed segment, its last batch and its seal fit in one commit.
 _MAX_QUEUED_REQUEST_COUNT = 1024
-_FOLLOW_INTERVAL_SECONDS = 2.0
+_FOLLOW_INTERVAL_SECONDS = 5.0
 _USAGE_INTERVAL_SECONDS = 5.0
 _ERASURE_INTERVAL_SECONDS = 5.0
 _ERASURES_PER_APPEND = 32
@@ -72,7 +72,8 @@ class ShardAggregator:
         self._reset_state(epoch=0)
         self._requests: deque[QueuedRequest] = deque()
         self._has_requests = asyncio.Event()
-        self._appended_at = self._usage_read_at = -np.inf
+        self._appended_at = self._usage_read_at = self._burst_started_at = -np.inf
+        self._burst_size = self._previous_burst_size = 0  # In requests.
         self._is_store_full = False
         self._is_current = False  # Whether `_head` is likely to be the log's head; never relied on.
         self._last_error = ""
@@ -95,6 +96,7 @@ class ShardAggregator:
             return create_failure_reply(f"the queue of shard {self._log.shard} is full", FailureStatus.BUSY)
         reply: asyncio.Future[AppendReply] = asyncio.get_running_loop().create_future()
         self._requests.append(QueuedRequest(uploads, uploads.compute_byte_count(), reply))
+        self._count_request()
         self._has_requests.set()
         timeout = REPLY_DEADLINE_SECONDS if self._is_loaded else _LOADING_DEADLINE_SECONDS
         try:
@@ -130,14 +132,28 @@ class ShardAggregator:
             await self._wait_for_requests()
 
     async def _wait_for_requests(self) -> None:
-        """Wait until an append is due, or until it is time to follow the log."""
+        """Wait until an append is due, or until it is time to follow the log.
+
+        Gateways send at the same instant, but a busy one is late. So an append waits for as many requests
+        as the previous instant had.
+        """
         if not self._requests:
             self._has_requests.clear()
             await wait_for_event(self._has_requests, _FOLLOW_INTERVAL_SECONDS)
-        if sum(request.byte_count for request in self._requests) < _MAX_BATCH_BYTES:
-            # Gateways send at the same instant. The second term bounds the rate of appends for late ones.
-            interval = self._settings.commit_interval_seconds
-            await asyncio.sleep(max(interval / 10, self._appended_at + interval / 4 - get_monotonic_time()))
+        interval = self._settings.commit_interval_seconds
+        earliest_time = self._appended_at + interval / 4
+        while self._requests and sum(request.byte_count for request in self._requests) < _MAX_BATCH_BYTES:
+            is_complete = self._burst_size >= self._previous_burst_size
+            due_time = max(earliest_time, self._burst_started_at + interval / 2 * (not is_complete))
+            self._has_requests.clear()
+            timeout = due_time - get_monotonic_time()
+            if timeout <= 0 or not await wait_for_event(self._has_requests, timeout):
+                return
+
+    def _count_request(self) -> None:
+        if (now := get_monotonic_time()) > self._burst_started_at + self._settings.commit_interval_seconds / 2:
+            self._burst_started_at, self._previous_burst_size, self._burst_size = now, self._burst_size, 0
+        self._burst_size += 1
 
     def _fail_requests(self, requests: list[QueuedRequest], error: str) -> None:
         self._is_current = False

@@ -29,6 +29,7 @@ from splitrank.store.interface import Store, StoreUnavailableError
 _TOPOLOGY_PATH = "/v1/topology"
 _POLL_INTERVAL_SECONDS = 0.5
 _GOSSIP_INTERVAL_SECONDS = 2.0
+_TOPOLOGY_WATCH_SECONDS = 10.0
 
 logger = logging.getLogger(__name__)
 
@@ -42,10 +43,12 @@ def _adopt_topology(config: NodeConfig, encoded: bytes | None, source: str) -> N
 
 
 async def _follow_stored_topology(config: NodeConfig, store: Store) -> NoReturn:
+    encoded = None
     while True:
         await asyncio.sleep(2 * _POLL_INTERVAL_SECONDS)
         with contextlib.suppress(SplitRankError):
-            _adopt_topology(config, await store.get_value(TOPOLOGY_KEY), "the store")
+            encoded = await store.wait_for_change(TOPOLOGY_KEY, encoded, _TOPOLOGY_WATCH_SECONDS)
+            _adopt_topology(config, encoded, "the store")
 
 
 async def _gossip_topology(config: NodeConfig, client: PeerClient) -> NoReturn:

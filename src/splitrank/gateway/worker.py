@@ -42,7 +42,7 @@ from splitrank.runtime.secrets import SecretFiles, load_token_keys, read_secret
 from splitrank.store.stores import Stores
 from splitrank.versions.follower import VersionFollower
 
-_BUSY_UTILIZATION = 0.6
+_BUSY_UTILIZATION = 0.3
 _RELEASE_POLL_SECONDS = 0.25
 _MAX_NEW_NODES_PER_POLL = 4
 _EXPORT_INTERVAL_SECONDS = 1.0

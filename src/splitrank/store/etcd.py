@@ -95,9 +95,10 @@ class EtcdStore(Store):
         self, request: Any, *, may_be_stale: bool = False
     ) -> tuple[MemberConnection, int, list[tuple[str, bytes]]]:
         async def read_from(member: MemberConnection) -> tuple[int, list[tuple[str, bytes]]]:
-            if not may_be_stale:
-                await member.prepare_read()
-            response = await member.kv.Range(request, metadata=REQUIRE_LEADER)
+            # After a probe, the member's own copy is current without another round of Raft messages.
+            member_request = rpc.RangeRequest(serializable=not may_be_stale and await member.prepare_read())
+            member_request.MergeFrom(request)
+            response = await member.kv.Range(member_request, metadata=REQUIRE_LEADER)
             self._raft_term = response.header.raft_term
             return response.header.revision, [_decode_item(member, item) for item in response.kvs]
 

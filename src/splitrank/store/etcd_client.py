@@ -84,14 +84,18 @@ class MemberConnection:
         """A deletion goes through the Raft log even if the key is absent, and works at the quota too."""
         await self.kv.DeleteRange(rpc.DeleteRangeRequest(key=PROBE_KEY), metadata=REQUIRE_LEADER)
 
-    async def prepare_read(self) -> None:
-        """Make the next read linearizable: a member applies every earlier write before it answers a probe."""
+    async def prepare_read(self) -> bool:
+        """Make the next read linearizable, and return whether that took a probe.
+
+        A member applies every earlier write before it answers a probe.
+        """
         if self.has_read_defect is None:
             self.has_read_defect = has_read_defect(
                 (await self.maintenance.Status(rpc.StatusRequest())).version
             )
         if self.has_read_defect:
             await self.commit_probe()
+        return self.has_read_defect
 
 
 class EtcdClient:
