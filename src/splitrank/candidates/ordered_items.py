@@ -23,7 +23,7 @@ def _merge_deltas(tables: Sequence[Table]) -> list[Table]:
 def _index_keys(table: Table) -> _KeyTable:
     """Keys are hashes, so a directory by their top bits saves most of a bisection's cache misses."""
     if table not in _key_tables:
-        bit_count = max(len(table.keys).bit_length() - 4, 1)
+        bit_count = max(len(table.keys).bit_length() - 2, 1)
         starts = table.keys.searchsorted(
             np.arange(1 << bit_count, dtype=np.uint64) << np.uint64(64 - bit_count)
         )
@@ -36,25 +36,26 @@ def _index_keys(table: Table) -> _KeyTable:
 class OrderIndex:
     def __init__(self, view: CatalogView) -> None:
         self.sources = self.list_sources(view)
-        key_tables, *related_chains = map(_merge_deltas, self.sources)
-        self._key_tables = list(map(_index_keys, key_tables))
-        self._related_keys = [table.keys.data for tables in related_chains for table in tables]
+        key_tables, *related_chains = self.sources
+        self._key_tables = list(map(_index_keys, _merge_deltas(key_tables)))
+        related_keys = [table.keys for tables in related_chains for table in tables]
+        # By item number. One read replaces a bisection's cache misses.
+        self._has_related_items = bytearray(max((int(keys[-1]) + 1 for keys in related_keys), default=0))
+        for keys in related_keys:
+            np.frombuffer(self._has_related_items, np.bool_)[keys] = True
 
     @staticmethod
     def list_sources(view: CatalogView) -> list[Sequence[Table]]:
         return [view.get_chain(name).tables for name in (KEYS, RELATED, RELATED + SUPPLIED)]
 
     def find_items(self, order_keys: bytes) -> list[OrderedItem]:
-        items = []
+        items, flags = [], self._has_related_items
         for key in memoryview(order_keys).cast("Q"):
             for shift, directory, keys, item_numbers, categories in self._key_tables:
-                index = bisect_left(keys, key, directory[key >> shift], directory[(key >> shift) + 1])
+                bucket = key >> shift
+                index = bisect_left(keys, key, directory[bucket], directory[bucket + 1])
                 if keys[index] == key:
-                    item_number, has_related_items = item_numbers[index], False
-                    for numbers in self._related_keys:
-                        if numbers[bisect_left(numbers, item_number, 0, len(numbers) - 1)] == item_number:
-                            has_related_items = True
-                            break
-                    items.append((item_number, categories[index], has_related_items))
+                    number = item_numbers[index]
+                    items.append((number, categories[index], number < len(flags) and flags[number] == 1))
                     break
         return items

@@ -1,7 +1,6 @@
 """The list of gateways that a sync response carries."""
 
 import hashlib
-import struct
 from collections.abc import Iterable
 
 import numpy as np
@@ -55,7 +54,8 @@ class GatewayDirectory:
         self._encoded_addresses: list[bytes] = []
         self._own_index: int | None = None  # None unless this node is live.
         self._rankings = b""
-        self._ranking_struct = struct.Struct("")
+        self._ranking_size = 0
+        self._fields: dict[bytes, bytes] = {}  # The results of `encode_gateways`, by ranking.
         self.set_live_nodes((config.address,))
 
     def set_live_nodes(self, live_nodes: tuple[NodeAddress, ...], max_new_count: int | None = None) -> None:
@@ -75,7 +75,7 @@ class GatewayDirectory:
             self._encoded_addresses = [encode_fields(SyncResponse, gateways=(each,)) for each in addresses]
         self._own_index = {node.name: index for index, node in enumerate(nodes)}.get(self._config.name)
         self._rankings = _rank_nodes(self._variates[node.name] / np.float32(node.weight) for node in nodes)
-        self._ranking_struct = struct.Struct(f"{min(len(nodes), MAX_LISTED_GATEWAYS)}H")
+        self._ranking_size, self._fields = len(self._rankings) // _BUCKET_COUNT, {}
 
     def _get_address(self, node: NodeAddress) -> GatewayAddress:
         gateway = self._config.gateway
@@ -83,15 +83,23 @@ class GatewayDirectory:
             return GatewayAddress(gateway.load_balancer_url)
         return self._config.get_gateway_address(node)
 
-    def _list_indexes(self, device_id: bytes) -> tuple[int, ...]:
+    def _get_ranking(self, device_id: bytes) -> bytes:
         bucket = (device_id[4] | device_id[5] << 8) % _BUCKET_COUNT  # The first four bytes select the shard.
-        indexes = self._ranking_struct.unpack_from(self._rankings, bucket * self._ranking_struct.size)
+        start = bucket * self._ranking_size
+        return self._rankings[start : start + self._ranking_size]
+
+    def _list_indexes(self, ranking: bytes) -> tuple[int, ...]:
+        indexes = tuple(memoryview(ranking).cast("H"))
         own_index = self._own_index
         return indexes if own_index is None or own_index in indexes else (*indexes, own_index)
 
     def list_gateways(self, device_id: bytes) -> tuple[GatewayAddress, ...]:
-        return tuple(map(self._addresses.__getitem__, self._list_indexes(device_id)))
+        return tuple(map(self._addresses.__getitem__, self._list_indexes(self._get_ranking(device_id))))
 
     def encode_gateways(self, device_id: bytes) -> bytes:
         """Return `list_gateways` as the `gateways` field of a SyncResponse."""
-        return b"".join(map(self._encoded_addresses.__getitem__, self._list_indexes(device_id)))
+        ranking = self._get_ranking(device_id)
+        if (field := self._fields.get(ranking)) is None:
+            addresses = map(self._encoded_addresses.__getitem__, self._list_indexes(ranking))
+            field = self._fields[ranking] = b"".join(addresses)
+        return field

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -13,15 +13,16 @@ from splitrank.environment import get_environment
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import DeviceRateLimiter, LoadMonitor, ShedLevel
 from splitrank.gateway.sync import SyncService
-from splitrank.protocol.framing import ProtocolError
+from splitrank.protocol.framing import ProtocolError, create_frame
 from splitrank.protocol.messages import SyncRequest, UploadRequest, UploadResponse
 from splitrank.protocol.refusals import Refusal, RefusalCode, RefusalError
 from splitrank.protocol.tokens import TokenClaims, TokenVerifier
-from splitrank.protocol.wire import decode_request, encode_message
+from splitrank.protocol.wire import MESSAGE_CLASSES, decode_request
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
 
 _REVOKED_RETRY_MS = 60_000
 _UPLOAD_RETRY_MS_PER_SHED_LEVEL = 3000
+_UPLOAD_RESPONSE = MESSAGE_CLASSES[UploadResponse.__name__]
 
 DeviceRequest = SyncRequest | UploadRequest
 
@@ -33,7 +34,11 @@ class Reply(msgspec.Struct, frozen=True, gc=False):
     is_authenticated: bool  # The request had a valid token of a device that is not revoked.
 
 
-MessageHandler = Callable[[type[DeviceRequest], bytes, float, int], Reply | asyncio.Future[Reply]]
+PendingReply = Reply | asyncio.Future[Reply]
+MessageHandler = Callable[[type[DeviceRequest], bytes, float, int], PendingReply]
+BatchHandler = Callable[
+    [Sequence[type[DeviceRequest]], Sequence[bytes], float, Sequence[int]], list[PendingReply]
+]
 
 
 def convert_error(error: BaseException) -> Refusal:
@@ -47,6 +52,13 @@ def convert_error(error: BaseException) -> Refusal:
         refusal = Refusal(RefusalCode.UNAVAILABLE, "internal error; see the gateway's log")
     metrics.REFUSALS.counts[refusal.code] += 1
     return refusal
+
+
+def _decode_message(request_type: type[DeviceRequest], message: bytes) -> DeviceRequest | Reply:
+    try:
+        return decode_request(message, request_type)
+    except ProtocolError as error:
+        return Reply(convert_error(RefusalError(RefusalCode.MALFORMED, str(error))), False)
 
 
 class DeviceService:
@@ -73,21 +85,27 @@ class DeviceService:
 
     def handle_message(
         self, request_type: type[DeviceRequest], message: bytes, queue_delay: float, max_bytes: int
-    ) -> Reply | asyncio.Future[Reply]:
-        """Decode `message`, and pass it to `handle_request`."""
-        try:
-            request = decode_request(message, request_type)
-        except ProtocolError as error:
-            return Reply(convert_error(RefusalError(RefusalCode.MALFORMED, str(error))), False)
-        return self.handle_request(request, queue_delay, max_bytes)
+    ) -> PendingReply:
+        return self.handle_messages((request_type,), (message,), queue_delay, (max_bytes,))[0]
 
-    def handle_request(
-        self, request: DeviceRequest, queue_delay: float, max_bytes: int
-    ) -> Reply | asyncio.Future[Reply]:
-        """Answer a request that has waited for `queue_delay` seconds.
+    def handle_messages(
+        self,
+        request_types: Sequence[type[DeviceRequest]],
+        messages: Sequence[bytes],
+        queue_delay: float,
+        byte_limits: Sequence[int],
+    ) -> list[PendingReply]:
+        """Answer requests that have waited for `queue_delay` seconds. Each stage runs for all in turn.
 
-        The content exceeds `max_bytes` only if no smaller response would be valid.
+        A reply's content exceeds its byte limit only if no smaller response would be valid.
         """
+        requests = list(map(_decode_message, request_types, messages))
+        claims = [self._admit_request(request, queue_delay) for request in requests]
+        return list(map(self._answer_request, requests, claims, byte_limits))
+
+    def _admit_request(self, request: DeviceRequest | Reply, queue_delay: float) -> TokenClaims | Reply:
+        if isinstance(request, Reply):
+            return request
         self._load_monitor.record_delay(queue_delay)
         is_authenticated = False
         try:
@@ -96,14 +114,25 @@ class DeviceService:
                 raise RefusalError(RefusalCode.INVALID_TOKEN, "this device is revoked", _REVOKED_RETRY_MS)
             is_authenticated = True
             self._rate_limiter.admit_request(claims.device_id)
-            if isinstance(request, UploadRequest):
-                return self._submit_upload(request, claims)
-            try:
-                return self._answer_sync(request, claims, max_bytes)
-            except EncodingPendingError:
-                return self._loop.create_task(self._finish_sync(request, claims, max_bytes))
         except Exception as error:
             return Reply(convert_error(error), is_authenticated)
+        return claims
+
+    def _answer_request(
+        self, request: DeviceRequest | Reply, claims: TokenClaims | Reply, max_bytes: int
+    ) -> PendingReply:
+        if isinstance(claims, Reply):
+            return claims
+        try:
+            if isinstance(request, SyncRequest):
+                try:
+                    return self._answer_sync(request, claims, max_bytes)
+                except EncodingPendingError:
+                    return self._loop.create_task(self._finish_sync(request, claims, max_bytes))
+            assert isinstance(request, UploadRequest)
+            return self._submit_upload(request, claims)
+        except Exception as error:
+            return Reply(convert_error(error), True)
 
     def _answer_sync(self, request: SyncRequest, claims: TokenClaims, max_bytes: int) -> Reply:
         body = self._sync_service.answer_sync(request, claims, self._load_monitor.shed_level, max_bytes)
@@ -135,8 +164,8 @@ class DeviceService:
                 reply.set_result(Reply(convert_error(error), True))
             else:
                 metrics.UPLOADS.counts["acknowledged"] += 1
-                response = UploadResponse(request.upload_id, receipt.result())
-                reply.set_result(Reply(encode_message(response), True))
+                response = _UPLOAD_RESPONSE(upload_id=request.upload_id, receipt=receipt.result())
+                reply.set_result(Reply(create_frame(response.SerializeToString()), True))
 
         self._upload_client.submit_upload(claims.device_id, request).add_done_callback(acknowledge_upload)
         return reply

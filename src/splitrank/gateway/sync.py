@@ -10,7 +10,7 @@ from splitrank.candidates.index import CandidateIndex
 from splitrank.candidates.library import DEFAULT_FILL_BYTES
 from splitrank.candidates.packs import PackStore
 from splitrank.config.node import NodeConfig
-from splitrank.environment import get_monotonic_time, get_unix_time
+from splitrank.environment import get_environment, get_monotonic_time
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import ShedLevel
 from splitrank.gateway.directory import GatewayDirectory
@@ -51,6 +51,7 @@ class SyncService:
         self.directory = GatewayDirectory(config)
         self._receipt_key = receipt_key
         self._get_outcome = get_outcome
+        self._get_unix_time = get_environment().clock.get_unix_time
         self._format_error_path = config.format_error_path
         self._retry_parameters = config.gateway.get_retry_parameters()
         self._time_scale = config.time_scale
@@ -83,7 +84,7 @@ class SyncService:
                 f"this gateway has version {model.version} and catalog revision {revision}; "
                 f"the device has {request.model_version} and {request.catalog_revision}",
             )
-        now = get_unix_time()
+        now = self._get_unix_time()
         server_time = int(now * self._time_scale)
         if (key := (server_time, shed_level)) != self._shared_fields_key:
             self._shared_fields_key, self._shared_fields = (

@@ -85,6 +85,12 @@ def get_message_limit(part_count: int, ticket_count: int) -> int:
     return part_count * _PART_BYTES - 2 - ticket_count * _TICKET_SIZE
 
 
+def get_response_size(message_size: int, ticket_count: int) -> int:
+    """Return the total size of a response's datagrams."""
+    content_size = 2 + ticket_count * _TICKET_SIZE + message_size
+    return content_size + -(-content_size // _PART_BYTES) * (MAX_DATAGRAM_BYTES - _PART_BYTES)
+
+
 def derive_ciphers(secret: bytes) -> tuple[AESGCM, AESGCM]:
     """Return the ciphers of requests and of responses."""
     keys = hashlib.shake_128(b"splitrank datagram 1" + secret).digest(32)

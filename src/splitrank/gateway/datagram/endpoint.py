@@ -13,7 +13,7 @@ from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.gateway import metrics
 from splitrank.gateway.datagram.tickets import TicketSealer
 from splitrank.gateway.datagram.udp import Packet, Transmission
-from splitrank.gateway.service import DeviceRequest, MessageHandler, Reply
+from splitrank.gateway.service import BatchHandler, DeviceRequest, Reply
 from splitrank.protocol.datagrams import (
     AMPLIFICATION_FACTOR,
     DATAGRAM_VERSION,
@@ -30,6 +30,7 @@ from splitrank.protocol.datagrams import (
     encode_unknown_ticket,
     encrypt_response,
     get_message_limit,
+    get_response_size,
 )
 from splitrank.protocol.messages import SyncRequest, UploadRequest
 from splitrank.protocol.refusals import Refusal
@@ -67,7 +68,7 @@ class _ExpiringMap(Generic[ValueT]):
 class _Exchange(msgspec.Struct, gc=False):
     packet: Packet
     address: bytes
-    is_address_validated: bool
+    max_response_size: int  # The amplification limit.
     request_id: bytes
     sealed_ticket: bytes
     response_cipher: AESGCM
@@ -83,12 +84,12 @@ class _Exchange(msgspec.Struct, gc=False):
 class DatagramEndpoint:
     def __init__(
         self,
-        handle_message: MessageHandler,
+        handle_messages: BatchHandler,
         sealer: TicketSealer,
         send_datagrams: Callable[[list[Transmission]], None],
     ) -> None:
         self.pending_count = 0  # Requests that await their reply.
-        self._handle_message = handle_message
+        self._handle_messages = handle_messages
         self._sealer = sealer
         self._send_datagrams = send_datagrams
         self._draw_bytes = sealer.draw_bytes
@@ -114,15 +115,12 @@ class DatagramEndpoint:
                 exchanges.append(opened)
             else:
                 answers.append((opened, packet))
-        replies = [
-            self._handle_message(
-                exchange.request_type,
-                exchange.message,
-                queue_delay,
-                _MESSAGE_LIMITS[exchange.ticket_count],
-            )
-            for exchange in exchanges
-        ]
+        replies = self._handle_messages(
+            [exchange.request_type for exchange in exchanges],
+            [exchange.message for exchange in exchanges],
+            queue_delay,
+            [_MESSAGE_LIMITS[exchange.ticket_count] for exchange in exchanges],
+        )
         for exchange, reply in zip(exchanges, replies, strict=True):
             if isinstance(reply, Reply):
                 answers.append((self._encrypt_reply(exchange, reply, unix_time), exchange.packet))
@@ -162,8 +160,9 @@ class DatagramEndpoint:
         self._nonces.current[nonce] = None
         address, true_age = self._sealer.reduce_address(packet[1]), unix_time - issue_time
         is_validated = address == ticket_address and true_age < ADDRESS_VALIDITY_SECONDS
+        max_size = len(datagram) * (_VALIDATED_AMPLIFICATION_FACTOR if is_validated else AMPLIFICATION_FACTOR)
         exchange = _Exchange(
-            packet, address, is_validated, request_id, sealed, cipher, count, _REQUEST_TYPES[kind], message
+            packet, address, max_size, request_id, sealed, cipher, count, _REQUEST_TYPES[kind], message
         )
         if abs(true_age - age) > MAX_AGE_ERROR_SECONDS:
             return "wrong_age", self._encrypt_retry(exchange, unix_time)
@@ -177,7 +176,8 @@ class DatagramEndpoint:
         if remaining_count > 1:
             repairs.current[key] = parts, remaining_count - 1
         missing = [part for index, part in enumerate(parts) if not received_mask >> index & 1]
-        return missing if len(missing) < len(parts) and _may_send(exchange, missing) else []
+        is_allowed = len(missing) < len(parts) and sum(map(len, missing)) <= exchange.max_response_size
+        return missing if is_allowed else []
 
     def _finish_exchange(self, exchange: _Exchange, reply: asyncio.Future[Reply]) -> None:
         """One commit finishes many uploads, so their acknowledgments form a batch too."""
@@ -203,13 +203,13 @@ class DatagramEndpoint:
         if len(message) > _MESSAGE_LIMITS[exchange.ticket_count]:
             status, message, result = ResponseStatus.USE_HTTPS, b"", "too_large"
         ticket_count = exchange.ticket_count if reply.is_authenticated else 0
+        if get_response_size(len(message), ticket_count) > exchange.max_response_size:
+            return "new_address", self._encrypt_retry(exchange, unix_time)
         tickets = self._sealer.issue_tickets(ticket_count, exchange.address, unix_time)
         response, response_id = (status, tickets, message), self._draw_bytes(RESPONSE_ID_SIZE)
         parts = encrypt_response(
             exchange.response_cipher, exchange.request_id, response_id, response, self._draw_bytes
         )
-        if not _may_send(exchange, parts):
-            return "new_address", self._encrypt_retry(exchange, unix_time)
         if len(parts) > 1:
             self._repairs.current[exchange.get_repair_key(response_id)] = parts, MAX_REPAIR_COUNT
         return result, parts
@@ -221,8 +221,3 @@ class DatagramEndpoint:
         return encrypt_response(
             exchange.response_cipher, exchange.request_id, response_id, response, self._draw_bytes
         )
-
-
-def _may_send(exchange: _Exchange, datagrams: list[bytes]) -> bool:
-    factor = _VALIDATED_AMPLIFICATION_FACTOR if exchange.is_address_validated else AMPLIFICATION_FACTOR
-    return sum(map(len, datagrams)) <= factor * len(exchange.packet[0])

@@ -25,7 +25,7 @@ ON_HOST_COMMAND = "on-host"  # Followed by an address, it moves the rest of the 
 
 class _DatagramServer(asyncio.DatagramProtocol):
     def __init__(self, worker: GatewayWorker) -> None:
-        self._endpoint = DatagramEndpoint(worker.service.handle_message, worker.sealer, self._send_datagrams)
+        self._endpoint = DatagramEndpoint(worker.service.handle_messages, worker.sealer, self._send_datagrams)
 
     def connection_made(self, transport: Any) -> None:
         self._transport = transport
