@@ -43,9 +43,12 @@ class Gateway:
     def __init__(self, store, *, validates_port=False):
         self.messages, self._sent = [], []
         self.sealer = TicketSealer(store, TOKEN_KEYS, validates_port=validates_port)
-        self.endpoint = DatagramEndpoint(self.handle_message, self.sealer, self._sent.extend)
+        self.endpoint = DatagramEndpoint(self.handle_messages, self.sealer, self._sent.extend)
 
-    def handle_message(self, request_type, message, queue_delay, max_bytes):
+    def handle_messages(self, request_types, messages, queue_delay, byte_limits):
+        return list(map(self.answer_message, messages))
+
+    def answer_message(self, message):
         self.messages.append(message)
         if message.isdigit() and len(message) < 6:
             return Reply(os.urandom(int(message)), True)
@@ -287,7 +290,7 @@ async def test_flood_of_the_highest_kind_displaces_no_sync(cluster, monkeypatch,
     with open_udp_socket("127.0.0.1", 0) as udp_socket:
         monkeypatch.setattr(udp_socket, "receive_packets", receive_packets)
         monkeypatch.setattr(udp_socket, "send_datagrams", len)
-        server = DatagramServer(udp_socket, gateway.handle_message, gateway.sealer, monitor, 0.01)
+        server = DatagramServer(udp_socket, gateway.handle_messages, gateway.sealer, monitor, 0.01)
         server._rounds.close()
         while syncs:
             server._serve_round()

@@ -151,7 +151,9 @@ class ShardAggregator:
                 return
 
     def _count_request(self) -> None:
-        if (now := get_monotonic_time()) > self._burst_started_at + self._settings.commit_interval_seconds / 2:
+        if (
+            now := get_monotonic_time()
+        ) > self._burst_started_at + self._settings.commit_interval_seconds / 2:
             self._burst_started_at, self._previous_burst_size, self._burst_size = now, self._burst_size, 0
         self._burst_size += 1
 

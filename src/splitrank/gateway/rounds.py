@@ -1,13 +1,20 @@
-"""When a transport serves its next batch of requests."""
+"""When a transport serves its next batch of requests, and in which order."""
 
 import asyncio
 from collections.abc import Callable
 
 from splitrank.gateway.admission import LoadMonitor
 
+DRAIN_TIMEOUT_SECONDS = 5.0  # For the requests in progress when a worker stops.
+_LATE_SECONDS = 0.03  # A device repeats a sync at another gateway after 40 ms more than its round trip.
 _COALESCING_UTILIZATION = 0.3
 _COALESCING_HOST_COUNT = 16
 _UTILIZATION_PER_PERIOD = 0.18
+
+
+def select_queue_end(oldest_delay: float) -> int:
+    """Return the index of the oldest entry, or of the newest if that is late: in order, all would be late."""
+    return -1 if oldest_delay > _LATE_SECONDS else 0
 
 
 class RoundScheduler:

@@ -45,7 +45,9 @@ async def run_transports(
         group.create_task(server.run())
         if udp_socket:
             group.create_task(
-                DatagramServer(udp_socket, service.handle_messages, sealer, load_monitor, period_seconds).run()
+                DatagramServer(
+                    udp_socket, service.handle_messages, sealer, load_monitor, period_seconds
+                ).run()
             )
         await draining.wait()
         server.table.is_draining = True

@@ -11,17 +11,15 @@ from splitrank.gateway.admission import LoadMonitor, ShedLevel
 from splitrank.gateway.datagram.endpoint import DatagramEndpoint
 from splitrank.gateway.datagram.tickets import TicketSealer
 from splitrank.gateway.datagram.udp import Packet, UdpSocket
-from splitrank.gateway.rounds import RoundScheduler
-from splitrank.gateway.service import MessageHandler
+from splitrank.gateway.rounds import DRAIN_TIMEOUT_SECONDS, RoundScheduler, select_queue_end
+from splitrank.gateway.service import BatchHandler
 from splitrank.protocol.datagrams import RequestKind
 
 _RECEIVES_PER_ROUND = 4096
 _REQUESTS_PER_ROUND = 192
 _MAX_PERIOD_COUNT = 3  # An exchange waits for one round, where a new connection waits for three.
 _MAX_DELAYED_COUNT = 256  # While more delayed syncs wait, the kernel drops further ones.
-_LATE_SECONDS = 0.03  # A device repeats a sync at another gateway after 40 ms more than its round trip.
 _EXPIRY_SECONDS = 0.5
-_DRAIN_TIMEOUT_SECONDS = 5.0
 
 
 class PacketQueue:
@@ -65,7 +63,7 @@ class PacketQueue:
                 if not is_upload:
                     monitor.record_dropped_syncs()
             while batches and (count := max_count - len(packets)):
-                index = -1 if now - batches[0][0] > _LATE_SECONDS else 0
+                index = select_queue_end(now - batches[0][0])
                 arrival_time, batch = batches[index]
                 packets += batch[:count]
                 del batch[:count]
@@ -79,13 +77,13 @@ class DatagramServer:
     def __init__(
         self,
         udp_socket: UdpSocket,
-        handle_message: MessageHandler,
+        handle_messages: BatchHandler,
         sealer: TicketSealer,
         load_monitor: LoadMonitor,
         coalescing_seconds: float,
     ) -> None:
         self._socket = udp_socket
-        self._endpoint = DatagramEndpoint(handle_message, sealer, udp_socket.send_datagrams)
+        self._endpoint = DatagramEndpoint(handle_messages, sealer, udp_socket.send_datagrams)
         self._queue = PacketQueue(load_monitor)
         self._is_filtering = False
         self._backlog_start_time = math.inf
@@ -103,7 +101,7 @@ class DatagramServer:
         finally:
             self._rounds.close()
             with self._socket, contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_DRAIN_TIMEOUT_SECONDS):
+                async with asyncio.timeout(DRAIN_TIMEOUT_SECONDS):
                     while self._endpoint.pending_count:
                         await asyncio.sleep(0.05)
 

@@ -9,6 +9,7 @@ from typing import Protocol
 from splitrank.environment import get_monotonic_time
 from splitrank.gateway import metrics
 from splitrank.gateway.https.poller import Poller
+from splitrank.gateway.rounds import DRAIN_TIMEOUT_SECONDS
 
 _IDLE_SWEEPS_PER_TIMEOUT = 15  # Each reads every connection.
 
@@ -20,7 +21,7 @@ class ServerLimits:
     max_evictable_connections: int = 8192
     transfer_timeout_seconds: float = 15.0  # For each step of a handshake, a request or a response.
     request_expiry_seconds: float = 5.0  # A device has given up on a request that has queued this long.
-    drain_timeout_seconds: float = 5.0
+    drain_timeout_seconds: float = DRAIN_TIMEOUT_SECONDS
     coalescing_seconds: float = 0.012  # The period of a busy worker's rounds.
     max_burst_seconds: float = 1.0  # How long handshakes may queue before late ones are reset.
 

@@ -7,10 +7,10 @@ from typing import NamedTuple
 
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
+from splitrank.gateway.rounds import select_queue_end
 
 _BACKLOG = 4096  # The default of net.core.somaxconn, to which the kernel lowers it.
 _SEND_BUFFER_BYTES = 1 << 16  # Holds a whole sync response, and bounds the kernel memory of a slow reader.
-_LATE_SECONDS = 0.03
 _MIN_QUEUE_LENGTH = 8  # These are served however late, since no newer connection replaces them.
 
 
@@ -47,8 +47,7 @@ class AdmissionQueue(deque[QueuedSocket]):
             self.append(QueuedSocket(client_socket, address[0], now))
 
     def take_socket(self, now: float) -> QueuedSocket:
-        """Return the oldest, or the newest if the oldest is late: in order, every device would be late."""
-        return self.pop() if now - self[0].accept_time > _LATE_SECONDS else self.popleft()
+        return self.pop() if select_queue_end(now - self[0].accept_time) else self.popleft()
 
     def shed_sockets(self, min_accept_time: float) -> None:
         while len(self) > _MIN_QUEUE_LENGTH and self[0].accept_time < min_accept_time:
