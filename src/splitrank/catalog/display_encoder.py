@@ -1,7 +1,6 @@
 """Fitting a catalog's dictionary, and encoding display fields with it. `protocol.displays` decodes them.
 
-A symbol is a character, a word with the character after it, a phrase such as the start of a URL, or two
-digits of a hexadecimal hash.
+A symbol is a character, a word with the character after it, or a phrase such as the start of a URL.
 """
 
 import heapq
@@ -34,13 +33,11 @@ from splitrank.protocol.displays import (
 from splitrank.protocol.messages import MAX_DICTIONARY_BYTES
 
 _WORD_PATTERN = re.compile(r"[^\W_]*+.")
-_HASH_PATTERN = re.compile(r"(?<![^\W_])(?=[0-9]*[a-f])(?:[0-9a-f]{2}){4,}")  # At the start of a word.
 _MIN_REFERENCE_LENGTH = 3  # Shorter text also occurs by chance.
 _MAX_SYMBOL_COUNT = 6000  # Words and phrases of each field. It is lowered until the dictionary fits.
 _MAX_PHRASE_COUNT = 64  # For each field. The tokenizer tries them one after another.
 _MIN_PHRASE_WORD_FRACTION = 0.02  # Of the items.
 _PHRASE_SAMPLE_SIZE = 1000
-_MIN_HASH_PAIR_COUNT = 8192  # Fewer do not repay 256 symbols.
 # These have a code of about 11 bits or less in every field, for text that is unlike the sample.
 _BASE_SYMBOLS = (ESCAPE_SYMBOL, FIELD_END, *map(chr, range(32, 127)))
 _MIN_BASE_SYMBOL_FRACTION = 2**-11
@@ -112,11 +109,7 @@ def _format_code(token_counts: Counter[str], max_symbol_count: int) -> str:
     counts = Counter(
         {token: token_counts[token] for token in _select_symbols(token_counts, max_symbol_count)}
     )
-    spelled = "".join(token * count for token, count in token_counts.items() if token not in counts)
-    if (pair_count := len("".join(_HASH_PATTERN.findall(spelled))) // 2) >= _MIN_HASH_PAIR_COUNT:
-        counts.update({f"{byte:02x}": pair_count // 256 for byte in range(256)})
-        spelled = _HASH_PATTERN.sub("", spelled)
-    counts.update(spelled)
+    counts.update("".join(token * count for token, count in token_counts.items() if token not in counts))
     weights = {symbol: float(counts[symbol]) for symbol in _select_symbols(counts, 2 * max_symbol_count)}
     min_weight = (counts.total() + 1) * _MIN_BASE_SYMBOL_FRACTION
     lengths = _compute_code_lengths(weights | {each: max(counts[each], min_weight) for each in _BASE_SYMBOLS})
@@ -158,21 +151,14 @@ class _FieldEncoder:
                 self._codes[symbol] = f"{value:0{length}b}" + " " * symbol.endswith(FIELD_END)
             next_code = 2 * (next_code + len(symbols))
         self._character_codes = _CharacterCodes(self._codes)
-        pairs = [f"{byte:02x}" for byte in range(256)]
-        self._pair_codes = [self._codes.get(each) or each.translate(self._character_codes) for each in pairs]
-        phrases = (symbol for symbol in self._codes if len(symbol) > 1 and not symbol.isalnum())
-        self._split_text = _compile_tokenizer(each for each in phrases if not _WORD_PATTERN.fullmatch(each))
-
-    def _spell_token(self, token: str) -> str:
-        if not (match := _HASH_PATTERN.match(token)):
-            return token.translate(self._character_codes)
-        digits = bytes.fromhex(match[0]).decode("latin-1").translate(self._pair_codes)
-        return digits + token[match.end() :].translate(self._character_codes)
+        self._split_text = _compile_tokenizer(
+            symbol for symbol in self._codes if len(symbol) > 1 and not _WORD_PATTERN.fullmatch(symbol)
+        )
 
     def encode_column(self, texts: Sequence[str]) -> Iterable[str]:
         distinct_texts, get_code = dict.fromkeys(texts), self._codes.get
         tokens = self._split_text(FIELD_END.join(distinct_texts) + FIELD_END)
-        digits = "".join([get_code(token) or self._spell_token(token) for token in tokens])
+        digits = "".join([get_code(token) or token.translate(self._character_codes) for token in tokens])
         return map(dict(zip(distinct_texts, digits.split(), strict=True)).__getitem__, texts)
 
 
