@@ -77,7 +77,7 @@ class Shop:
         self._has_view_log = has_view_log
         views = self._generate_views() if has_view_log else None
         self.catalog = LocalCatalog(self.synthetic.create_items(), views=views)
-        self.catalog.pack_lister.unspread_packs_per_second = 0
+        self.catalog.pack_lister.early_requests_per_second = 0  # As for nearly all devices of a busy gateway.
         self._swap_revisions = deque([0], STOCKOUT_INTERVAL_COUNT)
         self.time = 0.0
 

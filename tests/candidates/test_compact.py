@@ -164,7 +164,7 @@ def test_prices_precede_a_backlog_of_images(catalog, client, image_count, pack_c
 
 
 def test_release_spreads_one_pack_of_vectors_over_18_syncs(catalog, client):
-    catalog.pack_lister.unspread_packs_per_second = 0
+    catalog.pack_lister.early_requests_per_second = 0
     catalog.reencode()
     sync_counts = []
     for index in range(24):
@@ -184,7 +184,7 @@ def test_release_spreads_one_pack_of_vectors_over_18_syncs(catalog, client):
 def test_release_that_enlarges_the_library_still_spreads_its_packs():
     catalog, client = LocalCatalog(create_items(3000)), CompactClient()
     block_count = client.catch_up(catalog)[-1].block_count
-    catalog.pack_lister.unspread_packs_per_second = 0
+    catalog.pack_lister.early_requests_per_second = 0
     catalog.apply_changes(create_items(4500)[3000:])
     catalog.plan_libraries()
     catalog.reencode()
@@ -205,9 +205,9 @@ def test_backlog_of_all_devices_shortens_the_interval_of_a_limited_number(catalo
     change_items(catalog, 1000, draw_image)
     request = client.cache.create_request(b"", accepts_compact=True, max_block_count=client.max_block_count)
     inputs = request, client.claims, create_model(catalog.feature_space)
-    bodies = (catalog.answer_sync(*inputs, max_bytes=DATAGRAM_LIMIT) for _ in range(1500))
+    bodies = (catalog.answer_sync(*inputs, max_bytes=DATAGRAM_LIMIT) for _ in range(300))
     intervals = [decode_sync_body(body).response.next_sync_ms for body in bodies]
-    assert intervals.count(15_000) == pytest.approx(1000, abs=1)
+    assert intervals.count(15_000) == pytest.approx(100, abs=1)
 
 
 def test_gateways_at_other_revisions_serve_a_pack_until_its_retention_ends(catalog, monkeypatch):

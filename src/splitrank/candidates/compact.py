@@ -27,15 +27,15 @@ from splitrank.protocol.wire import encode_fields
 MAX_COMPACT_BYTES = 64_000  # Over HTTPS. A slow link completes a response in seconds.
 CURSOR_BYTES = 100  # The most that the frame, the cursor's fields and the prefix of the rows take.
 _MAX_BACKLOG_BYTES = 128_000  # Details that cost a gateway less in syncs than on a connection of their own.
-# Devices get these packs at once up to this rate, and otherwise each at one of this many syncs.
-_UNSPREAD_PACKS_PER_SECOND = 5.0
-_UNSPREAD_BURST_SECONDS = 20.0
+# Up to this rate, a worker lists a pack at once, or shortens the interval of a device with a backlog.
+_EARLY_REQUESTS_PER_SECOND = 5.0
+_EARLY_BURST_SECONDS = 20.0
+# Otherwise a device gets each kind of pack at one of this many syncs.
 _SPREAD_SYNC_COUNTS = {PackKind.BLOCKS: 18, PackKind.VECTORS: 18, PackKind.DETAILS: 4}
 _HIDDEN_INTERVAL_MS = 1000
 _PENDING_PACK_INTERVAL_MS = 2000
 _BACKLOG_INTERVAL_MS = 15_000  # While over _SHORT_BACKLOG_BYTES of details remain.
 _SHORT_BACKLOG_BYTES = 20_000
-_EARLY_SYNCS_PER_SECOND = 50.0  # Of a worker. A new plan gives all devices a backlog at once.
 _OVERLOAD_ROW_BYTES = 300
 _INDEX_MASK = (1 << INDEX_BITS) - 1
 
@@ -250,7 +250,7 @@ class LibraryUpdate:
                 rows, position, remaining_bytes = log.read_rows(self._position, max_bytes)
                 self._position = position or revision + 1 << INDEX_BITS
                 fields += encode_prefix("rows", len(rows)) + rows
-                if remaining_bytes > _SHORT_BACKLOG_BYTES and lister.admit_early_sync():
+                if remaining_bytes > _SHORT_BACKLOG_BYTES and lister.admit_early_request():
                     interval_ms = interval_ms or _BACKLOG_INTERVAL_MS
         fields += encode_cursor(self.kept_count, self.block_count, self.vector_count, len(self.frames))
         if self._applied_count:
@@ -280,7 +280,7 @@ class LibraryUpdate:
         if not (free_bytes and lister.lists_packs) or checkpoint_revision < library.first_revision:
             return b"", None, 0
         is_due = kind == self._sent.pack_kind or step % _SPREAD_SYNC_COUNTS[kind] == 0
-        is_urgent = is_urgent or lister.admit_unspread_pack()
+        is_urgent = is_urgent or lister.admit_early_request()
         if not (is_due or is_urgent):
             return b"", None, 0
         packs = lister.get_packs(keys)
@@ -308,20 +308,18 @@ class PackLister:
         self.packs = packs
         self.url_field = encode_value("pack_url", pack_url)
         self.sync_interval_ms = sync_interval_ms
-        self.unspread_packs_per_second = _UNSPREAD_PACKS_PER_SECOND
+        self.early_requests_per_second = _EARLY_REQUESTS_PER_SECOND
         self.lists_packs = True
         self.is_overloaded = False  # It then lists none, and responses have few details.
-        self._refill_time = self._early_sync_refill_time = 0.0
+        self._refill_time = 0.0
 
-    def admit_early_sync(self) -> bool:
-        now, refill_time = get_monotonic_time(), self._early_sync_refill_time
-        if is_admitted := not self.is_overloaded and refill_time < now + _UNSPREAD_BURST_SECONDS:
-            self._early_sync_refill_time = max(refill_time, now) + 1 / _EARLY_SYNCS_PER_SECOND
-        return is_admitted
-
-    def admit_unspread_pack(self) -> bool:
-        now, rate = get_monotonic_time(), self.unspread_packs_per_second
-        if is_admitted := rate > 0 and self._refill_time < now + _UNSPREAD_BURST_SECONDS:
+    def admit_early_request(self) -> bool:
+        now, rate = get_monotonic_time(), self.early_requests_per_second
+        if (
+            is_admitted := rate > 0
+            and not self.is_overloaded
+            and self._refill_time < now + _EARLY_BURST_SECONDS
+        ):
             self._refill_time = max(self._refill_time, now) + 1 / rate
         return is_admitted
 
