@@ -170,6 +170,9 @@ class MeasuredPhone(CatalogPhone):
             first_frame, end = read_frame(content)
             message, sizes["tables"] = parse_message(first_frame, "SyncResponse"), len(content) - end
             self.event_counts["syncs with hidden blocks"] += message.hidden_block_count > 0
+            self.event_counts["later syncs with a version"] += message.HasField("model") and any(
+                self.sync_sizes[-1]
+            )
             sizes["inline items"] = sum(len(group.items) for group in message.groups)
             sizes["slates"] -= sizes["inline items"]
             for table in decode_rows(message.rows):

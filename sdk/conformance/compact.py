@@ -65,6 +65,10 @@ def encode_response(updates=b"", **fields):
     return encode_message(SyncResponse(model_version=1, **cursor | fields)) + updates
 
 
+def create_restock(start, end):
+    return Offers(restocked_start_block=start, restocked_end_block=end, unavailable_slots=list_slots(2))
+
+
 def create_changes():
     """Return offers, rows and groups that use every part of their formats."""
     sale = {"sale_prices": ["0.5"], "sale_periods": np.array([(0, 2**32 - 1)], SALE_PERIOD_DTYPE)}
@@ -152,6 +156,11 @@ def create_compact_syncs(mutation_count=40):
         ("lag before revision 0", encode_response(detail_lag=10)),
         ("more hidden blocks than blocks", encode_response(hidden_block_count=3)),
         ("pack name with a path", encode_response(packs=(PackReference("../x", digest, 1),))),
+        ("unavailable items", encode_response(offers=(Offers(unavailable_slots=list_slots(0, 256)),))),
+        *(
+            (f"restocked blocks {start} to {end}", encode_response(offers=(create_restock(start, end),)))
+            for start, end in ((1, 0), (0, 256), (1, 255), (0, 1))
+        ),
         *(("mutated", body) for body in generate_mutated_changes(mutation_count) if len(body) < 1000),
     ]
     return [

@@ -149,6 +149,15 @@ def test_sale_hides_the_blocks_whose_prices_do_not_fit_and_needs_no_pack(catalog
     check_equals_new_library(catalog, client)
 
 
+def test_stockouts_that_ended_during_an_absence_cost_no_bytes(catalog, client):
+    for is_available, count in ((False, 3000), (True, 2990)):
+        patches = [ItemPatch(f"item-{2 * index}", {"available": is_available}) for index in range(count)]
+        catalog.apply_changes(patches, plans_libraries=False)
+    response = client.sync_catalog(catalog)
+    assert sum(len(each.available_slots + each.unavailable_slots) for each in response.offers) < 30
+    check_equals_new_library(catalog, client)
+
+
 @pytest.mark.parametrize(("image_count", "pack_count"), [(1000, 0), (7000, 1)])
 def test_prices_precede_a_backlog_of_images(catalog, client, image_count, pack_count):
     displays = list_displays(catalog)

@@ -284,7 +284,12 @@ class RegionLibrary:
     def list_offer_overlays(self, since_revision: int) -> list[OfferOverlay]:
         if (overlays := self._offer_chains.get(since_revision)) is None:
             overlays = list_offer_overlays(
-                self._offers, self._offer_counts, self.last_step, since_revision, self.budget.is_exhausted
+                self._offers,
+                self._offer_counts,
+                self.last_step,
+                self.is_available,
+                since_revision,
+                self.budget.is_exhausted,
             )
             if len(self._offer_chains) < _MAX_MEMOIZED_COUNT:
                 self._offer_chains[since_revision] = overlays

@@ -17,7 +17,7 @@ from splitrank.catalog.view import PRICE_DTYPE, PRICES, Availability
 from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.protocol.framing import read_frame
 from splitrank.protocol.integers import MAX_RICE_VALUE, encode_rice_list, encode_slot_list
-from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, SyncResponse
+from splitrank.protocol.messages import BLOCK_SIZE, SyncResponse
 from splitrank.protocol.tables import encode_table
 from splitrank.protocol.wire import encode_fields
 
@@ -27,6 +27,7 @@ _PRECISION_BITS = 5, 1
 _MAX_LATER_CHANGE_BITS = 2  # An overlay is encoded again when it lacks over 2**-bits of the changes.
 _MAX_FORMAT_COUNT = 4  # Combinations of a currency and decimal digits in a chunk.
 _MAX_PRICE_LENGTH = 11
+_MIN_RESTOCKED_COUNT = 64
 
 
 class OfferOverlay(NamedTuple):
@@ -56,6 +57,7 @@ def list_offer_overlays(
     cache: OverlayCache[OfferOverlay],
     counts: ChangeCounts,
     step: LibraryStep,
+    is_available: MaskArray,
     since_revision: int,
     is_busy: bool,
 ) -> list[OfferOverlay]:
@@ -68,15 +70,33 @@ def list_offer_overlays(
                 break
         else:
             cache.require_idle(key)
-            slots = step.find_slots(OFFER_CHANGES, key[0])
+            slots, restocks = _select_slots(step, is_available, key[0])
             is_changed = step.select_revisions(slots) > key[0]
             encode = share_encoding(
-                step.encoder, slots, is_changed.tobytes(), partial(_encode_offers, step, slots, is_changed)
+                step.encoder,
+                slots,
+                (is_changed.tobytes(), restocks),
+                partial(_encode_offers, step, slots, is_changed, restocks),
             )
             overlay = cache.encode_overlay(key, len(slots), encode)
         overlays.append(overlay)
         since_revision = overlay.revision
     return overlays
+
+
+def _select_slots(step: LibraryStep, is_available: MaskArray, since_revision: int) -> tuple[IndexArray, bool]:
+    """Return the changed slots, and whether they include all unavailable ones because that is shorter.
+
+    Most stockouts during a long absence have ended by its end.
+    """
+    slots = step.find_slots(OFFER_CHANGES, since_revision)
+    if len(slots) <= _MIN_RESTOCKED_COUNT:
+        return slots, False
+    is_changed = step.slot_revisions[Change.AVAILABILITY] > since_revision
+    is_available = is_available[: len(is_changed)]
+    added_slots = np.flatnonzero(~is_available & ~is_changed)
+    restocks = bool(np.count_nonzero(is_available & is_changed) > len(added_slots) + _MIN_RESTOCKED_COUNT)
+    return np.union1d(slots, added_slots) if restocks else slots, restocks
 
 
 def _parse_prices(prices: NDArray[np.bytes_]) -> tuple[NDArray[np.int64], IndexArray, MaskArray]:
@@ -114,7 +134,9 @@ def _encode_prices(encoder: FrameEncoder, slots: IndexArray) -> list[dict[str, A
     return messages
 
 
-def _encode_offers(step: LibraryStep, slots: IndexArray, is_changed: MaskArray) -> OfferOverlay:
+def _encode_offers(
+    step: LibraryStep, slots: IndexArray, is_changed: MaskArray, restocks: bool
+) -> OfferOverlay:
     """`is_changed` has a row for each Change, and a column for each of `slots`."""
     encoder, is_emptied = step.encoder, is_changed[Change.ASSIGNMENT]
     availabilities = encoder.get_availabilities(slots)
@@ -122,16 +144,19 @@ def _encode_offers(step: LibraryStep, slots: IndexArray, is_changed: MaskArray) 
     # An item that returns to a region missed its price changes, and may be shown before its details arrive.
     has_price = is_changed[Change.PRICE] | has_availability & is_changed[Change.WHOLE_ITEM]
     selections = {
-        "unavailable_slots": has_availability & (availabilities != Availability.AVAILABLE),
-        "available_slots": has_availability & (availabilities == Availability.AVAILABLE),
+        "unavailable_slots": (has_availability | restocks) & (availabilities != Availability.AVAILABLE),
+        "available_slots": has_availability & (availabilities == Availability.AVAILABLE) & (not restocks),
     }
     has_price &= ~is_emptied & (availabilities != Availability.HIDDEN)
     first_blocks = sorted({0, *(slots[_CHUNK_ROW_COUNT::_CHUNK_ROW_COUNT] // BLOCK_SIZE).tolist()})
     chunks = list[bytes]()
-    for start, end in pairwise(slots.searchsorted(np.array([*first_blocks, MAX_BLOCK_COUNT]) * BLOCK_SIZE)):
-        lists = {
+    for start_block, end_block in pairwise([*first_blocks, encoder.plan.block_count]):
+        start, end = slots.searchsorted((start_block * BLOCK_SIZE, end_block * BLOCK_SIZE))
+        lists: dict[str, Any] = {
             name: encode_slot_list(slots[start:end][mask[start:end]]) for name, mask in selections.items()
         }
+        if restocks:
+            lists.update(restocked_start_block=start_block, restocked_end_block=end_block)
         if not chunks:
             lists["emptied_slots"] = encode_slot_list(slots[is_emptied])
         prices = _encode_prices(encoder, slots[start:end][has_price[start:end]])

@@ -10,7 +10,7 @@ import numpy as np
 
 from splitrank.protocol.framing import ProtocolError, read_frame
 from splitrank.protocol.integers import decode_rice_list, decode_slot_list
-from splitrank.protocol.messages import Offers, SlateGroup, SyncResponse
+from splitrank.protocol.messages import BLOCK_SIZE, Offers, SlateGroup, SyncResponse
 from splitrank.protocol.rows import decode_items, decode_rows, format_price
 from splitrank.protocol.rules import MAX_PROMOTED_ITEM_COUNT
 from splitrank.protocol.tables import SALE_PERIOD_DTYPE, ItemTable, decode_planes, decode_table
@@ -64,6 +64,9 @@ def _decode_slot_table(slot_list: bytes) -> ItemTable:
 
 
 def _decode_offers(offers: Offers) -> Iterator[ItemTable]:
+    slots = np.arange(offers.restocked_start_block * BLOCK_SIZE, offers.restocked_end_block * BLOCK_SIZE)
+    if count := len(slots):
+        yield ItemTable(row_count=count, slots=slots.astype(np.uint16), availabilities=np.ones(count, "u1"))
     for availability, slot_list in enumerate((offers.unavailable_slots, offers.available_slots)):
         if slot_list:
             table = _decode_slot_table(slot_list)

@@ -153,6 +153,12 @@ class BlockEditor {
     for (const column of Object.values(TEXT_COLUMNS)) this.setText(column, row, NO_BYTES);
   }
 
+  restockItems(): void {
+    const values = this.getView(COLUMNS.availability);
+    for (let row = 0; row < BLOCK_SIZE; row++)
+      if (values[row] !== 1 && this.hasItem(row)) this.setValues(COLUMNS.availability, row, [1], 0);
+  }
+
   /** `isEmptied` is by slot plus 1. */
   deleteRelatedSlots(isEmptied: Uint8Array): void {
     const values = this.getView(COLUMNS.relatedSlots);
@@ -289,6 +295,9 @@ export function* applyUpdates(blocks: Block[], updates: Table[], dictionary: Uin
     isEmptied = undefined;
   }
   for (const table of updates) {
+    const [start, end] = table.restockedBlocks ?? [0, 0];
+    for (let index = start; index < end && index < blocks.length; index++)
+      yield (editors[index] ??= new BlockEditor(blocks[index])).restockItems();
     if (table.relatedSlots) yield* deleteRelatedSlots();
     if (table.emptiesSlots)
       for (const slot of Array.from(table.slots!)) (isEmptied ??= new Uint8Array(1 << 16))[slot + 1] = 1;

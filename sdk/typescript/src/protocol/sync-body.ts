@@ -3,6 +3,7 @@
 import { check, convertFloat16, createView, readFrame } from "./framing.js";
 import { decodeRiceList, decodeSlotList } from "./integers.js";
 import {
+  BLOCK_SIZE,
   FeedRules,
   MAX_BLOCK_COUNT,
   MAX_PACK_BYTES,
@@ -86,6 +87,9 @@ function decodeSlotTable(slotList: Uint8Array): Table {
 function* decodeOffers(offers: Offers): Generator<Table> {
   const { decimalDigits, currency } = offers;
   check(decimalDigits <= 9 && /^([A-Z]{3})?$/.test(currency), "invalid decimal_digits or currency");
+  const { restockedStartBlock: start, restockedEndBlock: end } = offers;
+  check(Math.max(start, end) <= MAX_BLOCK_COUNT, `a restocked block must be at most ${MAX_BLOCK_COUNT}`);
+  if (start < end) yield { rowCount: (end - start) * BLOCK_SIZE, slots: [], restockedBlocks: [start, end] };
   for (const [value, slotList] of [offers.unavailableSlots, offers.availableSlots].entries()) {
     if (slotList.length === 0) continue;
     const table = decodeSlotTable(slotList);

@@ -52,6 +52,7 @@ export interface Table extends Partial<Record<PlaneField | "slots", ArrayLike<nu
   keptLengths?: number[]; // Each of `displays` follows this many bytes of the held one.
   scoreOffsets?: number[]; // The server score minus the item's popularity.
   emptiesSlots?: boolean;
+  restockedBlocks?: [start: number, end: number]; // The table then has no slots.
 }
 
 export function accumulateSlots(gaps: Uint32Array): Uint32Array {
