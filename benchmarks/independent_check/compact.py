@@ -57,6 +57,10 @@ def _decode_slot_list(field):
 
 
 def _decode_offers(offers, dictionary):
+    slots = range(
+        offers.restocked_start_block * wire.BLOCK_SIZE, offers.restocked_end_block * wire.BLOCK_SIZE
+    )
+    yield wire.Table(b"", slots, None, [{"is_available": True}] * len(slots))
     for field, row in (
         (offers.unavailable_slots, {"is_available": False}),
         (offers.available_slots, {"is_available": True}),

@@ -168,6 +168,8 @@ def _apply_updates(items, updates, slot_count):
         for slot, row in zip(table.slots, table.rows, strict=True):
             if "attributes" in row and slot < slot_count:
                 items[slot] = wire.Item(**row)
+                if not row["display"].item_id:
+                    del items[slot]
             elif "display_edit" in row and slot in items:
                 kept_length, suffix, dictionary = row["display_edit"]
                 encoded = items[slot].encoded_display[:kept_length] + suffix

@@ -182,9 +182,15 @@ class Operators:
         body, values = {"upserts": [], "removed_item_ids": []}, {}
         # Half of the requests go to the same few items, so that their changes follow each other closely.
         numbers = range(writer_index, self._random.choice([ITEM_COUNT // 10, ITEM_COUNT]), WRITER_COUNT)
-        for number in self._random.sample(numbers, self._random.choice([1, 10, 30, 150])):
+        count = self._random.choice([1, 10, 30, 150, len(numbers)])
+        is_available = self._random.random() < 0.7
+        for number in self._random.sample(numbers, count):
             item_id = f"sku-{number}"
-            if number % _REMOVAL_STRIDE:
+            if count == len(numbers):
+                if number % _REMOVAL_STRIDE != 1:
+                    continue
+                fields = values[item_id] = {"available": is_available}  # A mass stockout or restock.
+            elif number % _REMOVAL_STRIDE:
                 fields, values[item_id] = self._draw_patch()
             elif self._random.random() < 0.5:
                 fields = self._describe_item(number, self._random.randrange(1000))

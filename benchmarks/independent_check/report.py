@@ -41,6 +41,9 @@ def report_failures(history):
         and tally[0] >= each.min_base_version
         and any(evidence.models.get(tally[0], wire.Model()).dimensions)
     )
+    restock_count = sum(
+        any(each.restocked_end_block for each in install.response.offers) for install in history.installs
+    )
     print(f"  upload answers: {dict(Counter(each.code for each in history.uploads).most_common())}")
     print(
         f"  {len(evidence.receipts)} acknowledged uploads: {statuses[wire.COUNTED]} counted, "
@@ -48,6 +51,7 @@ def report_failures(history):
         f"{sum(each.upload_count for each in history.erasures)} erased\n"
         f"  versions: {dict(Counter(each.kind for each in evidence.manifests.values()))}\n"
         f"  deltas on a grown model that this release folded: {converted_count}\n"
+        f"  restocked ranges: {restock_count}\n"
         f"  responses: {dict(history.response_counts)}; "
         f"packs: {dict(Counter(result for _, result in history.pack_downloads))}\n"
         f"  outcomes in apps: {dict(Counter(each[0] for each in history.app_outcomes))}\n"

@@ -57,13 +57,14 @@ class Transports:
         return int(message.data[:3]), message.data[3:]
 
     async def _send_datagrams(self, url, path, body):
-        """A fifth of the requests come from another address."""
+        """On loopback, a fifth of the requests come from another address."""
         if not self._tickets or len(body) > datagrams.MAX_MESSAGE_BYTES:
             return await self._send_http_request(url, path, body)
         kind = 0 if path == wire.UPLOADS_PATH else self._random.randint(1, 4)
         with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
             udp_socket.setblocking(False)
-            udp_socket.bind((_OTHER_HOST if self._random.random() < 0.2 else _HOST, 0))
+            if urlsplit(url).hostname == _HOST and self._random.random() < 0.2:
+                udp_socket.bind((_OTHER_HOST, 0))
             udp_socket.connect((urlsplit(url).hostname, urlsplit(url).port))
             status, message = await self._run_exchange(udp_socket, *self._tickets.popleft(), kind, body)
             if status == datagrams.RETRY and self._tickets:
@@ -75,7 +76,7 @@ class Transports:
 
     async def _run_exchange(self, udp_socket, ticket, arrival_time, ticket_host, kind, body):
         """Lose some parts, and replay some successful requests. The status is None for an unknown ticket."""
-        host, parts = udp_socket.getsockname()[0], set()
+        host, parts = _OTHER_HOST if _OTHER_HOST in udp_socket.getsockname() else _HOST, set()
         request = datagrams.Request(kind, os.urandom(8), 0, 1, b"", 0, body)
         self._history.datagram_exchanges.append(record := DatagramExchange(host == ticket_host, [], []))
         while not parts or len(parts) < min(parts).count:

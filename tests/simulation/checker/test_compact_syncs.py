@@ -80,6 +80,10 @@ def session():
     session.change_catalog(upserts, ITEMS[3::40])
     for _ in range(12):
         session.sync(max_bytes=2200)
+    for is_available in (False, True):
+        session.change_catalog([replace(item, available=is_available) for item in ITEMS[5::8]], [])
+        session.sync()
+    assert session.responses[-1].offers[0].restocked_end_block
     session.cluster.release(VersionKind.FEATURE_SPACE, feature_space=session.catalog.reencode())
     for _ in range(3):
         session.sync()

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from splitrank.protocol.compression import inflate
 from splitrank.protocol.framing import ProtocolError
-from splitrank.protocol.messages import Offers, SlateGroup
+from splitrank.protocol.messages import BLOCK_SIZE, Offers, SlateGroup
 from splitrank.protocol.tables import (
     ATTRIBUTE_DTYPE,
     MAX_RELATED_COUNT,
@@ -102,8 +102,12 @@ def decode_slot_list(field: bytes) -> NDArray[np.uint16]:
 
 def decode_offer_tables(offers: Offers) -> Iterator[ItemTable]:
     """Yield every change except `emptied_slots`."""
-    for availability, field in enumerate((offers.unavailable_slots, offers.available_slots)):
-        slots = decode_slot_list(field)
+    start, end = offers.restocked_start_block * BLOCK_SIZE, offers.restocked_end_block * BLOCK_SIZE
+    for availability, slots in (
+        (1, np.arange(start, end, dtype=np.uint16)),
+        (0, decode_slot_list(offers.unavailable_slots)),
+        (1, decode_slot_list(offers.available_slots)),
+    ):
         availabilities = np.full(len(slots), availability, np.uint8)
         yield ItemTable(row_count=len(slots), slots=slots, availabilities=availabilities)
     slots = decode_slot_list(offers.priced_slots)
