@@ -8,7 +8,7 @@ from splitrank.model.features import compute_bias_indexes, prepare_candidates
 from splitrank.model.rank_quality import compare_rankings, rank_targets
 from splitrank.model.ranking import DIVERSITY_WINDOW, DisplayState, select_tiles
 from splitrank.model.training import score_batch
-from splitrank.model.weights import FEATURE_COUNT, create_initial_weights
+from splitrank.model.weights import FEATURE_COUNT, FEATURE_INDEXES, create_initial_weights
 
 WEIGHTS = create_initial_weights()
 
@@ -43,3 +43,12 @@ def test_tied_impressions_are_halfway_between_an_order_and_its_reverse(seed):
     assert compare_rankings(WEIGHTS, 0 * WEIGHTS, examples) == compare_rankings(
         0 * WEIGHTS, -WEIGHTS, examples
     )
+
+
+@given(st.integers(0, 2**32))
+def test_position_weight_wins_no_comparison(seed):
+    batch, _ = create_list(np.random.default_rng(seed), 8)
+    candidate, index = WEIGHTS.copy(), FEATURE_INDEXES["position"]
+    candidate[index] = 8
+    examples = [batch._replace(labels=(batch.features[:, index] > 0) * batch.is_present)]
+    assert compare_rankings(candidate, WEIGHTS, examples) == 0

@@ -83,11 +83,13 @@ def test_repeated_attempts_never_lower_the_held_out_value_or_move_unobserved_wei
     assert gate.validation.accepted_by == "views" and gate.weights[SKIP_INDEX] == FIRST_WEIGHTS[SKIP_INDEX]
 
 
-@pytest.mark.parametrize("report_count", [100, 10_000, 4_000_000])
-def test_attackers_do_not_get_a_slightly_worse_candidate_accepted_in_a_year(report_count):
+@pytest.mark.parametrize(
+    ("report_count", "honest_win_rate"), [(100, 0.495), (10_000, 0.495), (4_000_000, 0.52)]
+)
+def test_attackers_do_not_get_a_slightly_worse_candidate_accepted_in_a_year(report_count, honest_win_rate):
     generator, gate = np.random.default_rng(0), open_gate(1, FIRST_WEIGHTS)
     for _ in range(365):
-        win_count = int(generator.binomial(report_count, 0.95 * 0.495 + 0.05))
+        win_count = int(generator.binomial(report_count, 0.95 * honest_win_rate + 0.05))
         gate = finish_round(gate, FIRST_WEIGHTS / 2, None, report_count, win_count)
     assert np.array_equal(gate.weights, FIRST_WEIGHTS)
 
@@ -99,7 +101,7 @@ def test_trial_accepts_the_compared_candidate_and_not_the_newest_weights(win_cou
     gate = finish_round(open_gate(1, FIRST_WEIGHTS), 2 * FIRST_WEIGHTS)
     for win_count in win_counts:
         gate = finish_round(gate, 3 * FIRST_WEIGHTS, None, 1000, win_count)
-    assert np.array_equal(gate.weights, 2 * FIRST_WEIGHTS if is_accepted else FIRST_WEIGHTS)
+    assert np.array_equal(gate.weights, 1.5 * FIRST_WEIGHTS if is_accepted else FIRST_WEIGHTS)
 
 
 @pytest.mark.parametrize(
@@ -112,7 +114,8 @@ def test_comparisons_overrule_only_orders_and_few_views(source, sequence_count, 
     gate = finish_round(
         finish_round(open_gate(1, FIRST_WEIGHTS), candidate, validator), FIRST_WEIGHTS, validator, 100, 100
     )
-    assert gate.weights[SKIP_INDEX] == -1 and np.array_equal(gate.weights, candidate) == is_overruled
+    assert gate.weights[SKIP_INDEX] == -0.5
+    assert np.array_equal(gate.weights, (FIRST_WEIGHTS + candidate) / 2) == is_overruled
 
 
 async def fold_uploads(harness, base_version, delta, **options):

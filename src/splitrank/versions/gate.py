@@ -12,14 +12,16 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from splitrank.model.weights import Weights, create_starting_weights, round_weights
+from splitrank.model.weights import FEATURE_COUNT, Weights, create_starting_weights, round_weights
 from splitrank.protocol.versions import BaseTally, Validation
 from splitrank.versions.validation_set import Gain, Validator
 
 ATTACKER_FRACTION = 0.06  # 5%, and a reserve for honest comparisons that arrive after their round.
 _Z_SCORE = 3.0
 _MAX_LOSS = 0.002
-_MAX_TRIAL_REPORT_COUNT = 10_000
+# Of wins minus losses, as a share of the reports. With the attackers' votes, a candidate that improves low
+# ranks at the cost of hits reaches about 0.08. A trial that stays above this ends by 10,000 reports.
+_MIN_NET_VOTE = 0.09
 
 
 class Gate(NamedTuple):
@@ -39,6 +41,13 @@ def get_cohort_fraction(validator: Validator | None) -> float:
 
 def _is_harmless(gain: Gain) -> bool:
     return gain.mean - _Z_SCORE * gain.standard_error > -_MAX_LOSS
+
+
+def _create_candidate(weights: Weights, training_weights: Weights) -> Weights:
+    """Half a step wins more comparisons and risks less. The biases learn too slowly to overshoot."""
+    candidate = training_weights.copy()
+    candidate[:FEATURE_COUNT] = (weights + training_weights)[:FEATURE_COUNT] / 2
+    return round_weights(candidate)
 
 
 def advance_gate(
@@ -65,15 +74,19 @@ def advance_gate(
 
     if ends_round:
         validation = replace(validation, round_version=version)
+        net_win_count = 2 * validation.win_count - validation.report_count
+        if net_win_count <= _MIN_NET_VOTE * validation.report_count:
+            candidate = None
         # An attacker turns an even vote into a win, so the attackers add at most their number to the lead.
-        lead = 2 * validation.win_count - (1 + ATTACKER_FRACTION) * validation.report_count
+        lead = net_win_count - ATTACKER_FRACTION * validation.report_count
         if candidate is not None and lead > _Z_SCORE * math.sqrt(validation.report_count):
             weights, validation = (
                 candidate,
                 replace(validation, validated_version=version, accepted_by="comparisons"),
             )
-        if weights is candidate or lead <= 0 or validation.report_count >= _MAX_TRIAL_REPORT_COUNT:
-            candidate, validation = training_weights, replace(validation, trial_version=version)
+        if candidate is None or weights is candidate:
+            candidate = _create_candidate(weights, training_weights)
+            validation = replace(validation, trial_version=version)
 
     if validator and (validator.is_decisive or validation.accepted_by != "comparisons"):
         # Every change raises the value on one fixed set, so tolerated losses cannot add up. Small steps

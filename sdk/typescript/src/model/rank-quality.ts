@@ -1,5 +1,6 @@
 /** How well weights order a session's lists. splitrank/model/rank_quality.py specifies it. */
 
+import { POSITION_FEATURE_INDEX } from "./features.js";
 import { DIVERSITY_PENALTY, DIVERSITY_WINDOW } from "./ranking.js";
 import {
   type List,
@@ -14,6 +15,7 @@ import {
 const MAX_COMPARED_TARGET_COUNT = 64;
 const HALF_CREDIT_RANK = 9.5;
 const TIE_STEP = 1e-5;
+const DIFFERENCE_SCALE = 64;
 
 function rankTarget(weights: number[], list: List): number {
   const scores = computeScores(weights, list).map((score, index) => score - TIE_STEP * index);
@@ -31,7 +33,8 @@ function rankTarget(weights: number[], list: List): number {
 function computeQuality(weights: number[], list: List): number {
   if (list.labels.length > TILES_PER_LIST)
     return 1 / (1 + (rankTarget(weights, list) / HALF_CREDIT_RANK) ** 3);
-  const scores = computeScores(weights, list);
+  const rankingWeights = weights.map((weight, index) => (index === POSITION_FEATURE_INDEX ? 0 : weight));
+  const scores = computeScores(rankingWeights, list);
   const computeLead = (score: number) =>
     computeSum(scores.map((other) => Number(score > other + TIE_STEP) - Number(other > score + TIE_STEP)));
   return (
@@ -40,7 +43,7 @@ function computeQuality(weights: number[], list: List): number {
   );
 }
 
-/** Return the total quality under `weights` minus that under `otherWeights`. */
+/** Return 64 times the excess of the total quality under `weights` over that under `otherWeights`. */
 export const compareRankings = (
   weights: number[],
   otherWeights: number[],
@@ -49,5 +52,5 @@ export const compareRankings = (
 ) =>
   sumOverLists(
     generateLists(session, isExpired, MAX_COMPARED_TARGET_COUNT),
-    (list) => computeQuality(weights, list) - computeQuality(otherWeights, list),
+    (list) => DIFFERENCE_SCALE * (computeQuality(weights, list) - computeQuality(otherWeights, list)),
   );
