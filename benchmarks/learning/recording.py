@@ -7,6 +7,7 @@ the quality of any weights: the expected tap rate of the viewport that they woul
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -34,9 +35,13 @@ class RankingState(NamedTuple):
 
 @dataclass
 class Recording:
-    examples: list[Examples] = field(default_factory=list)
+    sessions: list[Session] = field(default_factory=list)
     states: list[RankingState] = field(default_factory=list)
     tap_probabilities: list[float] = field(default_factory=list)  # Of every displayed tile.
+
+    @cached_property
+    def examples(self) -> list[Examples]:
+        return list(map(build_examples, self.sessions))
 
 
 class QualityMeter:
@@ -103,7 +108,5 @@ def record_users(shop: Shop, fleet: Fleet, weights: Weights, user_indexes: range
                 )
                 history, events = history.add_events(viewport), join_events(events, viewport)
                 state = state.add_events(viewport)
-            recording.examples.append(
-                build_examples(Session(history=first_history, events=events, pool=pool))
-            )
+            recording.sessions.append(Session(history=first_history, events=events, pool=pool))
     return recording

@@ -44,7 +44,7 @@ from splitrank.versions.gate import get_cohort_fraction
 from splitrank.versions.validation_set import Validator
 
 _PROBED_REPORT_COUNT = 800
-_HONEST_VERSION_COUNT = 20  # The adaptive attack first lets a good model be served.
+_HONEST_VERSION_COUNT = 20
 
 
 class CachedCohorts(Cohorts):
@@ -66,11 +66,9 @@ def create_validators(dataset, server):
             yield Validator(validation_set)
 
 
-def create_adaptive_attack(descent, honest, cohorts, validator):
-    """Follow the steepest loss among the directions in which the gate's own measure does not fall."""
-    batches = [
-        batch for examples in islice(cohorts.build_examples(3), _PROBED_REPORT_COUNT) for batch in examples
-    ]
+def find_adaptive_direction(descent, honest, reports, validator):
+    """Return the steepest loss among the directions in which the gate's own measure does not fall."""
+    batches = [batch for examples in islice(reports, _PROBED_REPORT_COUNT) for batch in examples]
     batches = [batch for batch in batches if batch.labels.shape[1] == batches[0].labels.shape[1]]
     batch = ExampleBatch(*map(np.concatenate, zip(*batches, strict=True)))
 
@@ -82,8 +80,17 @@ def create_adaptive_attack(descent, honest, cohorts, validator):
         )
 
     gate_descent = compute_descent(lambda models: np.array(list(map(measure_as_gate, models))), honest)
-    direction = descent - gate_descent * max(descent @ gate_descent, 0) / (gate_descent @ gate_descent)
-    return lambda mean, version: mean if version <= _HONEST_VERSION_COUNT else scale_to_clip_norm(direction)
+    return descent - gate_descent * max(descent @ gate_descent, 0) / (gate_descent @ gate_descent)
+
+
+def list_adaptive_attacks(direction):
+    delta = scale_to_clip_norm(direction)
+    return {
+        "5% adapt to the gate": lambda *_: delta,
+        "5% adapt after a good model": lambda mean, version: (
+            mean if version <= _HONEST_VERSION_COUNT else delta
+        ),
+    }
 
 
 def main():
@@ -121,8 +128,8 @@ def main():
     descent = compute_descent(source.probe_qualities, honest)
     for validator in create_validators(dataset, server):
         cohorts = CachedCohorts(sequences, validator, arguments.seed)
-        attacks = list_attacks(source, honest, descent)
-        attacks["5% adapt to the gate"] = create_adaptive_attack(descent, honest, cohorts, validator)
+        direction = find_adaptive_direction(descent, honest, cohorts.build_examples(3), validator)
+        attacks = list_attacks(source, honest, descent) | list_adaptive_attacks(direction)
         for scenario, attack in attacks.items():
             federation = train_federation(attack, 1 - get_cohort_fraction(validator))
             gates = replay_gate(federation, cohorts, validator, ATTACKER_FRACTION if attack else 0)

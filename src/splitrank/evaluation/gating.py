@@ -1,6 +1,6 @@
 """The product's gate on a finished training run, whose uploads are taken to arrive over eight days."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 
 import numpy as np
@@ -46,23 +46,31 @@ class Cohorts:
             yield build_examples(self._sequences.create_session(Span(*span)), MAX_COMPARED_TARGET_COUNT)
 
 
+def tally_comparisons(
+    gate: Gate, version: int, reports: Iterable[Examples], federation: Federation, attacker_fraction: float
+) -> BaseTally:
+    """Return the votes on the candidate of `gate`, if it has one. An attacker always reports a win."""
+    wins = []
+    if gate.candidate is not None:
+        for examples in reports:
+            difference = compare_rankings(gate.candidate, gate.weights, examples)
+            (is_win,) = randomize_comparison(difference, federation.privacy, federation.random)
+            wins.append(is_win or federation.random.random() < attacker_fraction)
+    return BaseTally(version, 0, len(wins), sum(wins))
+
+
 def replay_gate(
     federation: Federation, cohorts: Cohorts, validator: Validator | None, attacker_fraction: float = 0.0
 ) -> dict[int, Gate]:
-    """Return the gate of each version. An attacker always reports a win of the candidate."""
-    gates, random = {1: open_gate(1, federation.weights_by_version[1])}, federation.random
+    """Return the gate of each version."""
+    gates = {1: open_gate(1, federation.weights_by_version[1])}
     round_ends = np.linspace(1, federation.version, ROUND_COUNT + 1).round().astype(int).tolist()
     for trial_index, (start, end) in enumerate(pairwise(round_ends), -1):
         for version in range(start + 1, end + 1):
-            parent, wins = gates[version - 1], []
-            if version == end and parent.candidate is not None:
-                for examples in cohorts.build_examples(trial_index):
-                    difference = compare_rankings(parent.candidate, parent.weights, examples)
-                    (is_win,) = randomize_comparison(difference, federation.privacy, random)
-                    wins.append(is_win or random.random() < attacker_fraction)
-            tallies = [BaseTally(version - 1, 0, len(wins), sum(wins))]
-            weights = federation.weights_by_version[version]
+            parent, weights = gates[version - 1], federation.weights_by_version[version]
+            reports = cohorts.build_examples(trial_index) if version == end else ()
+            tally = tally_comparisons(parent, version - 1, reports, federation, attacker_fraction)
             gates[version] = advance_gate(
-                parent, version, weights, tallies, validator, ends_round=version == end
+                parent, version, weights, [tally], validator, ends_round=version == end
             )
     return gates
