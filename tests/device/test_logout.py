@@ -1,11 +1,14 @@
 """Nothing that followed from one shopper's token reaches the next shopper."""
 
+import itertools
+
 import pytest
 
 from fixtures.scripted_gateway import FIRST_INLINE_NUMBER, QuotaStorage, VirtualPhone, create_token
 from splitrank.device.exchange import Response
 from splitrank.protocol.messages import SYNC_PATH
 from splitrank.protocol.rules import ArmAssignment, CampaignRule, FeedRules, RuleAction
+from splitrank.protocol.steps import run_steps
 
 ORDERED_NUMBER = 5
 PIN = CampaignRule(
@@ -106,3 +109,21 @@ def test_reset_on_a_full_disk_gives_up_the_stored_items():
     phone.device.reset()
     phone.restart()
     assert not any(find_personalization(phone).values()) and phone.device.model_version == 1
+
+
+def test_reset_after_any_step_of_an_install_personalizes_nothing():
+    for step_count in itertools.count(1):
+        phone = log_in()
+        client = phone.device.client
+        client.request_sync()
+        request = client.poll_request()
+        response = Response(*phone.answer(request.path, request.body), request.gateways[0])
+        steps = client.handle_response_in_steps(request, response)
+        if len(list(itertools.islice(steps, step_count))) < step_count:
+            break
+        phone.device.reset()
+        run_steps(steps)
+        assert not any(find_personalization(phone).values())
+        phone.restart()
+        assert_guest_feed(phone)
+    assert step_count > 1

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import itertools
 import socket
 import ssl
 
@@ -11,7 +12,7 @@ from splitrank.cluster.certificates import generate_cluster_secrets, write_node_
 from splitrank.config.node import NodeAddress
 from splitrank.device import Device, MemoryStorage
 from splitrank.device.connection import Connection
-from splitrank.device.exchange import Download, Request
+from splitrank.device.exchange import Download, Request, Response
 from splitrank.device.runner import ClientRunner
 from splitrank.device.transport import Transport, TransportError, create_tls_context
 from splitrank.gateway.https.tls import create_gateway_tls_context
@@ -220,3 +221,20 @@ async def test_runner_cancels_requests_in_flight_and_keeps_or_deletes_the_upload
     runner.close()
     await wait_until(lambda: not pending_paths)
     assert len(phone.device.client.uploader.queue.queued) == (0 if should_withdraw else 1)
+
+
+async def test_long_install_lets_other_tasks_run_and_is_not_repeated():
+    phone, sent_requests, turn_count = VirtualPhone(), [], 0
+
+    class ScriptedTransport(Transport):
+        async def send(self, request, on_progress):
+            sent_requests.append(request)
+            phone.clock.get_monotonic_time = itertools.count(phone.clock.now).__next__  # 1 s for each step.
+            return Response(*phone.answer(request.path, request.body), request.gateways[0])
+
+    with contextlib.closing(ClientRunner(phone.device.client, ScriptedTransport())):
+        phone.device.start_session()
+        while not phone.device.model_version:
+            turn_count += bool(sent_requests)
+            await asyncio.sleep(0)
+    assert turn_count > 20 and len(sent_requests) == 1

@@ -14,6 +14,7 @@ from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message, ProtocolError, UInt32, UInt53
 from splitrank.protocol.messages import BLOCK_SIZE, BlockCount, Continuation, LibraryId, SyncRequest
 from splitrank.protocol.rules import NO_RULES, FeedRules
+from splitrank.protocol.steps import Steps, run_steps
 from splitrank.protocol.sync_body import SyncBody, decode_promoted_updates
 from splitrank.protocol.tables import ItemTable
 from splitrank.protocol.versions import Model
@@ -166,14 +167,18 @@ def _validate_response(cache: Cache, body: SyncBody, promoted_updates: list[Item
     return model
 
 
-def apply_sync_response(
+def apply_sync_response(cache: Cache, body: SyncBody, unix_time: float, **options: Any) -> Cache:
+    return run_steps(apply_sync_response_in_steps(cache, body, unix_time, **options))
+
+
+def apply_sync_response_in_steps(
     cache: Cache,
     body: SyncBody,
     unix_time: float,
     *,
     max_feature_schema: int = FEATURE_SCHEMA,
     keeps_items: bool = True,
-) -> Cache:
+) -> Steps[Cache]:
     """Return the cache after `body`, or raise ProtocolError if that would be older or inconsistent."""
     promoted_updates = decode_promoted_updates(body.response.promoted_updates) if keeps_items else []
     response, model = body.response, _validate_response(cache, body, promoted_updates)
@@ -191,12 +196,12 @@ def apply_sync_response(
         library = library.resize_blocks(response.kept_block_count).resize_blocks(response.block_count)
         if model.feature_space != cache.feature_space:
             library = library.drop_vectors()
-        library = library.apply_updates(body.updates)
+        library = yield from library.apply_updates(body.updates)
         promoted = (
             cache.slate.inline_items if keeps_rules and cache.slate else create_library(library.dictionary)
         )
         promoted = promoted.resize_blocks(-(-rules.promoted_item_count // BLOCK_SIZE))
-        promoted = promoted.apply_updates(promoted_updates)
+        promoted = yield from promoted.apply_updates(promoted_updates)
         slate = create_slate(body.groups, response.group_scores, promoted, library)
     state = SyncState(
         model_version=model.version,

@@ -16,6 +16,7 @@ from splitrank.device.options import DeviceOptions
 from splitrank.device.records import read_record
 from splitrank.device.slate import decode_slate, encode_slate
 from splitrank.protocol.framing import Message, encode_frame
+from splitrank.protocol.steps import Steps
 from splitrank.protocol.versions import Model
 
 _STATE_KEY = "state"
@@ -60,7 +61,7 @@ class StateRecord(Message, frozen=True):
 
 def encode_cache_changes(
     previous: Cache, stored: StateRecord, cache: Cache
-) -> tuple[dict[str, bytes | None], StateRecord]:
+) -> Steps[tuple[dict[str, bytes | None], StateRecord]]:
     """Return the changes that turn `previous`, whose records `stored` lists, into `cache`."""
     changes: dict[str, bytes | None] = {} if stored.slate.size else dict.fromkeys(FORMAT_1_KEYS)
 
@@ -76,14 +77,14 @@ def encode_cache_changes(
     parts = []
     for part_index, part in enumerate(BLOCK_PARTS):
         changed_indexes = find_changed_blocks(previous.held_library, library, part)
-        parts.append(
-            [
-                put_record(part.get_key(index), encode_part(library, part, index))
-                if index in changed_indexes
-                else stored.blocks[index][part_index]
-                for index in range(library.block_count)
-            ]
-        )
+        summaries = []
+        for index in range(library.block_count):
+            if index in changed_indexes:
+                summaries.append(put_record(part.get_key(index), encode_part(library, part, index)))
+                yield
+            else:
+                summaries.append(stored.blocks[index][part_index])
+        parts.append(summaries)
         changes.update(dict.fromkeys(map(part.get_key, range(library.block_count, len(stored.blocks)))))
     slate = put_record(_SLATE_KEY, encode_slate(cache.slate) if cache.slate else b"")
     record = StateRecord(cache.state, dictionary, slate, tuple(zip(*parts, strict=True)))

@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping, Sequence
 from http import HTTPStatus
 from typing import NamedTuple
 
-from splitrank.device.cache import Cache, apply_sync_response
+from splitrank.device.cache import Cache, apply_sync_response_in_steps
 from splitrank.device.exchange import USE_HTTPS_STATUS, DatagramAttempt, Request, Response
 from splitrank.device.gateways import MAX_CATALOG_AGE_SECONDS, GatewayList
 from splitrank.device.installer import Installer
@@ -37,6 +37,7 @@ from splitrank.protocol.messages import (
     UploadResponse,
 )
 from splitrank.protocol.refusals import PERMANENT_UPLOAD_REFUSALS, RefusalCode
+from splitrank.protocol.steps import Steps, run_steps
 from splitrank.protocol.sync_body import decode_sync_body, decode_sync_head
 from splitrank.protocol.token_format import get_device_id, parse_token
 from splitrank.protocol.wire import decode_response, encode_message
@@ -266,6 +267,10 @@ class ProtocolClient:
 
     def handle_response(self, request: Request, response: Response) -> None:
         """Apply `response`. A corrupt, outdated or refused one changes nothing and schedules a retry."""
+        run_steps(self.handle_response_in_steps(request, response))
+
+    def handle_response_in_steps(self, request: Request, response: Response) -> Steps[None]:
+        """Any method may be called between the steps. Only the last step commits and activates an install."""
         if not self.is_in_flight(request):
             return
         sent = self._sent[request]
@@ -279,7 +284,10 @@ class ProtocolClient:
             elif response.status != HTTPStatus.OK:
                 self._handle_refusal(sent, response)
             elif request.path == SYNC_PATH:
-                self._install_response(sent, response)
+                for _ in self._install_response(sent, response):
+                    yield
+                    if not self.is_in_flight(request):  # Any other change of the cache withdraws it.
+                        return
             else:
                 self._handle_acknowledgment(sent, response)
         except ProtocolError as error:
@@ -429,7 +437,7 @@ class ProtocolClient:
         else:  # The gateway lacks the pack or is busy. A later response lists packs again.
             self._list_packs(())
 
-    def _install_response(self, sent: _SentRequest, response: Response) -> None:
+    def _install_response(self, sent: _SentRequest, response: Response) -> Steps[None]:
         arrival_time = self.clock.get_monotonic_time()
         options = self._options
         body = (decode_sync_body if options.keeps_items else decode_sync_head)(
@@ -438,7 +446,7 @@ class ProtocolClient:
         message = body.response
         if len(message.outcomes) != len(sent.receipts):
             raise ProtocolError(f"expected {len(sent.receipts)} outcomes, got {len(message.outcomes)}")
-        cache = apply_sync_response(
+        cache = yield from apply_sync_response_in_steps(
             self.cache,
             body,
             self.clock.get_unix_time(),
@@ -452,7 +460,7 @@ class ProtocolClient:
             changes = {**changes, _GATEWAYS_KEY: encode_frame(_GatewaysRecord(gateways))}
             self.uploader.apply_sync(sent.receipts, message.outcomes, message.server_time, changes)
 
-        self._installer.install_cache(cache, commit_changes)
+        yield from self._installer.install_cache(cache, commit_changes)
         self.gateways.set_listed(gateways, response.gateway)
         if message.catalog_age_seconds > MAX_CATALOG_AGE_SECONDS:
             self.gateways.avoid(response.gateway, options.random_source)

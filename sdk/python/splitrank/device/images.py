@@ -12,7 +12,7 @@ from splitrank.device.clock import Clock
 from splitrank.device.options import ImagePolicy, validate_count
 from splitrank.device.previews import PreviewCache, PreviewFile
 from splitrank.device.storage import MemoryStorage
-from splitrank.model.arrays import IndexArray, MaskArray
+from splitrank.model.arrays import IndexArray, MaskArray, find_members
 from splitrank.model.ranking import CACHED_IMAGE_BONUS, PREVIEW_BONUS
 from splitrank.privacy.budget import DAY_SECONDS
 from splitrank.protocol.framing import Message
@@ -66,7 +66,7 @@ class ImagePlanner:
 
     @property
     def preview_count(self) -> int:
-        return len(self._previews.keys)
+        return len(self._previews.sorted_keys)
 
     def get_image_bonus(self) -> float:
         return PREVIEW_BONUS if self.preview_count else CACHED_IMAGE_BONUS
@@ -92,7 +92,7 @@ class ImagePlanner:
         with self._lock:
             self._previews.add_file(file, content)
             self._add_spending(self._reserved_preview.is_metered, len(content) - file.max_bytes)
-            self._rebuild_mask()
+            self._rebuild_masks()
 
     def postpone_previews(self) -> None:
         """A failed download costs a tenth of its reservation, so that an outage leaves most of the budget."""
@@ -111,14 +111,14 @@ class ImagePlanner:
             self._candidates, counter = candidates, candidates.cache.state.slate_counter
             self._are_previews_postponed, self._has_anonymous_path = False, self._policy.has_anonymous_path
             self._retry_counters = {url: each for url, each in self._retry_counters.items() if each > counter}
-            self._rebuild_mask()
+            self._rebuild_masks()
 
     def set_cached_images(self, sizes: Mapping[str, int]) -> None:
         for byte_count in sizes.values():
             validate_count("byte_count", byte_count)
         with self._lock:
             self._sizes, self._cached_bytes = dict(sizes), sum(sizes.values())
-            self._rebuild_mask()
+            self._rebuild_photo_mask()
 
     def list_urls(self, *, is_metered: bool) -> list[str]:
         with self._lock:
@@ -188,15 +188,14 @@ class ImagePlanner:
     def _get_cached_keys(self) -> NDArray[np.uint32]:
         return np.fromiter(map(compute_image_key, self._sizes), np.uint32, len(self._sizes))
 
-    def _rebuild_mask(self) -> None:
-        mask = (
-            np.isin(self._candidates.get_column("image_key"), self._get_cached_keys())
-            if self._sizes
-            else None
-        )
-        image_keys, preview_keys = self._candidates.get_column("image_key"), self._previews.keys
-        self._preview_mask = np.isin(image_keys, preview_keys) if len(preview_keys) else None
-        self._set_photo_mask(mask)
+    def _rebuild_masks(self) -> None:
+        image_keys, preview_keys = self._candidates.get_column("image_key"), self._previews.sorted_keys
+        self._preview_mask = find_members(image_keys, preview_keys) if len(preview_keys) else None
+        self._rebuild_photo_mask()
+
+    def _rebuild_photo_mask(self) -> None:
+        image_keys, cached_keys = self._candidates.get_column("image_key"), np.sort(self._get_cached_keys())
+        self._set_photo_mask(find_members(image_keys, cached_keys) if len(cached_keys) else None)
 
     def _set_photo_mask(self, mask: MaskArray | None) -> None:
         """A photo beyond the library's leading slots came from a slate, which may be an earlier shopper's."""
@@ -235,5 +234,5 @@ class ImagePlanner:
             evicted.append(urls[index])
             self._cached_bytes -= self._sizes.pop(urls[index])
             self._postpone_url(urls[index])
-        self._rebuild_mask()
+        self._rebuild_photo_mask()
         return evicted

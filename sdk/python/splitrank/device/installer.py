@@ -13,6 +13,7 @@ from splitrank.device.cache_records import (
 from splitrank.device.options import DeviceOptions
 from splitrank.device.storage import Changes, StorageError
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT
+from splitrank.protocol.steps import Steps, run_steps
 
 GROWTH_PAUSE_INSTALL_COUNT = 30  # After a failed commit.
 
@@ -38,7 +39,7 @@ class Installer:
         count = min(count, self._options.max_library_item_count // BLOCK_SIZE, MAX_BLOCK_COUNT)
         return max(count, MIN_BLOCK_COUNT)
 
-    def install_cache(self, cache: Cache, commit: Callable[[Changes], None]) -> None:
+    def install_cache(self, cache: Cache, commit: Callable[[Changes], None]) -> Steps[None]:
         """Commit and activate `cache`, with fewer blocks if it does not fit: changes matter more than size.
 
         One failure may be transient, so blocks that are already held are given up only after a second.
@@ -50,7 +51,7 @@ class Installer:
             block_counts |= {held_count * 7 // 8, held_count // 2, 0}
         for block_count in sorted(block_counts, reverse=True):
             try:
-                return self._commit_cache(cache.limit_blocks(block_count), commit)
+                return (yield from self._commit_cache(cache.limit_blocks(block_count), commit))
             except StorageError as error:
                 self._remaining_pause_count = GROWTH_PAUSE_INSTALL_COUNT + 1
                 if block_count == min(block_counts):
@@ -64,18 +65,18 @@ class Installer:
         if self.cache.slate is None:
             return
         try:
-            self._commit_cache(self.cache, commit)
+            run_steps(self._commit_cache(self.cache, commit))
         except StorageError:
             commit(dict.fromkeys(PERSONALIZED_KEYS))
 
-    def _commit_cache(self, cache: Cache, commit: Callable[[Changes], None]) -> None:
+    def _commit_cache(self, cache: Cache, commit: Callable[[Changes], None]) -> Steps[None]:
         stored_cache = cache if self._options.stores_items else cache.remove_items()
-        changes, stored = encode_cache_changes(self._stored_cache, self._stored, stored_cache)
+        changes, stored = yield from encode_cache_changes(self._stored_cache, self._stored, stored_cache)
         if (fitting_count := stored.count_fitting_blocks(self._options.max_library_bytes)) < len(
             stored.blocks
         ):
             cache = cache.limit_blocks(fitting_count)
-            changes, stored = encode_cache_changes(self._stored_cache, self._stored, cache)
+            changes, stored = yield from encode_cache_changes(self._stored_cache, self._stored, cache)
         # The commit precedes activation: a version that has ranked once must survive a crash.
         commit(changes)
         self.cache = self._stored_cache = cache

@@ -23,6 +23,7 @@ from splitrank.protocol.items import (
 )
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.previews import compute_image_key
+from splitrank.protocol.steps import Steps
 from splitrank.protocol.tables import DERIVED_BUCKETS, MAX_RELATED_COUNT, NO_SLOT, ItemTable, move_unused_last
 
 # Every numeric column, with its value in an empty slot. `price_bucket` is that of the regular price.
@@ -42,6 +43,7 @@ EMPTY_SLOT["item_number"], EMPTY_SLOT["related_slots"] = NO_ITEM_NUMBER, NO_SLOT
 COLUMN_NAMES = EMPTY_SLOT.dtype.names or ()
 TEXT_NAMES = ("display", "price", "sale_price", "currency")
 
+_DISPLAYS_PER_STEP = 8
 _TEXT_LENGTHS = struct.Struct(f"<{BLOCK_SIZE}H")
 _EMPTY_TEXTS = bytes(_TEXT_LENGTHS.size)
 
@@ -98,11 +100,11 @@ class Library:
         columns = {**self.columns, "vector": np.zeros_like(self.columns["vector"])}
         return Library(columns, self.texts, self.dictionary)
 
-    def apply_updates(self, updates: Iterable[ItemTable]) -> "Library":
+    def apply_updates(self, updates: Iterable[ItemTable]) -> Steps["Library"]:
         editor = _Editor(self)
         for update in updates:
-            editor.apply_update(update)
-        return editor.build_library()
+            yield from editor.apply_update(update)
+        return (yield from editor.build_library())
 
 
 def create_library(dictionary: bytes = b"") -> Library:
@@ -129,7 +131,8 @@ class _Editor:
         self._texts: dict[str, dict[int, bytes]] = {name: {} for name in TEXT_NAMES}
         self._emptied_slots: list[NDArray[np.uint16]] = []
 
-    def apply_update(self, table: ItemTable) -> None:
+    def apply_update(self, table: ItemTable) -> Steps[None]:
+        yield
         assert table.slots is not None
         rows = np.flatnonzero(table.slots < self._library.slot_count)
         values: dict[str, NDArray[Any]] = {}
@@ -174,8 +177,12 @@ class _Editor:
                     buckets = {price: compute_price_bucket(price.decode()) for price in set(texts[name])}
                     values[f"{name}_bucket"] = np.array([buckets[price] for price in texts[name]])
         if table.displays is not None:
-            derived = np.array([self._derive_fields(display) for display in texts["display"]])
-            is_valid, values["identifier_code"], values["image_key"], *bucket_columns = derived.T
+            derived = []
+            for index, display in enumerate(texts["display"]):
+                if index % _DISPLAYS_PER_STEP == 0:
+                    yield
+                derived.append(self._derive_fields(display))
+            is_valid, values["identifier_code"], values["image_key"], *bucket_columns = np.array(derived).T
             if table.attributes is not None:
                 is_derived = (values["category"] == 0) & (values["department"] == DERIVED_BUCKETS[1])
                 for name, column in zip(("category", "department", "brand"), bucket_columns, strict=True):
@@ -185,7 +192,7 @@ class _Editor:
                 texts["display"][index] = b""
         self._set_rows(table.slots[rows], values, texts)
 
-    def build_library(self) -> Library:
+    def build_library(self) -> Steps[Library]:
         self._delete_related_slots()
         library, texts = self._library, {}
         for name, changes in self._texts.items():
@@ -196,6 +203,8 @@ class _Editor:
             for block_index, block_changes in changes_by_block.items():
                 if (encoded := _replace_texts(blocks[block_index], block_changes)) != blocks[block_index]:
                     blocks[block_index] = encoded
+                if len(block_changes) > _DISPLAYS_PER_STEP:
+                    yield
             texts[name] = tuple(blocks)
         if texts == library.texts and all(
             self._columns[name] is library.columns[name] for name in COLUMN_NAMES

@@ -3,13 +3,16 @@
 import base64
 import contextlib
 import logging
+from bisect import bisect_right
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.device.storage import Changes, Storage, StorageError
 from splitrank.protocol.framing import ProtocolError
-from splitrank.protocol.previews import MAX_INDEX_BYTES, decode_index, decode_pack
+from splitrank.protocol.previews import MAX_INDEX_BYTES, decode_index, read_pack_table
 
 _INDEX_PREFIX = "index "  # Then the URL. Every other record is a pack, under its name.
 
@@ -22,25 +25,55 @@ class PreviewFile(NamedTuple):
     max_bytes: int
 
 
+class _Pack(NamedTuple):
+    content: bytes
+    keys: NDArray[np.uint32]
+    offsets: NDArray[np.int64]
+
+
+class _ImageIndex:
+    """Immutable. The images stay in their packs, because splitting them would delay the first tile."""
+
+    def __init__(self, packs: Sequence[_Pack]) -> None:
+        keys = np.concatenate([np.zeros(0, np.uint64), *(pack.keys for pack in packs)])
+        entries = np.sort(keys << 32 | np.arange(len(keys), dtype=np.uint64))
+        self.keys: NDArray[np.uint32] = (entries >> 32).astype(np.uint32)  # Ascending.
+        self._key_view, self._numbers = self.keys.data, entries.astype(np.uint32).data
+        self._packs = packs
+        self._first_numbers = np.cumsum([0, *(len(pack.keys) for pack in packs)]).tolist()
+
+    def find_image(self, key: int) -> bytes:
+        """Return the image of the last pack that has `key`, or no bytes."""
+        index = bisect_right(self._key_view, key) - 1
+        if index < 0 or self._key_view[index] != key:
+            return b""
+        pack_index = bisect_right(self._first_numbers, self._numbers[index]) - 1
+        content, _, offsets = self._packs[pack_index]
+        index = self._numbers[index] - self._first_numbers[pack_index]
+        return content[offsets.item(index) : offsets.item(index + 1)]
+
+
 class PreviewCache:
     """One thread changes it. Its storage is not the device's, so that previews displace no other record."""
 
     def __init__(self, storage: Storage, max_bytes: int) -> None:
-        self.keys = np.zeros(0, np.uint32)
         self._storage = storage
         self._max_bytes = max_bytes
         self._index_url = ""
         self._listed_sizes: dict[str, int] = {}  # Of the index's first packs, as far as they fit.
-        self._packs: dict[str, tuple[int, dict[int, bytes]]] = {}  # Each one's size and previews.
-        self._previews: dict[int, bytes] = {}
+        self._packs: dict[str, _Pack] = {}
         with contextlib.suppress(StorageError):  # A commit then fails too, and is logged.
             for key, content in storage.load().items():
                 with contextlib.suppress(ProtocolError):
                     self._adopt_record(key, content)
         self._merge_packs()
 
+    @property
+    def sorted_keys(self) -> NDArray[np.uint32]:
+        return self._images.keys
+
     def get_preview(self, image_key: int) -> str:
-        preview = self._previews.get(image_key) if image_key else None
+        preview = self._images.find_image(image_key) if image_key else None
         return f"data:image/webp;base64,{base64.b64encode(preview).decode()}" if preview else ""
 
     def get_next_file(self, index_url: str) -> PreviewFile | None:
@@ -62,7 +95,7 @@ class PreviewCache:
         self._adopt_record(key, content)
         is_complete = self.get_next_file(self._index_url) is None
         for name in [name for name in self._packs if name not in self._listed_sizes][::-1]:
-            if is_complete or sum(size for size, _ in self._packs.values()) > self._max_bytes:
+            if is_complete or sum(len(pack.content) for pack in self._packs.values()) > self._max_bytes:
                 del self._packs[name]
                 deleted_keys.append(name)
         self._merge_packs()
@@ -74,13 +107,11 @@ class PreviewCache:
             count = np.cumsum([size for _, size in packs]).searchsorted(self._max_bytes, "right")
             self._index_url, self._listed_sizes = key.removeprefix(_INDEX_PREFIX), dict(packs[:count])
         else:
-            self._packs[key] = len(content), decode_pack(content)
+            self._packs[key] = _Pack(content, *read_pack_table(content))
 
     def _merge_packs(self) -> None:
-        previews: dict[int, bytes] = {}
-        for name in sorted(self._packs, key=self._listed_sizes.__contains__):
-            previews |= self._packs[name][1]
-        self._previews, self.keys = previews, np.fromiter(previews, np.uint32, len(previews))
+        names = sorted(self._packs, key=self._listed_sizes.__contains__)
+        self._images = _ImageIndex([self._packs[name] for name in names])
 
     def _save_records(self, changes: Changes) -> None:
         try:

@@ -18,8 +18,11 @@ from splitrank.device.scheduler import QUIET_PERIOD_SECONDS
 from splitrank.device.trainers import TimeLimitedTrainer, Trainer
 from splitrank.device.transport import Transport, TransportError
 from splitrank.protocol.messages import SYNC_PATH
+from splitrank.protocol.steps import Steps
 
 TRAINING_TIMEOUT_SECONDS = 0.8 * QUIET_PERIOD_SECONDS  # The rest is for randomizing and the commit.
+_SLICE_SECONDS = 0.002
+_GIL_RELEASE_SECONDS = 0.00002
 
 _logger = logging.getLogger(__name__)
 
@@ -44,6 +47,7 @@ class ClientRunner:
         self._timer: asyncio.Handle | None = None
         self._tasks: dict[Request, asyncio.Task[None]] = {}
         self._is_closed = False
+        self._running_install_count = 0
         self._idle_waiter: asyncio.Future[None] | None = None
         client.on_change = self._handle_change
         self._handle_change()
@@ -81,6 +85,8 @@ class ClientRunner:
             self._timer = self._loop.call_soon(self._poll)
 
     def _poll(self) -> None:
+        if self._running_install_count:  # Its request must neither time out nor be repeated.
+            return
         client = self._client
         while request := client.poll_request():
             self._cancel_tasks()
@@ -114,19 +120,43 @@ class ClientRunner:
                 return False
         return True
 
+    async def _run_steps(self, steps: Steps[None]) -> None:
+        """Let the loop's other tasks run after each slice of a long install."""
+        clock = self._client.clock
+        start_time = clock.get_monotonic_time()
+        self._running_install_count += 1
+        try:
+            for _ in steps:
+                if clock.get_monotonic_time() - start_time > _SLICE_SECONDS * clock.time_scale:
+                    await asyncio.sleep(0)
+                    if self._is_closed:
+                        raise TransportError("the runner was closed during an install")
+                    start_time = clock.get_monotonic_time()
+        finally:
+            self._running_install_count -= 1
+            self._handle_change()
+
     async def _send(self, request: Request) -> None:
         try:
             if not await self._update_network(request):
                 return
             response = await self._transport.send(request, lambda: self._client.handle_progress(request))
             del self._tasks[request]
-            self._client.handle_response(request, response)
+            await self._run_steps(self._client.handle_response_in_steps(request, response))
         except Exception as error:  # A request that stayed in flight would block all later ones.
             if not isinstance(error, TransportError):
                 _logger.exception("unexpected error in a request to %s", request.path)
             self._tasks.pop(request, None)
             self._client.handle_failure(request, cause=str(error))
             self._handle_change()
+
+
+class _ThreadClientRunner(ClientRunner):
+    async def _run_steps(self, steps: Steps[None]) -> None:
+        """Release the GIL after each step. The app's thread would otherwise wait 5 ms at many NumPy calls."""
+        for _ in steps:
+            if self._client.scheduler.is_in_session:
+                time.sleep(_GIL_RELEASE_SECONDS)
 
 
 class BackgroundRunner:
@@ -171,7 +201,7 @@ class BackgroundRunner:
             await download_previews(self._device, self._tls_context)
 
     async def _run(self, transport: Transport) -> None:
-        with contextlib.closing(ClientRunner(self._device.client, transport)) as runner:
+        with contextlib.closing(_ThreadClientRunner(self._device.client, transport)) as runner:
             preview_task = asyncio.create_task(self._download_previews())
             await self._stop_event.wait()
             preview_task.cancel()

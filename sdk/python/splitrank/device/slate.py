@@ -10,6 +10,7 @@ from splitrank.device.block_records import BLOCK_PARTS, decode_library, encode_p
 from splitrank.device.library import Library, create_library
 from splitrank.protocol.framing import Message, decode_frame, encode_frame
 from splitrank.protocol.messages import BLOCK_SIZE
+from splitrank.protocol.steps import run_steps
 from splitrank.protocol.tables import NO_SLOT, ItemTable
 
 _MAX_SERVER_SCORE = 510
@@ -61,7 +62,7 @@ def create_slate(
     return Slate(
         np.concatenate(slots),
         np.concatenate(scores),
-        inline_items.apply_updates(inline_tables),
+        run_steps(inline_items.apply_updates(inline_tables)),
         promoted_items.slot_count,
     )
 

@@ -13,6 +13,11 @@ def has_true_element(mask: MaskArray) -> bool:
     return len(mask) > 0 and mask.item(mask.argmax())
 
 
+def find_members(values: NDArray[np.integer], sorted_values: NDArray[np.integer]) -> MaskArray:
+    """Equal to `np.isin`, and several times as fast. `sorted_values` must not be empty."""
+    return np.asarray(sorted_values.take(sorted_values.searchsorted(values), mode="clip") == values)
+
+
 def count_earlier_occurrences(values: NDArray[np.integer]) -> IndexArray:
     """Return, for each element, how many earlier elements are equal to it."""
     order = values.argsort(kind="stable")

@@ -13,6 +13,8 @@ from collections.abc import Mapping
 from typing import Annotated, Literal
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.protocol.framing import ProtocolError
 
@@ -46,13 +48,19 @@ def encode_pack(previews: Mapping[int, bytes]) -> bytes:
     return head + b"".join(previews.values())
 
 
-def decode_pack(content: bytes) -> dict[int, bytes]:
+def read_pack_table(content: bytes) -> tuple[NDArray[np.uint32], NDArray[np.int64]]:
+    """Return the keys, and the offsets in `content` of each image's start and of the last one's end."""
     count = int.from_bytes(content[:4], "little")
     if len(content) < 4 + 8 * count:
         raise ProtocolError(f"a pack of {count} previews is truncated at {len(content)} bytes")
-    numbers, images = struct.unpack_from(f"<{2 * count}I", content, 4), content[4 + 8 * count :]
-    offsets = [0, *numbers[count:]]
-    if offsets != sorted(offsets) or offsets[-1] != len(images):
+    keys, ends = np.frombuffer(content, "<u4", 2 * count, 4).reshape(2, count)
+    offsets = 4 + 8 * count + np.append(0, ends)
+    if (offsets[1:] < offsets[:-1]).any() or offsets[-1] != len(content):
         raise ProtocolError("the offsets of a preview pack must ascend to the length of its images")
-    previews = (images[start:end] for start, end in itertools.pairwise(offsets))
-    return dict(zip(numbers[:count], previews, strict=True))
+    return keys, offsets
+
+
+def decode_pack(content: bytes) -> dict[int, bytes]:
+    keys, offsets = read_pack_table(content)
+    previews = (content[start:end] for start, end in itertools.pairwise(offsets.tolist()))
+    return dict(zip(keys.tolist(), previews, strict=True))

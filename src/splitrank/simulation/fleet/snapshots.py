@@ -23,6 +23,7 @@ from splitrank.device.transport import Transport, create_tls_context
 from splitrank.environment import get_random, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import MAX_BLOCK_COUNT
+from splitrank.protocol.steps import Steps, run_steps
 from splitrank.runtime.secrets import load_token_keys
 from splitrank.runtime.tokens import issue_token
 from splitrank.simulation.checker.records import LibrarySnapshot
@@ -39,7 +40,7 @@ _PARTIAL_SNAPSHOT_STRIDE = 4  # In syncs.
 def create_light_state(cache: Cache) -> tuple[Cache, dict[str, bytes]]:
     """Return the cache of a light client with the same cursor and model, and its records."""
     cache = cache.remove_items()
-    changes, _ = encode_cache_changes(Cache(), StateRecord(), cache)
+    changes, _ = run_steps(encode_cache_changes(Cache(), StateRecord(), cache))
     return cache, {key: value for key, value in changes.items() if value is not None}
 
 
@@ -82,9 +83,9 @@ class LibraryDownloader(ProtocolClient):
     def get_max_block_count(self) -> int:
         return self._installer.get_max_block_count()
 
-    def handle_response(self, request: Request, response: Response) -> None:
+    def handle_response_in_steps(self, request: Request, response: Response) -> Steps[None]:
         cache = self.cache
-        super().handle_response(request, response)
+        yield from super().handle_response_in_steps(request, response)
         if self.cache is not cache:
             self.installed_responses.append(response.body)
 
