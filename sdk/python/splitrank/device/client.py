@@ -446,6 +446,7 @@ class ProtocolClient:
         message = body.response
         if len(message.outcomes) != len(sent.receipts):
             raise ProtocolError(f"expected {len(sent.receipts)} outcomes, got {len(message.outcomes)}")
+        yield
         cache = yield from apply_sync_response_in_steps(
             self.cache,
             body,
