@@ -40,15 +40,17 @@ def test_pair_weights_match_a_direct_computation(rows):
 
 
 def test_a_frequent_word_relates_only_nearby_titles():
-    pairs = compare_titles(["lamp", "vase"] * 2000, np.zeros(4000, np.uint8), np.ones(4000), 200)
+    pairs = compare_titles([("lamp", "vase")[index % 2] for index in range(4000)], np.ones(4000), 200)
     assert np.bincount(pairs.sources).tolist() == [124] * 4000
     assert not ((pairs.sources - pairs.targets) % 2).any()
 
 
-def test_of_equal_titles_the_nearest_price_is_related_first():
-    prices = np.array([80, 0, 85, 81, 80], np.uint8)
-    pairs = compare_titles(["lamp"] * 4 + ["vase"], prices, np.ones(5), 8)
-    assert pairs.targets[pairs.sources == 0].tolist() == [3, 2, 1]
+def test_of_equal_titles_the_nearest_price_is_first_but_a_sale_changes_no_row():
+    lamps = [CatalogItem(price, "Lamp", price=price) for price in ("20", "90", "30", "22")]
+    catalog = LocalCatalog([*lamps, CatalogItem("vase", "Vase")])
+    assert list_related_ids(catalog.view, "20") == ["22", "30", "90"]
+    catalog.apply_changes([CatalogItem("20", "Lamp", price="90")])
+    assert relate_items(catalog.view, 3) == {} != relate_items(catalog.view, 3, is_exact=True)
 
 
 def test_titles_relate_items_until_views_and_orders_outweigh_them():

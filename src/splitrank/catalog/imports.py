@@ -120,11 +120,11 @@ class Importer:
         return differences.create_result((await self._planner.relate_items()).revision)
 
     async def import_sequences(self, source: Source, rows: Sequences) -> RelationCounts:
-        """A first import admits its popular items to the libraries at once, later ones gradually."""
+        """A first import changes the libraries and related items at once, later ones gradually."""
         is_first = not (await self._rebuilder.load_view())[1].get_max_revision(HELD_OUT + source)
         counts = await self._import_relations(partial(index_sequences, source, rows))
         await self._planner.plan_libraries(MAX_SLOT_COUNT * is_first)
-        await self._planner.relate_items()
+        await self._planner.relate_items(is_exact=is_first)
         return counts
 
     async def import_related_items(self, related_items: RelatedItems | None) -> RelationCounts:

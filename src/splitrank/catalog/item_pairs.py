@@ -11,15 +11,13 @@ from numpy.typing import NDArray
 from scipy import sparse
 
 from splitrank.catalog.encoder import tokenize_text
-from splitrank.model.arrays import IndexArray, MaskArray, count_earlier_occurrences, create_triangular_kernel
-from splitrank.protocol.items import PRICE_BUCKETS_PER_DOUBLING
+from splitrank.model.arrays import IndexArray, MaskArray, count_earlier_occurrences
 
 MAX_DISTANCE = 8
 _PSEUDO_COUNT = 20  # Keeps two items with one common sequence each from looking identical.
 _TARGET_EXPONENT = 0.35  # Below the cosine's 0.5, which favours popular items.
 _MAX_WORD_GROUP_SIZE = 128
 _MIN_TITLE_SIMILARITY = 0.2
-_PRICE_FACTORS = (1 + create_triangular_kernel(PRICE_BUCKETS_PER_DOUBLING)) / 1.75  # About 1 for a best pair.
 _BATCH_ENTRY_COUNT = 20_000
 
 
@@ -93,13 +91,8 @@ def count_pairs(sequences: IndexArray, items: IndexArray, is_held: MaskArray, ma
     return join_pairs(parts)
 
 
-def compare_titles(
-    titles: Sequence[str],
-    price_buckets: NDArray[np.uint8],
-    target_factors: NDArray[np.floating],
-    max_count: int,
-) -> Pairs:
-    """Return each title's best pairs, by the cosine of TF-IDF vectors times a price and a target factor.
+def compare_titles(titles: Sequence[str], target_factors: NDArray[np.floating], max_count: int) -> Pairs:
+    """Return each title's best pairs, whose weight is the cosine of TF-IDF vectors times the target's factor.
 
     A frequent word counts only within groups of consecutive titles that have it, so `titles` should be
     sorted with similar items together.
@@ -124,7 +117,6 @@ def compare_titles(
         similarities.data[similarities.data < _MIN_TITLE_SIMILARITY] = 0
         similarities.eliminate_zeros()
         sources, targets, cosines = _list_pairs(similarities, batch.start)
-        factors = _PRICE_FACTORS[price_buckets[sources], price_buckets[targets]] * target_factors[targets]
-        pairs = Pairs(sources, targets, cosines * factors).select_pairs(sources != targets)
+        pairs = Pairs(sources, targets, cosines * target_factors[targets]).select_pairs(sources != targets)
         parts.append(pairs.select_best(pairs.weights, max_count))
     return join_pairs(parts)

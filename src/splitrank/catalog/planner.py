@@ -47,10 +47,10 @@ class Planner:
             lambda view, revision: plan_libraries(view, revision, swap_count, None, stock_revision)
         )
 
-    async def relate_items(self) -> CatalogHead:
+    async def relate_items(self, *, is_exact: bool = False) -> CatalogHead:
         """See `related_items.relate_items`."""
         base_head, base_view = await self._rebuilder.load_view()
-        segment = await asyncio.to_thread(relate_items, base_view, PENDING_REVISION)
+        segment = await asyncio.to_thread(relate_items, base_view, PENDING_REVISION, is_exact=is_exact)
         if segment:
             await wait_for_space(self._store, estimate_size(segment))
         return await self._append_segment(base_head, base_view, segment, (PAIRS,))

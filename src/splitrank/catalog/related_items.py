@@ -13,19 +13,22 @@ from splitrank.catalog.held_out import Source
 from splitrank.catalog.item_pairs import Pairs, compare_titles, join_pairs, score_pairs, sum_pairs
 from splitrank.catalog.segments import Segment, Table, assign_revision, create_table, merge_tables
 from splitrank.catalog.view import ITEMS, PAIRS, RELATED, RELATED_DTYPE, SINGLE_KEY, CatalogView, ItemNumbers
-from splitrank.model.arrays import IndexArray, MaskArray, count_earlier_occurrences
+from splitrank.model.arrays import IndexArray, MaskArray, count_earlier_occurrences, create_triangular_kernel
 from splitrank.protocol.displays import decode_display
-from splitrank.protocol.items import POPULARITY_PER_DOUBLING
+from splitrank.protocol.items import POPULARITY_PER_DOUBLING, PRICE_BUCKETS_PER_DOUBLING
 from splitrank.protocol.tables import MAX_RELATED_COUNT
 
 MAX_PAIR_COUNT = 16  # For each item and source.
 _MAX_STORED_ITEM_COUNT = 1 << 18  # For each source: those in the most sequences.
 _WEIGHT_UNIT = 1 / 8
 _TITLE_WEIGHT = 0.1  # One sequence of two otherwise unseen items scores 0.075.
+_TITLE_PAIR_COUNT = 32
 _TITLE_POPULARITY_EXPONENT = 0.05
+_PRICE_FACTORS = (1 + create_triangular_kernel(PRICE_BUCKETS_PER_DOUBLING)) / 1.75  # About 1 for a best pair.
 _PRIOR_TITLE_WEIGHT = 20  # Titles count in full until pairs show otherwise.
 _TITLE_SAMPLE_SIZE = 32
 _ABSENT_TARGET_FACTOR = 1e-3
+_MIN_KEPT_SCORE_FRACTION = 0.5
 _COUNT_DTYPE = np.dtype([("sequence_count", "<u4")])
 _PAIR_DTYPE = np.dtype(
     [*_COUNT_DTYPE.descr, ("references", "<u4", (MAX_PAIR_COUNT,)), ("weights", "<u4", (MAX_PAIR_COUNT,))]
@@ -84,8 +87,11 @@ def index_pairs(
     return {PAIRS + source: replace_rows(view, PAIRS + source, item_numbers[indexes], rows)}
 
 
-def relate_items(view: CatalogView, revision: int) -> Segment:
-    """Return the rows of RELATED that have changed by half, since every device downloads each of them."""
+def relate_items(view: CatalogView, revision: int, *, is_exact: bool = False) -> Segment:
+    """Return the changed rows of RELATED.
+
+    Every device downloads them, so without `is_exact`, a row stays while it has over half of the best score.
+    """
     segment = assign_revision(_migrate_order_rows(view), revision)
     view = CatalogView([*view.segments, segment])
     item_numbers = view.list_item_numbers()
@@ -100,16 +106,20 @@ def relate_items(view: CatalogView, revision: int) -> Segment:
         parts.append(title_pairs._replace(weights=gain * title_pairs.weights))
     pairs = sum_pairs(join_pairs(parts), len(item_numbers))
     factors = np.where(is_held[pairs.sources] & ~is_held[pairs.targets], _ABSENT_TARGET_FACTOR, 1)
-    pairs = pairs.select_best(pairs.weights * factors, MAX_RELATED_COUNT)
-    indexes = np.unique(pairs.sources)
+    pairs = pairs._replace(weights=pairs.weights * factors)
+    best = pairs.select_best(pairs.weights, MAX_RELATED_COUNT)
+    indexes = np.unique(best.sources)
     rows = np.zeros(len(indexes), RELATED_DTYPE)
-    rows["is_set"], rows["references"][_locate_cells(indexes, pairs)] = True, item_numbers[pairs.targets] + 1
+    rows["is_set"], rows["references"][_locate_cells(indexes, best)] = True, item_numbers[best.targets] + 1
     table = replace_rows(view, RELATED, item_numbers[indexes], rows)
-    old = view.get_chain(RELATED).get_rows(table.keys, RELATED_DTYPE)["references"]
-    new = table.columns["references"]
-    common_counts = sum((old == column[:, None]).any(axis=1) & (column > 0) for column in new.T)
-    is_changed = 2 * common_counts <= np.maximum(np.count_nonzero(old, 1), np.count_nonzero(new, 1))
-    return segment | assign_revision({RELATED: table.select_rows(is_changed)}, revision)
+    if not is_exact:
+        old_rows = view.get_chain(RELATED).get_rows(item_numbers[indexes], RELATED_DTYPE)["references"]
+        row_indexes, references = indexes.searchsorted(pairs.sources), item_numbers[pairs.targets] + 1
+        is_old = sum(column[row_indexes] == references for column in old_rows.T)
+        best_scores = np.bincount(indexes.searchsorted(best.sources), best.weights)
+        is_kept = np.bincount(row_indexes, pairs.weights * is_old) > _MIN_KEPT_SCORE_FRACTION * best_scores
+        table = table.select_rows(~np.isin(table.keys, item_numbers[indexes[is_kept]]))
+    return segment | assign_revision({RELATED: table}, revision)
 
 
 def _migrate_order_rows(view: CatalogView) -> Segment:
@@ -196,6 +206,7 @@ def _score_titles(view: CatalogView, item_numbers: ItemNumbers, is_held: MaskArr
     records = view.get_records(item_numbers[indexes])
     doublings = records["popularity"] / POPULARITY_PER_DOUBLING
     factors = _TITLE_WEIGHT * 2 ** (_TITLE_POPULARITY_EXPONENT * (doublings - np.median(doublings)))
-    titles = [title for _, title, _ in entries]
-    sources, targets, weights = compare_titles(titles, records["price_bucket"], factors, MAX_PAIR_COUNT)
+    sources, targets, weights = compare_titles([title for _, title, _ in entries], factors, _TITLE_PAIR_COUNT)
+    # Prices apply only after this selection, so that a sale removes no pair.
+    weights *= _PRICE_FACTORS[records["price_bucket"][sources], records["price_bucket"][targets]]
     return Pairs(indexes[sources], indexes[targets], weights)
