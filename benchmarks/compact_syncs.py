@@ -2,7 +2,8 @@
 
 Usage: python -m benchmarks.compact_syncs [--items N]
 
-It times CandidateIndex alone, including its encodings, without tokens and transports.
+It times CandidateIndex alone, including its encodings, without tokens and transports. The shop has a view
+log, and orders follow Zipf's law.
 """
 
 import argparse
@@ -15,6 +16,7 @@ from benchmarks.download_bytes import Shop
 from fixtures.catalog import DATAGRAM_LIMIT, create_claims
 from splitrank.candidates.replica import ADOPTION_INTERVAL_SECONDS
 from splitrank.protocol.messages import MAX_PACK_BYTES, SyncRequest
+from splitrank.protocol.tokens import TokenClaims
 
 _HISTORY_SECONDS, _REVISION_SECONDS, _MEAN_ABSENCE_SECONDS = 86400, 30, 4.8 * 3600
 _SESSIONS_PER_SECOND = 800  # Of 200,000 scrolling devices.
@@ -23,17 +25,18 @@ _SESSIONS_PER_SECOND = 800  # Of 200,000 scrolling devices.
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--items", type=int, default=1_000_000)
-    shop, generator, revisions = Shop(parser.parse_args().items, 2, False), np.random.default_rng(1), []
+    shop, generator, revisions = Shop(parser.parse_args().items, 2, True), np.random.default_rng(1), []
     catalog, inventory = shop.catalog, shop.synthetic.inventory
     for seconds in range(0, _HISTORY_SECONDS, _REVISION_SECONDS):
         shop.advance_clock(seconds)
         revisions.append(catalog.revision)
-    best_sellers = list(map(inventory.get_item_id, inventory.popularity_order[:2000].tolist()))
     session_count = int(_SESSIONS_PER_SECOND * ADOPTION_INTERVAL_SECONDS)
-    all_claims = [
-        create_claims(str(index), orders=generator.choice(best_sellers, index % 4))
-        for index in range(session_count)
-    ]
+
+    def draw_claims(index: int) -> TokenClaims:
+        ranks = (inventory.listed_count ** generator.random(index % 4)).astype(int)
+        orders = map(inventory.get_item_id, inventory.popularity_order[ranks - 1].tolist())
+        return create_claims(str(index), orders=orders)
+
     model, seconds_by_kind, bytes_by_kind = shop.get_model(), Counter[str](), Counter[str]()
     for round_index in range(-2, round_count := 10):
         shop.advance_clock(shop.time + ADOPTION_INTERVAL_SECONDS)
@@ -53,6 +56,7 @@ def main() -> None:
                 )
                 for age in ages
             ]
+            all_claims = list(map(draw_claims, range(session_count)))
             index, start_time, byte_count = catalog.get_index(), time.process_time(), 0
             for request, claims in zip(requests, all_claims, strict=True):
                 inputs = request, claims, model, b"", int(shop.time), catalog.pack_lister, DATAGRAM_LIMIT

@@ -28,8 +28,8 @@ MAX_COMPACT_BYTES = 64_000  # Over HTTPS. A slow link completes a response in se
 CURSOR_BYTES = 100  # The most that the frame, the cursor's fields and the prefix of the rows take.
 _MAX_BACKLOG_BYTES = 128_000  # Details that cost a gateway less in syncs than on a connection of their own.
 # Up to this rate, a worker lists a pack at once, or shortens the interval of a device with a backlog.
-_EARLY_REQUESTS_PER_SECOND = 5.0
-_EARLY_BURST_SECONDS = 20.0
+_EARLY_REQUESTS_PER_SECOND = 1.0
+_EARLY_BURST_SECONDS = 100.0
 # Otherwise a device gets each kind of pack at one of this many syncs.
 _SPREAD_SYNC_COUNTS = {PackKind.BLOCKS: 18, PackKind.VECTORS: 18, PackKind.DETAILS: 4}
 _HIDDEN_INTERVAL_MS = 1000

@@ -257,18 +257,16 @@ class CandidateIndex:
         sent, directory_code = decode_continuation(request.continuation), zlib.crc32(gateways_field)
         if not sent or sent.directory_code != directory_code:
             other_fields += gateways_field
-        update = LibraryUpdate(
-            region.library,
-            request,
-            sent if request.library_id == region.library_id else None,
-            request.feature_space == self.feature_space,
-        )
+        has_library = request.library_id == region.library_id
+        has_space = request.feature_space == self.feature_space
+        update = LibraryUpdate(region.library, request, sent if has_library else None, has_space)
         ordered_items = self.state.orders.find_items(claims.order_keys) if claims.order_keys else ()
         fields = other_fields + b"".join(
             self._list_fields(request, claims, model, region, update.kept_count, ordered_items, variant)
         )
         free_bytes = max_bytes - len(fields)
-        update.add_first_blocks(free_bytes - _MIN_SLATE_BYTES - CURSOR_BYTES)
+        # All devices change the space within a minute, so that response has only the vectors of a slate.
+        update.add_first_blocks(free_bytes - _MIN_SLATE_BYTES - CURSOR_BYTES if has_space else 0)
         for frame in update.frames:
             free_bytes -= len(frame)
         if free_bytes > MAX_COMPACT_BYTES:
