@@ -1,23 +1,47 @@
+import random
 from collections import Counter
 from itertools import islice
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from fixtures.catalog import CompactClient, IndexClient, create_item, create_items, create_model
+from fixtures.catalog import (
+    CompactClient,
+    IndexClient,
+    create_claims,
+    create_item,
+    create_items,
+    create_model,
+)
 from fixtures.datasets import get_dataset_path
+from fixtures.libraries import change_catalog_and_client
 from splitrank.candidates.encoding_budget import EncodingBudget
+from splitrank.candidates.index import CandidateIndex
 from splitrank.candidates.local import LocalCatalog
+from splitrank.candidates.slates import RELATED_SCORE
 from splitrank.catalog.indexing import get_display_fields
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.model.weights import CATEGORY_BIAS_COUNT, FEATURE_COUNT, create_initial_weights
+from splitrank.protocol.framing import read_frame
 from splitrank.protocol.items import compute_bucket
+from splitrank.protocol.sync_body import decode_sync_head
 
 
 def list_slates(catalog, count, **options):
     client = IndexClient(**options)
     return [client.sync(catalog.get_index()) and client.get_slate() for _ in range(count)]
+
+
+def list_related_frames(body):
+    scores, frames, offset = decode_sync_head(body).response.group_scores, [], 0
+    while offset < len(body):
+        frame, offset = read_frame(body, offset)
+        frames.append(frame)
+    return [
+        each for each, score in zip(frames[-len(scores) :], scores, strict=True) if score == RELATED_SCORE
+    ]
 
 
 def count_categories(slates):
@@ -81,6 +105,27 @@ def test_gateway_without_encoding_budget_omits_no_group(is_compact, monkeypatch)
         client.sync_catalog(catalog, max_bytes=1 << 20) if is_compact else client.sync(catalog.get_index())
         slates.append(client.get_slate())
     assert slates[0] == slates[1] and {"item-999", "item-400"} <= slates[1].keys()
+
+
+@pytest.mark.slow
+def test_cached_related_groups_equal_those_of_a_new_gateway_after_any_changes():
+    rng, item_ids = random.Random(0), [f"item-{index}" for index in range(1900)]
+    related_items = {item_id: rng.sample(item_ids, 8) for item_id in item_ids[:30]}
+    catalog = LocalCatalog(create_items(1900), related_items=related_items, slot_count=1024)
+    spaces, client, frame_count = [catalog.feature_space], IndexClient(), 0
+    all_claims = [create_claims(region="DE", orders=item_ids[start : start + 3]) for start in range(0, 30, 3)]
+    for _ in range(40):
+        change_catalog_and_client(rng, catalog, spaces, [client])
+        catalog.plan_libraries()
+        client.sync(index := catalog.get_index(spaces[-1]))
+        new_index = CandidateIndex(spaces[-1], index.state, EncodingBudget(), ())
+        request = replace(client.create_request(), library_id=index.state.catalog_id + b"DE")
+        for claims in all_claims:
+            inputs = request, claims, create_model(spaces[-1]), b"", 60 * catalog.revision, 0
+            frames, expected = (list_related_frames(each.answer_sync(*inputs)) for each in (index, new_index))
+            assert frames == expected
+            frame_count += len(frames)
+    assert frame_count > 1000
 
 
 def test_cached_inline_item_follows_changes():

@@ -80,6 +80,7 @@ class Plan:
         self.item_numbers, self.revisions = item_numbers, revisions
         self.block_count = -(-len(item_numbers) // BLOCK_SIZE)
         self.first_revision = int(revisions.min()) if len(revisions) else 0
+        self.last_revision = int(revisions.max(initial=0))
         # By item number. Tables are searched several times faster in this order.
         self.sorted_slots = np.argsort(item_numbers).astype(np.uint16)
         self.shared_overlays: dict[object, list[Any]] = {}  # See `share_encoding`.
@@ -93,6 +94,12 @@ class Plan:
         indexes = self._sorted_numbers.searchsorted(item_numbers)
         is_found = self._sorted_numbers.take(indexes, mode="clip") == item_numbers
         return np.where(is_found, self.sorted_slots.take(indexes, mode="clip"), NO_SLOT)
+
+    def list_moved_items(self, old: "Plan") -> ItemNumbers:
+        """Return the items whose slot differs from that in `old`, or that only one of the plans has."""
+        numbers, old_numbers = self.item_numbers, old.item_numbers
+        kept_slots = np.flatnonzero(numbers[: len(old_numbers)] == old_numbers[: len(numbers)])
+        return np.concatenate([np.delete(numbers, kept_slots), np.delete(old_numbers, kept_slots)])
 
     def find_slot(self, item_number: int) -> int:
         numbers = self._number_buffer

@@ -7,6 +7,7 @@ else. A sync encodes the groups that are not cached, so their items are read as 
 from array import array
 from bisect import bisect_right
 from collections.abc import Callable, Collection, Sequence
+from dataclasses import replace
 from functools import lru_cache
 from itertools import zip_longest
 from typing import NamedTuple
@@ -27,9 +28,9 @@ from splitrank.model.arrays import IndexArray
 from splitrank.protocol.compression import deflate
 from splitrank.protocol.integers import encode_short_slot_list, encode_slot_list
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
-from splitrank.protocol.rows import RowItem, encode_item, join_items
+from splitrank.protocol.rows import decode_items, encode_item
 from splitrank.protocol.sync_body import ZERO_OFFSET
-from splitrank.protocol.tables import ItemTable, encode_table
+from splitrank.protocol.tables import encode_table
 from splitrank.protocol.wire import MESSAGE_CLASSES
 
 # Group scores, on the scale of popularity. A page has 0.
@@ -96,7 +97,8 @@ class SlateBuilder:
         self._pages: dict[tuple[int, int], tuple[_Group, IndexArray]] = {}
         self._checked_pages: dict[tuple[int, int], _Group] = {}  # Those known to be full at this revision.
         self._groups: dict[_GroupKey, _Group] = {}
-        self._group_keys: dict[int, list[_GroupKey]] = {}  # By the number of an item that is not a reference.
+        self._group_keys: dict[int, list[_GroupKey]] = {}  # By the number of an item that they depend on.
+        self._inline_items: dict[int, bytes] = {}  # By item number. Empty for an unavailable one.
         self._encoded_group_count = 0
         self._categories = library.last_step.categories
         self._category_groups: dict[int, list[_Group]] = {}  # By `category << 8 | held_count`.
@@ -114,14 +116,13 @@ class SlateBuilder:
             self._page_sets, self._pages = pages, {}
         if self._library.last_step.categories is not self._categories:
             self._categories, self._category_groups = self._library.last_step.categories, {}
-        if (
-            encoder.plan is not old.plan
-            or encoder.feature_space != old.feature_space
-            or len(changed_items) > _MAX_TRACKED_CHANGE_COUNT
-        ):
+        if encoder.plan is not old.plan:
+            changed_items = np.append(changed_items, encoder.plan.list_moved_items(old.plan))
+        if encoder.feature_space != old.feature_space or len(changed_items) > _MAX_TRACKED_CHANGE_COUNT:
             self._discard_groups()
         elif self._group_keys:
             for item_number in self._group_keys.keys() & changed_items.tolist():
+                self._inline_items.pop(item_number, None)
                 for key in self._group_keys.pop(item_number):
                     self._groups.pop(key, None)
 
@@ -135,7 +136,7 @@ class SlateBuilder:
         self._new_group_threshold = int(2**32 * mean_count / max(self._new_group_size, 1))
 
     def _discard_groups(self) -> None:
-        self._groups, self._group_keys, self._encoded_group_count = {}, {}, 0
+        self._groups, self._group_keys, self._inline_items, self._encoded_group_count = {}, {}, {}, 0
 
     def warm_caches(self) -> None:
         """Encode the pages and the category groups, for each size of library."""
@@ -238,16 +239,19 @@ class SlateBuilder:
         self._encoded_group_count += 1
         (list_items, argument, held_count), encoder = key, self._encoder
         score, max_inline_count = _GROUP_KINDS[list_items]
-        slots, items = array("H"), list[RowItem]()
+        slots, items = array("H"), list[bytes]()
         if list_items is SlateBuilder._list_related_items:
             self._group_keys.setdefault(argument, []).append(key)
         for item_number in list_items(self, argument):
             if (slot := encoder.plan.find_slot(item_number)) < held_count * BLOCK_SIZE:
                 slots.append(slot)  # The device knows whether it is available.
             elif len(items) < max_inline_count:
-                self._group_keys.setdefault(item_number, []).append(key)
-                if item := encoder.read_inline_item(item_number, self._omits_buckets):
+                if (item := self._inline_items.get(item_number)) is None:
+                    row = encoder.read_inline_item(item_number, self._omits_buckets)
+                    item = self._inline_items[item_number] = encode_item(row) if row else b""
+                if item:
                     items.append(item)
+            self._group_keys.setdefault(item_number, []).append(key)
         group = self._encode_references(slots.tobytes(), b"", score) if slots else _EMPTY_GROUP
         while items:
             content, scores = self._encode_items(items, score)
@@ -269,10 +273,11 @@ class SlateBuilder:
         )
         return _Group(encode_references(slots, popularities), bytes([score]))
 
-    def _encode_items(self, items: list[RowItem], score: int) -> _Group:
-        columns = join_items(items)
-        columns.update(feature_space=self._encoder.feature_space, scores=columns["priors"]["popularity"])
-        return _Group(encode_table(ItemTable(row_count=len(items), **columns)), bytes([score]))
+    def _encode_items(self, items: list[bytes], score: int) -> _Group:
+        table = decode_items(b"".join(items), len(items))
+        assert table.priors is not None
+        table = replace(table, feature_space=self._encoder.feature_space, scores=table.priors["popularity"])
+        return _Group(encode_table(table), bytes([score]))
 
     def _list_explored_items(self, turn: int) -> list[int]:
         return _sample_range(0, self._counts.first_new_item_number, turn, EXPLORATION_GROUP_SIZE)
@@ -308,6 +313,8 @@ class CompactSlateBuilder(SlateBuilder):
 
     def get_supplement(self, step: int, block_count: int, detail_revision: int) -> bytes:
         """Return a group that replaces the slots of the last `build_slate` that may still be empty."""
+        if detail_revision >= self._encoder.plan.last_revision:
+            return b""
         held_count, _, pages = self._page_selections[block_count]
         key, revisions = (held_count, step % len(pages)), self._encoder.plan.revisions
         if key not in self._assignments:
@@ -333,8 +340,8 @@ class CompactSlateBuilder(SlateBuilder):
     def _encode_references(self, slots: bytes, popularities: bytes, score: int) -> _Group:
         return _encode_compact_references(slots, score)
 
-    def _encode_items(self, items: list[RowItem], score: int) -> _Group:
-        return _create_compact_group(score=score, items=b"".join(map(encode_item, items)))
+    def _encode_items(self, items: list[bytes], score: int) -> _Group:
+        return _create_compact_group(score=score, items=b"".join(items))
 
 
 def _create_compact_group(**fields: object) -> _Group:

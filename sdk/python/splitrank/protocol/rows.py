@@ -181,7 +181,7 @@ def _join_related(rows: Sequence[bytes]) -> Any:
     return np.frombuffer(b"".join(padded_rows), "<u2").reshape(-1, MAX_RELATED_COUNT)
 
 
-def join_items(items: Sequence[RowItem]) -> dict[str, Any]:
+def _join_items(items: Sequence[RowItem]) -> dict[str, Any]:
     """Return the columns of an ItemTable, without those that have only defaults."""
     numbers, buckets, priors, vectors, *texts, periods, displays, related, flags = zip(*items, strict=True)
     attributes = [(number, *each) for number, each in zip(numbers, buckets, strict=True)]
@@ -205,7 +205,7 @@ def decode_items(content: bytes, max_count: int) -> ItemTable:
         if len(items) == max_count:
             raise ProtocolError(f"a slate has more than {max_count} inline items")
         items.append(reader.read_item(is_available=True))
-    return ItemTable(row_count=len(items), **join_items(items))
+    return ItemTable(row_count=len(items), **_join_items(items))
 
 
 def decode_rows(content: bytes) -> list[ItemTable]:
@@ -226,7 +226,7 @@ def decode_rows(content: bytes) -> list[ItemTable]:
             raise ProtocolError(f"a row's kind must be at most {RowKind.RELATED}, got {kind}")
     edits = displays.values()
     tables: tuple[tuple[dict[int, Any], dict[str, Any]], ...] = (
-        (items, join_items(list(items.values())) if items else {}),
+        (items, _join_items(list(items.values())) if items else {}),
         (displays, {"kept_lengths": [kept for kept, _ in edits], "displays": [rest for _, rest in edits]}),
         (priors, {"priors": np.frombuffer(b"".join(priors.values()), PRIOR_DTYPE)}),
         (related, {"related_slots": _join_related(list(related.values()))}),
