@@ -1,3 +1,4 @@
+import dataclasses
 import random
 import tracemalloc
 
@@ -188,6 +189,20 @@ def test_release_spreads_one_pack_of_vectors_over_18_syncs(catalog, client):
     assert len(slate) >= 300 and all(any(item.vector) for item in slate.values())
     assert max(sync_counts) <= 18 and len(set(sync_counts)) > 9
     check_equals_new_library(catalog, other)
+
+
+def test_device_keeps_its_turn_for_a_pack_while_blocks_are_hidden(catalog, client):
+    catalog.pack_lister.early_requests_per_second = 0
+    catalog.reencode()
+    change_items(catalog, 7000, draw_price)
+    cache, listing_count = client.cache, 0
+    for counter in range(18):
+        state = msgspec.structs.replace(cache.state, slate_counter=counter)
+        client.cache, client.packs = dataclasses.replace(cache, state=state), ()
+        while client.sync_catalog(catalog).hidden_block_count:
+            pass
+        listing_count += len(client.packs)
+    assert listing_count == client.cache.state.slate_counter - counter > 1
 
 
 def test_release_that_enlarges_the_library_still_spreads_its_packs():

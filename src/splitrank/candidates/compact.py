@@ -232,11 +232,14 @@ class LibraryUpdate:
         revision, checkpoint_revision = library.encoder.revision, lister.packs.revision
         fields, continuation, interval_ms = b"", None, 0
         needs_detail_pack = self.needs_detail_pack(checkpoint_revision)
+        needs_pack = needs_detail_pack or self.vector_count < self._max_count
         if self.shown_count < self.block_count:
             continuation = Continuation(0, 0, 0, self.shown_count, revision - self._hidden_revision)
             interval_ms = _HIDDEN_INTERVAL_MS
+            if needs_pack and self._is_due(kind := self.select_packs(checkpoint_revision)[0][0].kind, step):
+                continuation.pack_kind = kind
         else:
-            if (needs_detail_pack or self.vector_count < self._max_count) and not lister.is_overloaded:
+            if needs_pack and not lister.is_overloaded:  # Kept turns would all be taken when that ends.
                 fields, continuation, interval_ms = self._list_packs(lister, step, max_bytes)
             if self._position >> INDEX_BITS > library.detail_counts.revisions[-1]:
                 self._position = revision + 1 << INDEX_BITS
@@ -270,6 +273,10 @@ class LibraryUpdate:
             detail_lag=detail_lag,
         )
 
+    def _is_due(self, kind: int, step: int) -> bool:
+        """A response that cannot list a due pack has its `pack_kind`, so that the device keeps its turn."""
+        return kind == self._sent.pack_kind or step % _SPREAD_SYNC_COUNTS[PackKind(kind)] == 0
+
     def _list_packs(
         self, lister: "PackLister", step: int, max_bytes: int
     ) -> tuple[bytes, Continuation | None, int]:
@@ -279,12 +286,12 @@ class LibraryUpdate:
         kind, free_bytes = PackKind(keys[0].kind), self._request.max_pack_bytes
         if not (free_bytes and lister.lists_packs) or checkpoint_revision < library.first_revision:
             return b"", None, 0
-        is_due = kind == self._sent.pack_kind or step % _SPREAD_SYNC_COUNTS[kind] == 0
+        is_due = self._is_due(kind, step)
         is_urgent = is_urgent or lister.admit_early_request()
         if not (is_due or is_urgent):
             return b"", None, 0
         packs = lister.get_packs(keys)
-        if packs is None:  # The device keeps its turn. If all came back early, they would delay the encoding.
+        if packs is None:  # If all devices came back early, they would delay the encoding.
             return b"", Continuation(pack_kind=kind), _PENDING_PACK_INTERVAL_MS * is_urgent
         fields, block_count = lister.url_field, 0
         for pack in packs:
