@@ -23,6 +23,7 @@ from splitrank.candidates.slates import RELATED_SCORE
 from splitrank.catalog.indexing import get_display_fields
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers.files import read_catalog
+from splitrank.catalog.view import CatalogView, compact_segments
 from splitrank.model.weights import CATEGORY_BIAS_COUNT, FEATURE_COUNT, create_initial_weights
 from splitrank.protocol.framing import read_frame
 from splitrank.protocol.items import compute_bucket
@@ -126,6 +127,14 @@ def test_cached_related_groups_equal_those_of_a_new_gateway_after_any_changes():
             assert frames == expected
             frame_count += len(frames)
     assert frame_count > 1000
+
+
+def test_cached_inline_item_disappears_if_a_compaction_follows_its_removal():
+    catalog = LocalCatalog(create_items(1000), related_items={"item-3": ["item-999"]}, slot_count=512)
+    assert "item-999" in list_slates(catalog, 1, orders=["item-3"])[0]
+    catalog.apply_changes([], ["item-999"], plans_libraries=False)
+    catalog.view = CatalogView([compact_segments(catalog.view.segments, [catalog.feature_space])])
+    assert "item-999" not in list_slates(catalog, 1, orders=["item-3"])[0]
 
 
 def test_cached_inline_item_follows_changes():

@@ -118,7 +118,11 @@ class SlateBuilder:
             self._categories, self._category_groups = self._library.last_step.categories, {}
         if encoder.plan is not old.plan:
             changed_items = np.append(changed_items, encoder.plan.list_moved_items(old.plan))
-        if encoder.feature_space != old.feature_space or len(changed_items) > _MAX_TRACKED_CHANGE_COUNT:
+        if (
+            encoder.feature_space != old.feature_space
+            or len(changed_items) > _MAX_TRACKED_CHANGE_COUNT
+            or view.segments[0] is not old.view.segments[0]  # A compaction leaves no row of a removed item.
+        ):
             self._discard_groups()
         elif self._group_keys:
             for item_number in self._group_keys.keys() & changed_items.tolist():
