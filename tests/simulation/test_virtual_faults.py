@@ -1,16 +1,20 @@
 """Faults and the operator's procedures on whole nodes, in virtual time."""
 
 import asyncio
+import contextlib
 
 import pytest
+from msgspec.structs import replace
 
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.catalog.item import CatalogItem
+from splitrank.cluster.etcd.process import EtcdProcess
 from splitrank.cluster.etcd.recovery import recover_groups
 from splitrank.cluster.etcd.status import fetch_member_statuses
 from splitrank.environment.virtual.runner import get_current_process
 from splitrank.membership.connections import open_stores
+from splitrank.membership.placement import get_peer_url
 from splitrank.membership.probes import is_gateway_ready
 from splitrank.simulation.server_faults.injector import FaultNotExercisedError
 from splitrank.simulation.server_faults.procedures import retry_while_unavailable
@@ -53,6 +57,19 @@ async def test_procedure_repairs_the_store(faults, operator, kind, new_node_coun
     assert (len(voter_names), len(voter_names - {"node-1", "node-2", "node-3"})) == (3, new_node_count)
     assert (await operator.get_latest_version() > 1000) == has_new_epoch
     assert not await is_training_enabled(operator)
+
+
+async def test_member_that_was_recorded_before_its_name_was_known_does_not_block_a_restart(faults, operator):
+    config = faults.machines[0].node.config
+    async with contextlib.AsyncExitStack() as stack:
+        for machine in faults.machines:
+            await stack.enter_async_context(machine.keep_stopped(is_silent=True))
+        process, urls = EtcdProcess(config, 0), {"node-3": get_peer_url(config.nodes[2], 0)}
+        members = process.load_members()
+        process.save_members(tuple(replace(each, name=urls.get(each.name, each.name)) for each in members))
+        assert process.load_members() != members
+    await faults.procedures.wait_for_store()
+    assert not faults.records, "the store asked for the override"
 
 
 async def test_store_that_waits_for_a_lost_machine_is_recovered_by_the_override(faults, operator):

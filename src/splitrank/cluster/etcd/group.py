@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+from collections.abc import Iterable
 from typing import Any
 
 from aetcd import rpc
+from msgspec.structs import replace
 
 from splitrank.cluster.etcd.decision_table import GroupMember, get_quorum_size
 from splitrank.config.node import NodeConfig
@@ -42,12 +44,10 @@ class EtcdGroup:
     def target_size(self) -> int:
         return len(get_topology(self._config).list_active_members(self.index))
 
-    def _convert_members(self, response: Any) -> tuple[GroupMember, ...]:
+    def resolve_names(self, members: Iterable[GroupMember]) -> tuple[GroupMember, ...]:
+        """Replace each peer URL by its node's name. A new member may be listed before its node is known."""
         names = {url: name for name, url in self.peer_urls.items()}
-        return tuple(
-            GroupMember(names.get(member.peerURLs[0], member.peerURLs[0]), member.ID, not member.isLearner)
-            for member in sorted(response.members, key=lambda member: member.ID)
-        )
+        return tuple(replace(member, name=names.get(member.name, member.name)) for member in members)
 
     async def commit_probe(self) -> None:
         await self._client.call_any_member(MemberConnection.commit_probe)
@@ -61,7 +61,10 @@ class EtcdGroup:
             return await member.cluster.MemberList(rpc.MemberListRequest())
 
         self._listing_member, response = await self._client.call_any_member(list_from)
-        return self._convert_members(response)
+        return self.resolve_names(
+            GroupMember(member.peerURLs[0], member.ID, not member.isLearner)
+            for member in sorted(response.members, key=lambda member: member.ID)
+        )
 
     async def add_learner(self, name: str) -> dict[str, str]:
         """Return the peer URLs by member name, with which the learner must start."""

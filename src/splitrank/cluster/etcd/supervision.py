@@ -92,7 +92,7 @@ class MemberSupervisor:
             log=None if has_leader else await self._process.read_log(),
             is_running=self._is_admitted,
             has_leader=has_leader,
-            members=self._members,
+            members=self._group.resolve_names(self._members),
             is_damaged=self._exit_count >= _DAMAGED_EXIT_COUNT,
             has_free_space=self._is_admitted or free_bytes >= MIN_FREE_BYTES,
             free_bytes=free_bytes,
