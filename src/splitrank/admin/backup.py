@@ -14,6 +14,7 @@ from splitrank.access.formats import CREDENTIALS_NAME
 from splitrank.access.records import ACCESS_PREFIX, AccessRecords, list_record_names, read_stored_record
 from splitrank.admin.epochs import start_epoch
 from splitrank.admin.operator import Operator, ProgressCallback
+from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION
 from splitrank.catalog.blobs import BlobStore, get_cache_directory
 from splitrank.catalog.head import HEAD_KEY, read_head
@@ -93,8 +94,8 @@ async def create_backup(operator: Operator, path: Path, report_progress: Progres
     with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as directory:
         temporary_path = Path(directory) / "backup"
         async with SqliteStore(temporary_path) as backup:
-            # The control group goes last, so that its versions cover every base version in the logs.
-            for store in reversed(stores.groups):
+            # The control group goes first, so that the logs hold every upload that its versions count.
+            for store in stores.groups:
                 async for page in store.read_snapshot():
                     entries = [
                         (key, value)
@@ -107,7 +108,13 @@ async def create_backup(operator: Operator, path: Path, report_progress: Progres
                     report_progress("Copying records", byte_count / expected_bytes)
             for fenced_store in fenced_stores:  # Snapshots from both sides of a restore do not match.
                 await fenced_store.check_incarnation()
-            version = (await read_parent(config.aggregation, backup)).record.version
+            record = (await read_parent(config.aggregation, backup)).record
+            for shard, log_end in enumerate(record.log_ends):
+                if (await ShardLog(Stores((backup,)), shard).read_head()).deleted_sequence > log_end:
+                    raise SplitRankError(
+                        "no backup was written, because uploads expired during it; repeat it"
+                    )
+            version = record.version
             summary = BackupSummary(version, record_count, byte_count)
             await backup.commit(expected={}, puts={_SUMMARY_KEY: msgspec.json.encode(summary)})
         report_progress("Restoring a trial copy", 0)

@@ -1,11 +1,11 @@
 """A cluster's stores, what its operations acknowledged, and the check of one against the other."""
 
-import contextlib
 import copy
 import shutil
 import tempfile
 from collections import Counter
 from dataclasses import dataclass, field
+from operator import lt
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,6 +15,7 @@ from splitrank.access.revocations import RevocationFollower
 from splitrank.admin.backup import restore_backup
 from splitrank.admin.operator import Operator
 from splitrank.aggregation.log import MissingBatchError
+from splitrank.aggregation.version_records import read_latest_record
 from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.messages import OutcomeStatus
 from splitrank.runtime.secrets import SecretFiles
@@ -157,8 +158,12 @@ class Cluster:
         is_same_cluster = manifests[0] in self.backups[0].ledger.manifests
         positions = self.positions if is_same_cluster else self.ledger.positions
         receipt_counts = Counter([(await follower.fetch_outcome(position)).version for position in positions])
+        record = await read_latest_record(self.stores.control)
         for manifest in manifests:
             upload_count = sum(tally.delta_count + tally.comparison_count for tally in manifest.tallies)
             assert upload_count == receipt_counts[manifest.model.version]
-            with contextlib.suppress(MissingBatchError):  # Retention has deleted the version's uploads.
+            try:
                 assert (await audit_version(self.stores, manifest.model.version)).mismatches == []
+            except MissingBatchError:
+                (parent,) = (each for each in manifests if each.model.version == manifest.parent_version)
+                assert any(map(lt, parent.log_ends, record.expired_log_ends)), "unexpired uploads are missing"

@@ -158,6 +158,15 @@ async def test_suspended_operation_keeps_the_promises(tmp_path, state_name, oper
         print(f"{len(cases)} interleavings")
 
 
+async def test_backup_holds_the_uploads_of_a_version_that_was_published_during_it(tmp_path):
+    config = LocalCluster.create(tmp_path, settings=SETTINGS).config
+    async with Stores(tuple(SqliteStore(tmp_path / f"{index}.sqlite3") for index in range(2))) as stores:
+        cluster = Cluster(config, stores, tmp_path)
+        state = await create_state(cluster, "live")
+        for call_index in range(await count_store_calls(cluster, state, "create_backup")):
+            await run_interleaving(cluster, state, "create_backup", call_index, "append_uploads,publish_now")
+
+
 async def test_suspended_restore_keeps_the_promises_on_etcd(tmp_path):
     async with EtcdCluster(tmp_path, settings={**SETTINGS, "store": {"log_group_count": 1}}) as etcd:
         cluster = Cluster(etcd.configs[0], etcd.stores, tmp_path)
