@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import logging
 import math
 from collections.abc import Awaitable, Callable, Sequence
 from typing import get_args
@@ -26,6 +27,8 @@ from splitrank.simulation.workload import (
 )
 from splitrank.store.fencing import FencedError
 from splitrank.store.interface import StoreUnavailableError
+
+logger = logging.getLogger(__name__)
 
 _CHANGE_INTERVAL_SECONDS = 1.0
 _MAX_RECOVERY_SECONDS = 60.0
@@ -137,6 +140,7 @@ class Timeline:
             raise
         except SplitRankError as error:
             record.error = str(error)
+            logger.info("%s failed: %s", event.kind, error)
 
     async def _publish_through_faults(self, operations: Worker[Operations]) -> None:
         """A publication may time out only while an injected fault lasts, or within a minute of its repair."""

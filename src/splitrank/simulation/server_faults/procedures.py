@@ -28,6 +28,7 @@ ResultT = TypeVar("ResultT")
 
 _TIMEOUT_SECONDS = 300.0
 _RECOVERY_TIMEOUT_SECONDS = 120.0
+_MAX_RECOVERY_ATTEMPT_COUNT = 3
 _POLL_INTERVAL_SECONDS = 1.0
 _MIN_WAITING_SECONDS = 25.0  # The store continues without an absent member after 20 s, if it can.
 _VERSION_FLOOR_STEP = 2_000_000
@@ -109,7 +110,16 @@ class Procedures:
         return await retry_while_unavailable(lambda: self._machines[0].run_command(command))
 
     async def recover_store(self) -> None:
-        await self._run_command(lambda: recover_groups(self._cluster.config, _RECOVERY_TIMEOUT_SECONDS))
+        """A command that was suspended refuses to continue, and asks the operator to repeat it."""
+        for remaining_count in reversed(range(_MAX_RECOVERY_ATTEMPT_COUNT)):
+            try:
+                await self._run_command(
+                    lambda: recover_groups(self._cluster.config, _RECOVERY_TIMEOUT_SECONDS)
+                )
+                return
+            except SplitRankError as error:
+                if not remaining_count or "before you repeat the command" not in str(error):
+                    raise
 
     async def recover_when_asked(self, records: list[FaultRecord]) -> NoReturn:
         """Run `store recover` if the store keeps asking for it although every remaining machine works."""
@@ -140,10 +150,13 @@ class Procedures:
 
         async def restore() -> None:
             async with open_operator(config) as operator:
-                if not await operator.get_latest_version():  # An earlier attempt may have succeeded.
+                try:
                     await restore_backup(
                         operator, directory / name, version + _VERSION_FLOOR_STEP, ignore_progress
                     )
+                except SplitRankError as error:  # A suspended earlier attempt can succeed at any moment.
+                    if "already has versions" not in str(error):
+                        raise
 
         name, version = await self._run_command(back_up)
         return lambda: self._run_command(restore)
