@@ -104,7 +104,11 @@ async def test_recovery_does_not_commit_a_write_that_the_lost_majority_has_repla
         await leader.node.start()
     for machine in others if has_majority_returned else ():
         machine.erase_disk()
-        await machine.node.start()
+        machine.is_lost = False
+        await machine.start_if_due()
+    await asyncio.sleep(10)
+    states = [status.state for status in await fetch_member_statuses(leader.node.config)]
+    assert ("unreachable" not in states) == has_majority_returned
     await recover_groups(leader.node.config, 120)
     assert await store.get_value("key") == b"shared"
 
