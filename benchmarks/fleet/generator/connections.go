@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -50,8 +51,13 @@ type httpResponse struct {
 
 func (f *fleet) waitRoundTrips(count float64) { time.Sleep(toDuration(count * f.RoundTripSeconds)) }
 
-func (f *fleet) connect(ctx context.Context, g *gateway) (*connection, error) {
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: f.SourceAddress}, KeepAlive: -1}
+func (f *fleet) connect(ctx context.Context, g *gateway, needsTickets bool) (*connection, error) {
+	// On loopback, each device has its own address, unless its tickets must name that of the UDP sockets.
+	source := f.SourceAddress
+	if source.IsLoopback() && !needsTickets {
+		source = net.IPv4(127, 1, byte(rand.Int()), byte(rand.Int()))
+	}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: source}, KeepAlive: -1}
 	dialer.Control = func(_, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(fd uintptr) { syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, ipBindAddressNoPort, 1) })
 	}
@@ -209,7 +215,7 @@ func (e *streamExchange) transmit() {
 	go func() {
 		c, response, err := idle, httpResponse{}, error(nil)
 		if c == nil {
-			c, err = f.connect(ctx, e.gateway)
+			c, err = f.connect(ctx, e.gateway, e.query != "")
 		}
 		var keepConnection func() bool
 		if err == nil {

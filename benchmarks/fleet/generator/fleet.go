@@ -57,7 +57,7 @@ func newFleet(p plan) *fleet {
 		f.sockets = append(f.sockets, f.openSocket())
 	}
 	// A ticket is not bound to a device, so one set serves all returning devices.
-	c := must(f.connect(context.Background(), f.configuredGateways[0]))
+	c := must(f.connect(context.Background(), f.configuredGateways[0], true))
 	defer c.socket.Close()
 	response := must(c.post("/v2/sync"+p.TicketsQuery, f.fullCursor.encodeSync(f.drawToken(), ""), func() {}))
 	require(response.isSuccess, wrongAnswer(response.body))
