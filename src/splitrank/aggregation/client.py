@@ -91,8 +91,8 @@ class _ShardSender:
         self._loop = asyncio.get_running_loop()  # Each lookup is a `getpid` system call.
         self._route = route
         self._receipt_key = receipt_key
-        # On the device's clock, which is scaled like the publication interval.
-        self._quota_retry_ms = int(min(config.aggregation.min_publish_interval_seconds, 3600) * 1000)
+        quota_retry_seconds = min(config.aggregation.min_publish_interval_seconds, 3600) / config.time_scale
+        self._quota_retry_ms = int(quota_retry_seconds * 1000)
         self._queue: deque[_QueuedUpload] = deque()
         self._queued_bytes = 0
         self._batch: list[_QueuedUpload] = []
