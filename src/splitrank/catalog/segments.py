@@ -166,7 +166,10 @@ class TableChain:
         """Yield each table with the indexes of the `keys` whose newest row it has, and of those rows."""
         key_indexes = np.arange(len(keys))
         for table in reversed(self.tables):
-            row_indexes = table.keys.searchsorted(keys.astype(table.keys.dtype, copy=False))
+            if int(table.keys[-1]) == len(table.keys) - 1:  # Without gaps, each key is its own index.
+                row_indexes = keys.astype(np.intp)
+            else:
+                row_indexes = table.keys.searchsorted(keys.astype(table.keys.dtype, copy=False))
             is_found = table.keys.take(row_indexes, mode="clip") == keys
             if (found_count := np.count_nonzero(is_found)) == len(keys):
                 yield table, key_indexes, row_indexes
@@ -176,16 +179,22 @@ class TableChain:
                 keys, key_indexes = keys[~is_found], key_indexes[~is_found]
 
     @cached_property
-    def _key_buffers(self) -> list[tuple[Table, memoryview, int]]:
-        return [(table, table.keys.data, len(table.keys) - 1) for table in reversed(self.tables)]
+    def _key_buffers(self) -> list[tuple[Table, memoryview, int, int]]:
+        """Each table with its keys, their last index, and the number of absent keys below the last."""
+        return [
+            (table, table.keys.data, len(table.keys) - 1, int(table.keys[-1]) - len(table.keys) + 1)
+            for table in reversed(self.tables)
+        ]
 
     def read_row(self, key: int, *names: str) -> list[Any] | None:
         """Return the columns `names`, then the content if the table has any; or None for an absent key.
 
         For one key, this is over ten times as fast as `get_rows`.
         """
-        for table, keys, last_index in self._key_buffers:
-            if keys[index := bisect_left(keys, key, 0, last_index)] == key:
+        for table, keys, last_index, gap_count in self._key_buffers:
+            # Keys are distinct, so in a table with few gaps a key is close to its index.
+            start, end = key - gap_count if key > gap_count else 0, key if key < last_index else last_index
+            if start <= end and keys[index := bisect_left(keys, key, start, end)] == key:
                 columns, values = table.columns, []
                 for name in names:
                     column = columns[name]
