@@ -12,7 +12,7 @@ from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, get_unix_time
 
 _SMALL_BATCH_SIZE = 16
-_BUSY_SMALL_BATCH_SIZE = 128
+_BUSY_SMALL_BATCH_SIZE = 512
 
 
 class SendSchedule:

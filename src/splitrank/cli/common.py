@@ -134,10 +134,10 @@ def run_operator(config_path: Path, action: Callable[["Operator"], Awaitable[Res
 
 
 def lower_priority(config_path: Path) -> None:
-    """Give a batch command the CPU share of one gateway worker, so that neither starves the other."""
+    """Keep a batch command from overloading the gateway worker whose core it shares."""
     from splitrank.config.node import load_node_config
 
-    os.nice(max(load_node_config(config_path).gateway.niceness - os.nice(0), 0))
+    os.nice(max(load_node_config(config_path).gateway.bulk_niceness - os.nice(0), 0))
 
 
 def record_change(config_path: Path, action: str, detail: str = "") -> None:

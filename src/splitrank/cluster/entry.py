@@ -40,8 +40,6 @@ from splitrank.store.stores import Stores
 if TYPE_CHECKING:
     from splitrank.gateway.worker import GatewayWorker
 
-_BULK_NICENESS_OFFSET = 4  # Such a thread gets 0.4 times the CPU share of a gateway worker.
-
 logger = logging.getLogger(__name__)
 
 
@@ -106,8 +104,7 @@ async def _run_role(
 
         if config.gateway.niceness and sys.platform == "linux":
             # Planning and compaction run in these threads, and would stall the gateways of their core.
-            niceness = config.gateway.niceness + _BULK_NICENESS_OFFSET
-            executor = ThreadPoolExecutor(initializer=os.nice, initargs=(niceness,))
+            executor = ThreadPoolExecutor(initializer=os.nice, initargs=(config.gateway.bulk_niceness,))
             asyncio.get_running_loop().set_default_executor(executor)
             BlobStore.pace_downloads()
         return await run_control(config, stores)
@@ -136,6 +133,12 @@ def main() -> None:
     configure_logging(node_name=config.name, role=role)
     if role is Role.GATEWAY:
         os.nice(config.gateway.niceness)  # Before any thread starts: on Linux, each has its own value.
+    if config.gateway.niceness and sys.platform == "linux":
+        # A batch process waits for the end of a worker's time slice, instead of evicting its caches at each
+        # wake-up. etcd inherits the policy.
+        os.sched_setscheduler(
+            0, os.SCHED_OTHER if role is Role.GATEWAY else os.SCHED_BATCH, os.sched_param(0)
+        )
     # Thousands of uploads await their append, and the default threshold of 700 would rescan them repeatedly.
     gc.set_threshold(50_000)
     # While a thread encodes, the event loop waits this long for the GIL after each system call.
