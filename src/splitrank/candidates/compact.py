@@ -201,49 +201,60 @@ class LibraryUpdate:
                 self._position = position
         return content, block_count
 
-    def select_packs(self, checkpoint_revision: int) -> tuple[list[PackKey], bool]:
-        """Return the packs that the device needs next, and whether it lacks most of its library."""
-        library, count, detail_revision = self._library, self.block_count, self.detail_revision
-        end = PACK_BOUNDARIES[bisect_left(PACK_BOUNDARIES, count, 1)]
-        if self.needs_detail_pack(checkpoint_revision):
-            kind, ranges = PackKind.DETAILS, [(round_start(detail_revision, checkpoint_revision), end)]
-        elif self.vector_count < count:
-            kind, ranges = PackKind.VECTORS, [(0, end)]
-        else:
+    def _select_pack_kind(self, checkpoint_revision: int) -> PackKind | None:
+        """Return the kind of the packs that the device needs next."""
+        if (detail_revision := self.detail_revision) < checkpoint_revision:
+            counts = self._library.detail_counts
+            change_count = counts.count_changes(detail_revision) - counts.count_changes(checkpoint_revision)
+            if change_count > _MAX_BACKLOG_BYTES // DETAIL_UNIT_BYTES:
+                return PackKind.DETAILS
+        if self.vector_count >= self._max_count:
+            return None
+        return PackKind.VECTORS if self.vector_count < self.block_count else PackKind.BLOCKS
+
+    def _list_pack_keys(self, kind: PackKind, checkpoint_revision: int) -> list[PackKey]:
+        count, encoder = self.block_count, self._library.encoder
+        if kind == PackKind.BLOCKS:
             first_index = bisect_right(PACK_BOUNDARIES, count) - 1
             boundaries = PACK_BOUNDARIES[first_index : bisect_left(PACK_BOUNDARIES, self._max_count) + 1]
-            kind, ranges = PackKind.BLOCKS, list(pairwise(boundaries))
-        tag, region = library.encoder.feature_space, library.encoder.region
-        keys = [PackKey(kind, checkpoint_revision, tag, start, end, region) for start, end in ranges]
-        return keys, 2 * count < self._max_count
-
-    def needs_detail_pack(self, checkpoint_revision: int) -> bool:
-        detail_revision = self.detail_revision
-        return (
-            detail_revision < checkpoint_revision
-            and self._library.detail_counts.count_changes(detail_revision)
-            - self._library.detail_counts.count_changes(checkpoint_revision)
-            > _MAX_BACKLOG_BYTES // DETAIL_UNIT_BYTES
-        )
+        else:
+            start = round_start(self.detail_revision, checkpoint_revision) if kind == PackKind.DETAILS else 0
+            boundaries = start, PACK_BOUNDARIES[bisect_left(PACK_BOUNDARIES, count, 1)]
+        return [
+            PackKey(kind, checkpoint_revision, encoder.feature_space, start, end, encoder.region)
+            for start, end in pairwise(boundaries)
+        ]
 
     def encode_rest(self, lister: "PackLister", step: int, directory_code: int, max_bytes: int) -> bytes:
         """Return the packs, the details that fit and the cursor. `step` grows by 1 with each sync."""
         library = self._library
         revision, checkpoint_revision = library.encoder.revision, lister.packs.revision
         fields, continuation, interval_ms = b"", None, 0
-        needs_detail_pack = self.needs_detail_pack(checkpoint_revision)
-        needs_pack = needs_detail_pack or self.vector_count < self._max_count
+        pack_kind = self._select_pack_kind(checkpoint_revision)
+        # A response that cannot list a due pack has its `pack_kind`, so that the device keeps its turn.
+        is_due = pack_kind and (
+            pack_kind == self._sent.pack_kind or step % _SPREAD_SYNC_COUNTS[pack_kind] == 0
+        )
         if self.shown_count < self.block_count:
-            continuation = Continuation(0, 0, 0, self.shown_count, revision - self._hidden_revision)
+            hidden_lag, due_kind = revision - self._hidden_revision, pack_kind if pack_kind and is_due else 0
+            continuation = Continuation(0, 0, 0, self.shown_count, hidden_lag, due_kind)
             interval_ms = _HIDDEN_INTERVAL_MS
-            if needs_pack and self._is_due(kind := self.select_packs(checkpoint_revision)[0][0].kind, step):
-                continuation.pack_kind = kind
         else:
-            if needs_pack and not lister.is_overloaded:  # Kept turns would all be taken when that ends.
-                fields, continuation, interval_ms = self._list_packs(lister, step, max_bytes)
+            if (
+                pack_kind
+                and self._request.max_pack_bytes
+                and lister.lists_packs
+                and not lister.is_overloaded  # Kept turns would all be taken when that ends.
+                and checkpoint_revision >= library.first_revision
+            ):
+                is_urgent = 2 * self.block_count < self._max_count or lister.admit_early_request()
+                if is_due or is_urgent:
+                    fields, continuation, interval_ms = self._list_packs(
+                        lister, pack_kind, is_urgent, max_bytes
+                    )
             if self._position >> INDEX_BITS > library.detail_counts.revisions[-1]:
                 self._position = revision + 1 << INDEX_BITS
-            elif not needs_detail_pack:
+            elif pack_kind != PackKind.DETAILS:
                 log = library.get_detail_log(self._position, self.block_count)
                 max_bytes = (
                     max_bytes - len(fields)
@@ -273,23 +284,12 @@ class LibraryUpdate:
             detail_lag=detail_lag,
         )
 
-    def _is_due(self, kind: int, step: int) -> bool:
-        """A response that cannot list a due pack has its `pack_kind`, so that the device keeps its turn."""
-        return kind == self._sent.pack_kind or step % _SPREAD_SYNC_COUNTS[PackKind(kind)] == 0
-
     def _list_packs(
-        self, lister: "PackLister", step: int, max_bytes: int
+        self, lister: "PackLister", kind: PackKind, is_urgent: bool, max_bytes: int
     ) -> tuple[bytes, Continuation | None, int]:
         """Return the fields, a continuation that describes the packs, and a shorter interval or 0."""
         library, checkpoint_revision = self._library, lister.packs.revision
-        keys, is_urgent = self.select_packs(checkpoint_revision)
-        kind, free_bytes = PackKind(keys[0].kind), self._request.max_pack_bytes
-        if not (free_bytes and lister.lists_packs) or checkpoint_revision < library.first_revision:
-            return b"", None, 0
-        is_due = self._is_due(kind, step)
-        is_urgent = is_urgent or lister.admit_early_request()
-        if not (is_due or is_urgent):
-            return b"", None, 0
+        keys, free_bytes = self._list_pack_keys(kind, checkpoint_revision), self._request.max_pack_bytes
         packs = lister.get_packs(keys)
         if packs is None:  # If all devices came back early, they would delay the encoding.
             return b"", Continuation(pack_kind=kind), _PENDING_PACK_INTERVAL_MS * is_urgent
