@@ -10,7 +10,7 @@ from statistics import NormalDist
 
 import numpy as np
 
-from benchmarks.independent_check.wire import get_device_id
+from benchmarks.independent_check.wire import get_device_id, has_gate
 
 _LINEAR_COUNT = 171
 LINEAR_BYTES = 4 * _LINEAR_COUNT
@@ -84,8 +84,7 @@ def compute_weights(manifest, manifests, deltas):
     """Return the training weights and optimizer state that `manifest` must have if it counted `deltas`."""
     priors = _get_priors(manifest.model.dimensions)
     if manifest.kind == "initial":
-        has_gate = manifest.training_state.validation.validated_version
-        return compute_initial_weights() if has_gate else priors.tobytes(), b""
+        return compute_initial_weights() if has_gate(manifest) else priors.tobytes(), b""
     if manifest.kind in ("rollback", "shape"):  # Only the linear model precedes a network.
         source = manifests[manifest.source_version or manifest.parent_version].model
         return source.weights[:LINEAR_BYTES] + priors[_LINEAR_COUNT:].tobytes(), b""

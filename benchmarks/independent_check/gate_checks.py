@@ -43,8 +43,8 @@ def check_validated_weights(evidence):
     manifests = evidence.manifests
     for version, manifest in manifests.items():
         model, state, parent = manifest.model, manifest.training_state, manifests.get(manifest.parent_version)
-        if not state.validation.validated_version:
-            if parent and parent.training_state.validation.validated_version:
+        if not wire.has_gate(manifest):
+            if parent and wire.has_gate(parent):
                 yield f"release 0.2.0 published version {version} without the gate, after a gated version"
             continue
         sent_weights = np.frombuffer(model.training_weights, "<f2").astype("<f4").tobytes() or model.weights

@@ -37,7 +37,7 @@ def report_failures(history):
         tally[1]
         for each in evidence.manifests.values()
         for tally in each.tallies
-        if each.training_state.validation.validated_version
+        if wire.has_gate(each)
         and tally[0] >= each.min_base_version
         and any(evidence.models.get(tally[0], wire.Model()).dimensions)
     )

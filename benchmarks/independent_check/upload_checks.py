@@ -61,7 +61,7 @@ def check_refusals(evidence):
         is_valid = upload.payload[0] < (2 if upload.kind == 1 else 16)
         if is_valid and upload.kind == 1 and not base:  # A restore lost the version that names the cohort.
             is_valid = upload in evidence.receipts
-        elif is_valid and upload.kind == 1 and base.model.cohort_seed:  # Release 0.2.0 has no cohort.
+        elif is_valid and upload.kind == 1 and wire.has_gate(base):
             is_valid = wire.is_in_cohort(upload.token, base.model)
         codes = {each.code: each.end for each in reversed(attempts)}  # The first time of each.
         if "ok" in codes and (not is_valid or codes.keys() & {"stale", "conflict", "malformed"}):

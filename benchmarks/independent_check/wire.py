@@ -137,6 +137,11 @@ def decode_manifest(body):
     )
 
 
+def has_gate(manifest):
+    """Return False for a version of release 0.2.0, which has no validation and no cohort."""
+    return manifest.training_state.validation.validated_version > 0
+
+
 def decode_sync_response(body, installed_weights):
     response = decode_message("SyncResponse", split_frames(body)[0])
     if not (response.model and response.continuation) or response.model.weights:
