@@ -6,7 +6,13 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, DeltaSum, create_update_rule, fold_deltas
-from splitrank.model.weights import LOWER_BOUNDS, UPPER_BOUNDS, WEIGHT_COUNT, create_initial_weights
+from splitrank.model.weights import (
+    FEATURE_INDEXES,
+    LOWER_BOUNDS,
+    UPPER_BOUNDS,
+    WEIGHT_COUNT,
+    create_initial_weights,
+)
 
 RULE = create_update_rule(1000)
 
@@ -15,14 +21,19 @@ def create_sum(lag, delta_count, delta=0.01):
     return DeltaSum(lag, delta_count, np.full(WEIGHT_COUNT, delta_count), delta)
 
 
-def compute_step(delta_sums, optimizer_state=INITIAL_OPTIMIZER_STATE):
-    """Return the change of the last weight, which starts at 0 and has no bound of its own."""
-    return fold_deltas(create_initial_weights(), optimizer_state, delta_sums, RULE).weights[-1]
+def compute_step(delta_sums, optimizer_state=INITIAL_OPTIMIZER_STATE, index=FEATURE_INDEXES["position"]):
+    """Return the change of a weight that starts at 0 and has no bound of its own."""
+    return fold_deltas(create_initial_weights(), optimizer_state, delta_sums, RULE).weights[index]
 
 
 def test_a_late_buffer_takes_a_smaller_step():
     assert compute_step([create_sum(0, 1000)]) == pytest.approx(0.01 * RULE.learning_rate)
     assert compute_step([create_sum(5, 1000)]) == pytest.approx(0.005 * RULE.learning_rate)
+
+
+def test_category_bias_tolerates_eight_times_the_lag():
+    steps = [compute_step([create_sum(lag, 1000)], index=-1) for lag in (0, 23, 47)]
+    assert steps == pytest.approx([steps[0], steps[0], steps[0] / 2])
 
 
 def test_the_same_lag_costs_less_after_annealing():

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.model.shapes import DEFAULT_SHAPE, get_layout
-from splitrank.model.weights import WEIGHT_COUNT, Weights
+from splitrank.model.weights import FEATURE_COUNT, WEIGHT_COUNT, Weights
 from splitrank.protocol.versions import ModelShape, UpdateRule
 
 INITIAL_OPTIMIZER_STATE = b""  # For every version that is not a fold.
@@ -47,6 +47,7 @@ def create_update_rule(buffer_size: int) -> UpdateRule:
         lag_tolerance=3.0,
         max_step_size=0.0035,  # What the noise of 1,000 uploads causes after annealing.
         validated_decay=0.2 * size_factor,
+        bias_lag_factor=8.0,  # A session informs few of the biases, so they move too slowly to oscillate.
     )
 
 
@@ -73,23 +74,24 @@ def fold_deltas(
 ) -> FoldResult:
     """Return the next training `weights`. `delta_sums` has one entry per base version."""
     (step_divisor,) = _STEP_DIVISOR.unpack(optimizer_state) if optimizer_state else (1.0,)
-    total = np.zeros(len(weights))
-    delta_count, weighted_count, validated_count = 0, 0.0, 0.0
+    total, weighted_counts, validated_counts = np.zeros((3, len(weights)))
+    delta_count = 0
     for delta_sum in sorted(delta_sums, key=lambda delta_sum: delta_sum.lag):
-        staleness_weight = compute_staleness_weight(delta_sum.lag, step_divisor, rule)
-        total += staleness_weight * delta_sum.scale * delta_sum.integer_sum
+        factors = np.full(len(weights), compute_staleness_weight(delta_sum.lag, step_divisor, rule))
+        factors[FEATURE_COUNT:WEIGHT_COUNT] = min(rule.bias_lag_factor * factors[0], 1.0)
+        total += factors * delta_sum.scale * delta_sum.integer_sum
         delta_count += delta_sum.delta_count
-        weighted_count += (staleness_weight if rule.lag_tolerance else 1) * delta_sum.delta_count
-        validated_count += staleness_weight * delta_sum.validated_count
+        weighted_counts += (factors if rule.lag_tolerance else 1) * delta_sum.delta_count
+        validated_counts += factors * delta_sum.validated_count
     if delta_count == 0:
         return FoldResult(weights, optimizer_state)
-    upload_divisor = max(delta_count, rule.buffer_size)
+    upload_divisor, weighted_count = max(delta_count, rule.buffer_size), float(weighted_counts[0])
     parent, layout = weights.astype(np.float64), get_layout(shape)
     # The gain lengthens the decay too, or it would let colluding devices move a weight that much further.
-    step = rule.learning_rate * total - rule.weight_decay * weighted_count * (parent - layout.priors)
+    step = rule.learning_rate * total - rule.weight_decay * weighted_counts * (parent - layout.priors)
     if validated_weights is not None and rule.validated_decay:
         # Deltas of the validated weights do not shrink as training proceeds, so alone they would overshoot.
-        step -= rule.validated_decay * validated_count * (parent - validated_weights)
+        step -= rule.validated_decay * validated_counts * (parent - validated_weights)
     max_gain = weighted_count * step_divisor / (_FULL_STEP_UPLOAD_COUNT * rule.max_step_divisor)
     for part, max_size in (
         (step[:WEIGHT_COUNT], rule.max_step_size),

@@ -78,6 +78,7 @@ class UpdateRule(Message, frozen=True):
     max_step_size: float = 0.0  # Root mean square up to which a large buffer lengthens the linear step.
     max_network_step_size: float = 0.0
     validated_decay: float = 0.0  # Toward the validated weights, for deltas trained from those.
+    bias_lag_factor: float = 1.0  # Multiplies a late delta's weight, up to 1, for the category biases.
 
 
 class BaseTally(Message, frozen=True):
