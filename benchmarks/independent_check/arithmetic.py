@@ -16,6 +16,7 @@ _LINEAR_COUNT = 171
 LINEAR_BYTES = 4 * _LINEAR_COUNT
 _QUANTILES = np.array([round(32 * NormalDist().inv_cdf((byte + 0.5) / 256)) for byte in range(256)])
 _EXPECTED_MAXIMA = [None, 0.7979, 1.1284, 1.4647, 1.7834, 2.0772, 2.3471, 2.5961, 2.8276]
+_BIAS_INDEXES = slice(43, _LINEAR_COUNT)
 _VECTOR_INDEXES = [8, 20, 21, 22, 32, 33]
 # By index, where an `initial` version differs from the priors.
 _FIRST_VERSION_WEIGHTS = {0: 0.25, 4: 0.125, 17: 0.125, 18: 0.1875, 37: 0.25}
@@ -98,21 +99,24 @@ def compute_weights(manifest, manifests, deltas):
     if not deltas:
         return state.weights, state.optimizer_state
     learning_rate, weight_decay, buffer_size, annealing_rate, max_divisor = manifest.update_rule[:5]
-    lag_tolerance, *max_step_sizes, validated_decay = manifest.update_rule[5:]
+    lag_tolerance, *max_step_sizes, validated_decay, bias_lag_factor = manifest.update_rule[5:]
     (divisor,) = struct.unpack("<d", state.optimizer_state) if state.optimizer_state else (1.0,)
-    total, weighted_count, validated_count = np.zeros(len(weights)), 0.0, 0.0
+    (total, decay_counts, validated_counts), weighted_count = np.zeros((3, len(weights))), 0.0
     for base in sorted({delta.base_version for delta in deltas}, reverse=True):
         model = manifests[base].model
         codewords = [_compute_codeword(each, model) for each in deltas if each.base_version == base]
         discount = min(lag_tolerance * divisor / (1 + manifest.parent_version - base), 1)
         scale = _compute_scale(model.privacy) / (8 if any(model.dimensions[3:]) else 1)
         integer_sum = sum(codewords)[: len(total)]
-        total[: len(integer_sum)] += (discount * scale) * integer_sum
+        discounts = np.full(len(total), float(discount))
+        discounts[_BIAS_INDEXES] = min(bias_lag_factor * discount, 1)
+        total += (discounts * scale) * np.pad(integer_sum, (0, len(total) - len(integer_sum)))
+        decay_counts += discounts * len(codewords)
         weighted_count += discount * len(codewords)
-        validated_count += discount * sum(each.base_version == base and each.kind == 0 for each in deltas)
+        validated_counts += discounts * sum(each.base_version == base and each.kind == 0 for each in deltas)
     count, step = max(len(deltas), buffer_size), learning_rate * total
-    step -= (weight_decay * weighted_count) * (weights - priors)
-    step -= (validated_decay * validated_count) * (weights - np.frombuffer(parent.model.weights, "<f4"))
+    step -= (weight_decay * decay_counts) * (weights - priors)
+    step -= (validated_decay * validated_counts) * (weights - np.frombuffer(parent.model.weights, "<f4"))
     for part, limit in zip(np.split(step, [_LINEAR_COUNT]), max_step_sizes, strict=True):
         if part.any():
             size = math.sqrt(math.fsum((part / (count * divisor)) ** 2) / len(part))

@@ -31,7 +31,7 @@ def _is_acceptance_justified(manifests, manifest):
     weights = np.frombuffer(manifest.model.weights, "<f4")
     if validation.accepted_by == "comparisons":
         report_count, win_count = _count_reports(manifests, manifest)
-        has_lead = 2 * win_count - 1.06 * report_count > 3 * math.sqrt(report_count)
+        has_lead = 2 * win_count - 1.06 * report_count > max(3 * math.sqrt(report_count), 0.03 * report_count)
         return has_lead and np.array_equal(weights, np.frombuffer(parent.candidate_weights, "<f2"))
     is_trained = weights == _round_weights(manifest.training_state.weights)
     is_kept = weights == np.frombuffer(parent.weights, "<f4")  # The set cannot observe every weight.

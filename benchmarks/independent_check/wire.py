@@ -132,7 +132,7 @@ def decode_manifest(body):
     return manifest._replace(
         model=model._replace(privacy=privacy, dimensions=tuple(model.dimensions)),
         tallies=[[*each, 0][:5] for each in manifest.tallies],
-        update_rule=[*manifest.update_rule, 0][:9],
+        update_rule=[*manifest.update_rule, 0, 1][:10],
         training_state=TrainingState(*state[:2], Validation(*state[2])),
     )
 

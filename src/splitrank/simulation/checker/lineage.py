@@ -180,7 +180,8 @@ def _check_validated_weights(parent: Manifest, manifest: Manifest, findings: Fin
         validation = training.validation
         if manifest.kind == VersionKind.FOLD and validation.validated_version == model.version:
             lead = 2 * validation.win_count - 1.06 * validation.report_count
-            if lead > 3 * math.sqrt(validation.report_count) and validation.round_version == model.version:
+            min_lead = max(3 * math.sqrt(validation.report_count), 0.03 * validation.report_count)
+            if lead > min_lead and validation.round_version == model.version:
                 sources = [np.frombuffer(parent.model.candidate_weights, "<f2").astype(float)]
             if validation.accepted_by in ("views", "orders") and validation.gain > 0:
                 sources.append(training_weights)

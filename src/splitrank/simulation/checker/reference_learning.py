@@ -132,7 +132,11 @@ def recompute_fold(
     if delta_count == 0:
         return parent_weights, divisor
     layout, zeros = get_layout(parent.shape), np.zeros(len(parent_weights))
-    weighted_sum, weighted_count, validated_count = zeros.copy(), 0.0, 0.0
+    weighted_sum, decay_counts, validated_counts = np.zeros((3, len(zeros)))
+    weighted_count, is_bias = (
+        0.0,
+        np.array(["bias" in spec.name and "unit_" not in spec.name for spec in layout.specs]),
+    )
     for base_version, contribution in contributions.items():
         if contribution.delta_count:
             base = manifests[base_version].model
@@ -143,14 +147,23 @@ def recompute_fold(
             scale = compute_scale(base.privacy)
             if any(base.dimensions[3:]) and base.privacy.mechanism == Mechanism.CODEBOOK:
                 scale /= 8
-            weighted_sum += lag_weight * scale * integer_sum
+            factors = np.where(is_bias, min(rule.bias_lag_factor * lag_weight, 1), lag_weight)
+            weighted_sum += factors * scale * integer_sum
             weighted_count += (lag_weight if rule.lag_tolerance else 1) * contribution.delta_count
-            validated_count += lag_weight * (contribution.delta_count - contribution.training_delta_count)
+            decay_counts += (factors if rule.lag_tolerance else 1) * contribution.delta_count
+            validated_counts += factors * (contribution.delta_count - contribution.training_delta_count)
     fill_fraction, freshness = min(delta_count / rule.buffer_size, 1.0), weighted_count / delta_count
     step = rule.learning_rate * weighted_sum / delta_count * fill_fraction / divisor
-    step -= rule.weight_decay * (parent_weights - layout.priors) * fill_fraction * freshness / divisor
+    step -= (
+        rule.weight_decay
+        * (parent_weights - layout.priors)
+        * fill_fraction
+        * decay_counts
+        / delta_count
+        / divisor
+    )
     drift = parent_weights - read_weights(parent.model.weights)
-    step -= rule.validated_decay * drift * fill_fraction * validated_count / delta_count / divisor
+    step -= rule.validated_decay * drift * fill_fraction * validated_counts / delta_count / divisor
     is_network = np.array(["unit_" in spec.name for spec in layout.specs])
     for mask, max_size in ((~is_network, rule.max_step_size), (is_network, rule.max_network_step_size)):
         if step[mask].any():
