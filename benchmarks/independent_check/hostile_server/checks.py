@@ -60,7 +60,8 @@ def check_installs(scenario, traces):
             if each.sent_bytes > _MAX_SENT_BYTES or len(each.request.body) > _MAX_REQUEST_BYTES:
                 yield f"step {index}: read {each.sent_bytes} bytes, sent {len(each.request.body)}"
             min_seconds = 0.75 if each.is_accepted else 0.125 if each.step.status != 200 else 0
-            if each.delays["sync"] < min_seconds and not each.delays["pack"]:
+            has_packs = wire.decode_message("SyncRequest", each.request.body[8:]).downloaded_pack_count
+            if each.delays["sync"] < min_seconds and not has_packs:  # A sync follows a download at once.
                 yield f"step {index}: the next request followed after {each.delays['sync']:.3f} s"
 
 
