@@ -20,6 +20,7 @@ from splitrank.simulation.checker.reference_learning import (
     round_weights,
 )
 
+CLOCK_TOLERANCE_SECONDS = 1.0  # Between the harness's machines and the publisher's.
 _RECEIPT_POSITION = struct.Struct("<IHQI")
 _RESETTING_KINDS = (VersionKind.INITIAL, VersionKind.ROLLBACK, VersionKind.FEATURE_SPACE)
 
@@ -57,6 +58,12 @@ class Lineage:
         for version, manifest in reversed(self.manifests.items()):
             time = min(time, observation_times.get(version, math.inf))
             self.publication_times[version] = min(manifest.published_at, time)
+        self._earliest_times: dict[int, float] = {}
+        time = -math.inf  # If a publisher's clock was evidently fast, only the parent gives a lower bound.
+        for version, manifest in self.manifests.items():
+            if manifest.published_at <= self.publication_times[version] + CLOCK_TOLERANCE_SECONDS:
+                time = self.publication_times[version]
+            self._earliest_times[version] = time
         self._lost_ranges = list_lost_ranges(self.manifests)
 
     def is_version_lost(self, version: int) -> bool:
@@ -84,7 +91,7 @@ class Lineage:
 
     def get_supersession_time(self, base_version: int) -> float:
         """Return when the first later version was published; infinity if there is none."""
-        return min((t for v, t in self.publication_times.items() if v > base_version), default=math.inf)
+        return min((t for v, t in self._earliest_times.items() if v > base_version), default=math.inf)
 
     def get_invalidation_time(self, base_version: int) -> float:
         """Return when `min_base_version` or a restore first passed `base_version`; infinity if never."""
@@ -93,7 +100,7 @@ class Lineage:
             for version, manifest in self.manifests.items()
             if (version if manifest.kind == VersionKind.RESTORE else manifest.min_base_version) > base_version
         )
-        return self.publication_times.get(next(versions, 0), math.inf)
+        return self._earliest_times.get(next(versions, 0), math.inf)
 
 
 def check_manifests(manifests: Mapping[int, Manifest], findings: Findings) -> None:

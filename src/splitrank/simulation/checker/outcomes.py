@@ -13,7 +13,7 @@ from splitrank.protocol.versions import Model
 from splitrank.simulation.checker import reference_learning as reference
 from splitrank.simulation.checker.findings import Check
 from splitrank.simulation.checker.ledger import Content, Upload, UploadLedger
-from splitrank.simulation.checker.lineage import Lineage, read_position
+from splitrank.simulation.checker.lineage import CLOCK_TOLERANCE_SECONDS, Lineage, read_position
 from splitrank.simulation.checker.noise import add_noise_sample
 from splitrank.simulation.checker.records import Train
 from splitrank.simulation.checker.summary import Contribution, NoiseStatistics, PartSummary
@@ -21,7 +21,6 @@ from splitrank.simulation.checker.summary import Contribution, NoiseStatistics, 
 MAX_LATE_LAG = 3
 _DAY_SECONDS = 86400.0
 _NORM_TOLERANCE = 1 + 1e-5  # The recorded delta is rounded to single precision.
-_CLOCK_TOLERANCE_SECONDS = 1.0  # Between the harness's machines and the publisher's.
 
 
 class OutcomeResolver:
@@ -154,7 +153,7 @@ class OutcomeResolver:
             # The manifests cannot show a rollback that a restore has discarded.
             is_verifiable = not self._lineage.is_time_in_lost_history(time)
             if code == RefusalCode.EXPIRED or (code == RefusalCode.STALE and is_verifiable):
-                is_stale = time + _CLOCK_TOLERANCE_SECONDS >= self._get_staleness_time(content.base_version)
+                is_stale = time + CLOCK_TOLERANCE_SECONDS >= self._get_staleness_time(content.base_version)
                 findings.expect(Check.U7, is_stale, "upload %s was refused as %s too early", upload_id, code)
             if code == RefusalCode.STALE:
                 is_consistent = status != OutcomeStatus.COUNTED or not is_verifiable
