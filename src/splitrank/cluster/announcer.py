@@ -44,6 +44,7 @@ class NodeAnnouncer:
         self.membership = MembershipFollower(config, store)
         self._start_deadline = get_monotonic_time() + _START_TIMEOUT_SECONDS
         self._inspector = inspector
+        self._answer: GatewayHealth | None = None
         self._load = NodeLoad(config.address.weight, is_gateway_node=config.is_gateway_node)
         self._controller = WeightController(self._load, RAMP_SECONDS / config.time_scale)
 
@@ -66,7 +67,11 @@ class NodeAnnouncer:
         address = replace(
             config.address, weight=min(max(self._controller.announced_weight, MIN_WEIGHT), MAX_WEIGHT)
         )
-        answer = await probe_gateway(config, config.address)
+        # An overloaded gateway sheds the probe with other new connections, but still answers syncs.
+        answer = await probe_gateway(config, config.address) or (
+            self._answer if self._load.sync_rate else None
+        )
+        self._answer = answer
         is_ready, health = answer == GatewayHealth(NodeState.READY), self._assess_gateway(answer)
         _IS_READY.set(health.state in (NodeState.READY, NodeState.DRAINING))
         if health.state is NodeState.DRAINING and not self._is_store_node(config.name):
