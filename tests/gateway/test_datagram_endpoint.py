@@ -295,3 +295,21 @@ async def test_flood_of_the_highest_kind_displaces_no_sync(cluster, monkeypatch,
         while syncs:
             server._serve_round()
     assert gateway.messages.count(b"10") == 10 and not monitor.has_recently_dropped_syncs
+
+
+def test_delayed_syncs_fill_half_a_round_and_are_not_urgent():
+    queue = PacketQueue(LoadMonitor())
+    queue.add_packets([(bytes([1, kind]), 0.0) for kind in [1] * 9 + [2]], 0.0)
+    assert queue.has_urgent_packets()
+    assert [kind for kind, _ in take_packets(queue, 8, 0.0)] == [2, 1, 1, 1]
+    assert queue and not queue.has_urgent_packets()
+
+
+async def test_backlog_validates_a_new_address_before_the_response_is_built(cluster):
+    gateway, ticket = cluster.gateways[0], cluster.issue_ticket()
+    gateway.endpoint.has_backlog = True
+    for expected_status, expected_messages in [(ResponseStatus.RETRY, []), (ResponseStatus.OK, [b"10"])]:
+        exchange = create_exchange(ticket, b"10", RequestKind.OPENING_SYNC)
+        [part] = gateway.deliver_datagram(exchange.create_datagram(0), OTHER)
+        status, [ticket], _ = exchange.receive_datagram(part)
+        assert (status, gateway.messages) == (expected_status, expected_messages)

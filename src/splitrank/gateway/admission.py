@@ -35,6 +35,7 @@ class LoadMonitor:
         self.shed_level = ShedLevel.NONE
         self.utilization = 0.0
         self.has_drained = False  # A round of this window served every ready connection.
+        self.has_urgent_datagrams = False  # Syncs other than delayed ones await the next round.
         self._delays: list[float] = []
         self._accept_delays: list[float] = []
         self._windows_since_drop = _RECENT_WINDOW_COUNT

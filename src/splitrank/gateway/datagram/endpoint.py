@@ -43,6 +43,7 @@ _REPAIR_SECONDS = 2.0
 _REQUEST_TYPES: dict[int, type[DeviceRequest]] = {
     kind.value: UploadRequest if kind is RequestKind.UPLOAD else SyncRequest for kind in RequestKind
 }
+_LONG_RESPONSE_KINDS = RequestKind.DELAYED_SYNC, RequestKind.OPENING_SYNC
 _MESSAGE_LIMITS = [get_message_limit(MAX_PART_COUNT, count) for count in range(MAX_TICKET_COUNT + 1)]
 
 _Answer = tuple[str, list[bytes]]  # The label for metrics.DATAGRAMS, and the datagrams to send.
@@ -89,6 +90,7 @@ class DatagramEndpoint:
         send_datagrams: Callable[[list[Transmission]], None],
     ) -> None:
         self.pending_count = 0  # Requests that await their reply.
+        self.has_backlog = False  # A new address is then validated before a long response is built.
         self._handle_messages = handle_messages
         self._sealer = sealer
         self._send_datagrams = send_datagrams
@@ -168,6 +170,8 @@ class DatagramEndpoint:
             return "wrong_age", self._encrypt_retry(exchange, unix_time)
         if received_mask and (missing := self._list_missing_parts(exchange, response_id, received_mask)):
             return "repaired", missing
+        if self.has_backlog and not is_validated and kind in _LONG_RESPONSE_KINDS:
+            return "new_address", self._encrypt_retry(exchange, unix_time)
         return exchange
 
     def _list_missing_parts(self, exchange: _Exchange, response_id: bytes, received_mask: int) -> list[bytes]:

@@ -16,7 +16,9 @@ from splitrank.gateway.service import BatchHandler
 from splitrank.protocol.datagrams import RequestKind
 
 _RECEIVES_PER_ROUND = 4096
-_REQUESTS_PER_ROUND = 192
+_REQUESTS_PER_ROUND = 96
+# With a backlog, rounds are short, so that an urgent request is answered before its device repeats it.
+_BUSY_REQUESTS_PER_ROUND = 32
 _MAX_PERIOD_COUNT = 3  # An exchange waits for one round, where a new connection waits for three.
 _MAX_DELAYED_COUNT = 256  # While more delayed syncs wait, the kernel drops further ones.
 _EXPIRY_SECONDS = 0.5
@@ -38,6 +40,9 @@ class PacketQueue:
     def __bool__(self) -> bool:
         return any(self._batches.values())
 
+    def has_urgent_packets(self) -> bool:
+        return any(batches for kind, batches in self._batches.items() if kind[0] > RequestKind.DELAYED_SYNC)
+
     def count_packets(self, kind: RequestKind) -> int:
         return sum(len(batch) for _, batch in self._batches[bytes([kind])])
 
@@ -52,7 +57,10 @@ class PacketQueue:
                 self._batches[kind].append((now, batch))
 
     def take_packets(self, max_count: int, now: float) -> tuple[list[Packet], float]:
-        """Return the packets to serve, and the longest time that one of them has waited."""
+        """Return the packets to serve, and the longest time that one of them has waited.
+
+        Uploads and delayed syncs only fill the first half of `max_count`.
+        """
         packets: list[Packet] = []
         queue_delay, monitor = 0.0, self._load_monitor
         for kind, batches in self._batches.items():
@@ -62,7 +70,8 @@ class PacketQueue:
                 metrics.SHED_DATAGRAMS.counts[RequestKind(kind[0]).name.lower()] += len(batches.popleft()[1])
                 if not is_upload:
                     monitor.record_dropped_syncs()
-            while batches and (count := max_count - len(packets)):
+            limit = max_count if kind[0] > RequestKind.DELAYED_SYNC else max_count // 2
+            while batches and (count := limit - len(packets)) > 0:
                 index = select_queue_end(now - batches[0][0])
                 arrival_time, batch = batches[index]
                 packets += batch[:count]
@@ -108,16 +117,18 @@ class DatagramServer:
     def _serve_round(self) -> bool:
         now = get_monotonic_time()
         self._queue.add_packets(self._socket.receive_packets(_RECEIVES_PER_ROUND), now)
+        max_count = _BUSY_REQUESTS_PER_ROUND if self._endpoint.has_backlog else _REQUESTS_PER_ROUND
         request_count = 0  # Anyone can forge a high kind, so only authentic requests end a round.
-        while request_count < _REQUESTS_PER_ROUND // 2 and self._queue:
-            packets, queue_delay = self._queue.take_packets(_REQUESTS_PER_ROUND, now)
+        while request_count < max_count // 2 and self._queue:
+            packets, queue_delay = self._queue.take_packets(max_count, now)
             if not packets:
                 break
             self._rounds.recent_sources.add(packets[0][1])
             request_count += self._endpoint.answer_packets(packets, queue_delay)
             metrics.REQUEST_SECONDS.observe(queue_delay + get_monotonic_time() - now)
-        has_backlog = bool(self._queue)
+        has_backlog = self._endpoint.has_backlog = bool(self._queue)
         self._load_monitor.has_drained |= not has_backlog
+        self._load_monitor.has_urgent_datagrams = has_backlog and self._queue.has_urgent_packets()
         self._backlog_start_time = min(self._backlog_start_time, now) if has_backlog else math.inf
         if has_backlog or self._is_filtering:
             self._update_filter(now)

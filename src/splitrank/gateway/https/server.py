@@ -25,7 +25,7 @@ from splitrank.gateway.rounds import RoundScheduler
 
 _EVENTS_PER_ROUND = 64
 _HANDSHAKES_PER_ROUND = 16
-_BUSY_HANDSHAKES_PER_ROUND = 2  # While established connections have a backlog.
+_BUSY_HANDSHAKES_PER_ROUND = 3  # While established connections or urgent datagrams have a backlog.
 _ACCEPTS_PER_ROUND = 64  # Bounds the time spent on connections that are shed. The kernel drops further SYNs.
 _DEFERRED_STEPS_PER_ROUND = 8
 _READS_PER_SAMPLE = 16
@@ -138,6 +138,7 @@ class HttpServer:
         queue, max_count = self._queue, _EVENTS_PER_ROUND
         if self._tls:
             queue.shed_sockets(now - self._limits.max_burst_seconds)
+            is_busy = is_busy or self._load_monitor.has_urgent_datagrams
             max_count = _BUSY_HANDSHAKES_PER_ROUND if is_busy else _HANDSHAKES_PER_ROUND
         connections: list[TableEntry] = []
         while queue and len(connections) < max_count:
