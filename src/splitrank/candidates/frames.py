@@ -33,7 +33,7 @@ from splitrank.catalog.view import (
 )
 from splitrank.model.arrays import IndexArray
 from splitrank.protocol.compression import deflate
-from splitrank.protocol.displays import PLAIN_PREFIX, decode_fields
+from splitrank.protocol.displays import PLAIN_PREFIX, decode_names
 from splitrank.protocol.framing import create_frame, read_frame
 from splitrank.protocol.items import NO_ITEM_NUMBER
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
@@ -158,8 +158,7 @@ def encode_references(slots: bytes, scores: bytes) -> bytes:
 @lru_cache(maxsize=1 << 16)
 def _has_ascii_names(display: bytes, dictionary: bytes) -> bool:
     """Devices derive only the buckets of such names, because platforms fold other letters differently."""
-    _, _, category, brand, *_ = decode_fields(display, dictionary)
-    return (category + brand).isascii()
+    return "".join(decode_names(display, dictionary)).isascii()
 
 
 def _create_table(slots: NDArray[np.integer], **columns: Any) -> ItemTable:

@@ -50,6 +50,7 @@ MAX_NEW_ITEM_COUNT = 192
 _WINDOW_GROUP_COUNT = 32
 _WINDOW_SECONDS = 60
 _MAX_CACHED_GROUP_COUNT = 60_000
+_MAX_CACHED_ITEM_COUNT = 150_000  # A group takes a third of the time to encode if its items are cached.
 _MAX_TRACKED_CHANGE_COUNT = 10_000  # After more changes at once, every cached group is discarded.
 _LARGE_PRIME = 2**31 - 1  # As a stride, it visits every item of a range once before repeating.
 _GOLDEN_RATIO_32 = 0x9E3779B1
@@ -124,9 +125,11 @@ class SlateBuilder:
             or view.segments[0] is not old.view.segments[0]  # A compaction leaves no row of a removed item.
         ):
             self._discard_groups()
-        elif self._group_keys:
-            for item_number in self._group_keys.keys() & changed_items.tolist():
-                self._inline_items.pop(item_number, None)
+            self._inline_items = {}
+        elif self._encoded_group_count:
+            for item_number in self._inline_items.keys() & (item_numbers := changed_items.tolist()):
+                del self._inline_items[item_number]
+            for item_number in self._group_keys.keys() & item_numbers:
                 for key in self._group_keys.pop(item_number):
                     self._groups.pop(key, None)
 
@@ -140,7 +143,9 @@ class SlateBuilder:
         self._new_group_threshold = int(2**32 * mean_count / max(self._new_group_size, 1))
 
     def _discard_groups(self) -> None:
-        self._groups, self._group_keys, self._inline_items, self._encoded_group_count = {}, {}, {}, 0
+        self._groups, self._group_keys, self._encoded_group_count = {}, {}, 0
+        if len(self._inline_items) > _MAX_CACHED_ITEM_COUNT:
+            self._inline_items = {}
 
     def warm_caches(self) -> None:
         """Encode the pages and the category groups, for each size of library."""

@@ -86,12 +86,12 @@ def _check_length(length: int, max_length: int = MAX_DISPLAY_LENGTH) -> None:
         raise ProtocolError(f"display fields have a length of {length}, more than {max_length}")
 
 
-def _decode_symbols(encoded: bytes | memoryview, dictionary: bytes) -> str:
+def _decode_symbols(encoded: bytes | memoryview, dictionary: bytes, field_count: int = _FIELD_COUNT) -> str:
     """Raise IndexError for an unassigned code, and ValueError for truncation or an invalid code point."""
     _check_length(len(encoded), MAX_CODED_BYTES)
     bits, unread_count = int.from_bytes(encoded) << MAX_CODE_LENGTH, 8 * len(encoded) - 1 + MAX_CODE_LENGTH
     symbols = []
-    for bit_count, entries in _create_decoding_tables(dictionary):
+    for bit_count, entries in _create_decoding_tables(dictionary)[:field_count]:
         mask, shift = (1 << bit_count) - 1, unread_count - bit_count
         while True:
             symbol, length, is_special = entries[bits >> shift & mask]
@@ -125,6 +125,12 @@ def decode_fields(encoded: bytes | memoryview, dictionary: bytes) -> list[str]:
             _check_length(len(line) + line.count(reference) * (len(text) - 1))
             line = line.replace(reference, text)
     return (line + padding).split(FIELD_END, _FIELD_COUNT)[:-1]
+
+
+def decode_names(encoded: bytes, dictionary: bytes) -> list[str]:
+    """Return the category and the brand of valid display fields, which refer to no other field."""
+    line = _decode_symbols(encoded, dictionary, 4) if encoded[0] >> 7 else encoded[1:].decode()
+    return line.split(FIELD_END)[2:4]
 
 
 def decode_display(encoded: bytes | memoryview, dictionary: bytes) -> DisplayFields:
