@@ -21,6 +21,7 @@ from splitrank.evaluation.evaluation import Evaluator
 from splitrank.evaluation.event_log import read_event_log
 from splitrank.evaluation.replay import NEW_DEVICE_SYNC_COUNT, Fleet
 from splitrank.evaluation.scoring import compute_hit_rate, rank_by_item_knn
+from splitrank.evaluation.sequences import UserSequences
 from splitrank.protocol.displays import compute_slug
 
 
@@ -50,11 +51,12 @@ def measure_hit_rates(dataset, evaluator, target_count):
         return compute_hit_rate(evaluator.rank_targets(fleet, targets, [weights], **options)[0][0])
 
     return {
-        "first_version": score_model(fleet, gates[1].weights),
         "new_device": score_model(Fleet(server, NEW_DEVICE_SYNC_COUNT), weights),
         "returning_device": score_model(fleet, weights),
         "with_picture": score_model(fleet, weights, needs_picture=True),
-        "with_product_pages": score_model(fleet, weights, has_product_pages=True),
+        "returning_user": score_model(
+            fleet, weights, sequences=UserSequences(dataset, fleet, has_history=True)
+        ),
         "cloud_item_knn": compute_hit_rate(list(rank_by_item_knn(dataset, targets))),
         "library_item_count": fleet.count_library_items(),
     }

@@ -1,13 +1,12 @@
 """The whole evaluation: federated training on the training sessions, then every ranker on the targets."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from itertools import groupby
 from random import Random
-from typing import TypeVar
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.catalog.held_out import build_validation_set
 from splitrank.config.aggregation import AggregationConfig
@@ -15,6 +14,7 @@ from splitrank.evaluation.dataset import Dataset, Target
 from splitrank.evaluation.federation import Federation
 from splitrank.evaluation.gating import Cohorts, replay_gate
 from splitrank.evaluation.impressions import ImpressionLists, compute_tap_rates
+from splitrank.evaluation.processes import ElementT, map_in_processes
 from splitrank.evaluation.projection import plan_buffers, sample_examples
 from splitrank.evaluation.replay import NEW_DEVICE_SYNC_COUNT, Fleet, Server
 from splitrank.evaluation.scoring import (
@@ -42,8 +42,6 @@ MAX_TRAINING_TAP_COUNT = 150_000
 _IMPRESSION_COST = 0.25  # In taps.
 MAX_CURVE_TARGET_COUNT = 4000
 _MAX_CURVE_POINT_COUNT = 7
-
-ElementT = TypeVar("ElementT")
 
 
 class CurvePoint(msgspec.Struct, frozen=True):
@@ -90,10 +88,10 @@ class Evaluator:
     has_displayed_tiles: bool = False  # Training sessions also display the feed, and skip its other tiles.
     report_progress: Callable[[str, float], None] = lambda *_: None
 
-    def _track_progress(self, stage: str, elements: Sequence[ElementT]) -> Iterator[ElementT]:
+    def _track_progress(self, stage: str, elements: Iterable[ElementT], count: int) -> Iterator[ElementT]:
         for index, element in enumerate(elements):
             if index % 100 == 0:
-                self.report_progress(stage, index / len(elements))
+                self.report_progress(stage, index / count)
             yield element
 
     def create_server(self, dataset: Dataset) -> Server:
@@ -132,8 +130,10 @@ class Evaluator:
             .cumsum()
             .searchsorted(MAX_TRAINING_TAP_COUNT, "right")
         )
-        spans = map(Span._make, self._track_progress("Training", uploads[-upload_count:].tolist()))
-        for upload in spans:
+        spans = list(map(Span._make, uploads[-upload_count:].tolist()))
+        sequences.fleet.preload_devices(span.end for span in spans)
+
+        def compute_delta(upload: Span) -> NDArray[np.float64]:
             session = sequences.create_session(upload)
             if self.has_displayed_tiles and (session.events["kind"] == EventKind.VIEW).all():
                 taps = sequences.item_indexes[upload.start : upload.end][
@@ -141,13 +141,22 @@ class Evaluator:
                 ]
                 device = sequences.fleet.get_device(upload.end)
                 session = device.record_session(federation.weights, session.history, taps)
-            federation.upload_delta(train_session(federation.weights, session), federation.version)
+            return train_session(federation.weights, session)
+
+        deltas = (  # A buffer's deltas are computed after the previous buffer has been folded.
+            delta
+            for start in range(0, len(spans), self.buffer_size)
+            for delta in map_in_processes(compute_delta, spans[start : start + self.buffer_size])
+        )
+        for delta in self._track_progress("Training", deltas, len(spans)):
+            federation.upload_delta(delta, federation.version)
         federation.publish_version()
 
     def _project_uploads(self, sequences: UserSequences, federation: Federation, count: int) -> None:
         self.report_progress("Sampling sessions", 0)
         sample = sample_examples(sequences, federation.random)
-        for size in self._track_progress("Training", plan_buffers(count, self.buffer_size)):
+        sizes = plan_buffers(count, self.buffer_size)
+        for size in self._track_progress("Training", sizes, len(sizes)):
             mean_delta = sample.estimate_mean_delta(federation, federation.version)
             federation.project_uploads(mean_delta, size, federation.version)
             federation.publish_version()
@@ -173,31 +182,30 @@ class Evaluator:
         fleet: Fleet,
         targets: Sequence[Target],
         models: Sequence[Weights | None],
+        sequences: UserSequences | None = None,
         **options: bool,
     ) -> tuple[list[Sequence[Ranks]], float]:
-        """Return the ranks under each of `models`, and the fraction of the targets that the device holds."""
-        ranks, held_count = [], 0
-        for target in self._track_progress("Scoring", targets):
-            device = fleet.get_device(target.session_index, target.recent_orders)
-            held_count += len(device.find_rows([target.item_index]))
-            ranks.append([device.rank_target(target, weights, History(), **options) for weights in models])
-        return list(zip(*ranks, strict=True)), held_count / len(targets)
+        """Return the ranks under each of `models`, and the fraction of the targets that the device holds.
 
-    def rank_for_users(
-        self, dataset: Dataset, fleet: Fleet, targets: Sequence[Target], weights: Weights
-    ) -> dict[str, Sequence[Ranks]]:
-        """Return the ranks on devices that have also recorded their user's earlier sessions."""
-        sequences, ranks = self.create_sequences(dataset, fleet), []
-        for index, group in groupby(
-            self._track_progress("Scoring", targets), lambda each: each.session_index
-        ):
-            session, device = (
-                sequences.find_session(index),
-                fleet.get_device(index, dataset.recent_orders[index]),
-            )
-            history = sequences.create_history(session)
-            ranks += [device.rank_target(target, weights, history=history) for target in group]
-        return {"returning_user": ranks}
+        With `sequences`, a device has also recorded its user's earlier sessions.
+        """
+        keys = [None if weights is None else weights.tobytes() for weights in models]
+        distinct_models = dict(zip(keys, models, strict=True))
+        fleet.preload_devices(target.session_index for target in targets)
+
+        def rank_target(target: Target) -> tuple[list[Ranks], int]:
+            device, history = fleet.get_device(target.session_index, target.recent_orders), History()
+            if sequences:
+                history = sequences.create_history(sequences.find_session(target.session_index))
+            ranks = {
+                key: device.rank_target(target, weights, history, **options)
+                for key, weights in distinct_models.items()
+            }
+            return [ranks[key] for key in keys], len(device.find_rows([target.item_index]))
+
+        results = self._track_progress("Scoring", map_in_processes(rank_target, targets), len(targets))
+        ranks, held_counts = zip(*results, strict=True)
+        return list(zip(*ranks, strict=True)), sum(held_counts) / len(targets)
 
     def evaluate_returning_device(self, dataset: Dataset, targets: Sequence[Target]) -> dict[str, float]:
         server = self.create_server(dataset)
@@ -225,9 +233,13 @@ class Evaluator:
             "new_device": new_ranks,
             "returning_device": ranks,
             "with_picture": self.rank_targets(fleet, targets, [weights], needs_picture=True)[0][0],
-            **(self.rank_for_users(dataset, fleet, targets, weights) if self.has_user_history else {}),
             "cloud_item_knn": list(rank_by_item_knn(dataset, targets)),
         }
+        if self.has_user_history:
+            (user_ranks,), _ = self.rank_targets(
+                fleet, targets, [weights], self.create_sequences(dataset, fleet)
+            )
+            ranks_by_ranker["returning_user"] = user_ranks
         if self.has_server_views:
             (page_ranks,), _ = self.rank_targets(fleet, targets, [weights], has_product_pages=True)
             ranks_by_ranker["with_product_pages"] = page_ranks

@@ -1,6 +1,6 @@
 """The product in one process: its server answers real sync requests, and its device code installs them."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from functools import lru_cache
 
@@ -130,6 +130,11 @@ class Fleet:
         )
         self._get_anonymous_device = lru_cache(_ANONYMOUS_DEVICE_COUNT)(self._create_device)
         self._get_buyer_device = lru_cache(1)(self._create_device)
+
+    def preload_devices(self, session_indexes: Iterable[int]) -> None:
+        """Sync the shared devices of these sessions, so that no forked process repeats that."""
+        for index in session_indexes:
+            self.get_device(index)
 
     def count_library_items(self) -> int:
         return int(self.get_device(0).candidates.pool.is_listed[: self._cache.library.slot_count].sum())
