@@ -140,8 +140,8 @@ class LocalBenchmark:
         steady = await measure_utilizations(nodes, scenario.event_time - start)
         if scenario.name == "capacity":
             commands = OperatorCommands(nodes[0].config_path, self.release_python, self.server_cores)
-            with contextlib.suppress(TimeoutError, RuntimeError):  # The run then misses the adoption.
-                await asyncio.wait_for(commands.run("catalog", "reencode"), plan.measured_seconds / 2)
+            with contextlib.suppress(TimeoutError, EOFError):  # The run then misses the adoption.
+                await asyncio.wait_for(commands.release_feature_space(), plan.measured_seconds / 2)
             # The verdict covers a fixed time around the release, so that a slow re-encoding cannot dilute it.
             release_second = int(time.time() - start_time)
             start = max(start, release_second - 2 * WINDOW_SECONDS)

@@ -71,6 +71,18 @@ class OperatorCommands:
     async def run(self, *arguments: object) -> None:
         await run_command(self._executable, *arguments, "--config", self._config_path, cores=self._cores)
 
+    async def release_feature_space(self) -> None:
+        """Return once the version is published. At a low priority, the command takes long to exit."""
+        command = pin_command(
+            [self._executable, "catalog", "reencode", "--config", self._config_path], self._cores
+        )
+        process = await asyncio.create_subprocess_exec(*command, stdout=asyncio.subprocess.PIPE)
+        try:
+            await process.stdout.readuntil(b"Published version")
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+
     async def import_rows(
         self, command: str, header: Sequence[str], rows: Iterable[Sequence[object]]
     ) -> None:
