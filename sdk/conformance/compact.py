@@ -66,7 +66,10 @@ def encode_response(updates=b"", **fields):
 
 
 def create_restock(start, end):
-    return Offers(restocked_start_block=start, restocked_end_block=end, unavailable_slots=list_slots(2))
+    lists = {"unavailable_slots": list_slots(2), "priced_slots": list_slots(0)}
+    return Offers(
+        first_block=start, restocked_end_block=end, prices=encode_rice_list(np.array([end])), **lists
+    )
 
 
 def create_changes():
@@ -159,7 +162,7 @@ def create_compact_syncs(mutation_count=40):
         ("unavailable items", encode_response(offers=(Offers(unavailable_slots=list_slots(0, 256)),))),
         *(
             (f"restocked blocks {start} to {end}", encode_response(offers=(create_restock(start, end),)))
-            for start, end in ((1, 0), (0, 256), (1, 255), (0, 1))
+            for start, end in ((1, 0), (0, 256), (255, 0), (1, 255), (0, 1))
         ),
         *(("mutated", body) for body in generate_mutated_changes(mutation_count) if len(body) < 1000),
     ]

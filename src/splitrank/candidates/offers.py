@@ -111,7 +111,7 @@ def _parse_prices(prices: NDArray[np.bytes_]) -> tuple[NDArray[np.int64], IndexA
     return units, np.where(points < 0, 0, lengths - points - 1), is_exact
 
 
-def _encode_prices(encoder: FrameEncoder, slots: IndexArray) -> list[dict[str, Any]]:
+def _encode_prices(encoder: FrameEncoder, slots: IndexArray, first_slot: int) -> list[dict[str, Any]]:
     if not len(slots):
         return [{}]
     rows = encoder.view.get_regional_rows(
@@ -124,7 +124,7 @@ def _encode_prices(encoder: FrameEncoder, slots: IndexArray) -> list[dict[str, A
         currency, digit_count = (column[is_candidate.argmax()] for column in (rows["currency"], digit_counts))
         is_selected = is_candidate & (rows["currency"] == currency) & (digit_counts == digit_count)
         lists = {
-            "priced_slots": encode_slot_list(slots[is_selected]),
+            "priced_slots": encode_slot_list(slots[is_selected] - first_slot),
             "prices": encode_rice_list(units[is_selected]),
         }
         messages.append(lists | {"decimal_digits": int(digit_count), "currency": currency.decode()})
@@ -151,16 +151,16 @@ def _encode_offers(
     first_blocks = sorted({0, *(slots[_CHUNK_ROW_COUNT::_CHUNK_ROW_COUNT] // BLOCK_SIZE).tolist()})
     chunks = list[bytes]()
     for start_block, end_block in pairwise([*first_blocks, encoder.plan.block_count]):
-        start, end = slots.searchsorted((start_block * BLOCK_SIZE, end_block * BLOCK_SIZE))
-        lists: dict[str, Any] = {
-            name: encode_slot_list(slots[start:end][mask[start:end]]) for name, mask in selections.items()
-        }
-        if restocks:
-            lists.update(restocked_start_block=start_block, restocked_end_block=end_block)
-        if not chunks:
-            lists["emptied_slots"] = encode_slot_list(slots[is_emptied])
-        prices = _encode_prices(encoder, slots[start:end][has_price[start:end]])
-        chunks.append(encode_fields(SyncResponse, offers=[lists | prices[0], *prices[1:]]))
+        first_slot = start_block * BLOCK_SIZE
+        part = slice(*slots.searchsorted((first_slot, end_block * BLOCK_SIZE)))
+        messages = _encode_prices(encoder, slots[part][has_price[part]], first_slot)
+        for name, mask in selections.items():
+            messages[0][name] = encode_slot_list(slots[part][mask[part]] - first_slot)
+        if not start_block:
+            messages[0]["emptied_slots"] = encode_slot_list(slots[is_emptied])
+        messages[0]["restocked_end_block"] = end_block * restocks
+        offers = [message | {"first_block": start_block} for message in messages]
+        chunks.append(encode_fields(SyncResponse, offers=offers))
     first_assignment = int(encoder.plan.revisions[slots[is_emptied]].min(initial=2**63))
     offsets = list(accumulate(map(len, chunks), initial=0))
     return OfferOverlay(b"".join(chunks), encoder.revision, first_blocks, offsets, first_assignment - 1)

@@ -71,5 +71,7 @@ def encode_short_slot_list(slots: list[int]) -> bytes:
     return encode_varint(32 * len(slots) + bit_count) + (bits << -length % 8).to_bytes(-(-length // 8))
 
 
-def decode_slot_list(content: bytes) -> NDArray[np.uint16]:
-    return accumulate_slots(decode_rice_list(content))
+def decode_slot_list(content: bytes, first_slot: int = 0) -> NDArray[np.uint16]:
+    gaps = decode_rice_list(content)
+    gaps[:1] += first_slot
+    return accumulate_slots(gaps)

@@ -93,7 +93,7 @@ class PackReference(Message, frozen=True):
 
 
 class Offers(Message, frozen=True, kw_only=True):
-    restocked_start_block: BlockCount = 0
+    first_block: BlockCount = 0
     restocked_end_block: BlockCount = 0
     unavailable_slots: bytes = b""
     available_slots: bytes = b""

@@ -46,6 +46,7 @@ class RowItem(NamedTuple):
 
 
 _HEADER = struct.Struct("<BH")
+_KIND_BITS = 3
 _BUCKETS = struct.Struct("<HBH")
 _RELATED_COUNT_MASK, _HAS_BUCKETS, _HAS_WIDE_VECTOR, _HAS_OFFER_TEXT = 15, 16, 32, 64
 _NARROW_LEVELS = "369c"
@@ -109,25 +110,28 @@ def encode_items(table: ItemTable) -> list[bytes]:
     return [encode_item(RowItem(*fields)) for fields in zip(*columns, strict=True)]
 
 
+def _encode_string_row(kind: RowKind, slot: int, prefix: bytes, string: bytes) -> bytes:
+    if 0 < len(string) < 256 >> _KIND_BITS:
+        return _HEADER.pack(len(string) << _KIND_BITS | kind, slot) + prefix + string
+    return _HEADER.pack(kind, slot) + prefix + _encode_bytes(string)
+
+
 def encode_rows(table: ItemTable) -> list[bytes]:
     """`table` has whole items, or only the columns of one other kind."""
     assert table.slots is not None
-    kinds = np.zeros(table.row_count, np.uint8)
+    slots = table.slots.tolist()
     if table.attributes is not None:
-        contents = encode_items(table)
-        kinds[:] = False if table.availabilities is None else table.availabilities != 1
-    elif table.kept_lengths is not None:
-        edits = zip(table.kept_lengths, table.displays or (), strict=True)
-        contents, kinds[:] = (
-            [encode_varint(kept) + _encode_bytes(rest) for kept, rest in edits],
-            RowKind.DISPLAY,
-        )
-    elif table.priors is not None:
-        contents, kinds[:] = [priors.tobytes() for priors in table.priors], RowKind.PRIORS
-    else:
-        contents, kinds[:] = list(map(_encode_bytes, _list_related(table))), RowKind.RELATED
-    headers = map(_HEADER.pack, kinds.tolist(), table.slots.tolist())
-    return [header + content for header, content in zip(headers, contents, strict=True)]
+        kinds = [0] * len(slots) if table.availabilities is None else (table.availabilities != 1).tolist()
+        items = zip(kinds, slots, encode_items(table), strict=True)
+        return [_HEADER.pack(kind, slot) + item for kind, slot, item in items]
+    if table.kept_lengths is not None:
+        edits = zip(slots, map(encode_varint, table.kept_lengths), table.displays or (), strict=True)
+        return [_encode_string_row(RowKind.DISPLAY, *edit) for edit in edits]
+    if table.priors is not None:
+        priors = zip(slots, table.priors, strict=True)
+        return [_HEADER.pack(RowKind.PRIORS, slot) + each.tobytes() for slot, each in priors]
+    lists = zip(slots, _list_related(table), strict=True)
+    return [_encode_string_row(RowKind.RELATED, slot, b"", each) for slot, each in lists]
 
 
 class _Reader:
@@ -213,15 +217,16 @@ def decode_rows(content: bytes) -> list[ItemTable]:
     reader = _Reader(content)
     items, displays, priors, related = (dict[int, Any]() for _ in range(4))
     while reader.has_content:
-        kind, slot = _HEADER.unpack(reader.read_bytes(_HEADER.size))
+        first_byte, slot = _HEADER.unpack(reader.read_bytes(_HEADER.size))
+        length, kind = divmod(first_byte, 1 << _KIND_BITS)
         if kind <= RowKind.UNAVAILABLE_ITEM:
             items[slot] = reader.read_item(kind == RowKind.AVAILABLE_ITEM)
         elif kind == RowKind.DISPLAY:
-            displays[slot] = reader.read_integer(), reader.read_bytes()
+            displays[slot] = reader.read_integer(), reader.read_bytes(length or None)
         elif kind == RowKind.PRIORS:
             priors[slot] = reader.read_bytes(PRIOR_DTYPE.itemsize)
         elif kind == RowKind.RELATED:
-            related[slot] = reader.read_related()
+            related[slot] = reader.read_related(length or None)
         else:
             raise ProtocolError(f"a row's kind must be at most {RowKind.RELATED}, got {kind}")
     edits = displays.values()

@@ -58,23 +58,27 @@ def decode_promoted_updates(frames: bytes) -> list[ItemTable]:
     return tables
 
 
-def _decode_slot_table(slot_list: bytes) -> ItemTable:
-    slots = decode_slot_list(slot_list)
+def _decode_slot_table(slot_list: bytes, first_slot: int = 0) -> ItemTable:
+    slots = decode_slot_list(slot_list, first_slot)
     return ItemTable(row_count=len(slots), slots=slots)
 
 
 def _decode_offers(offers: Offers) -> Iterator[ItemTable]:
-    slots = np.arange(offers.restocked_start_block * BLOCK_SIZE, offers.restocked_end_block * BLOCK_SIZE)
+    first_slot = offers.first_block * BLOCK_SIZE
+    slots = np.arange(first_slot, offers.restocked_end_block * BLOCK_SIZE)
     if count := len(slots):
         yield ItemTable(row_count=count, slots=slots.astype(np.uint16), availabilities=np.ones(count, "u1"))
     for availability, slot_list in enumerate((offers.unavailable_slots, offers.available_slots)):
         if slot_list:
-            table = _decode_slot_table(slot_list)
+            table = _decode_slot_table(slot_list, first_slot)
             yield replace(table, availabilities=np.full(table.row_count, availability, np.uint8))
     if offers.emptied_slots:
-        yield replace(_decode_slot_table(offers.emptied_slots), empties_slots=True)
+        yield replace(_decode_slot_table(offers.emptied_slots, first_slot), empties_slots=True)
     if offers.priced_slots:
-        table, units = _decode_slot_table(offers.priced_slots), decode_rice_list(offers.prices).tolist()
+        table, units = (
+            _decode_slot_table(offers.priced_slots, first_slot),
+            decode_rice_list(offers.prices).tolist(),
+        )
         if len(units) != table.row_count:
             raise ProtocolError(f"{table.row_count} priced_slots have {len(units)} prices")
         prices = [format_price(each, offers.decimal_digits) for each in units]

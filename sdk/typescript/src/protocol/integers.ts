@@ -62,4 +62,5 @@ export function decodeRiceList(content: Uint8Array): Uint32Array {
   return values;
 }
 
-export const decodeSlotList = (content: Uint8Array) => accumulateSlots(decodeRiceList(content));
+export const decodeSlotList = (content: Uint8Array, firstSlot = 0) =>
+  accumulateSlots(decodeRiceList(content), firstSlot);

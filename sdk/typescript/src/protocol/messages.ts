@@ -133,7 +133,7 @@ export const Offers = defineMessage("Offers", {
   decimalDigits: [6, UINT32],
   currency: [7, STRING],
   table: [8, BYTES],
-  restockedStartBlock: [9, UINT32],
+  firstBlock: [9, UINT32],
   restockedEndBlock: [10, UINT32],
 });
 export type Offers = Decoded<typeof Offers>;

@@ -20,12 +20,13 @@ const readPriors = (reader: ByteReader): Row => ({
   typicalPriceBucket: reader.readUint8(),
 });
 
-const readDisplay = (reader: ByteReader): Row => ({
+const readDisplay = (reader: ByteReader, length?: number): Row => ({
   keptLengths: reader.readVarint(),
-  displays: reader.readBytes(),
+  displays: reader.readBytes(length),
 });
 
-function readRelated(reader: ByteReader, count = reader.readVarint() / 2): Row {
+function readRelated(reader: ByteReader, length = reader.readVarint()): Row {
+  const count = length / 2;
   check(count % 1 === 0 && count <= MAX_RELATED_COUNT, `a row has ${count} related slots`);
   const relatedSlots = Array<number>(MAX_RELATED_COUNT).fill(0);
   for (let index = 0; index < count; index++) relatedSlots[index] = (reader.readUint16() + 1) & 0xffff;
@@ -66,12 +67,12 @@ function readItem(reader: ByteReader, availability = 1): Row {
   const [, prices, currencies, salePrices, start, end] = match;
   const offer = { prices, currencies, salePrices, saleStart: +start, saleEnd: +end, availability };
   const displays = reader.readBytes();
-  return { ...features, ...offer, displays, ...readRelated(reader, flags & RELATED_COUNT_MASK) };
+  return { ...features, ...offer, displays, ...readRelated(reader, 2 * (flags & RELATED_COUNT_MASK)) };
 }
 
-const ROW_READERS = [
-  readItem,
-  (reader: ByteReader) => readItem(reader, 0),
+const ROW_READERS: ((reader: ByteReader, length?: number) => Row)[] = [
+  (reader) => readItem(reader),
+  (reader) => readItem(reader, 0),
   readDisplay,
   readPriors,
   readRelated,
@@ -96,9 +97,10 @@ export function* decodeRows(content: Uint8Array): Steps<Table[]> {
   const rowsByKind: Map<number, Row>[] = [];
   const reader = new ByteReader(content);
   for (let count = 1; reader.hasContent; count++) {
-    const [kind, slot] = [reader.readUint8(), reader.readUint16()];
+    const [firstByte, slot] = [reader.readUint8(), reader.readUint16()];
+    const kind = firstByte & 7;
     check(kind < ROW_READERS.length, `a row's kind must be below ${ROW_READERS.length}, got ${kind}`);
-    (rowsByKind[kind || 1] ??= new Map()).set(slot, ROW_READERS[kind](reader));
+    (rowsByKind[kind || 1] ??= new Map()).set(slot, ROW_READERS[kind](reader, firstByte >> 3 || undefined));
     if (count % ROWS_PER_STEP === 0) yield;
   }
   return rowsByKind.flatMap((rows) => {

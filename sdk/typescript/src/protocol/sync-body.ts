@@ -79,25 +79,26 @@ function* iterateFrames(frames: Uint8Array, count?: number): Generator<Uint8Arra
     [content, frames] = readFrame(frames);
 }
 
-function decodeSlotTable(slotList: Uint8Array): Table {
-  const slots = decodeSlotList(slotList);
+function decodeSlotTable(slotList: Uint8Array, firstBlock = 0): Table {
+  const slots = decodeSlotList(slotList, firstBlock * BLOCK_SIZE);
   return { rowCount: slots.length, slots };
 }
 
 function* decodeOffers(offers: Offers): Generator<Table> {
   const { decimalDigits, currency } = offers;
   check(decimalDigits <= 9 && /^([A-Z]{3})?$/.test(currency), "invalid decimal_digits or currency");
-  const { restockedStartBlock: start, restockedEndBlock: end } = offers;
-  check(Math.max(start, end) <= MAX_BLOCK_COUNT, `a restocked block must be at most ${MAX_BLOCK_COUNT}`);
+  const { firstBlock: start, restockedEndBlock: end } = offers;
+  check(Math.max(start, end) <= MAX_BLOCK_COUNT, `a block of offers must be at most ${MAX_BLOCK_COUNT}`);
   if (start < end) yield { rowCount: (end - start) * BLOCK_SIZE, slots: [], restockedBlocks: [start, end] };
   for (const [value, slotList] of [offers.unavailableSlots, offers.availableSlots].entries()) {
     if (slotList.length === 0) continue;
-    const table = decodeSlotTable(slotList);
+    const table = decodeSlotTable(slotList, start);
     yield { ...table, availability: new Uint8Array(table.rowCount).fill(value) };
   }
-  if (offers.emptiedSlots.length > 0) yield { ...decodeSlotTable(offers.emptiedSlots), emptiesSlots: true };
+  if (offers.emptiedSlots.length > 0)
+    yield { ...decodeSlotTable(offers.emptiedSlots, start), emptiesSlots: true };
   if (offers.pricedSlots.length > 0) {
-    const table = decodeSlotTable(offers.pricedSlots);
+    const table = decodeSlotTable(offers.pricedSlots, start);
     const prices = Array.from(decodeRiceList(offers.prices), (units) => formatPrice(units, decimalDigits));
     check(prices.length === table.rowCount, `${table.rowCount} priced_slots have ${prices.length} prices`);
     const [currencies, salePrices] = [currency, ""].map((text) => prices.map(() => text));

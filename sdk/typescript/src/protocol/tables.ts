@@ -55,8 +55,8 @@ export interface Table extends Partial<Record<PlaneField | "slots", ArrayLike<nu
   restockedBlocks?: [start: number, end: number]; // The table then has no slots.
 }
 
-export function accumulateSlots(gaps: Uint32Array): Uint32Array {
-  let slot = -1;
+export function accumulateSlots(gaps: Uint32Array, firstSlot = 0): Uint32Array {
+  let slot = firstSlot - 1;
   const slots = gaps.map((gap) => (slot += gap + 1));
   check(slot < MAX_SLOT_COUNT, `a slot must be below ${MAX_SLOT_COUNT}, got ${slot}`);
   return slots;
