@@ -12,8 +12,8 @@ def _read_varint(stream):
     return byte if byte < 128 else byte & 127 | _read_varint(stream) << 7
 
 
-def _read_string(stream):
-    return stream.read(_read_varint(stream))
+def _read_string(stream, length=0):
+    return stream.read(length or _read_varint(stream))
 
 
 def _decode_related_slots(content):
@@ -52,27 +52,26 @@ def _decode_rice_list(field):
     ]
 
 
-def _decode_slot_list(field):
-    return [total + index for index, total in enumerate(accumulate(_decode_rice_list(field)))]
+def _decode_slot_list(field, first_block=0):
+    totals = accumulate(_decode_rice_list(field))
+    return [total + index for index, total in enumerate(totals, first_block * wire.BLOCK_SIZE)]
 
 
 def _decode_offers(offers, dictionary):
-    slots = range(
-        offers.restocked_start_block * wire.BLOCK_SIZE, offers.restocked_end_block * wire.BLOCK_SIZE
-    )
+    slots = range(offers.first_block * wire.BLOCK_SIZE, offers.restocked_end_block * wire.BLOCK_SIZE)
     yield wire.Table(b"", slots, None, [{"is_available": True}] * len(slots))
     for field, row in (
         (offers.unavailable_slots, {"is_available": False}),
         (offers.available_slots, {"is_available": True}),
         (offers.emptied_slots, {"is_emptied": True}),
     ):
-        yield wire.Table(b"", slots := _decode_slot_list(field), None, [row] * len(slots))
+        yield wire.Table(b"", slots := _decode_slot_list(field, offers.first_block), None, [row] * len(slots))
     rows, digit_count = [], offers.decimal_digits
     for units in _decode_rice_list(offers.prices):
         digits = str(units).zfill(digit_count + 1)
         price = f"{digits[:-digit_count]}.{digits[-digit_count:]}" if digit_count else digits
         rows.append({"price": price, "currency": offers.currency, "sale_price": ""})
-    yield wire.Table(b"", _decode_slot_list(offers.priced_slots), None, rows)
+    yield wire.Table(b"", _decode_slot_list(offers.priced_slots, offers.first_block), None, rows)
     if offers.table:
         yield wire.decode_table(offers.table, dictionary)
 
@@ -80,16 +79,16 @@ def _decode_offers(offers, dictionary):
 def _decode_rows(field, dictionary, tag):
     stream, rows_by_kind = io.BytesIO(field), {kind: {} for kind in range(1, 5)}
     while head := stream.read(3):
-        kind, slot = struct.unpack("<BH", head)
+        length, kind, slot = head[0] >> 3, head[0] & 7, int.from_bytes(head[1:], "little")
         if kind < 2:
             row = _read_item(stream, dictionary, is_available=not kind)
         elif kind == 2:
-            row = {"display_edit": (_read_varint(stream), _read_string(stream), dictionary)}
+            row = {"display_edit": (_read_varint(stream), _read_string(stream, length), dictionary)}
         else:
             row = (
                 {"priors": tuple(stream.read(2))}
                 if kind == 3
-                else {"related_slots": _decode_related_slots(_read_string(stream))}
+                else {"related_slots": _decode_related_slots(_read_string(stream, length))}
             )
         rows_by_kind[max(kind, 1)][slot] = row
     return [wire.Table(tag, list(rows), None, list(rows.values())) for rows in rows_by_kind.values()]

@@ -95,22 +95,22 @@ def decode_rice_list(field: bytes) -> list[int]:
     ]
 
 
-def decode_slot_list(field: bytes) -> NDArray[np.uint16]:
+def decode_slot_list(field: bytes, first_block: int = 0) -> NDArray[np.uint16]:
     ends = itertools.accumulate(gap + 1 for gap in decode_rice_list(field))
-    return np.array([end - 1 for end in ends], np.uint16)
+    return np.array([first_block * BLOCK_SIZE + end - 1 for end in ends], np.uint16)
 
 
 def decode_offer_tables(offers: Offers) -> Iterator[ItemTable]:
     """Yield every change except `emptied_slots`."""
-    start, end = offers.restocked_start_block * BLOCK_SIZE, offers.restocked_end_block * BLOCK_SIZE
+    start, end = offers.first_block * BLOCK_SIZE, offers.restocked_end_block * BLOCK_SIZE
     for availability, slots in (
         (1, np.arange(start, end, dtype=np.uint16)),
-        (0, decode_slot_list(offers.unavailable_slots)),
-        (1, decode_slot_list(offers.available_slots)),
+        (0, decode_slot_list(offers.unavailable_slots, offers.first_block)),
+        (1, decode_slot_list(offers.available_slots, offers.first_block)),
     ):
         availabilities = np.full(len(slots), availability, np.uint8)
         yield ItemTable(row_count=len(slots), slots=slots, availabilities=availabilities)
-    slots = decode_slot_list(offers.priced_slots)
+    slots = decode_slot_list(offers.priced_slots, offers.first_block)
     prices = [f"{Decimal(each).scaleb(-offers.decimal_digits):f}" for each in decode_rice_list(offers.prices)]
     if len(prices) != len(slots):
         raise ProtocolError(f"{len(slots)} priced_slots have {len(prices)} prices")
@@ -123,16 +123,19 @@ def decode_rows(field: bytes) -> tuple[list[ItemTable], dict[int, tuple[int, byt
     """Return tables of one row in the order of application, and each slot's kept length and suffix."""
     reader, tables, display_edits = _Reader(field), dict[tuple[int, int], ItemTable](), {}
     while reader.has_more():
-        kind, slot = reader.read_integer(1), reader.read_integer(2)
+        (length, kind), slot = divmod(reader.read_integer(1), 8), reader.read_integer(2)
         match kind:
             case 0 | 1:
                 tables[0, slot] = reader.read_item(availability=1 - kind)
             case 2:
-                display_edits[slot] = reader.read_varint(), reader.read_string()
+                display_edits[slot] = (
+                    reader.read_varint(),
+                    reader.read_exactly(length or reader.read_varint()),
+                )
             case 3:
                 tables[kind, slot] = ItemTable(row_count=1, priors=reader.read_priors())
             case 4:
-                related_slots = reader.read_related_slots(reader.read_varint())
+                related_slots = reader.read_related_slots(length or reader.read_varint())
                 tables[kind, slot] = ItemTable(row_count=1, related_slots=related_slots)
             case _:
                 raise ProtocolError(f"a row has the kind {kind}")

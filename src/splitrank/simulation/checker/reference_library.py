@@ -187,7 +187,8 @@ class ReferenceLibrary:
     def _apply_compact_changes(self, response: SyncResponse) -> None:
         for offers in response.offers:
             self._apply_updates(*reference_compact.decode_offer_tables(offers))
-            if len(emptied_slots := reference_compact.decode_slot_list(offers.emptied_slots)):
+            emptied_slots = reference_compact.decode_slot_list(offers.emptied_slots, offers.first_block)
+            if len(emptied_slots):
                 self.slots[emptied_slots[emptied_slots < len(self.slots)]] = 0
                 related_slots = self.slots["related_slots"]
                 is_deleted = np.isin(related_slots, emptied_slots)
