@@ -63,16 +63,18 @@ _PROVISIONAL_REFUSALS = frozenset(
 )
 
 
+DeliverResult = Callable[[bytes | RefusalError], None]  # Takes an upload's receipt or refusal.
+
+
 class _QueuedUpload(msgspec.Struct, gc=False):
     device_id: bytes
     request: UploadRequest
-    receipt: asyncio.Future[bytes]
+    deliver_result: DeliverResult
     queued_at: float
 
 
 def _refuse_upload(upload: _QueuedUpload, code: RefusalCode, message: str, retry_after_ms: int) -> None:
-    if not upload.receipt.done():
-        upload.receipt.set_exception(RefusalError(code, message, retry_after_ms))
+    upload.deliver_result(RefusalError(code, message, retry_after_ms))
 
 
 class _ShardSender:
@@ -88,7 +90,6 @@ class _ShardSender:
     ) -> None:
         self._has_recent_loss = membership.has_recent_loss
         self._schedule = SendSchedule(config, route.shard, is_busy)
-        self._loop = asyncio.get_running_loop()  # Each lookup is a `getpid` system call.
         self._route = route
         self._receipt_key = receipt_key
         quota_retry_seconds = min(config.aggregation.min_publish_interval_seconds, 3600) / config.time_scale
@@ -100,19 +101,17 @@ class _ShardSender:
         self._last_failure_time = -math.inf
         self._failure_seconds = 0.0  # Of the current run of failures.
 
-    def queue_upload(self, device_id: bytes, request: UploadRequest) -> asyncio.Future[bytes]:
+    def queue_upload(self, device_id: bytes, request: UploadRequest, deliver_result: DeliverResult) -> None:
         if self._queued_bytes >= _MAX_QUEUED_BYTES:
             raise RefusalError(RefusalCode.OVERLOADED, "the upload queue is full", _BUSY_RETRY_AFTER_MS)
         if self._failure_seconds and self._batch and self._is_in_outage():
             raise RefusalError(
                 RefusalCode.UNAVAILABLE, "the upload log is unavailable", self._get_retry_after_ms()
             )
-        receipt: asyncio.Future[bytes] = self._loop.create_future()
-        self._queue.append(_QueuedUpload(device_id, request, receipt, get_monotonic_time()))
+        self._queue.append(_QueuedUpload(device_id, request, deliver_result, get_monotonic_time()))
         self._queued_bytes += ROW_OVERHEAD_BYTES + len(request.payload)
         if self._task is None or self._task.done():
             self._task = asyncio.create_task(self._send_queue())
-        return receipt
 
     def _get_retry_after_ms(self) -> int:
         delay_ms = int(self._failure_seconds * _RETRY_AFTER_MS_PER_OUTAGE_SECOND)
@@ -166,7 +165,7 @@ class _ShardSender:
                 _refuse_upload(
                     upload, RefusalCode.UNAVAILABLE, "the upload log is unavailable", retry_after_ms
                 )
-        self._batch = [upload for upload in self._batch if not upload.receipt.done()]
+        self._batch = [upload for upload in self._batch if upload.queued_at >= oldest_time]
         while self._queue and self._queue[0].queued_at < oldest_time:
             upload = self._queue.popleft()
             self._queued_bytes -= ROW_OVERHEAD_BYTES + len(upload.request.payload)
@@ -180,9 +179,8 @@ class _ShardSender:
         ):
             base_version = upload.request.base_version
             if verdict in _ACKNOWLEDGMENTS:
-                if not upload.receipt.done():
-                    position = LogPosition(reply.epoch, shard, sequence, base_version)
-                    upload.receipt.set_result(sign_receipt(self._receipt_key, upload.device_id, position))
+                position = LogPosition(reply.epoch, shard, sequence, base_version)
+                upload.deliver_result(sign_receipt(self._receipt_key, upload.device_id, position))
                 continue
             code, message = _REFUSALS[UploadStatus(verdict)]
             is_provisional = verdict in _PROVISIONAL_REFUSALS
@@ -220,12 +218,24 @@ class UploadClient:
 
     def submit_upload(self, device_id: bytes, request: UploadRequest) -> asyncio.Future[bytes]:
         """Return the future receipt. A refusal is a RefusalError, raised here or by the future."""
+        receipt: asyncio.Future[bytes] = asyncio.Future()
+
+        def deliver_result(result: bytes | RefusalError) -> None:
+            if not receipt.cancelled():
+                receipt.set_result(result) if isinstance(result, bytes) else receipt.set_exception(result)
+
+        self.queue_upload(device_id, request, deliver_result)
+        return receipt
+
+    def queue_upload(self, device_id: bytes, request: UploadRequest, deliver_result: DeliverResult) -> None:
+        """Either raise a RefusalError, or call `deliver_result` once, later."""
         if len(request.payload) > MAX_REQUEST_BYTES:
             raise RefusalError(
                 RefusalCode.TOO_LARGE,
                 f"payload must have at most {MAX_REQUEST_BYTES} bytes, got {len(request.payload)}",
             )
-        return self._senders[compute_shard(device_id, len(self._senders))].queue_upload(device_id, request)
+        sender = self._senders[compute_shard(device_id, len(self._senders))]
+        sender.queue_upload(device_id, request, deliver_result)
 
     async def close(self) -> None:
         for sender in self._senders:

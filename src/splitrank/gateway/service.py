@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Sequence
+from functools import partial
 
 import msgspec
 
@@ -59,6 +60,20 @@ def _decode_message(request_type: type[DeviceRequest], message: bytes) -> Device
         return decode_request(message, request_type)
     except ProtocolError as error:
         return Reply(convert_error(RefusalError(RefusalCode.MALFORMED, str(error))), False)
+
+
+def _finish_upload(
+    reply: asyncio.Future[Reply], request: UploadRequest, result: bytes | RefusalError
+) -> None:
+    if isinstance(result, bytes):
+        metrics.UPLOADS.counts["acknowledged"] += 1
+        response = _UPLOAD_RESPONSE(upload_id=request.upload_id, receipt=result)
+        content: bytes | Refusal = create_frame(response.SerializeToString())
+    else:
+        metrics.UPLOADS.counts["refused"] += 1
+        content = convert_error(result)
+    if not reply.cancelled():
+        reply.set_result(Reply(content, True))
 
 
 class DeviceService:
@@ -155,17 +170,5 @@ class DeviceService:
         if not self._revocations.has_polled:
             raise RefusalError(RefusalCode.RETRY_ELSEWHERE, "this gateway is catching up with the store")
         reply: asyncio.Future[Reply] = self._loop.create_future()
-
-        def acknowledge_upload(receipt: asyncio.Future[bytes]) -> None:
-            if receipt.cancelled():
-                reply.cancel()
-            elif error := receipt.exception():
-                metrics.UPLOADS.counts["refused"] += 1
-                reply.set_result(Reply(convert_error(error), True))
-            else:
-                metrics.UPLOADS.counts["acknowledged"] += 1
-                response = _UPLOAD_RESPONSE(upload_id=request.upload_id, receipt=receipt.result())
-                reply.set_result(Reply(create_frame(response.SerializeToString()), True))
-
-        self._upload_client.submit_upload(claims.device_id, request).add_done_callback(acknowledge_upload)
+        self._upload_client.queue_upload(claims.device_id, request, partial(_finish_upload, reply, request))
         return reply
