@@ -71,10 +71,11 @@ def test_unanswered_ticket_appears_in_one_session_only(is_killed):
     assert sync_now(phone, 30)[-1] in ("https", "datagram") and sync_now(phone)[0] == "datagram"
 
 
-def test_lost_part_is_requested_alone():
+@pytest.mark.parametrize(("delivered", "seconds"), [(slice(1, None), 0), (slice(-1), 0.05)])
+def test_lost_part_is_requested_alone_and_at_once_if_the_last_has_arrived(delivered, seconds):
     phone, part_counts = create_phone(), []
-    phone.datagram_server.transmit = lambda parts: part_counts.append(len(parts)) or parts[len(parts) > 1 :]
-    assert sync_now(phone, 0.05) == ["datagram"] * 2 and part_counts[0] > part_counts[1] == 1
+    phone.datagram_server.transmit = lambda parts: part_counts.append(len(parts)) or parts[delivered] or parts
+    assert sync_now(phone, seconds) == ["datagram"] * 2 and part_counts[0] > part_counts[1] == 1
 
 
 @pytest.mark.parametrize(

@@ -169,8 +169,8 @@ func (e *datagramExchange) receive(datagram []byte) {
 			e.responseID, e.receivedMask = responseID, 0
 		}
 		e.parts[index], e.receivedMask = part, e.receivedMask|1<<index
-		if bits.OnesCount16(e.receivedMask) < count {
-			d.recordProgress(e.attempt, false)
+		if receivedCount := bits.OnesCount16(e.receivedMask); receivedCount < count {
+			d.recordProgress(e.attempt, index == count-1 && receivedCount == index)
 		} else {
 			e.finish(slices.Concat(e.parts[:count]...))
 		}

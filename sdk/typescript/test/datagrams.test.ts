@@ -53,10 +53,14 @@ test("refusals in datagrams have their usual effect", async () => {
   expect([phone.countEvents("tokenRefused"), phone.countEvents("refused")]).toEqual([1, 1]);
 });
 
-test("a lost part is requested alone", async () => {
+test.each([
+  [0, 0.005],
+  [2, 0.05],
+])("the lost part %d is requested alone within %f s", async (lostIndex, seconds) => {
   const partCounts: number[] = [];
-  phone.datagramServer!.transmit = (parts) => parts.slice(partCounts.push(parts.length) === 1 ? 1 : 0);
-  await syncNow(0.05);
+  phone.datagramServer!.transmit = (parts) =>
+    partCounts.push(parts.length) === 1 ? parts.filter((_, index) => index !== lostIndex) : parts;
+  await syncNow(seconds);
   expect(partCounts).toEqual([3, 1]);
 });
 

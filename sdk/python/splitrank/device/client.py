@@ -261,7 +261,7 @@ class ProtocolClient:
     def handle_progress(self, request: Request) -> None:
         """A part of the response arrived, which extends the request's timeout."""
         if self.is_in_flight(request):
-            must_retransmit = bool(request.datagram and request.datagram.is_unsent)
+            must_retransmit = bool(request.datagram and request.datagram.must_transmit)
             self.scheduler.record_progress(self._sent[request].attempt, must_retransmit=must_retransmit)
             self._handle_change()
 

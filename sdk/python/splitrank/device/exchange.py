@@ -66,7 +66,7 @@ class DatagramAttempt:
 
     def create_datagram(self) -> bytes:
         """Return the next datagram to send."""
-        self.is_unsent = False
+        self.must_transmit = False
         return self._exchange.create_datagram(self._tickets.get_age_seconds(self._ticket))
 
     def receive_datagram(self, datagram: bytes) -> Response | bool:
@@ -77,7 +77,9 @@ class DatagramAttempt:
         except ProtocolError:
             return Response(HTTPStatus.BAD_GATEWAY, b"", self._gateway)
         if response is None:
-            return part_count < self._exchange.received_part_count <= _MAX_PROGRESS_COUNT
+            if has_progress := part_count < self._exchange.received_part_count <= _MAX_PROGRESS_COUNT:
+                self.must_transmit |= self._exchange.has_gap
+            return has_progress
         self._tickets.add_tickets(response.tickets, answered=self._ticket)
         if response.status is ResponseStatus.RETRY and response.tickets and not self._has_restarted:
             self._has_restarted = True
@@ -86,7 +88,7 @@ class DatagramAttempt:
         return Response(self._get_http_status(response), response.message, self._gateway)
 
     def _start_exchange(self, *, is_newest: bool) -> None:
-        self.is_unsent = True
+        self.must_transmit = True
         self._ticket = self._tickets.expose_ticket(is_newest=is_newest)
         self._exchange = DatagramExchange(
             self._ticket.ticket,

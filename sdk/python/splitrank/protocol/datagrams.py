@@ -129,6 +129,7 @@ class DatagramExchange:
             )
         self.request_id = draw_bytes(REQUEST_ID_SIZE)
         self.received_part_count = 0  # Without duplicates.
+        self.has_gap = False  # The latest part is its response's last, and exactly one other is missing.
         self._sealed_ticket = ticket.sealed
         self._request_cipher, self._response_cipher = derive_ciphers(ticket.secret)
         self._kind = kind
@@ -176,6 +177,7 @@ class DatagramExchange:
             raise ProtocolError(f"invalid response part: index {index}, count {count}, {len(part)} bytes")
         self.received_part_count += index not in self._responses.get((response_id, count), ())
         parts = self._responses.pop((response_id, count), {}) | {index: part}
+        self.has_gap = index == len(parts) == count - 1
         if len(parts) == count:
             return _decode_response(b"".join(parts[index] for index in range(count)))
         self._responses[response_id, count] = parts

@@ -28,7 +28,7 @@ export interface GatewayResponse {
 
 /** The datagrams of one attempt, which all use one socket. It performs no I/O. */
 export class DatagramAttempt {
-  isUnsent = true;
+  mustTransmit = true;
   private hasRestarted = false;
   private ticket!: HeldTicket;
   private exchange!: DatagramExchange;
@@ -44,7 +44,7 @@ export class DatagramAttempt {
 
   /** Return the next datagram to send. */
   createDatagram(): Uint8Array {
-    this.isUnsent = false;
+    this.mustTransmit = false;
     return this.exchange.createDatagram(getUnixTime() - this.ticket.unixTime);
   }
 
@@ -52,7 +52,11 @@ export class DatagramAttempt {
   receiveDatagram(datagram: Uint8Array): GatewayResponse | boolean {
     const partCount = this.exchange.receivedPartCount;
     const response = this.exchange.receiveDatagram(datagram);
-    if (!response) return partCount < Math.min(this.exchange.receivedPartCount, MAX_PROGRESS_COUNT);
+    if (!response) {
+      const hasProgress = partCount < Math.min(this.exchange.receivedPartCount, MAX_PROGRESS_COUNT);
+      this.mustTransmit ||= hasProgress && this.exchange.hasGap;
+      return hasProgress;
+    }
     const { status, tickets, message: body } = response;
     this.tickets.addTickets(tickets, this.ticket);
     if (status === ResponseStatus.retry && tickets.length > 0 && !this.hasRestarted) {
@@ -66,7 +70,7 @@ export class DatagramAttempt {
 
   private startExchange(isNewest: boolean): void {
     const { crypto, tickets } = this;
-    this.isUnsent = true;
+    this.mustTransmit = true;
     this.ticket = tickets.exposeTicket(isNewest);
     this.exchange = new DatagramExchange(
       crypto,

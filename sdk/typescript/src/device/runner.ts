@@ -188,7 +188,7 @@ export class Runner {
     const { scheduler, transport } = this;
     const { url, datagram } = fields;
     const recordProgress = () =>
-      scheduler.isOpen(attempt) && scheduler.recordProgress(attempt, datagram?.isUnsent);
+      scheduler.isOpen(attempt) && scheduler.recordProgress(attempt, datagram?.mustTransmit);
     const controller = new AbortController();
     const onProgress = () => (recordProgress(), this.onChange());
     const request = { ...fields, signal: controller.signal, onProgress };

@@ -83,6 +83,7 @@ function decodeResponse(content: Uint8Array): DatagramResponse {
 /** One request. The caller performs all I/O and timing. */
 export class DatagramExchange {
   receivedPartCount = 0; // Without duplicates.
+  hasGap = false; // The latest part is its response's last, and exactly one other is missing.
   private readonly requestId: Uint8Array;
   private readonly keys: Uint8Array; // Of requests, then of responses.
   // By response_id and count. The response that was extended last comes last.
@@ -159,6 +160,7 @@ export class DatagramExchange {
     this.responses.delete(key);
     if (!response.parts[index]) this.receivedPartCount++;
     response.parts[index] = part;
+    this.hasGap = index === count - 1 && response.parts.filter(Boolean).length === index;
     if ((response.mask |= 1 << index) === 2 ** count - 1) return decodeResponse(joinBytes(response.parts));
     if (this.responses.set(key, response).size > MAX_PARTIAL_RESPONSE_COUNT)
       this.responses.delete(this.responses.keys().next().value!);
