@@ -6,6 +6,7 @@ import tempfile
 import time
 import tracemalloc
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -21,7 +22,9 @@ from benchmarks.device_scenario import (
 from fixtures.scripted_gateway import GATEWAYS, VirtualClock, create_token
 from splitrank.device import Device, DeviceOptions, PrivacyLimits, SqliteStorage
 from splitrank.device.exchange import Response
+from splitrank.device.runner import run_steps_in_background
 from splitrank.protocol.messages import SyncRequest
+from splitrank.protocol.steps import run_steps
 from splitrank.protocol.wire import decode_request
 
 SESSION_COUNT = 15
@@ -46,7 +49,7 @@ def create_device(storage, is_largest):
     return Device(gateways=GATEWAYS, token=create_token(), storage=storage, has_consent=True, options=options)
 
 
-def sync_device(device, shop):
+def sync_device(device, shop, run=run_steps):
     """Return the seconds that `device` takes to verify, store and activate the next response."""
     client = device.client
     client.clock.now += 100
@@ -54,7 +57,7 @@ def sync_device(device, shop):
     request = client.poll_request()
     body = shop.answer_sync(decode_request(request.body, SyncRequest))
     start_time = time.perf_counter()
-    client.handle_response(request, Response(200, body, GATEWAYS[0]))
+    run(client.handle_response_in_steps(request, Response(200, body, GATEWAYS[0])))
     assert not client.last_error, client.last_error
     seconds = time.perf_counter() - start_time
     client.clock.now += 2
@@ -73,7 +76,7 @@ def print_durations(label, durations):
 def fill_library(device, shop):
     durations, block_count = [], -1
     while block_count < (block_count := device.client.cache.library.block_count):
-        durations.append(sync_device(device, shop))
+        durations.append(sync_device(device, shop, run_steps_in_background))
     print_durations("install during the fill", durations)
 
 
@@ -101,6 +104,21 @@ def time_event(device, tile, event):
     record_event(device, tile, *event)
     tiles = device.get_next_tiles(TILES_PER_ORDER)
     return time.perf_counter() - start_time, tiles
+
+
+def measure_fill(device, shop):
+    """Fill the library on another thread, as BackgroundRunner does. An event's wait for the GIL counts."""
+    sync_device(device, shop)
+    durations, events, tiles = [], iter(draw_events(100_000)), device.get_next_tiles(TILES_PER_ORDER)
+    with ThreadPoolExecutor(1) as executor:
+        fill = executor.submit(fill_library, device, shop)
+        while not fill.done():
+            due_time = time.perf_counter() + IDLE_SECONDS
+            time.sleep(IDLE_SECONDS)
+            _, tiles = time_event(device, tiles[0], next(events))
+            durations.append(time.perf_counter() - due_time)
+    fill.result()
+    print_durations("event to new order during the fill", durations)
 
 
 def measure_sessions(device, shop):
@@ -165,7 +183,7 @@ def measure_device(shop, path, is_largest):
     device = create_device(storage, is_largest)
     gc.freeze()  # The catalog's objects are not the device's, and would lengthen its garbage collections.
     device.set_metered(False)
-    fill_library(device, shop)
+    measure_fill(device, shop)
     image_sizes = cache_images(device)
     measure_sessions(device, shop)
     measure_installs(device, storage, shop)

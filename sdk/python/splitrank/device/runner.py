@@ -18,7 +18,7 @@ from splitrank.device.scheduler import QUIET_PERIOD_SECONDS
 from splitrank.device.trainers import TimeLimitedTrainer, Trainer
 from splitrank.device.transport import Transport, TransportError
 from splitrank.protocol.messages import SYNC_PATH
-from splitrank.protocol.steps import Steps
+from splitrank.protocol.steps import Steps, run_steps
 
 TRAINING_TIMEOUT_SECONDS = 0.8 * QUIET_PERIOD_SECONDS  # The rest is for randomizing and the commit.
 _SLICE_SECONDS = 0.002
@@ -151,12 +151,15 @@ class ClientRunner:
             self._handle_change()
 
 
+def run_steps_in_background(steps: Steps[None]) -> None:
+    """Release the GIL after each step. The app's thread would otherwise wait 5 ms at many NumPy calls."""
+    for _ in steps:
+        time.sleep(_GIL_RELEASE_SECONDS)
+
+
 class _ThreadClientRunner(ClientRunner):
     async def _run_steps(self, steps: Steps[None]) -> None:
-        """Release the GIL after each step. The app's thread would otherwise wait 5 ms at many NumPy calls."""
-        for _ in steps:
-            if self._client.scheduler.is_in_session:
-                time.sleep(_GIL_RELEASE_SECONDS)
+        (run_steps_in_background if self._client.scheduler.is_in_session else run_steps)(steps)
 
 
 class BackgroundRunner:

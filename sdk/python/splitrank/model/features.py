@@ -241,9 +241,11 @@ class HistorySummary:
             relatives = library.find_relatives(anchor.item_number, anchor.identifier_code)
             numbers.append(relatives.item_numbers)
             weights.append(share * relatives.weights)
-        order = (all_numbers := np.concatenate(numbers)).argsort()
-        self._related_numbers = all_numbers.take(order[1:])
-        self._related_sums = np.concatenate(weights).take(order).cumsum()
+        keys = np.concatenate(numbers) << 16  # Sorting keys is several times as fast as an argsort.
+        keys += np.arange(len(keys))
+        keys.sort()
+        self._related_numbers = keys[1:] >> 16
+        self._related_sums = np.concatenate(weights).take(keys & 0xFFFF).cumsum()
 
     def _sum_views(self, shares: FloatArray) -> None:
         fields = self._compared_fields[:, 1:]

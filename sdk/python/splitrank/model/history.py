@@ -56,12 +56,12 @@ def create_event(
 ) -> EventArray:
     """Return an array of one event on `item`, an ITEM_DTYPE record."""
     fields = _EVENT_FIELDS.pack(server_score, kind, min(position, 255), compute_strength(kind, dwell_ms))
-    return np.frombuffer(bytearray(item.tobytes() + fields), EVENT_DTYPE)
+    return np.frombuffer(bytearray().join([item, fields]), EVENT_DTYPE)  # type: ignore[list-item]
 
 
 def join_events(*event_arrays: EventArray) -> EventArray:
-    # np.concatenate takes 20 times as long on a nested record type.
-    return np.frombuffer(b"".join([events.tobytes() for events in event_arrays]), EVENT_DTYPE)
+    # On a nested record type, `tobytes` takes several times as long, and np.concatenate 20 times.
+    return np.frombuffer(b"".join(map(np.ascontiguousarray, event_arrays)), EVENT_DTYPE)  # type: ignore[arg-type]
 
 
 def find_views(events: EventArray) -> MaskArray:

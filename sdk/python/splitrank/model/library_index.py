@@ -132,6 +132,9 @@ class LibraryIndex:
         self._scan_cache: dict[bytes, _Scan] = {}
         if previous and self.brands is previous.brands and self.identifiers is previous.identifiers:
             self._scan_cache = previous._scan_cache
+        if previous and self.identifiers is previous.identifiers and related_slots is previous._related_slots:
+            has_same_numbers = np.array_equal(items["item_number"], previous.items["item_number"])
+            self._related_cache = previous._related_cache if has_same_numbers else {}
         self._prices = items["price_bucket"].copy()
 
     def clear_caches(self) -> None:
