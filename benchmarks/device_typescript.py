@@ -45,6 +45,7 @@ RUN_IN_PAGE = """async (json) => {
   const engine = {
     sdk,
     createStorage: () => (window.storage?.close(), (window.storage = new sdk.IndexedDbStorage())),
+    createPhotoStore: () => new sdk.BrowserPhotoStore(),
     waitForFrame: () => new Promise(requestAnimationFrame),
     measureMs: (work) => -performance.now() + (work(), performance.now()),
   };

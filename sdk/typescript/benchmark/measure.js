@@ -92,6 +92,9 @@ export function createBenchmark(engine, options) {
     const imageSizes = {};
     for (let urls; (urls = device.getPrefetchUrls({ isMetered: false })).length > 0;)
       for (const url of urls) device.recordCachedImage(url, (imageSizes[url] = 15_000));
+    const photoStore = engine.createPhotoStore?.();
+    for (const url in imageSizes)
+      await photoStore?.writePhoto(url, { mediaType: "image/png", content: new Uint8Array(1) });
     for (const tile of device.getNextTiles(64))
       // Fills both sequences of the history.
       (device.recordTap(tile), device.recordSkip(tile), device.hideItem(tile.itemId));
@@ -111,6 +114,11 @@ export function createBenchmark(engine, options) {
       addDuration("start to first tile", performance.now() - startTime);
     });
     if (Object.keys(imageSizes).length > 0) await measurePauses("load previews", () => previewsLoaded);
+    if (engine.createPhotoStore) {
+      const startTime = performance.now();
+      await measurePauses("list the photos", () => engine.createPhotoStore().listByteCounts());
+      addDuration("list the photos", performance.now() - startTime);
+    }
     for (const { body, events } of intervals) {
       await installResponse(device, body, "install an overlay");
       for (const [index, [kind, dwellMs]] of events.entries()) {
