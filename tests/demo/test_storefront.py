@@ -221,6 +221,16 @@ async def test_stop_on_a_touch_screen_is_a_dwell_on_the_first_or_the_middle_row(
         assert await list_event_kinds_after_pause(page, title) == {"Lingered"}
 
 
+async def test_stop_on_a_touch_screen_is_also_a_dwell_on_a_whole_top_row(shop):
+    page = await shop.open_page(viewport={"width": 390, "height": 1200}, has_touch=True, is_mobile=True)
+    async with page.context:
+        await page.evaluate(SCROLL_ROWS, 6)
+        await page.evaluate("tiles.children[6].scrollIntoView()")
+        title = await page.evaluate("tiles.children[6].title")
+        assert title != await page.evaluate(FIND_MIDDLE_TITLE)
+        assert "Lingered" in await list_event_kinds_after_pause(page, title)
+
+
 async def test_first_tiles_have_photos_whole_titles_and_a_currency(page):
     await expect(page.locator(".tile:not(:has(.photo))")).to_have_count(0)
     await expect(page.locator(".photo").first).to_have_css("object-fit", "contain")

@@ -27,23 +27,23 @@ test("a tile that scrolls away is skipped once", () => {
   expect(events).toEqual(["skip a", "skip d", "skip b"]);
 });
 
-test("a stop is a dwell on the middle row, and no skip of the others on the screen", () => {
+test("a stop is a dwell on the middle row, half as long on the row above, and no skip of the others", () => {
   const { events, scrollTo } = createList(2);
   scrollTo("abcdef", 6000);
   scrollTo("ghijkl", 100);
-  expect(events).toEqual(["dwell c 6000", "dwell d 6000"]);
+  expect(events).toEqual(["dwell a 3000", "dwell b 3000", "dwell c 6000", "dwell d 6000"]);
 });
 
 test.each([
-  [0, "a"],
-  [300, "b"],
-])("a stop at offset %i is a dwell on row %s", (y, itemId) => {
+  [0, ["dwell a 4000"]],
+  [300, ["dwell a 2000", "dwell b 4000"]],
+])("a stop at offset %i gives %j", (y, expected) => {
   const { events, tracker, scrollTo } = createList();
   scrollTo("abc", 0);
   tracker.listProps.onScroll({ nativeEvent: { contentOffset: { y }, layoutMeasurement: { height: 600 } } });
   vi.advanceTimersByTime(4000);
   tracker.endFocus();
-  expect(events).toEqual([`dwell ${itemId} 4000`]);
+  expect(events).toEqual(expected);
 });
 
 test("slow continuous scrolling is no dwell", () => {

@@ -9,6 +9,7 @@ import {
 } from "./visibility.js";
 
 const VISIBLE_FRACTION = 0.5;
+const MAX_CUT_FRACTION = 0.2;
 const THRESHOLDS = [0, 0.1, 0.25, VISIBLE_FRACTION]; // A tile may be much taller than the screen.
 
 export class DomTracker extends VisibilityTracker {
@@ -99,10 +100,11 @@ export class DomTracker extends VisibilityTracker {
     this.pointedElement = document.hidden ? undefined : this.findPointedElement();
     if (this.pointedElement) this.startFocus(this.getTiles([this.pointedElement]), true);
     else if (this.hasMouse || document.hidden) this.endFocus();
-    else this.startFocus(this.getTiles(this.findFocusedRow()));
+    else this.focusRow();
   }
 
-  private findFocusedRow(): Element[] {
+  /** Without a pointer, the shopper looks at the middle row or at a row above it that is not cut off. */
+  private focusRow(): void {
     const { top, height } = this.root?.getBoundingClientRect() ?? { top: 0, height: innerHeight };
     const focusY = top + height * computeFocusFraction(this.root?.scrollTop ?? scrollY, height);
     const elements = this.listVisibleElements();
@@ -111,7 +113,14 @@ export class DomTracker extends VisibilityTracker {
       return Math.abs(bounds.top + bounds.height / 2 - focusY);
     });
     const maxDistance = Math.min(...distances) + 1;
-    return elements.filter((_, index) => distances[index] <= maxDistance);
+    const row = elements.filter((_, index) => distances[index] <= maxDistance);
+    const rowsAbove = elements.filter((element) => {
+      const bounds = element.getBoundingClientRect();
+      return (
+        !row.includes(element) && bounds.top < focusY && top - bounds.top < MAX_CUT_FRACTION * bounds.height
+      );
+    });
+    this.startFocus(this.getTiles(row), false, this.getTiles(rowsAbove));
   }
 
   private handleIntersections(entries: IntersectionObserverEntry[]): void {

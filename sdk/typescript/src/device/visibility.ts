@@ -27,7 +27,12 @@ type ScrollEvent = { nativeEvent: { contentOffset: { y: number }; layoutMeasurem
 /** The rules, for any toolkit. A tile is focused while the feed rests on it or a pointer does. */
 export class VisibilityTracker {
   private visibleTiles: readonly Tile[] = [];
-  private focus?: { tiles: readonly Tile[]; startTime: number; isExact: boolean };
+  private focus?: {
+    tiles: readonly Tile[];
+    tilesAbove: readonly Tile[];
+    startTime: number;
+    isExact: boolean;
+  };
   protected readonly reportedItemIds = new Set<string>();
 
   constructor(
@@ -45,26 +50,34 @@ export class VisibilityTracker {
     this.visibleTiles = tiles;
   }
 
-  /** Start timing `tiles`. Unless `isExact`, the shopper may be looking at another visible tile. */
-  startFocus(tiles: readonly Tile[], isExact = false): void {
+  /**
+   * Start timing `tiles`. Unless `isExact`, the shopper may be looking at another visible tile. Of those, `tilesAbove`
+   * are the likeliest, and get half of the time.
+   */
+  startFocus(tiles: readonly Tile[], isExact = false, tilesAbove: readonly Tile[] = []): void {
     this.endFocus();
-    this.focus = { tiles, startTime: performance.now(), isExact };
+    this.focus = { tiles, tilesAbove, startTime: performance.now(), isExact };
   }
 
   /** Report the dwell in progress. Call it before `endSession`, and whenever the feed is covered. */
   endFocus(): void {
     if (!this.focus) return;
-    const { tiles, startTime, isExact } = this.focus;
+    const { tiles, tilesAbove, startTime, isExact } = this.focus;
     const dwellMs = Math.min(performance.now() - startTime, MAX_DWELL_MS);
     this.focus = undefined;
-    if (dwellMs < (this.options.minDwellMs ?? DEFAULT_MIN_DWELL_MS)) return;
+    const { minDwellMs = DEFAULT_MIN_DWELL_MS } = this.options;
+    if (dwellMs < minDwellMs) return;
+    if (dwellMs / 2 >= minDwellMs)
+      for (const tile of tilesAbove) this.reportEvent({ kind: "dwell", tile, dwellMs: dwellMs / 2 });
     for (const tile of tiles) this.reportEvent({ kind: "dwell", tile, dwellMs });
     if (!isExact) for (const { itemId } of this.visibleTiles) this.reportedItemIds.add(itemId);
   }
 
   recordTap(tile: Tile): void {
     // The tap shows which tile the shopper was looking at.
-    if (this.focus) this.focus.tiles = this.focus.tiles.filter(({ itemId }) => itemId === tile.itemId);
+    const { tiles = [], tilesAbove = [] } = this.focus ?? {};
+    const tappedTiles = [...tilesAbove, ...tiles].filter(({ itemId }) => itemId === tile.itemId);
+    this.focus &&= { ...this.focus, tiles: tappedTiles, tilesAbove: [] };
     this.endFocus();
     this.reportEvent({ kind: "tap", tile });
   }
@@ -126,6 +139,8 @@ export class ListTracker extends VisibilityTracker {
     const focusRow = Math.max(fraction * Math.ceil(viewableTiles.length / columnCount) - 0.5, 0);
     this.startFocus(
       viewableTiles.filter((_, index) => Math.abs(Math.floor(index / columnCount) - focusRow) <= 0.5),
+      false,
+      viewableTiles.slice(0, columnCount * Math.ceil(focusRow - 0.5)),
     );
   }
 }
