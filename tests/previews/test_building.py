@@ -1,3 +1,4 @@
+import asyncio
 import dataclasses
 import io
 import os
@@ -86,6 +87,19 @@ async def test_build_downloads_only_new_images_and_repairs_damaged_packs(tmp_pat
         "latest.json",
         "logo.json",
     }
+
+
+async def test_an_interrupted_build_resumes_from_its_last_checkpoint(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.previews.packs._CHECKPOINT_INTERVAL", 10)
+    limits = dataclasses.replace(LOOPBACK_LIMITS, connection_count=1)
+    async with serve_images() as host:
+        urls = [f"{host.url}/photos/{index}" for index in range(30)]
+        task = asyncio.create_task(
+            build_previews(urls, tmp_path, limits, lambda done: done > 0.8 and task.cancel())
+        )
+        await asyncio.wait([task])
+        report = await build_previews(urls, tmp_path, limits)
+    assert (report.preview_count, report.downloaded_count) == (30, 10)
 
 
 async def test_each_limit_fails_only_its_image(tmp_path):

@@ -82,21 +82,18 @@ async def download_image(session: aiohttp.ClientSession, url: str, max_bytes: in
 
 
 async def fetch_previews(
-    urls: Sequence[str], limits: ImageLimits, report_fraction: Callable[[float], None]
-) -> dict[str, bytes | str]:
-    """Return each URL's preview, or why it has none."""
-    results: dict[str, bytes | str] = {}
+    urls: Sequence[str], limits: ImageLimits, record_result: Callable[[str, bytes | str], None]
+) -> None:
+    """Call `record_result` with each URL and its preview, or why it has none."""
     remaining_urls = iter(urls)
 
     async def fetch_remaining(session: aiohttp.ClientSession) -> None:
         for url in remaining_urls:
             try:
                 content = await download_image(session, url, limits.max_image_bytes)
-                results[url] = await asyncio.to_thread(encode_preview, content, limits.max_pixel_count)
+                record_result(url, await asyncio.to_thread(encode_preview, content, limits.max_pixel_count))
             except ImageError as error:
-                results[url] = str(error)
-            report_fraction(len(results) / len(urls))
+                record_result(url, str(error))
 
     async with create_image_session(limits) as session:
         await asyncio.gather(*(fetch_remaining(session) for _ in range(limits.connection_count)))
-    return results

@@ -28,6 +28,7 @@ from splitrank.runtime.files import write_atomically
 
 _MIN_KEPT_LENGTH = PACK_LENGTH * 3 // 4  # Previews still in use, below which a pack is rebuilt.
 _RETENTION_SECONDS = 7 * 86400  # Since the last build that used a file. Devices may still follow its index.
+_CHECKPOINT_INTERVAL = 8 * PACK_LENGTH  # The most downloads that an interrupted build loses.
 _LATEST_INDEX_NAME = "latest.json"
 
 _Previews = dict[int, bytes]  # By image key.
@@ -87,8 +88,11 @@ def _write_files(directory: Path, packs: Sequence[bytes]) -> str:
     index = msgspec.json.encode(PreviewIndex(1, [(name, len(pack)) for name, pack in files.items()]))
     files |= {(index_name := _compute_name(index, ".json")): index, _LATEST_INDEX_NAME: index}
     for name, content in files.items():
-        write_atomically(directory / name, content)
-        (directory / name).chmod(0o644)
+        if (path := directory / name).exists() and path.read_bytes() == content:
+            path.touch()
+        else:
+            write_atomically(path, content)
+        path.chmod(0o644)
     for pattern in ("[0-9a-f]" * 16 + suffix for suffix in (".pack", ".json")):
         for path in directory.glob(pattern):
             if path.name not in files and path.stat().st_mtime < get_unix_time() - _RETENTION_SECONDS:
@@ -115,22 +119,33 @@ async def build_previews(
         failed_urls["its URL has the checksum of another"].append(url)
         del keys[url]
     missing_urls = [url for url, key in keys.items() if is_refresh or key not in known_previews]
-    results = await fetch_previews(missing_urls, limits, report_fraction)
-    for url, result in results.items():
+    result_count = downloaded_count = 0
+
+    def encode_packs() -> list[bytes]:
+        previews = {key: known_previews[key] for key in keys.values() if key in known_previews}
+        return list(map(encode_pack, arrange_packs(previews, old_packs)))
+
+    def record_result(url: str, result: bytes | str) -> None:
+        nonlocal result_count, downloaded_count
+        result_count += 1
+        report_fraction(result_count / len(missing_urls))
         if isinstance(result, str):
             failed_urls[result].append(url)
-        else:
-            known_previews[keys[url]] = result
-    previews = {key: known_previews[key] for key in keys.values() if key in known_previews}
-    if not previews:
+            return
+        known_previews[keys[url]] = result
+        downloaded_count += 1
+        if downloaded_count % _CHECKPOINT_INTERVAL == 0:
+            _write_files(directory, encode_packs())
+
+    await fetch_previews(missing_urls, limits, record_result)
+    if not (packs := encode_packs()):
         causes = "; ".join(f"{cause}, as for {each[0]!r}" for cause, each in failed_urls.items())
         raise SplitRankError(f"no preview was built: {causes or 'no item has an image'}")
-    packs = list(map(encode_pack, arrange_packs(previews, old_packs)))
     return PreviewReport(
         index_name=await asyncio.to_thread(_write_files, directory, packs),
         image_count=len(urls),
-        preview_count=len(previews),
-        downloaded_count=sum(isinstance(result, bytes) for result in results.values()),
+        preview_count=len(known_previews.keys() & keys.values()),
+        downloaded_count=downloaded_count,
         byte_count=sum(map(len, packs)),
         failed_urls=failed_urls,
     )
