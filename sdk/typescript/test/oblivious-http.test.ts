@@ -25,10 +25,14 @@ test("photos load through a relay that learns neither their URLs nor their sizes
   await phone.restart(true, { imagePolicy: { hasAnonymousPath: true } });
   await phone.runSession();
   vi.useRealTimers();
-  const host = await serveRequests(
-    async ({ url }) => new Response("x".repeat(Number(url.split("-").at(-1)))),
+  const host = await serveRequests(async ({ url }) =>
+    url.endsWith("/moved")
+      ? new Response(null, { status: 301 })
+      : new Response("x".repeat(Number(url.split("-").at(-1)))),
   );
-  const { publicKey, handleRequest } = await createImageGateway(host.url);
+  const secretSeed = crypto.getRandomValues(new Uint8Array(32));
+  const { publicKey } = await createImageGateway(host.url, secretSeed);
+  const { handleRequest } = await createImageGateway(host.url, secretSeed); // As after a restart.
   const gateway = await serveRequests(handleRequest);
   const observations: { text: string; responseSize: number }[] = [];
   const relay = await serveRequests(async (request) => {
@@ -47,7 +51,8 @@ test("photos load through a relay that learns neither their URLs nor their sizes
     1,
   );
   expect(await loadPhoto(`${relay.url}/other-1`)).toBeUndefined();
-  expect(observations).toHaveLength(3);
+  expect(await loadPhoto(`${host.url}/moved`)).toBeUndefined();
+  expect(observations).toHaveLength(4);
   expect(phone.device.getNextTiles(1)[0].canShowImage).toBe(true);
 
   relay.stop();
