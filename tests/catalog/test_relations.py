@@ -2,6 +2,7 @@ import asyncio
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 
 from fixtures.admin import serve_api
@@ -46,6 +47,17 @@ async def test_imported_relations_reach_a_device_and_replace_earlier_ones(tmp_pa
         assert await get_first_item() == ([7], 255)
         await writer.import_related_items(None)
         assert await get_first_item() == ([2], 255)
+
+
+async def test_a_whole_log_after_a_sample_reorders_related_items_but_a_similar_log_does_not(tmp_path):
+    async with open_catalog(tmp_path, [create_item(index, title="") for index in range(9)]) as catalog:
+        for targets, expected in (("223", [2, 3]), ("2333", [2, 3]), ("222233333", [3, 2])):
+            views = [
+                (session, f"item-{each}") for session, target in enumerate(targets) for each in (1, target)
+            ]
+            await catalog.writer.import_sequences("views", views)
+            _, view = await catalog.writer.load_view()
+            assert view.get_related_items(np.uint32([1]))[0, :2].tolist() == expected
 
 
 @pytest.mark.slow

@@ -27,6 +27,8 @@ def find_item_indexes(items: Iterable[CatalogItem], identifiers: Sequence[str]) 
     for index, item in enumerate(items):
         if item.item_id in names:
             by_id[item.item_id] = index
+        elif (plain_id := strip_zero_fraction(item.item_id)) in names:
+            by_id.setdefault(plain_id, index)
         for sku in names.intersection(item.skus):
             by_sku[sku] = -1 if sku in by_sku else index
     indexes = by_id | by_sku if len(by_sku) > len(by_id) else by_sku | by_id

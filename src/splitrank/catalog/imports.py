@@ -34,6 +34,7 @@ from splitrank.catalog.rebuilds import (
     forget_new_items,
     ignore_progress,
 )
+from splitrank.catalog.related_items import count_sequence_rows
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.rules import ChangeRules, has_description, has_descriptions
 from splitrank.catalog.segments import (
@@ -41,7 +42,7 @@ from splitrank.catalog.segments import (
 )
 from splitrank.catalog.source import SourceEntry, select_entries
 from splitrank.catalog.validation import check_unique_ids
-from splitrank.catalog.view import HELD_OUT, CatalogView
+from splitrank.catalog.view import CatalogView
 from splitrank.protocol.tables import MAX_SLOT_COUNT
 from splitrank.store.interface import Store
 
@@ -120,11 +121,12 @@ class Importer:
         return differences.create_result((await self._planner.relate_items()).revision)
 
     async def import_sequences(self, source: Source, rows: Sequences) -> RelationCounts:
-        """A first import changes the libraries and related items at once, later ones gradually."""
-        is_first = not (await self._rebuilder.load_view())[1].get_max_revision(HELD_OUT + source)
+        """Libraries and related items follow gradually, or at once if the rows have more than doubled."""
+        old_count = count_sequence_rows((await self._rebuilder.load_view())[1], source)
         counts = await self._import_relations(partial(index_sequences, source, rows))
-        await self._planner.plan_libraries(MAX_SLOT_COUNT * is_first)
-        await self._planner.relate_items(is_exact=is_first)
+        has_doubled = count_sequence_rows((await self._rebuilder.load_view())[1], source) > 2 * old_count
+        await self._planner.plan_libraries(MAX_SLOT_COUNT * has_doubled)
+        await self._planner.relate_items(is_exact=has_doubled)
         return counts
 
     async def import_related_items(self, related_items: RelatedItems | None) -> RelationCounts:

@@ -59,6 +59,11 @@ def get_sequence_counts(view: CatalogView, source: Source, item_numbers: ItemNum
     )
 
 
+def count_sequence_rows(view: CatalogView, source: Source) -> int:
+    item_numbers = np.unique(view.get_chain(PAIRS + source).list_keys())
+    return int(get_sequence_counts(view, source, item_numbers).sum())
+
+
 def find_sequence_items(view: CatalogView, item_numbers: ItemNumbers) -> MaskArray:
     """Return which items occur in the imported orders or views."""
     return np.asarray(sum(get_sequence_counts(view, source, item_numbers) for source in get_args(Source)) > 0)

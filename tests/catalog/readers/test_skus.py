@@ -21,6 +21,11 @@ def test_variant_skus_resolve_to_their_products(read_text, text):
     assert "skus" in catalog.field_paths
 
 
+def test_an_integer_identifier_matches_whichever_file_has_it_as_a_float():
+    items = [CatalogItem(each) for each in ("1.0", "2", "3.0", "3")]
+    assert find_item_indexes(items, ["1", "2.0", "3.0", "3"]).tolist() == [0, 1, 2, 3]
+
+
 def test_the_kind_of_identifier_that_matches_most_decides_a_conflict():
     items = [CatalogItem("1", skus=("2", "shared")), CatalogItem("2", skus=("7", "shared"))]
     assert find_item_indexes(items, ["1", "2", "shared"]).tolist() == [0, 1, -1]
