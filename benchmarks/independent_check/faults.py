@@ -277,7 +277,7 @@ class Nemesis:
     async def _recover_store(self):
         """The only survivor lags, so acknowledged uploads, versions and a revocation are lost.
 
-        It was the leader, so its log ends with writes that were never committed. A second `store recover`
+        It was the leader, so its log ends with writes that it never saw committed. A second `store recover`
         resumes in a later outage, where it must not act.
         """
         secret, recovery = await self._create_credential(), ("store", "recover", "--accept-data-loss")
@@ -290,13 +290,13 @@ class Nemesis:
             start = time.time()
             await asyncio.sleep(3)  # Lets the survivor receive every write from before `start`.
             survivor = await self._find_leader()
-            await self._kill(
-                lost_nodes := [each for each in self._cluster.store_nodes if each is not survivor]
-            )
+            for node in (lost_nodes := [each for each in self._cluster.store_nodes if each is not survivor]):
+                node.send_signal(signal.SIGSTOP)
             await asyncio.sleep(1)
             await survivor.kill()
             end = time.time()
-            await self._start(lost_nodes)
+            for node in lost_nodes:
+                node.send_signal(signal.SIGCONT)
             await wait_for_next(self._recorder.acknowledged)
             await wait_for_next(self._recorder.published)
             await Command(lost_nodes[0], "credential", "revoke", "leaked").run()
