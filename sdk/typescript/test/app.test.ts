@@ -1,10 +1,11 @@
 /** What an app does with a device: copies of tiles, logout, several devices on one storage, and upgrades. */
 
 import { expect, test, vi } from "vitest";
+import { sleep } from "../src/device/clock.js";
 import { MemoryStorage, type Tile } from "../src/index.js";
 import format1 from "./format-1.json" with { type: "json" };
 import { createSlate, encodeLines, encodePlanes, selectSlots } from "./gateway.js";
-import { Phone, failNetwork, phone, refuse, runFor } from "./phone.js";
+import { Phone, failNetwork, phone, refuse, restartClock, runFor } from "./phone.js";
 import { OTHER_TOKEN, TOKEN, fromHex } from "./support.js";
 
 const openPhone = (storage = new MemoryStorage()) =>
@@ -198,6 +199,26 @@ test("an upload leaves through setBackgroundTimer while no other timer runs", as
   await waiting;
   spy.mockRestore();
   expect(phone.countEvents("acknowledged")).toBe(1);
+});
+
+test.each([
+  [20, 150],
+  [2500, 3500],
+])("requests have the same times after commits of %i ms and of %i ms", async (...durationsMs) => {
+  const times = [];
+  for (const durationMs of durationsMs) {
+    restartClock();
+    vi.spyOn(Math, "random").mockReturnValue(0.5);
+    const slowPhone = await new Phone().restart();
+    await runFor(1);
+    slowPhone.slate = createSlate({ hiddenBlockCount: 1 }); // Each response makes another sync due.
+    vi.spyOn(slowPhone.storage, "commit").mockImplementation(() => sleep(durationMs));
+    slowPhone.device.requestSync();
+    await runFor(20);
+    times.push(slowPhone.sent.map(({ time }) => time));
+  }
+  expect(times[0].length).toBeGreaterThan(2);
+  expect(times[1]).toEqual(times[0]);
 });
 
 test("refused tokens cause no loop, and the first replacement is tried at once", async () => {

@@ -21,6 +21,7 @@ from splitrank.protocol.messages import SYNC_PATH
 from splitrank.protocol.steps import Steps, run_steps
 
 TRAINING_TIMEOUT_SECONDS = 0.8 * QUIET_PERIOD_SECONDS  # The rest is for randomizing and the commit.
+_INSTALL_SECONDS_FACTOR = 4
 _SLICE_SECONDS = 0.002
 _GIL_RELEASE_SECONDS = 0.00002
 
@@ -42,6 +43,7 @@ class ClientRunner:
         client.supports_downloads = True
         client.supports_datagrams = transport.supports_datagrams
         self._client = client
+        self._hides_durations = has_fixed_training_time
         self._transport = transport
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.Handle | None = None
@@ -69,6 +71,13 @@ class ClientRunner:
         train(TimeLimitedTrainer(trainer, TRAINING_TIMEOUT_SECONDS))
         clock = self._client.clock
         time.sleep(max(self._client.scheduler.quiet_until - clock.get_monotonic_time(), 0) / clock.time_scale)
+
+    def _hide_install_duration(self, arrival_time: float) -> None:
+        """The app's work lengthens an install, so a long one ends at the next of a few fixed durations."""
+        scheduler, seconds = self._client.scheduler, QUIET_PERIOD_SECONDS * self._client.clock.time_scale
+        while arrival_time + seconds < self._client.clock.get_monotonic_time():
+            seconds *= _INSTALL_SECONDS_FACTOR
+            scheduler.quiet_until = max(scheduler.quiet_until, arrival_time + seconds)
 
     def _cancel_tasks(self) -> None:
         for request in list(self._tasks):
@@ -142,7 +151,10 @@ class ClientRunner:
                 return
             response = await self._transport.send(request, lambda: self._client.handle_progress(request))
             del self._tasks[request]
+            arrival_time = self._client.clock.get_monotonic_time()
             await self._run_steps(self._client.handle_response_in_steps(request, response))
+            if self._hides_durations:
+                self._hide_install_duration(arrival_time)
         except Exception as error:  # A request that stayed in flight would block all later ones.
             if not isinstance(error, TransportError):
                 _logger.exception("unexpected error in a request to %s", request.path)

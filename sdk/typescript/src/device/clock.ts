@@ -59,13 +59,13 @@ export function runSteps<T>(steps: Steps<T>): T {
   }
 }
 
-/** Run `steps`, and wait for `pause` after each slice of a few milliseconds. It receives the slice's duration. */
-export async function runInSlices<T>(steps: Steps<T>, pause: (sliceMs: number) => unknown): Promise<T> {
+/** Run `steps`, and wait for `pause` after each slice of a few milliseconds. */
+export async function runInSlices<T>(steps: Steps<T>, pause: () => unknown): Promise<T> {
   for (let startTime = performance.now(); ;) {
     const step = steps.next();
     if (step.done) return step.value;
     if (performance.now() - startTime < SLICE_MS) continue;
-    await pause(performance.now() - startTime);
+    await pause();
     startTime = performance.now();
   }
 }

@@ -124,7 +124,7 @@ export class PackDownloader {
       const content = joinBytes(chunks.splice(0));
       const isIntact =
         content.length === size &&
-        areBytesEqual(await runner.createSliceRunner()(computeLongDigest(content)), digest);
+        areBytesEqual(await runner.runInstallSteps(computeLongDigest(content)), digest);
       check(isIntact, `the pack ${name} does not match its size and digest`);
       if (!scheduler.isOpen(attempt)) return;
       this.contents.push(content);

@@ -34,7 +34,7 @@ export class PreviewCache {
   ) {}
 
   async load(): Promise<void> {
-    await runInSlices(this.adoptRecords(await this.storage.load()), () => sleep());
+    await runInSlices(this.adoptRecords(await this.storage.load()), sleep);
   }
 
   get hasPacks(): boolean {

@@ -31,8 +31,8 @@ import { Transport } from "./transport.js";
 import { PreviewDownloader } from "./preview-downloader.js";
 
 const STORAGE_RETRY_SECONDS = 16;
-// The app's work runs between the slices of an install, so a request waits for this multiple of their duration.
-const INSTALL_QUIET_FACTOR = 8;
+const MIN_INSTALL_SECONDS = 0.5;
+const INSTALL_SECONDS_FACTOR = 4;
 
 interface ResponseHandlers {
   onSuccess(body: Uint8Array, gatewayUrl: string): Promise<void>;
@@ -101,18 +101,14 @@ export class Runner {
     return this.state.saveHistory(this.isInSession).catch((error) => this.emit({ type: "error", error }));
   }
 
-  /** While the feed or the app is on screen, the returned function runs its work in slices. */
-  createSliceRunner() {
-    const { scheduler } = this;
-    let quietUntil = getMonotonicTime();
-    return <T>(steps: Steps<T>) =>
-      runInSlices(steps, (sliceMs) => {
-        if (!this.isInSession && !this.isInteractive()) return;
-        quietUntil += (INSTALL_QUIET_FACTOR * sliceMs) / 1000;
-        scheduler.quietUntil = Math.max(scheduler.quietUntil, quietUntil);
-        return new Promise<void>((resolve) => setTimeout((this.resumeInstall = resolve)));
-      });
-  }
+  /** While the feed or the app is on screen, `steps` run in slices. */
+  readonly runInstallSteps = <T>(steps: Steps<T>) =>
+    runInSlices(
+      steps,
+      () =>
+        (this.isInSession || this.isInteractive()) &&
+        new Promise<void>((resolve) => setTimeout((this.resumeInstall = resolve))),
+    );
 
   requestUploads(): void {
     if (this.state.queue.queued.length > 0) this.scheduler.request("upload");
@@ -201,6 +197,7 @@ export class Runner {
     controller.abort();
     await this.enqueue(async () => {
       if (this.isClosed || !scheduler.isOpen(attempt)) return;
+      const arrivalTime = getMonotonicTime();
       try {
         if (response instanceof Error) throw response;
         await handleResponse(response);
@@ -209,8 +206,20 @@ export class Runner {
         if (scheduler.isOpen(attempt))
           scheduler.recordFailure(attempt, isGatewayFault ? undefined : STORAGE_RETRY_SECONDS);
         throw error;
+      } finally {
+        if (attempt.requestType !== "upload" && "status" in response && response.status < 300)
+          this.hideInstallDuration(arrivalTime);
       }
     });
+  }
+
+  /** The app's work lengthens an install, so requests that are due wait for the next of a few fixed durations. */
+  private hideInstallDuration(arrivalTime: number): void {
+    const { scheduler } = this;
+    let seconds = MIN_INSTALL_SECONDS;
+    while (arrivalTime + seconds < getMonotonicTime()) seconds *= INSTALL_SECONDS_FACTOR;
+    if (seconds > MIN_INSTALL_SECONDS || scheduler.getDueTime() < arrivalTime + seconds)
+      scheduler.quietUntil = Math.max(scheduler.quietUntil, arrivalTime + seconds);
   }
 
   private formatQuery({ route }: Attempt): string {

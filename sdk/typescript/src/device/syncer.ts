@@ -109,7 +109,7 @@ export class Syncer {
     isCurrent: () => boolean,
   ) {
     const { state } = this;
-    const run = this.runner.createSliceRunner();
+    const run = this.runner.runInstallSteps;
     const decoded = await run(decodeSyncBody(body, packs));
     const { response } = decoded;
     check(response.outcomes.length === pending.length, `expected ${pending.length} outcomes`);
