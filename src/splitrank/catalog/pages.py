@@ -54,9 +54,9 @@ def plan_pages(view: CatalogView, feature_space: bytes, weights: Weights, region
         max_page_count = regional_page_count if region else MAX_PAGE_COUNT
         plan = view.get_plan(region)[0]
         records = view.get_records(plan, feature_space, region)
-        scores = records["popularity"] + _compute_score_scale(weights) * _compute_learned_log_odds(
-            weights, records
-        )
+        learned_scores = _compute_score_scale(weights) * _compute_learned_log_odds(weights, records)
+        # In steps of the penalty, each score of a slate takes one bit less.
+        scores = records["popularity"] + VARIETY_PENALTY * np.rint(learned_scores / VARIETY_PENALTY)
         best_slots = _sort_by_popularity(records["popularity"], plan)
         best_slots = best_slots[view.get_availabilities(region, plan)[best_slots] == Availability.AVAILABLE]
         page_sets: PageSets = {}
