@@ -2,7 +2,7 @@
 
     python -m benchmarks.alternatives.attention_network CATALOG EVENTS
 
-It prints the hit rate among retrieved validation targets, without the diversity penalty. The network is
+It prints the hit rate of the SDK's feed on validation targets, without and with the network. The network is
 fitted without privacy noise. See journal/sequence-model.md.
 
 It compares candidate `c` with each event `e` among the first `anchor_count` anchors and the newest
@@ -27,13 +27,15 @@ Every function accepts leading axes of lists.
 import sys
 from pathlib import Path
 from typing import NamedTuple
+from unittest.mock import patch
 
 import numpy as np
 from numpy.typing import NDArray
 from scipy.special import softmax
 
 from benchmarks.learning.population import train_on_log
-from splitrank.evaluation.scoring import TILE_COUNT
+from splitrank.evaluation.evaluation import Evaluator
+from splitrank.evaluation.scoring import compute_hit_rate
 from splitrank.evaluation.sequences import Span
 from splitrank.model.arrays import FloatArray, IndexArray
 from splitrank.model.columns import CATEGORY, POPULARITY, ItemColumns, unpack_items
@@ -45,6 +47,7 @@ from splitrank.model.history import (
     join_events,
 )
 from splitrank.model.library_index import IDENTIFIER_CLOSENESS
+from splitrank.model.ranking import Scorer
 from splitrank.model.shapes import Dimensions, get_layout
 from splitrank.model.training import score_batch
 from splitrank.model.weights import WEIGHT_COUNT, Weights
@@ -197,12 +200,21 @@ def main():
         weights[WEIGHT_COUNT:] += 2e-4 * np.concatenate(
             compute_network_gradients(weights, network_pass, residuals)
         )
-    scores, items, contexts, labels = collect_lists(
-        sequences, sequences.test_sessions[:20_000], linear_weights
-    )
-    adjustments = run_network(weights, scores, unpack_items(items), unpack_context(contexts)).adjustments
-    for name, values in (("linear", scores), ("network", scores + adjustments)):
-        print(name, np.mean((values > values[labels > 0][:, None]).sum(axis=1) < TILE_COUNT))
+
+    class NetworkScorer(Scorer):
+        def __init__(self, linear_weights, history, library):
+            super().__init__(linear_weights, history, library)
+            self.context = unpack_context(select_context(history, Dimensions(*SHAPE.dimensions)))
+
+        def score_candidates(self, candidates):
+            scores = super().score_candidates(candidates)
+            return scores + run_network(weights, scores, candidates.columns, self.context).adjustments
+
+    targets = sequences.dataset.sample_targets(20_000, 0)
+    for name, scorer_class in (("linear", Scorer), ("network", NetworkScorer)):
+        with patch("splitrank.device.feed.Scorer", scorer_class):
+            (ranks,), _ = Evaluator().rank_targets(sequences.fleet, targets, [linear_weights])
+        print(name, compute_hit_rate(ranks))
 
 
 if __name__ == "__main__":

@@ -2,18 +2,18 @@
 
     python -m benchmarks.alternatives.personal_weights CATALOG EVENTS
 
-It prints the mean quality of the validation sessions' lists. See journal/sequence-model.md.
+It prints the hit rate of the SDK's feed on validation targets. See journal/sequence-model.md.
 """
 
 import sys
+from itertools import groupby
 from pathlib import Path
 
 import numpy as np
 
 from benchmarks.learning.population import print_result, train_on_log
+from splitrank.evaluation.scoring import compute_hit_rate
 from splitrank.evaluation.sequences import Span
-from splitrank.model.examples import build_examples
-from splitrank.model.rank_quality import compute_qualities
 from splitrank.model.training import train_session
 from splitrank.model.weights import FEATURE_COUNT, LOWER_BOUNDS, UPPER_BOUNDS
 
@@ -32,14 +32,17 @@ def personalize_weights(weights, earlier_sessions):
 
 def main():
     sequences, weights = train_on_log(*map(Path, sys.argv[1:]), has_user_history=True)
-    upload_ends, qualities = sequences.uploads[:, 2].copy(), []
-    for span in map(Span._make, sequences.test_sessions[:10_000]):
+    upload_ends, ranks = sequences.uploads[:, 2].copy(), []
+    for index, targets in groupby(
+        sequences.dataset.sample_targets(20_000, 0), lambda each: each.session_index
+    ):
+        span = sequences.find_session(index)
         first, end = upload_ends.searchsorted([span.user_start, span.start], "right")
         uploads = map(Span._make, sequences.uploads[first:end][-_MAX_UPLOAD_COUNT:])
         models = weights, personalize_weights(weights, map(sequences.create_session, uploads))
-        for batch in build_examples(sequences.create_session(span)):
-            qualities.append([compute_qualities(each, batch) for each in models])
-    shared, personal = np.concatenate(qualities, axis=1).mean(axis=1)
+        device, history = sequences.fleet.get_device(index), sequences.create_history(span)
+        ranks += [[device.rank_target(target, each, history) for each in models] for target in targets]
+    shared, personal = map(compute_hit_rate, zip(*ranks, strict=True))
     print_result(shared=shared, personal=personal)
 
 

@@ -40,7 +40,7 @@ class UserSequences:
 
     def __init__(self, dataset: Dataset, fleet: Fleet, *, has_history: bool) -> None:
         self._has_history = has_history
-        self._dataset = dataset
+        self.dataset = dataset
         self.fleet = fleet
         # The periods are merged apart, or a tap of the test period could label a training impression.
         training, test = map(_merge_taps, np.split(dataset.activity, [dataset.training_row_count]))
@@ -80,7 +80,7 @@ class UserSequences:
     def find_session(self, session_index: int) -> Span:
         """Return the events of one of the dataset's test sessions."""
         return Span(
-            *self._test_spans[self._dataset.activity["session"][self._dataset.first_rows[session_index]]]
+            *self._test_spans[self.dataset.activity["session"][self.dataset.first_rows[session_index]]]
         )
 
     def create_history(self, span: Span) -> History:
