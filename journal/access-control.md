@@ -40,10 +40,8 @@ The saved files start a new cluster and one that awaits a restore alike, so an e
 
 | Problem | Options | Choice |
 |---|---|---|
-| A revoked `admin` could issue tokens | Refuse every request, or all but monitoring | The second, because a restore needs monitoring. `splitrank up` generates its secrets in place, and is exempt |
-| A restore deleted acknowledged experiments, campaigns and entries of the change log | Merge each kind of record; refuse the restore; or refuse the change | Refuse the change. Merged experiments could exceed their limits, and a backend that keeps writing would block a restore |
-
-Access records and the change log are still accepted and merged, because a revocation cannot wait.
+| A revoked `admin` could issue tokens | Refuse every request, or all but reads | The second, because a restore needs monitoring. `splitrank up` generates its secrets in place, and is exempt |
+| A restore deleted acknowledged experiments, campaigns and entries of the change log | Merge each kind of record; refuse the restore; or refuse the change | Merge by name. Refusing was built first, and broke set-up scripts that create a holdout before the first import |
 
 ## Gateway nodes
 

@@ -16,7 +16,7 @@ from fixtures.waiting import wait_until
 from splitrank.access.change_log import read_entries
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.epochs import finish_recovery
-from splitrank.admin.operator import EmptyStoreError, open_operator
+from splitrank.admin.operator import open_operator
 from splitrank.aggregation.client import UploadClient
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.device import BackgroundRunner, Device, MemoryStorage
@@ -214,26 +214,54 @@ async def test_floor_from_before_a_recovery_restores_above_every_later_version(t
     assert manifest.model.version > lost_version > 100_000
 
 
-async def test_empty_store_acknowledges_only_what_a_restore_keeps(tmp_path):
+async def test_restore_keeps_everything_that_the_empty_store_acknowledged(tmp_path, monkeypatch):
     async with open_operator(LocalCluster.create(tmp_path / "lost").config) as operator:
         await operator.import_catalog(create_items())
+        await operator.set_controls(is_training_enabled=False, is_reranking_enabled=False)
+        for name in ("old", "both"):
+            await operator.feed.set_arm(name, "arm", fraction=0.1)
+            await operator.set_campaign(name, item_ids=["item-1"])
+        await create_backup(operator, tmp_path / "backup", ignore_progress)
+        await operator.set_campaign("abandoned", item_ids=["item-1"])
+        await create_backup(operator, tmp_path / "other", ignore_progress)
+    async with open_operator(LocalCluster.create(tmp_path / "new").config) as operator:
+        await operator.set_controls(is_reranking_enabled=True)
+        for name in ("both", "new"):
+            await operator.feed.set_arm(name, "arm", fraction=0.2)
+            await operator.set_campaign(name, item_ids=["item-2"])
+        await operator.revoke_devices(["stolen"])
+        for change in (
+            operator.set_recalls(["a"], is_recalled=True),
+            operator.apply_catalog_changes([], ["a"]),
+        ):
+            with pytest.raises(SplitRankError, match="import"):
+                await change
+        with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+            patch.setattr("splitrank.admin.backup.start_epoch", lambda *_: 1 / 0)
+            await restore_backup(operator, tmp_path / "other", 100, ignore_progress)
+        await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+        settings, controls = await operator.feed.read_settings(), (await operator.get_status()).controls
+        actions = [entry.action for entry in await read_entries(operator.stores.control, 100)]
+    assert (controls.is_training_enabled, controls.is_reranking_enabled) == (False, True)
+    assert {
+        name: (settings.experiments[name].arms[1].fraction, *each.item_ids)
+        for name, each in settings.campaigns.items()
+    } == {"old": (0.1, "item-1"), "both": (0.2, "item-2"), "new": (0.2, "item-2")}
+    assert actions.count("catalog import") == actions.count("device revoke") == 1
+
+
+async def test_restore_is_refused_until_its_experiments_fit_beside_the_empty_stores(tmp_path):
+    async with open_operator(LocalCluster.create(tmp_path / "lost").config) as operator:
+        await operator.import_catalog(create_items())
+        for name in "abcd":
+            await operator.feed.set_arm(name, "arm", fraction=0.1)
         await create_backup(operator, tmp_path / "backup", ignore_progress)
     async with open_operator(LocalCluster.create(tmp_path / "new").config) as operator:
-        for change in (
-            lambda: operator.set_controls(is_reranking_enabled=False),
-            lambda: operator.feed.set_arm("experiment", "treatment", fraction=0.1),
-            lambda: operator.set_campaign("campaign", item_ids=["item-1"]),
-            lambda: operator.feed.delete_campaign("campaign"),
-            lambda: operator.feed.set_preview_index("https://images.test/index"),
-            lambda: operator.set_recalls(["item-1"], is_recalled=True),
-            lambda: operator.apply_catalog_changes(removed_item_ids=["item-1"]),
-        ):
-            with pytest.raises(EmptyStoreError, match="store restore"):
-                await change()
-        await operator.revoke_devices(["stolen"])
+        await operator.feed.set_arm("e", "arm", fraction=0.1)
+        with pytest.raises(SplitRankError, match="stop one first"):
+            await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+        await operator.feed.stop_experiment("e")
         await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
-        actions = [entry.action for entry in await read_entries(operator.stores.control, 10)]
-    assert actions == ["catalog import", "device revoke", "store restore"]
 
 
 async def test_surviving_gateway_keeps_its_settings_and_switches_until_the_restore(tmp_path):

@@ -4,7 +4,6 @@ from random import Random
 import pytest
 from scipy.stats import chisquare
 
-from fixtures.cluster import create_items
 from fixtures.feed_settings import LocalShop, create_experiment
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
@@ -81,7 +80,6 @@ def test_arm_excludes_a_candidate_source(source, expected_scores):
 
 async def test_invalid_commands_change_nothing(tmp_path):
     async with open_operator(LocalCluster.create(tmp_path).config) as operator:
-        await operator.import_catalog(create_items(1))
         editor, item_ids = operator.feed, list(map(str, range(300)))
         for name in "wxyz":
             await editor.set_arm(name, "a", fraction=0.6)

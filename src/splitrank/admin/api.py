@@ -17,7 +17,7 @@ from splitrank.admin.catalog_api import create_catalog_routes
 from splitrank.admin.feed_settings_api import create_campaign_routes, create_experiment_routes
 from splitrank.admin.openapi import describe_routes
 from splitrank.admin.operation_api import create_operation_routes
-from splitrank.admin.operator import EmptyStoreError, Operator
+from splitrank.admin.operator import Operator
 from splitrank.admin.overview import Overview, OverviewReader
 from splitrank.admin.routes import MAX_BODY_BYTES, ErrorBody, Route, RouteTable, Scope, create_json_response
 from splitrank.admin.status import ClusterStatus
@@ -39,7 +39,6 @@ _STATUS_BY_ERROR = {
     CatalogBusyError: 429,
     StoreUnavailableError: 503,
     FencedError: 503,
-    EmptyStoreError: 503,
     StoreFullError: 507,
 }
 _FIRST_POLL_TIMEOUT_SECONDS = 1.0
@@ -141,7 +140,10 @@ def _request_credential(request: web.Request) -> web.Response:
 async def _require_current_credentials(operator: Operator, verifier: CredentialVerifier) -> None:
     """Raise until the node has seen a version. Before that, it may lack a lost cluster's revocations."""
     if not (marker_path := operator.config.credentials_marker_path).exists():
-        await operator.require_version()
+        if not await operator.get_latest_version():
+            raise StoreUnavailableError(
+                "credentials can only read before `splitrank catalog import` or `splitrank store restore`"
+            )
         await verifier.refresh()  # A restore suspends the credentials before it publishes its version.
         with contextlib.suppress(OSError):  # On a full disk, each request repeats these reads.
             marker_path.touch(0o600)
@@ -170,7 +172,7 @@ def create_application(
         current_actor.set(f"credential:{credential.name}")
         current_scope.set(scope)
         try:
-            if scope not in (None, Scope.METRICS):
+            if request.method not in (hdrs.METH_GET, hdrs.METH_HEAD):
                 await _require_current_credentials(operator, verifier)
                 if verifier.find_credential(secret) is None:
                     return _request_credential(request)

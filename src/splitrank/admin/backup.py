@@ -20,11 +20,17 @@ from splitrank.catalog.blobs import BlobStore, get_cache_directory
 from splitrank.catalog.head import HEAD_KEY, read_head
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
-from splitrank.feed_settings.records import SETTINGS_PREFIX
-from splitrank.membership.heartbeats import CONTROLS_KEY, is_node_record
+from splitrank.feed_settings.records import SETTINGS_KEY, merge_settings
+from splitrank.membership.heartbeats import CONTROLS_KEY, is_node_record, merge_controls
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.files import sync_directory
-from splitrank.store.fencing import FENCE_PREFIX, INCARNATION_BYTES, fence_store, start_incarnation
+from splitrank.store.fencing import (
+    FENCE_PREFIX,
+    INCARNATION_BYTES,
+    RESTORING_KEY,
+    fence_store,
+    start_incarnation,
+)
 from splitrank.store.interface import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, Store, get_prefix_range
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
@@ -32,7 +38,7 @@ from splitrank.versions.lineage import read_parent
 
 _SUMMARY_KEY = "backup/summary"
 _SHARD_PREFIX = "shards/"
-_MERGED_PREFIXES = (ACCESS_PREFIX, CHANGES_PREFIX)
+_MERGED_PREFIXES = (ACCESS_PREFIX, CHANGES_PREFIX, CONTROLS_KEY, SETTINGS_KEY)
 _MAX_PUT_BYTES = MAX_COMMIT_BYTES - INCARNATION_BYTES  # The limit also covers compared values.
 _VERSION_HEADROOM = 10_000_000  # 95 years at the default cadence.
 _HAS_VERSIONS_MESSAGE = (
@@ -153,8 +159,26 @@ def _check_version_floor(version_floor: int, backup_version: int) -> None:
         raise SplitRankError(f"version_floor must be in [{backup_version}, {max_floor}], got {version_floor}")
 
 
+async def _merge_settings(store: Store, backup: Store) -> dict[str, bytes]:
+    """Return the writes that apply the empty store's switches, experiments and campaigns to the backup's.
+
+    They include a copy of the former, from which a repeated restore starts, even one of another backup.
+    """
+    puts = {}
+    for key, merge_values in ((CONTROLS_KEY, merge_controls), (SETTINGS_KEY, merge_settings)):
+        if (accepted := await store.get_value(copy_key := f"{RESTORING_KEY}/{key}")) is None:
+            accepted = puts[copy_key] = await store.get_value(key) or b""
+        try:
+            puts[key] = merge_values(await backup.get_value(key), accepted)
+        except SplitRankError as error:
+            raise SplitRankError(
+                f"the backup's settings cannot be added to this cluster's: {error}"
+            ) from error
+    return puts
+
+
 async def _merge_records(records: AccessRecords, backup: Store) -> None:
-    """Merge the only records that a command can write before the first version; see `Operator.start_command`.
+    """Merge every record that a command can write without a catalog. The empty store's entries are newer.
 
     Every credential is suspended, because nothing shows whether a node's copy has the last revocation.
     """
@@ -162,6 +186,7 @@ async def _merge_records(records: AccessRecords, backup: Store) -> None:
     for name in await list_record_names(backup):
         await records.merge_record(name, await read_stored_record(backup, name))
     await merge_change_logs(records.store, backup)
+    await _write_entries(records.store, (await _merge_settings(records.store, backup)).items())
 
 
 async def _copy_records(
@@ -169,15 +194,7 @@ async def _copy_records(
 ) -> None:
     for store in stores.groups:  # Removes what an interrupted restore of another backup has left.
         ranges = [
-            get_prefix_range(prefix)
-            for prefix in (
-                _SHARD_PREFIX,
-                SETTINGS_PREFIX,
-                CONTROLS_KEY,
-                "versions/",
-                "validation/",
-                "catalog/",
-            )
+            get_prefix_range(prefix) for prefix in (_SHARD_PREFIX, "versions/", "validation/", "catalog/")
         ]
         await store.commit(expected={}, puts={}, deleted_ranges=ranges)
     record_count = 0
@@ -213,8 +230,9 @@ async def restore_backup(
         if version_floor < parent.record.epoch:  # It predates a jump, so the highest version is unknown.
             version_floor = summary.version + _VERSION_HEADROOM
         _check_version_floor(version_floor, summary.version)
+        await _merge_settings(operator.stores.control, backup)  # Raises while commands can still remove some.
         if (stores := await start_incarnation(operator.stores, {LATEST_KEY: None})) is None:
             raise SplitRankError(_HAS_VERSIONS_MESSAGE)
-        await _merge_records(operator.get_access_records(stores), backup)
         await _copy_records(backup, stores, summary, report_progress)
+        await _merge_records(operator.get_access_records(stores), backup)
     return await start_epoch(operator, stores, parent, version_floor + 1, "store restore")

@@ -53,10 +53,6 @@ _ROLLBACK_PRELOAD_TIMEOUT_SECONDS = 5.0  # A rollback is urgent, and only a rest
 _MAX_LOGGED_NAME_COUNT = 200
 
 
-class EmptyStoreError(SplitRankError):
-    """The store has no version, so it is new or awaits a restore."""
-
-
 class ErasureResult(msgspec.Struct, frozen=True):
     device_count: int
     upload_count: int
@@ -78,35 +74,19 @@ class Operator:
         self.change_log = ChangeLog(config.name)
         self.feed = SettingsEditor(stores.control, self.run_command)
         self._context: CommandContext | None = None
-        self._published_incarnation = b""  # The last one that was seen to have a version.
 
-    async def require_version(self) -> None:
-        if not await self.get_latest_version():
-            raise EmptyStoreError(
-                "no version is published yet; run `splitrank catalog import` or `splitrank store restore`"
-            )
-
-    async def start_command(self, *, allows_empty_store: bool = False) -> CommandContext:
-        """Only the control group is fenced: commands write to no other, and must work while one is down.
-
-        An empty store may await a restore. So `allows_empty_store` is only for an import, which excludes the
-        restore, and for writers of the access records and the change log, which the restore merges.
-        """
+    async def start_command(self) -> CommandContext:
+        """Only the control group is fenced: commands write to no other, and must work while one is down."""
         control = await fence_store(self.stores.control)
-        if not allows_empty_store and control.incarnation != self._published_incarnation:
-            await self.require_version()
-            self._published_incarnation = control.incarnation
         if self._context is None or self._context.incarnation != control.incarnation:
             catalog = CatalogWriter(control, get_cache_directory(self.config))
             self._context = CommandContext(self.stores.replace_control(control), catalog, control.incarnation)
         return self._context
 
     @contextlib.asynccontextmanager
-    async def run_command(
-        self, action: str, detail: str = "", *, allows_empty_store: bool = False
-    ) -> AsyncIterator[CommandContext]:
+    async def run_command(self, action: str, detail: str = "") -> AsyncIterator[CommandContext]:
         """Start a command, and enter it in the change log with its outcome."""
-        context = await self.start_command(allows_empty_store=allows_empty_store)
+        context = await self.start_command()
         async with self.change_log.record_command(context.stores.control, action, detail):
             yield context
 
@@ -119,12 +99,7 @@ class Operator:
         check_replacement: Callable[[int], None] | None = None,
     ) -> ChangeResult:
         """See `Importer.import_items`. The first import also publishes version 1."""
-        detail = f"{len(items)} items"
-        async with self.run_command("catalog import", detail, allows_empty_store=True) as (
-            stores,
-            catalog,
-            _,
-        ):
+        async with self.run_command("catalog import", f"{len(items)} items") as (stores, catalog, _):
             result = await catalog.import_items(
                 items, report_progress, field_paths=field_paths, check_replacement=check_replacement
             )
@@ -226,51 +201,43 @@ class Operator:
     def get_access_records(self, stores: Stores) -> AccessRecords:
         return AccessRecords(stores.control, SecretFiles(self.config.secrets_directory))
 
-    @contextlib.asynccontextmanager
-    async def _change_access(self, action: str, detail: str) -> AsyncIterator[AccessRecords]:
-        async with self.run_command(action, detail, allows_empty_store=True) as context:
-            yield self.get_access_records(context.stores)
-
     async def list_credentials(self) -> list[credentials.Credential]:
         return await credentials.list_credentials(self.get_access_records(self.stores))
 
     async def create_credential(
         self, name: str, scopes: Collection[credentials.Scope]
     ) -> credentials.IssuedCredential:
-        async with self._change_access("credential create", f"{name}: {', '.join(scopes)}") as records:
-            return await credentials.create_credential(records, name, scopes)
+        async with self.run_command("credential create", f"{name}: {', '.join(scopes)}") as (stores, _, _):
+            return await credentials.create_credential(self.get_access_records(stores), name, scopes)
 
     async def revoke_credential(self, name: str) -> None:
-        async with self._change_access("credential revoke", name) as records:
-            await credentials.revoke_credential(records, name)
+        async with self.run_command("credential revoke", name) as (stores, _, _):
+            await credentials.revoke_credential(self.get_access_records(stores), name)
 
     async def confirm_credentials(self, names: Sequence[str]) -> None:
-        async with self._change_access("credential confirm", _join_names(names)) as records:
-            await credentials.confirm_credentials(records, names)
+        async with self.run_command("credential confirm", _join_names(names)) as (stores, _, _):
+            await credentials.confirm_credentials(self.get_access_records(stores), names)
 
     async def revoke_gateway_node(self, name: str) -> None:
-        async with self._change_access("cluster revoke-gateway", name) as records:
-            await gateway_nodes.revoke_gateway_node(records, name)
+        async with self.run_command("cluster revoke-gateway", name) as (stores, _, _):
+            await gateway_nodes.revoke_gateway_node(self.get_access_records(stores), name)
 
     async def revoke_devices(self, devices: Sequence[str], days: float | None = None) -> None:
         device_ids = revocations.compute_device_ids(devices)
-        async with self._change_access("device revoke", _join_names(devices)) as records:
-            await revocations.revoke_devices(records, device_ids, days)
+        async with self.run_command("device revoke", _join_names(devices)) as (stores, _, _):
+            await revocations.revoke_devices(self.get_access_records(stores), device_ids, days)
 
     async def reinstate_devices(self, devices: Sequence[str]) -> None:
         device_ids = revocations.compute_device_ids(devices)
-        async with self._change_access("device reinstate", _join_names(devices)) as records:
-            await revocations.reinstate_devices(records, device_ids)
+        async with self.run_command("device reinstate", _join_names(devices)) as (stores, _, _):
+            await revocations.reinstate_devices(self.get_access_records(stores), device_ids)
 
     async def erase_devices(
         self, devices: Sequence[str], days: float = DEFAULT_LIFETIME_DAYS
     ) -> ErasureResult:
         """Refuse the uploads of `devices` for `days`, and remove their identity from the stored uploads."""
         device_ids = revocations.compute_device_ids(devices)
-        async with self.run_command(
-            "device erase", f"count {len(device_ids)}", allows_empty_store=True
-        ) as context:
-            stores, _, incarnation = context
+        async with self.run_command("device erase", f"count {len(device_ids)}") as (stores, _, incarnation):
             await revocations.record_erasures(self.get_access_records(stores), device_ids, days)
             stores = Stores((stores.control, *[await fence_store(store) for store in stores.groups[1:]]))
             # A restore takes the control group first, so after this check no fence is that of a restore.
@@ -281,7 +248,7 @@ class Operator:
     async def set_campaign(self, name: str, /, **fields: object) -> CampaignResult:
         """See `SettingsEditor.set_campaign`. The result names what keeps items from being placed."""
         campaign = await self.feed.set_campaign(name, **fields)
-        items = await self.catalog.find_items(campaign.item_ids)
+        items = await self.catalog.find_items(campaign.item_ids) if await self.catalog.get_summary() else {}
         warnings = list_conflicts(name, campaign, (await self.feed.read_settings()).campaigns)
 
         def is_available(item: CatalogItem) -> bool:

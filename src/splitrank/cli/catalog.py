@@ -175,7 +175,7 @@ def import_catalog(
                     "`splitrank catalog update` for a partial file, or pass --allow-shrink"
                 )
 
-        async with (await operator.start_command(allows_empty_store=True)).catalog.start_import():
+        async with (await operator.start_command()).catalog.start_import():
             catalog = await asyncio.to_thread(_read_file, path, catalog_options, report_progress)
             items, previous_count = catalog.items + catalog.unavailable_items, len(catalog.items)
             result = await operator.import_catalog(

@@ -145,7 +145,7 @@ def record_change(config_path: Path, action: str, detail: str = "") -> None:
 
     async def write_entry(operator: "Operator") -> None:
         await operator.change_log.record_result(
-            (await operator.start_command(allows_empty_store=True)).stores.control, action, detail
+            (await operator.start_command()).stores.control, action, detail
         )
 
     try:

@@ -48,7 +48,7 @@ class FeedSettings(msgspec.Struct, kw_only=True):
 
 
 def decode_settings(encoded: bytes | None) -> FeedSettings:
-    if encoded is None:
+    if not encoded:
         return FeedSettings()
     if encoded[0] != FORMAT_VERSION:
         raise StoreFormatError(
@@ -63,7 +63,33 @@ async def read_settings(store: Store) -> FeedSettings:
 
 
 def _encode_settings(settings: FeedSettings) -> bytes:
-    return bytes([FORMAT_VERSION]) + zlib.compress(msgspec.msgpack.encode(settings))
+    """Raise SplitRankError if `settings` exceed a limit."""
+    if len(settings.list_running_experiments()) > MAX_RUNNING_COUNT:
+        raise SplitRankError(f"at most {MAX_RUNNING_COUNT} experiments run at a time; stop one first")
+    if len(settings.campaigns) > MAX_CAMPAIGN_COUNT:
+        raise SplitRankError(f"a cluster has at most {MAX_CAMPAIGN_COUNT} campaigns")
+    encoded = bytes([FORMAT_VERSION]) + zlib.compress(msgspec.msgpack.encode(settings))
+    if len(encoded) > _MAX_RECORD_BYTES:
+        raise SplitRankError(f"the campaigns exceed {_MAX_RECORD_BYTES} compressed bytes; delete some")
+    return encoded
+
+
+def _add_campaigns(settings: FeedSettings, campaigns: Mapping[str, Campaign]) -> None:
+    """This also deletes the campaigns that have ended."""
+    entries = sorted({**settings.campaigns, **campaigns}.items())
+    settings.campaigns = {name: each for name, each in entries if not each.has_ended(get_unix_time())}
+    if settings.campaigns:
+        check_device_limits(settings.campaigns.values())
+
+
+def merge_settings(earlier: bytes | None, later: bytes | None) -> bytes:
+    """An experiment or campaign of `later` replaces that of `earlier` with the same name."""
+    settings, changes = decode_settings(earlier), decode_settings(later)
+    settings.experiments |= changes.experiments
+    settings.preview_index_url = changes.preview_index_url or settings.preview_index_url
+    if changes.campaigns:
+        _add_campaigns(settings, changes.campaigns)
+    return _encode_settings(settings)
 
 
 async def renew_settings(store: Store) -> None:
@@ -113,8 +139,6 @@ class SettingsEditor:
             fields = next((asdict(arm) for arm in experiment.arms if arm.name == arm_name), {})
             arm = _convert_value(fields | changes | {"name": arm_name}, Arm, "arm")
             settings.experiments[experiment_name] = experiment.set_arm(arm, int(get_unix_time()))
-            if len(settings.list_running_experiments()) > MAX_RUNNING_COUNT:
-                raise SplitRankError(f"at most {MAX_RUNNING_COUNT} experiments run at a time; stop one first")
 
         detail = f"{experiment_name}/{arm_name}: {changes}"
         return (await self._update_settings("experiment set", detail, change_arm)).experiments[
@@ -144,13 +168,7 @@ class SettingsEditor:
             arms = {f"{each.name}/{arm.name}": arm for each in running for arm in each.arms}
             for arm_path in campaign.arms:
                 require_name(arms, arm_path, "running arm")
-            current = {
-                key: each for key, each in settings.campaigns.items() if not each.has_ended(get_unix_time())
-            }
-            settings.campaigns = dict(sorted((current | {name: campaign}).items()))
-            if len(settings.campaigns) > MAX_CAMPAIGN_COUNT:
-                raise SplitRankError(f"a cluster has at most {MAX_CAMPAIGN_COUNT} campaigns")
-            check_device_limits(settings.campaigns.values())
+            _add_campaigns(settings, {name: campaign})
 
         await self._update_settings(
             "campaign set", f"{name}: {campaign.action} {len(campaign.item_ids)} items", add_campaign
@@ -181,10 +199,7 @@ class SettingsEditor:
                 for version in list_frozen_versions(settings):
                     await require_manifest(store, version)
                 settings.revision += 1
-                if len(encoded := _encode_settings(settings)) > _MAX_RECORD_BYTES:
-                    raise SplitRankError(
-                        f"the campaigns exceed {_MAX_RECORD_BYTES} compressed bytes; delete some"
-                    )
+                encoded = _encode_settings(settings)
                 if await store.commit(expected={SETTINGS_KEY: stored}, puts={SETTINGS_KEY: encoded}):
                     return settings
 

@@ -63,14 +63,19 @@ async def read_controls(store: Store) -> Controls:
     return _decode_controls(await store.get_value(CONTROLS_KEY))
 
 
+def merge_controls(*values: bytes | None) -> bytes:
+    """A record holds only the switches that were set. Those of later `values` take precedence."""
+    records = (msgspec.msgpack.decode(value, type=dict[str, bool]) for value in values if value)
+    return msgspec.msgpack.encode({name: switch for record in records for name, switch in record.items()})
+
+
 async def update_controls(store: Store, **changes: bool) -> Controls:
     """Set the given fields of `Controls`, keeping concurrent changes to the others."""
     while True:
         value = await store.get_value(CONTROLS_KEY)
-        controls = msgspec.structs.replace(_decode_controls(value), **changes)
-        puts = {CONTROLS_KEY: msgspec.msgpack.encode(controls)}
-        if await store.commit(expected={CONTROLS_KEY: value}, puts=puts):
-            return controls
+        merged = merge_controls(value, msgspec.msgpack.encode(changes))
+        if await store.commit(expected={CONTROLS_KEY: value}, puts={CONTROLS_KEY: merged}):
+            return _decode_controls(merged)
 
 
 def get_heartbeat_key(node_name: str) -> str:
