@@ -48,6 +48,10 @@ def list_missing_events(history):
     for column in ("price", "is_available", "vector"):
         row_count = sum(len(table.rows) for table in tables if _is_overlay(table, column))
         events[f"{column} overlays"] = row_count >= _MIN_OVERLAY_ROW_COUNT
+    events["vector overlays"] &= any(
+        each.response.kept_block_count and not wire.may_keep_rules(each.request, each.response)
+        for each in history.installs
+    )
     return [name for name, is_present in events.items() if not is_present]
 
 

@@ -59,10 +59,10 @@ def check_refusals(evidence):
     for upload, attempts in evidence.attempts.items():
         base, name = evidence.manifests.get(upload.base_version), _describe_upload(upload)
         is_valid = upload.payload[0] < (2 if upload.kind == 1 else 16)
-        if is_valid and upload.kind == 1 and not base:  # A restore lost the version that names the cohort.
-            is_valid = upload in evidence.receipts
-        elif is_valid and upload.kind == 1 and wire.has_gate(base):
-            is_valid = wire.is_in_cohort(upload.token, base.model)
+        if is_valid and upload.kind == 1:
+            # A restore may have lost the version that names the cohort, and release 0.2.0 enforces none.
+            is_exempt = upload in evidence.receipts and not (base and wire.has_gate(base))
+            is_valid = is_exempt or (base and wire.is_in_cohort(upload.token, base.model))
         codes = {each.code: each.end for each in reversed(attempts)}  # The first time of each.
         if "ok" in codes and (not is_valid or codes.keys() & {"stale", "conflict", "malformed"}):
             yield f"{name} got the answers {sorted(codes)}"

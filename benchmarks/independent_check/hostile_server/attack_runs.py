@@ -77,8 +77,9 @@ class _Server(Listener):
             return create_compact_body(1, packs=[pack], pack_url=self.url.replace("127.0.0.1", "localhost"))
         if attack.change_parts and not attack.has_fallback:
             return None  # An answer would move the device to HTTP.
+        body = create_compact_body(2, **{"applied_pack_count": request.downloaded_pack_count} | attack.fields)
         self.trace.attempt_count += not attack.change_parts
-        return create_compact_body(2, **{"applied_pack_count": request.downloaded_pack_count} | attack.fields)
+        return body
 
     async def _serve_pack(self, head, writer):
         self.trace.pack_heads.append(re.sub(rb"(localhost|127.0.0.1):\d+", b"", head))

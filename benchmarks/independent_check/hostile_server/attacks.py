@@ -7,7 +7,7 @@ import os
 from collections import namedtuple
 
 from benchmarks.independent_check import datagrams, wire
-from benchmarks.independent_check.hostile_server.scenarios import create_library
+from benchmarks.independent_check.hostile_server.scenarios import create_library, create_model
 
 # With `change_parts`, the device gets tickets. `has_fallback` offers version 2 over HTTP too.
 # `pack` is listed before version 2 applies it, and `serve_pack` returns a status, headers and the sent bytes.
@@ -94,7 +94,16 @@ ATTACKS = {
     "field rows, truncated": Attack(False, fields={"rows": b"\x02\0\0\0\xff\xff\xff\xff\x0f"}),
     "field rows, of an unknown kind": Attack(False, fields={"rows": b"\x05\0\0"}),
     "field offers, of 2^27 slots": Attack(
-        False, fields={"offers": [wire.Offers(b"\xe0\xff\xff\xff\x0f\xff")]}
+        False, fields={"offers": [wire.Offers(unavailable_slots=b"\xe0\xff\xff\xff\x0f\xff")]}
+    ),
+    "field offers, beyond the last block": Attack(
+        False, fields={"offers": [wire.Offers(first_block=255, emptied_slots=b"\x20\x80")]}
+    ),
+    "field offers, restocking 2^32 blocks": Attack(
+        False, fields={"offers": [wire.Offers(restocked_end_block=2**32 - 1)]}
+    ),
+    "field model, with other omitted weights": Attack(
+        False, fields={"model": create_model(2, bytes(684))._replace(weights=b"")}
     ),
     "field offers, without prices": Attack(False, fields={"offers": [wire.Offers(priced_slots=b"\x20\x80")]}),
 }
