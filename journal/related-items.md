@@ -45,3 +45,15 @@ In the product, random titles on "handles" lowered 22.8 to 19.6, and so did titl
 share of stored pairs that titles predict caught the first (0.004) and not the second (0.15, against 0.21 on "few"). Titles now count by what they
 predict beyond the 16 most popular items of the same category and brand. That is nothing for both, and 0.75 to 0.86 of their weight on `online_retail`.
 Their weight was also lowered by a third, which costs 0.9 on "few", gains 0.6 with all views, and limits the harm elsewhere.
+
+## Time by catalog size
+
+`python -m benchmarks.feed.related_items 100000 1000000 10000000` runs each step three times on a synthetic catalog. Other jobs shared the host.
+
+| Items | Related items: CPU seconds | Peak MiB | Planning the library: CPU seconds | Peak MiB |
+|--:|--:|--:|--:|--:|
+| 100,000 | 2.2 to 2.3 | 85 | 0.1 | 16 |
+| 1,000,000 | 2.1 to 2.4 | 96 | 0.7 to 0.8 | 167 |
+| 10,000,000 | 2.5 to 2.9 | 276 | 11.3 to 12.3 | 1,669 |
+
+[Prices were added to the titles' score](realistic-hit-rate.md#titles) before this run. Without them, 1,000,000 items took 1.7 to 1.8 s.
