@@ -58,12 +58,13 @@ var (
 )
 
 type attempt struct {
-	requestType                                            requestType
-	route                                                  route
-	kind                                                   requestKind
-	gatewayIndex, failureCount, index, retransmissionCount int
-	dueTime, startTime                                     float64
-	hasProgress, isTimely                                  bool
+	requestType                           requestType
+	route                                 route
+	kind                                  requestKind
+	gatewayIndex, failureCount, index     int
+	retransmissionCount, timeoutCount     int
+	dueTime, startTime                    float64
+	hasProgress, isTimely, mustRetransmit bool
 }
 
 func (a *attempt) isFirst() bool { return a.failureCount == 0 && a.index == 0 }
@@ -191,6 +192,7 @@ func (s *scheduler) recordProgress(a *attempt, mustRetransmit bool) {
 	if a.requestType == syncRequest {
 		s.udp = udpObservation{expiryTime: s.now + udpWorkingSeconds}
 	}
+	a.mustRetransmit = mustRetransmit
 	if each.lateTime = s.getRetransmissionTime(a); mustRetransmit {
 		each.lateTime = s.now
 	}
@@ -262,6 +264,10 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 	if each.state == receiving {
 		if a := each.openAttempts[len(each.openAttempts)-1]; a.retransmissionCount < maxRetransmissionCount {
 			a.retransmissionCount++
+			if !a.mustRetransmit {
+				a.timeoutCount++
+			}
+			a.mustRetransmit = false
 			each.lateTime = s.getRetransmissionTime(a)
 			each.deadline = max(each.deadline, each.lateTime+s.margin)
 			return a
@@ -383,7 +389,7 @@ func (s *scheduler) getLateSeconds(r route) float64 {
 }
 
 func (s *scheduler) getRetransmissionTime(a *attempt) float64 {
-	return s.now + math.Ldexp(s.roundTripSeconds+s.margin, a.retransmissionCount)
+	return s.now + math.Ldexp(s.roundTripSeconds+s.margin, a.timeoutCount)
 }
 
 func (s *scheduler) drawBackoffEnd(each *schedule, hasSlate bool) float64 {

@@ -78,6 +78,8 @@ class Attempt:
     start_time: float
     is_timely: bool | None = None  # None until its response starts.
     retransmission_count: int = 0
+    timeout_count: int = 0  # Retransmissions that no response prompted. Each doubles the next timeout.
+    must_retransmit: bool = False
     has_timed_out: bool = False
 
     @property
@@ -241,6 +243,7 @@ class Scheduler:
         if attempt.route is Route.DATAGRAM:
             if schedule is self._syncs:
                 self.networks.record_answer()
+            attempt.must_retransmit = must_retransmit
             schedule.late_time = now if must_retransmit else self._get_retransmission_time(attempt)
             self._extend_deadline(schedule, attempt)
         else:
@@ -317,6 +320,8 @@ class Scheduler:
         receiving = schedule.open_attempts[-1] if schedule.state is State.RECEIVING else None
         if receiving and receiving.retransmission_count < _MAX_RETRANSMISSION_COUNT:
             receiving.retransmission_count += 1
+            receiving.timeout_count += not receiving.must_retransmit
+            receiving.must_retransmit = False
             schedule.late_time = self._get_retransmission_time(receiving)
             schedule.deadline = max(schedule.deadline, schedule.late_time + self._margin_seconds)
             return receiving
@@ -417,7 +422,7 @@ class Scheduler:
 
     def _get_retransmission_time(self, attempt: Attempt) -> float:
         gap_seconds = self.networks.get_round_trip_seconds() + self._margin_seconds
-        return self._get_time_after(gap_seconds * (1 << attempt.retransmission_count))
+        return self._get_time_after(gap_seconds * (1 << attempt.timeout_count))
 
     def _draw_backoff_end(self, schedule: _Schedule, has_slate: bool) -> float:
         is_first_slate = schedule is self._syncs and not has_slate

@@ -43,6 +43,8 @@ export interface Attempt {
   startTime: number;
   isTimely?: boolean; // Undefined until its response starts.
   retransmissionCount: number;
+  timeoutCount: number; // Retransmissions that no response prompted. Each doubles the next timeout.
+  mustRetransmit?: boolean;
 }
 
 export interface PollInput {
@@ -232,6 +234,7 @@ export class Scheduler {
     schedule.openAttempts = [...schedule.openAttempts.filter((each) => each !== attempt), attempt];
     if (attempt.route === "datagram") {
       if (schedule === this.syncs) this.networks.recordAnswer();
+      attempt.mustRetransmit = mustRetransmit;
       schedule.lateTime = mustRetransmit ? now : this.getRetransmissionTime(attempt);
       this.extendDeadline(schedule, attempt);
     } else schedule.deadline = this.getTimeAfter(STALL_TIMEOUT_SECONDS);
@@ -312,6 +315,8 @@ export class Scheduler {
     const receiving = schedule.state === "receiving" && openAttempts[openAttempts.length - 1];
     if (receiving && receiving.retransmissionCount < MAX_RETRANSMISSION_COUNT) {
       receiving.retransmissionCount++;
+      if (!receiving.mustRetransmit) receiving.timeoutCount++;
+      receiving.mustRetransmit = false;
       schedule.lateTime = this.getRetransmissionTime(receiving);
       schedule.deadline = Math.max(schedule.deadline, schedule.lateTime + this.parameters.marginSeconds);
       return receiving;
@@ -339,7 +344,15 @@ export class Scheduler {
     const [kind, startTime] = [this.getKind(schedule, input), this.getTimeAfter(0)];
     const index = lastAttempt ? lastAttempt.index + 1 : 0;
     const position = { gatewayIndex, failureCount, index };
-    const attempt = { requestType, route, kind, ...position, startTime, retransmissionCount: 0 };
+    const attempt = {
+      requestType,
+      route,
+      kind,
+      ...position,
+      startTime,
+      retransmissionCount: 0,
+      timeoutCount: 0,
+    };
     [schedule.state, schedule.lastAttempt] = ["sent", attempt];
     schedule.openAttempts.push(attempt);
     // Jitter rarely explains two late datagrams, so an early retry gets a quarter of the margin.
@@ -398,9 +411,9 @@ export class Scheduler {
     return roundTripCount * this.networks.getRoundTripSeconds() + this.parameters.marginSeconds;
   }
 
-  private getRetransmissionTime({ retransmissionCount }: Attempt): number {
+  private getRetransmissionTime({ timeoutCount }: Attempt): number {
     const gapSeconds = this.networks.getRoundTripSeconds() + this.parameters.marginSeconds;
-    return this.getTimeAfter(gapSeconds * 2 ** retransmissionCount);
+    return this.getTimeAfter(gapSeconds * 2 ** timeoutCount);
   }
 
   private drawBackoffEnd(schedule: Schedule, { hasSlate }: PollInput): number {
