@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import math
+import re
 import shutil
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
@@ -110,7 +111,7 @@ class Procedures:
         return await retry_while_unavailable(lambda: self._machines[0].run_command(command))
 
     async def recover_store(self) -> None:
-        """A command that was suspended refuses to continue, and asks the operator to repeat it."""
+        """The command asks to be repeated if it, or every remaining node, was suspended."""
         for remaining_count in reversed(range(_MAX_RECOVERY_ATTEMPT_COUNT)):
             try:
                 await self._run_command(
@@ -118,7 +119,9 @@ class Procedures:
                 )
                 return
             except SplitRankError as error:
-                if not remaining_count or "before you repeat the command" not in str(error):
+                if not remaining_count or not re.search(
+                    "repeat the command|start the remaining nodes", str(error)
+                ):
                     raise
 
     async def recover_when_asked(self, records: list[FaultRecord]) -> NoReturn:

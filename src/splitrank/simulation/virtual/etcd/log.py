@@ -1,5 +1,6 @@
 """A simulated member's Raft log, in etcd's file format, so that the real supervisor can read and edit it."""
 
+import struct
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +15,11 @@ class LogEntry(msgspec.Struct, frozen=True, array_like=True):
     method: str = ""  # Of the gRPC API. Empty for an entry without an effect.
     request: bytes = b""
     proposal_id: int = 0
+
+
+def _encode_leaf_page(key: bytes, value: bytes) -> bytes:
+    """Return a bbolt page with one entry."""
+    return struct.pack("<8xHH8xIII", 2, 1, 16, len(key), len(value)) + key + value
 
 
 class MemberLog:
@@ -45,6 +51,13 @@ class MemberLog:
 
     def save_state(self) -> None:
         self._append_records([])
+
+    def save_applied_index(self, index: int) -> None:
+        """Write the only part of etcd's database that the supervisor reads."""
+        meta_page = struct.pack("<24xI4xQ32x", 72, 2)  # Its own size, and the number of the root page.
+        bucket = bytes(16) + _encode_leaf_page(b"consistent_index", index.to_bytes(8, "big"))
+        (directory := self._path.parents[1] / "snap").mkdir(exist_ok=True)
+        (directory / "db").write_bytes(2 * meta_page + _encode_leaf_page(b"meta", bucket))
 
     def replace_suffix(self, kept_count: int, entries: list[LogEntry]) -> None:
         self.entries[kept_count:] = entries

@@ -17,6 +17,7 @@ from splitrank.simulation.virtual.etcd.keyspace import Keyspace, RequestError
 from splitrank.simulation.virtual.etcd.log import LogEntry, MemberLog
 from splitrank.simulation.virtual.etcd.raft import RaftMember
 
+_FLUSH_INTERVAL_SECONDS = 0.1  # etcd's default `--backend-batch-interval`.
 _VERSION = "3.5.36"
 _REQUEST_TIMEOUT_SECONDS = 7.0
 _RETRY_SECONDS = 0.1
@@ -100,7 +101,15 @@ class EtcdServer:
             self._remove_other_members()
         self._process.add_signal_handler(signal.SIGTERM, self._handle_sigterm)
         self._process.create_task(self._listen_once_ready())
+        self._process.create_task(self._flush_database())
         return await raft.run(_get_port(flags["listen-peer-urls"]) or self._process.process_id)
+
+    async def _flush_database(self) -> None:
+        saved_index = self._raft.applied_index
+        while True:
+            await asyncio.sleep(_FLUSH_INTERVAL_SECONDS)
+            if self._raft.applied_index > saved_index:
+                self._log.save_applied_index(saved_index := self._raft.applied_index)
 
     async def _listen_once_ready(self) -> None:
         """etcd serves no client before it has committed an entry of its own."""
