@@ -168,7 +168,8 @@ class App(DeviceRecorder):
         """Stop, and break the reference cycles: a full garbage collection would stall the whole part."""
         self.runner.close()
         for component in filter(None, (self.runner, self.client, self.device, self)):
-            vars(component).clear()
+            # An install that is between two steps resumes first, and needs its runner in order to stop.
+            asyncio.get_running_loop().call_soon(vars(component).clear)
 
     def start_session(self) -> None:
         (self.device or self.client).start_session()
