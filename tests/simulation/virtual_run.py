@@ -1,6 +1,7 @@
 """Runs a workload in virtual time, and keeps its history and what its server received."""
 
 import tempfile
+from itertools import repeat
 from pathlib import Path
 from unittest import mock
 
@@ -24,16 +25,22 @@ class VirtualRun:
 
     def __init__(self, workload, is_overloaded=lambda offset_seconds: False):
         self.start_time, self.received_requests = float("inf"), []
-        handle_messages = DeviceService.handle_messages
+        handle_message = DeviceService.handle_message
 
-        def record_messages(service, request_types, messages, *arguments):
-            self.received_requests += [(get_unix_time(), bytes(message)) for message in messages]
+        def record_message(service, request_type, message, *arguments):
+            self.received_requests.append((get_unix_time(), bytes(message)))
             if is_overloaded(get_unix_time() - self.start_time):
-                return [Reply(Refusal(RefusalCode.OVERLOADED, "injected", 1000), True)] * len(messages)
-            return handle_messages(service, request_types, messages, *arguments)
+                return Reply(Refusal(RefusalCode.OVERLOADED, "injected", 1000), True)
+            return handle_message(service, request_type, message, *arguments)
+
+        def record_messages(service, request_types, messages, queue_delay, byte_limits):
+            return list(
+                map(service.handle_message, request_types, messages, repeat(queue_delay), byte_limits)
+            )
 
         with (
             tempfile.TemporaryDirectory() as directory,
+            mock.patch.object(DeviceService, "handle_message", record_message),
             mock.patch.object(DeviceService, "handle_messages", record_messages),
             spy_on(HarnessConnection, "connect") as connect,
             spy_on(HarnessConnection, "_resume_reading") as resume_reading,

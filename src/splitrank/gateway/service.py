@@ -101,7 +101,12 @@ class DeviceService:
     def handle_message(
         self, request_type: type[DeviceRequest], message: bytes, queue_delay: float, max_bytes: int
     ) -> PendingReply:
-        return self.handle_messages((request_type,), (message,), queue_delay, (max_bytes,))[0]
+        """Answer a request that has waited for `queue_delay` seconds.
+
+        The content exceeds `max_bytes` only if no smaller response would be valid.
+        """
+        request = _decode_message(request_type, message)
+        return self._answer_request(request, self._admit_request(request, queue_delay), max_bytes)
 
     def handle_messages(
         self,
@@ -110,10 +115,7 @@ class DeviceService:
         queue_delay: float,
         byte_limits: Sequence[int],
     ) -> list[PendingReply]:
-        """Answer requests that have waited for `queue_delay` seconds. Each stage runs for all in turn.
-
-        A reply's content exceeds its byte limit only if no smaller response would be valid.
-        """
+        """Like `handle_message`, but run each stage for all messages, while the processor caches its code."""
         requests = list(map(_decode_message, request_types, messages))
         claims = [self._admit_request(request, queue_delay) for request in requests]
         return list(map(self._answer_request, requests, claims, byte_limits))
