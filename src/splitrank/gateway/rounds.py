@@ -9,7 +9,6 @@ DRAIN_TIMEOUT_SECONDS = 5.0  # For the requests in progress when a worker stops.
 _LATE_SECONDS = 0.03  # A device repeats a sync at another gateway after 40 ms more than its round trip.
 _COALESCING_UTILIZATION = 0.3
 _COALESCING_HOST_COUNT = 16
-_UTILIZATION_PER_PERIOD = 0.18
 
 
 def select_queue_end(oldest_delay: float) -> int:
@@ -29,17 +28,15 @@ class RoundScheduler:
         serve_round: Callable[[], bool],
         load_monitor: LoadMonitor,
         period_seconds: float,
-        max_period_count: int = 1,
     ) -> None:
-        """`serve_round` returns whether work remains. The busiest worker waits `max_period_count` periods."""
+        """`serve_round` returns whether work remains."""
         self.recent_sources: set[object] = set()  # The transport adds each new client's address.
         self.is_coalescing = self.has_work = False
         self._next_round: asyncio.Handle | None = None
         self._descriptor = descriptor
         self._serve_round = serve_round
         self._load_monitor = load_monitor
-        self._min_period_seconds = self._period_seconds = period_seconds
-        self._max_period_count = max_period_count
+        self._period_seconds = period_seconds
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(descriptor, self._run_round)
 
@@ -55,8 +52,6 @@ class RoundScheduler:
             and self._load_monitor.utilization >= min_utilization
         )
         self.recent_sources.clear()
-        period_count = int(self._load_monitor.utilization / _UTILIZATION_PER_PERIOD)
-        self._period_seconds = self._min_period_seconds * min(max(period_count, 1), self._max_period_count)
         if self.is_coalescing:
             self._loop.remove_reader(self._descriptor)
             self.request_round()
@@ -76,7 +71,7 @@ class RoundScheduler:
         self._cancel_round()
         self.has_work, period = True, self._period_seconds
         # Periods start at multiples of their length, so that one wake-up serves both transports.
-        next_time = (round(self._loop.time() / period) + 1) * period
+        next_time = (int(self._loop.time() / period + 0.2) + 1) * period  # Timers can fire early.
         try:
             self.has_work = self._serve_round()
         finally:

@@ -19,7 +19,6 @@ _RECEIVES_PER_ROUND = 4096
 _REQUESTS_PER_ROUND = 96
 # With a backlog, rounds are short, so that an urgent request is answered before its device repeats it.
 _BUSY_REQUESTS_PER_ROUND = 32
-_MAX_PERIOD_COUNT = 3  # An exchange waits for one round, where a new connection waits for three.
 _MAX_DELAYED_COUNT = 256  # While more delayed syncs wait, the kernel drops further ones.
 _EXPIRY_SECONDS = 0.5
 
@@ -98,7 +97,7 @@ class DatagramServer:
         self._backlog_start_time = math.inf
         self._load_monitor = load_monitor
         self._rounds = RoundScheduler(
-            udp_socket.fileno(), self._serve_round, load_monitor, coalescing_seconds, _MAX_PERIOD_COUNT
+            udp_socket.fileno(), self._serve_round, load_monitor, coalescing_seconds
         )
 
     async def run(self) -> None:
