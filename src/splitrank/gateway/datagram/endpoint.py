@@ -44,6 +44,7 @@ _REQUEST_TYPES: dict[int, type[DeviceRequest]] = {
     kind.value: UploadRequest if kind is RequestKind.UPLOAD else SyncRequest for kind in RequestKind
 }
 _LONG_RESPONSE_KINDS = RequestKind.DELAYED_SYNC, RequestKind.OPENING_SYNC
+_MIN_LONG_FRACTION = 0.9  # If that many need a validated address, none is built without one.
 _MESSAGE_LIMITS = [get_message_limit(MAX_PART_COUNT, count) for count in range(MAX_TICKET_COUNT + 1)]
 
 _Answer = tuple[str, list[bytes]]  # The label for metrics.DATAGRAMS, and the datagrams to send.
@@ -91,6 +92,7 @@ class DatagramEndpoint:
     ) -> None:
         self.pending_count = 0  # Requests that await their reply.
         self.has_backlog = False  # A new address is then validated before a long response is built.
+        self._long_fraction = 0.0  # A moving average over the responses to opening syncs.
         self._handle_messages = handle_messages
         self._sealer = sealer
         self._send_datagrams = send_datagrams
@@ -170,7 +172,11 @@ class DatagramEndpoint:
             return "wrong_age", self._encrypt_retry(exchange, unix_time)
         if received_mask and (missing := self._list_missing_parts(exchange, response_id, received_mask)):
             return "repaired", missing
-        if self.has_backlog and not is_validated and kind in _LONG_RESPONSE_KINDS:
+        if (
+            not is_validated
+            and kind in _LONG_RESPONSE_KINDS
+            and (self.has_backlog or self._long_fraction > _MIN_LONG_FRACTION)
+        ):
             return "new_address", self._encrypt_retry(exchange, unix_time)
         return exchange
 
@@ -207,7 +213,10 @@ class DatagramEndpoint:
         if len(message) > _MESSAGE_LIMITS[exchange.ticket_count]:
             status, message, result = ResponseStatus.USE_HTTPS, b"", "too_large"
         ticket_count = exchange.ticket_count if reply.is_authenticated else 0
-        if get_response_size(len(message), ticket_count) > exchange.max_response_size:
+        size, request = get_response_size(len(message), ticket_count), exchange.packet[0]
+        if request[1] in _LONG_RESPONSE_KINDS:
+            self._long_fraction += ((size > AMPLIFICATION_FACTOR * len(request)) - self._long_fraction) / 64
+        if size > exchange.max_response_size:
             return "new_address", self._encrypt_retry(exchange, unix_time)
         tickets = self._sealer.issue_tickets(ticket_count, exchange.address, unix_time)
         response, response_id = (status, tickets, message), self._draw_bytes(RESPONSE_ID_SIZE)
