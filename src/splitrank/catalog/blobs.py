@@ -182,6 +182,11 @@ class BlobStore:
             if lock_file:
                 lock_file.close()
 
+    async def prefetch_blob(self, reference: BlobReference) -> None:
+        path = self._cache_directory / f"{reference.digest}.blob"
+        if reference.size >= _MIN_CONCURRENT_BYTES and not path.exists():
+            await self.get_blob(reference)
+
     def prune_cache(self, references: Collection[BlobReference], min_age_seconds: float) -> None:
         """Delete the cached files of all other blobs. Processes that have mapped one are unaffected."""
         digests = {reference.digest for reference in references}

@@ -101,10 +101,18 @@ async def run_catalog_maintenance(
     """Run on every node. Each prunes its own cache; the one that holds the lease does the rest."""
     store = stores.control
     blobs = BlobStore(store, get_cache_directory(config))
+    prefetched_blobs: tuple[object, ...] = ()
 
     async def prune_cache() -> None:
         if head := await read_head(store):
             await asyncio.to_thread(blobs.prune_cache, head.list_blobs(), REPLACED_BLOB_TIMEOUT_SECONDS)
+
+    async def prefetch_source() -> None:
+        """Otherwise a node downloads it when it takes over a lost node's changes, and so is busiest."""
+        nonlocal prefetched_blobs
+        if (head := await read_head(store)) and head.source[:1] != prefetched_blobs:
+            await blobs.prefetch_blob(head.source[0])
+            prefetched_blobs = head.source[:1]
 
     async def migrate_catalog() -> None:
         """Needs no maintenance lease, which a node of the previous release holds during a rolling upgrade."""
@@ -133,6 +141,7 @@ async def run_catalog_maintenance(
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(_repeat_step(prune_cache))
         if not config.is_gateway_node:
+            tasks.create_task(_repeat_step(prefetch_source))
             tasks.create_task(_repeat_step(migrate_catalog))
             tasks.create_task(_repeat_step(lead_maintenance))
 
