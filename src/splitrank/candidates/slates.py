@@ -98,9 +98,10 @@ class SlateBuilder:
         self._pages: dict[tuple[int, int], tuple[_Group, IndexArray]] = {}
         self._checked_pages: dict[tuple[int, int], _Group] = {}  # Those known to be full at this revision.
         self._groups: dict[_GroupKey, _Group] = {}
-        self._group_keys: dict[int, list[_GroupKey]] = {}  # By the number of an item that they depend on.
+        self._encoded_keys: list[_GroupKey] = []  # Since `_groups` was last emptied.
+        # For each of those in turn, the items on which its group depends, and the end index of those items.
+        self._dependencies, self._dependency_ends = array("I"), array("I")
         self._inline_items: dict[int, bytes] = {}  # By item number. Empty for an unavailable one.
-        self._encoded_group_count = 0
         self._categories = library.last_step.categories
         self._category_groups: dict[int, list[_Group]] = {}  # By `category << 8 | held_count`.
         self._counts = counts
@@ -126,12 +127,12 @@ class SlateBuilder:
         ):
             self._discard_groups()
             self._inline_items = {}
-        elif self._encoded_group_count:
-            for item_number in self._inline_items.keys() & (item_numbers := changed_items.tolist()):
+        elif self._encoded_keys:
+            for item_number in self._inline_items.keys() & changed_items.tolist():
                 del self._inline_items[item_number]
-            for item_number in self._group_keys.keys() & item_numbers:
-                for key in self._group_keys.pop(item_number):
-                    self._groups.pop(key, None)
+            indexes = np.flatnonzero(np.isin(self._dependencies, changed_items))
+            for index in np.searchsorted(self._dependency_ends, indexes, side="right").tolist():
+                self._groups.pop(self._encoded_keys[index], None)
 
         # Groups of new items are keyed by their range. It is renewed when it has grown by a quarter.
         new_count = counts.next_item_number - counts.first_new_item_number
@@ -143,7 +144,8 @@ class SlateBuilder:
         self._new_group_threshold = int(2**32 * mean_count / max(self._new_group_size, 1))
 
     def _discard_groups(self) -> None:
-        self._groups, self._group_keys, self._encoded_group_count = {}, {}, 0
+        self._groups, self._encoded_keys = {}, []
+        self._dependencies, self._dependency_ends = array("I"), array("I")
         if len(self._inline_items) > _MAX_CACHED_ITEM_COUNT:
             self._inline_items = {}
 
@@ -243,15 +245,17 @@ class SlateBuilder:
         return cached[0]
 
     def _create_group(self, key: _GroupKey) -> _Group:
-        if self._encoded_group_count >= _MAX_CACHED_GROUP_COUNT:
+        if len(self._encoded_keys) >= _MAX_CACHED_GROUP_COUNT:
             self._discard_groups()
-        self._encoded_group_count += 1
         (list_items, argument, held_count), encoder = key, self._encoder
         score, max_inline_count = _GROUP_KINDS[list_items]
         slots, items = array("H"), list[bytes]()
+        self._dependencies.extend(item_numbers := list_items(self, argument))
         if list_items is SlateBuilder._list_related_items:
-            self._group_keys.setdefault(argument, []).append(key)
-        for item_number in list_items(self, argument):
+            self._dependencies.append(argument)
+        self._dependency_ends.append(len(self._dependencies))
+        self._encoded_keys.append(key)
+        for item_number in item_numbers:
             if (slot := encoder.plan.find_slot(item_number)) < held_count * BLOCK_SIZE:
                 slots.append(slot)  # The device knows whether it is available.
             elif len(items) < max_inline_count:
@@ -260,7 +264,6 @@ class SlateBuilder:
                     item = self._inline_items[item_number] = encode_item(row) if row else b""
                 if item:
                     items.append(item)
-            self._group_keys.setdefault(item_number, []).append(key)
         group = self._encode_references(slots.tobytes(), b"", score) if slots else _EMPTY_GROUP
         while items:
             content, scores = self._encode_items(items, score)
