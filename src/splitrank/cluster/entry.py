@@ -48,6 +48,15 @@ def _get_forwarder_path(config: NodeConfig) -> Path | None:
     return get_metrics_directory(config) / "uploads.sock" if get_worker_count(config.gateway) > 1 else None
 
 
+def _lower_thread_priority(config: NodeConfig) -> bool:
+    """Keep this process's long computations from stalling gateways. Return whether priorities are in use."""
+    if is_enabled := bool(config.gateway.niceness) and sys.platform == "linux":
+        increment = max(config.gateway.bulk_niceness - os.nice(0), 0)
+        executor = ThreadPoolExecutor(initializer=os.nice, initargs=(increment,))
+        asyncio.get_running_loop().set_default_executor(executor)
+    return is_enabled
+
+
 async def _run_follower(config: NodeConfig, stores: Stores, relay_path: Path) -> None:
     from splitrank.membership.heartbeats import MembershipFollower
 
@@ -80,6 +89,7 @@ async def _run_role(
     if role is Role.GATEWAY:
         from splitrank.gateway.worker import GatewayWorker, run_gateway_worker
 
+        _lower_thread_priority(config)
         while not relay_path.exists():
             await asyncio.sleep(0.05)
         return await run_gateway_worker(
@@ -102,10 +112,7 @@ async def _run_role(
         from splitrank.catalog.blobs import BlobStore
         from splitrank.cluster.control import run_control
 
-        if config.gateway.niceness and sys.platform == "linux":
-            # Planning and compaction run in these threads, and would stall the gateways of their core.
-            executor = ThreadPoolExecutor(initializer=os.nice, initargs=(config.gateway.bulk_niceness,))
-            asyncio.get_running_loop().set_default_executor(executor)
+        if _lower_thread_priority(config):
             BlobStore.pace_downloads()
         return await run_control(config, stores)
 
@@ -140,7 +147,8 @@ def main() -> None:
             0, os.SCHED_OTHER if role is Role.GATEWAY else os.SCHED_BATCH, os.sched_param(0)
         )
     # Thousands of uploads await their append, and the default threshold of 700 would rescan them repeatedly.
-    gc.set_threshold(50_000)
+    # In a worker, a scan of 50,000 objects would delay syncs by 60 ms. Its full collections are as rare.
+    gc.set_threshold(*((1500, 0, 2000) if role is Role.GATEWAY else (50_000,)))
     # While a thread encodes, the event loop waits this long for the GIL after each system call.
     sys.setswitchinterval(0.0003)
     slot = get_process_slot(config, role, int(os.environ[ROLE_INDEX_VARIABLE]))

@@ -13,7 +13,7 @@ from splitrank.protocol.messages import Port, RetryParameters
 # See journal/scale-run.md.
 _CONNECTIONS_PER_CORE = 16_000
 _MAX_WORKERS_PER_CORE = 3
-_BULK_NICENESS_OFFSET = 7
+_BULK_NICENESS_OFFSET = 9
 _DEVICE_IDLE_TIMEOUT_SECONDS = 150.0
 _PROXY_IDLE_TIMEOUT_SECONDS = (
     4200.0  # Google's balancer idles for 600 s, Envoy for 3,600, AWS's for up to 4,000.
@@ -55,7 +55,7 @@ class GatewayConfig(Section, frozen=True):
 
     @property
     def bulk_niceness(self) -> int:
-        """Of long computations. They get a fifth of a worker's CPU share, so neither starves the other."""
+        """Of long computations. They get a seventh of a worker's CPU share, so neither starves the other."""
         return self.niceness and self.niceness + _BULK_NICENESS_OFFSET
 
     def get_retry_parameters(self) -> RetryParameters | None:
