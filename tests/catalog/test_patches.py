@@ -140,6 +140,16 @@ async def test_sale_price_does_not_outlive_its_currency(tmp_path, currency, expe
         assert (await catalog.get_served_items())["item-0"].offer.sale_price == expected
 
 
+async def test_regional_amounts_do_not_follow_the_item_into_another_currency(tmp_path):
+    offers = (Offer("AT", sale_price="4.00"), Offer("DE", "9.00"), Offer("FR", "8.00"))
+    async with open_catalog(tmp_path, [create_item(0, currency="EUR", offers=offers)]) as catalog:
+        upsert = parse_upsert("item-0", price="3000", currency="JPY", offers={"FR": {"price": "2000"}})
+        await catalog.writer.apply_changes([upsert], [])
+        served = [(await catalog.get_served_items(region=each.region))["item-0"].offer for each in offers]
+    prices = [f"{offer.sale_price or offer.price} {offer.currency}" for offer in served]
+    assert prices == ["3000 JPY", "9.00 EUR", "2000 JPY"]
+
+
 async def test_unavailable_item_is_hidden_in_every_region_that_the_upsert_does_not_exempt(tmp_path):
     offers = (Offer("DE", "9.00", available=True), Offer("FR", available=True), Offer("IT", available=False))
     async with open_catalog(tmp_path, [create_item(0, offers=offers)]) as catalog:
@@ -155,7 +165,7 @@ async def test_unavailable_item_is_hidden_in_every_region_that_the_upsert_does_n
             assert regions == expected_regions
 
 
-@pytest.mark.parametrize("blank", [None, "", " \t"])
+@pytest.mark.parametrize("blank", [None, "", " \t", "\u200b \ufeff", "\u3164\ufe0f"])
 async def test_no_upsert_or_import_creates_a_blank_tile(tmp_path, blank):
     async with open_catalog(tmp_path, [create_item(0), CatalogItem("first", price="1.00")]) as catalog:
         result = await catalog.writer.import_items([create_item(0), CatalogItem("second", price="1.00")])

@@ -41,13 +41,26 @@ async def test_recall_outlasts_every_write_until_it_is_lifted(tmp_path):
         assert (await writer.list_recalls(), (await writer.get_summary()).item_count) == (["item-3"], 3)
 
 
-async def test_import_respects_the_recalls_that_start_and_end_during_it(tmp_path):
+async def test_recall_of_a_sku_hides_its_product_until_all_of_its_recalls_are_lifted(tmp_path):
+    items = [create_item(index, skus=(f"large-{index}", f"small-{index}")) for index in range(3)]
+    async with open_catalog(tmp_path, items[:2]) as catalog:
+        result = await catalog.writer.set_recalls(["large-0", "small-0", "small-2"], is_recalled=True)
+        assert (result.updated_count, result.unknown_item_ids) == (1, ["small-2"])
+        await catalog.writer.import_items(items)
+        for sku, expected_ids in [("large-0", {"item-1"}), ("small-0", {"item-0", "item-1"})]:
+            await catalog.writer.set_recalls([sku], is_recalled=False)
+            assert (await catalog.get_served_items()).keys() == expected_ids
+
+
+@pytest.mark.parametrize("prefix", ["item", "sku"])
+async def test_import_respects_the_recalls_that_start_and_end_during_it(tmp_path, prefix):
+    even_names, odd_names = [f"{prefix}-0", f"{prefix}-2"], [f"{prefix}-1", f"{prefix}-3"]
     async with open_catalog(tmp_path, create_items(2)) as catalog:
-        await catalog.writer.set_recalls(["item-0", "item-2"], is_recalled=True)
-        items = [create_item(index, price="1.00") for index in range(4)]
+        await catalog.writer.set_recalls(even_names, is_recalled=True)
+        items = [create_item(index, price="1.00", skus=(f"sku-{index}",)) for index in range(4)]
         async with pause_build(partial(CatalogWriter(catalog.store, tmp_path).import_items, items)):
-            await catalog.writer.set_recalls(["item-0", "item-2"], is_recalled=False)
-            await catalog.writer.set_recalls(["item-1", "item-3"], is_recalled=True)
+            await catalog.writer.set_recalls(even_names, is_recalled=False)
+            await catalog.writer.set_recalls(odd_names, is_recalled=True)
         served = await catalog.get_served_items()
     assert {item_id: item.offer.price for item_id, item in served.items()} == {
         "item-0": "1.00",

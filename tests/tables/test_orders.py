@@ -126,6 +126,7 @@ def test_an_option_resolves_what_the_reader_does_not_guess(tmp_path, text, cause
         ("device,revenue\n", "no order"),
         ("device,revenue\n1,1.200\n", "line 2.*ambiguous"),
         ("device,revenue\n1.2E+11,1\n", "line 2.*spreadsheet"),
+        ("device,revenue\n1,CA$2\n2,$3\n", "one currency"),
         ("device,revenue\n1,2 EUR\n2,$3\n", "one currency"),
         ("device,revenue,currency\n1,2,EUR\n2,3,USD\n", "one currency"),
         ("device,revenue,order_currency\n1,2,USD\n2,300,JPY\n", "one currency"),

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from splitrank.catalog import indexing
-from splitrank.catalog.blobs import MissingBlobError
+from splitrank.catalog.blobs import BlobReference, MissingBlobError
 from splitrank.catalog.change_queue import ChangeQueue
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.differences import (
@@ -28,7 +28,7 @@ from splitrank.catalog.prepared import prepare_delta
 from splitrank.catalog.rebuilds import RebuildBase, Rebuilder, is_rebuilt
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.segments import Segment
-from splitrank.catalog.source import SourceEntry, find_entries, select_entries
+from splitrank.catalog.source import SourceEntry, find_entries, find_skus, select_entries
 from splitrank.catalog.validation import clean_item_id
 from splitrank.catalog.view import EXPIRATION_DTYPE, EXPIRATIONS, ITEMS, CatalogView
 from splitrank.environment import get_unix_time
@@ -100,26 +100,39 @@ class ChangeWriter:
         return sorted(await self._builder.load_recalls(head))
 
     async def set_recalls(self, item_ids: Iterable[str], *, is_recalled: bool) -> ChangeResult:
-        """Start or lift recalls. A recall also applies to an item that is added later."""
-        change = Change((), (), dict.fromkeys(map(clean_item_id, item_ids)))
+        """Start or lift recalls, by item identifier or SKU. They also apply to items that are added later."""
+        names = dict.fromkeys(map(clean_item_id, item_ids))
+        skus: dict[str, frozenset[str]] = {}
+        scanned_blobs: list[BlobReference] = []
         outcomes: list[_Outcome] = []
+
+        async def scan_source(head: CatalogHead) -> None:
+            blobs = [blob for blob in head.source if blob not in scanned_blobs]
+            for table in await self._builder.load_tables(blobs):
+                skus.update(await asyncio.to_thread(find_skus, table.read_entries(), frozenset(names)))
+            scanned_blobs.extend(blobs)
 
         async def change_recalls(head: CatalogHead) -> CatalogHead:
             old_ids = await self._builder.load_recalls(head)
-            new_ids = (old_ids.union if is_recalled else old_ids.difference)(change.refreshed_item_ids)
+            new_ids = (old_ids.union if is_recalled else old_ids.difference)(names)
             if len(new_ids) > MAX_RECALL_COUNT:
                 raise CatalogError(f"a catalog has at most {MAX_RECALL_COUNT} recalls, got {len(new_ids)}")
             if new_ids != old_ids:
                 blob = await self._builder.blobs.put_blob(msgspec.msgpack.encode(sorted(new_ids)))
                 head = replace(head, format_version=FORMAT_VERSION, recalls=blob)
-            head, outcomes[:] = await self._append_changes(head, [change])
+            await scan_source(head)
+            head, outcomes[:] = await self._append_changes(head, [Change((), (), names | skus)])
             return head
 
         await self._rebuilder.migrate()
+        with suppress(MissingBlobError):  # Other writers then wait only for the scan of later blobs.
+            await scan_source((await self._committer.require_head())[1])
         with allow_reserved_space():
             head = await self._committer.update_head(change_recalls)
         assert isinstance(outcomes[0], Differences)
-        return outcomes[0].create_result(head.revision)
+        known_skus = frozenset[str]().union(*skus.values())
+        unknown_ids = [name for name in outcomes[0].unknown_item_ids if name not in known_skus]
+        return replace(outcomes[0].create_result(head.revision), unknown_item_ids=unknown_ids)
 
     async def _append_changes(
         self, head: CatalogHead, changes: Sequence[Change]
@@ -194,7 +207,8 @@ class ChangeWriter:
                 await builder.load_later_entries(base_head, stored, head),
                 await builder.load_rules(head),
             )
-            conflict_ids = item_ids & {*later, *(rules.recalled_item_ids ^ base_rules.recalled_item_ids)}
+            changed_recalls = rules.recalled_item_ids ^ base_rules.recalled_item_ids
+            conflict_ids = item_ids & {*later, *changed_recalls, *find_skus(entries, changed_recalls)}
             current = select_entries(sorted(conflict_ids), later, stored)
             parts = [change.select_items(conflict_ids) for change in accepted]
             part_outcomes, changed, _ = await asyncio.to_thread(resolve_batch, current, parts, 0, rules)

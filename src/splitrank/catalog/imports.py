@@ -40,7 +40,7 @@ from splitrank.catalog.rules import ChangeRules, has_description, has_descriptio
 from splitrank.catalog.segments import (
     Segment,
 )
-from splitrank.catalog.source import SourceEntry, select_entries
+from splitrank.catalog.source import SourceEntry, find_skus, select_entries
 from splitrank.catalog.validation import check_unique_ids
 from splitrank.catalog.view import CatalogView
 from splitrank.protocol.tables import MAX_SLOT_COUNT
@@ -182,9 +182,8 @@ class Importer:
                 await self._journal.read_operations(head),
                 await self._builder.load_rules(head),
             )
-            item_ids = sorted(
-                {*operations, *later, *(rules.recalled_item_ids ^ base_rules.recalled_item_ids)}
-            )
+            changed_recalls = rules.recalled_item_ids ^ base_rules.recalled_item_ids
+            item_ids = sorted({*operations, *later, *changed_recalls, *find_skus(entries, changed_recalls)})
             current = select_entries(item_ids, later, base.entries)
             imported = select_entries(item_ids, delta.entries, base.entries)
 

@@ -32,7 +32,7 @@ def complete_patch(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Ite
     """Make `patch` also clear the stored values of `item` that would cancel its effect.
 
     Those are an ended sale, for a new `sale_price`; any sale, for a `price` in another currency; and regional
-    availability, for `available: false`.
+    availability, for `available: false`. A regional price keeps its currency when the item's changes.
     """
 
     def has_ended(sale: CatalogItem | Offer) -> bool:
@@ -45,6 +45,7 @@ def complete_patch(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Ite
         return {**_NO_SALE_PERIOD, **values} if values.get("sale_price") and has_ended(sale) else values
 
     values = renew_sale(item, patch.values)
+    has_new_currency = item.currency and values.get("currency", item.currency) != item.currency
     if item.offers and isinstance(offers := values.get("offers", {}), Mapping):
         offers = dict(offers)
         for offer in item.offers:
@@ -52,6 +53,10 @@ def complete_patch(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Ite
                 offers[offer.region] = offer_values = dict(renew_sale(offer, offer_values))
                 if offer.available and values.get("available") is False and not patch.is_regional:
                     offer_values.setdefault("available", None)
+                if has_new_currency and not offer.price:
+                    offer_values.setdefault("sale_price", None)
+                elif has_new_currency and not (offer.currency or "price" in offer_values):
+                    offer_values.setdefault("currency", item.currency)
                 if (
                     values.get("sale_price")
                     and has_ended(offer)

@@ -29,7 +29,7 @@ def has_descriptions(items: Iterable[CatalogItem | None]) -> bool:
 class ChangeRules:
     # Without it, a price or stock feed would turn each removed or unpublished product into a blank tile.
     requires_description: bool
-    recalled_item_ids: frozenset[str] = frozenset()
+    recalled_item_ids: frozenset[str] = frozenset()  # Each also applies to the items that have it as a SKU.
     unix_time: float = field(default_factory=get_unix_time)
 
     def apply_upsert(self, stored: CatalogItem | None, upsert: Upsert) -> CatalogItem | None:
@@ -50,7 +50,8 @@ class ChangeRules:
 
     def restrict_item(self, item: CatalogItem) -> CatalogItem:
         """Return `item` with its current recall and expiration."""
-        is_recalled, dates = item.item_id in self.recalled_item_ids, item.list_expiration_dates()
+        is_recalled = not self.recalled_item_ids.isdisjoint((item.item_id, *item.skus))
+        dates = item.list_expiration_dates()
         passed_date = max((date for date in dates if date <= self.unix_time), default=0) if dates else 0
         if is_recalled == item.is_recalled and passed_date == item.passed_expiration_date:
             return item

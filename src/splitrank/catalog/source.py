@@ -103,6 +103,12 @@ def find_entries(tables: Sequence[SourceTable], item_ids: Collection[str]) -> di
     return entries
 
 
+def find_skus(entries: Iterable[SourceEntry], skus: frozenset[str]) -> dict[str, frozenset[str]]:
+    """Return those of `skus` that `entries` have, by item identifier."""
+    items = (entry.item for entry in entries if entry.item) if skus else ()
+    return {item.item_id: skus.intersection(item.skus) for item in items if not skus.isdisjoint(item.skus)}
+
+
 def apply_entries(
     stored_entries: dict[str, SourceEntry], entries: Iterable[SourceEntry]
 ) -> dict[str, SourceEntry]:

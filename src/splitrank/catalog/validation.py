@@ -42,10 +42,17 @@ _UNSAFE_SCHEME = re.compile(
     r"(javascript|vbscript|data|blob|filesystem|jar|view-source|about|file|content):", re.IGNORECASE
 )
 _INLINE_IMAGE = re.compile(r"data:image/(png|jpe?g|gif|webp|avif)[;,]", re.IGNORECASE)
+# Spaces, the blank Braille pattern, and Unicode's Default_Ignorable_Code_Point.
+_INVISIBLE_TEXT = re.compile(
+    r"[ \xad\u034f\u061c\u115f\u1160\u17b4\u17b5\u180b-\u180f\u200b-\u200f\u202a-\u202e\u2060-\u206f\u2800"
+    r"\u3164\ufe00-\ufe0f\ufeff\uffa0\U0001bca0-\U0001bca3\U0001d173-\U0001d17a\U000e0000-\U000e0fff]+"
+)
 
 
 def clean_text(field: str, text: str) -> str:
     text = normalize_text(text)
+    if not text.isascii() and field != "item_id" and _INVISIBLE_TEXT.fullmatch(text):
+        return ""
     if len(text) > MAX_TEXT_LENGTHS[field]:
         raise CatalogError(f"{field} must have at most {MAX_TEXT_LENGTHS[field]} characters, got {len(text)}")
     return text

@@ -245,7 +245,9 @@ def _sum_revenues(orders: Sequence[_OrderRow], decimal_separator: str | None) ->
     examples = {price.currencies: text for text, price in prices.items() if price.currencies}
     for code in _find_first_lines(orders, 2).keys() - {""}:
         examples[find_currencies(code) or frozenset([normalize_name(code)])] = code
-    if examples and not frozenset.intersection(*examples):
+    # An export writes `CA$` beside `$` because they differ, although `$` alone could mean CAD.
+    notations = {prices[row.cells[0]].currencies for row in orders if not row.cells[2]} - {frozenset()}
+    if len(notations) > 1 or (examples and not frozenset.intersection(*examples)):
         raise TableError(
             f"the orders include {sorted(examples.values())[:5]}; convert revenue to one currency"
         )
