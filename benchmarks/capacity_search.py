@@ -23,12 +23,13 @@ from benchmarks.fleet.scenarios import TRANSPORTS, Scenario
 from benchmarks.serving.cluster import describe_machine
 from splitrank.runtime.resources import get_available_cores
 
-_INITIAL_COUNTS = {"reference": 64_000, "datagram": 80_000, "fallback": 40_000, "websocket": 40_000}
-_INITIAL_HTTPS_COUNT = 36_000
-_STEP_FACTOR = 1.12
+_INITIAL_COUNTS = {"reference": 42_000, "datagram": 50_000, "fallback": 24_000, "websocket": 24_000}
+_INITIAL_HTTPS_COUNT = 22_000
+_STEP_FACTOR = 1.2
 _RESOLUTION_FACTOR = 1.14
 _PASS_COUNT = 3
-_ROUND_SECONDS = 280
+_PLANNED_TRIAL_COUNT = 6  # What `make bench` has time for. The last of them confirm a load.
+_ROUND_SECONDS = 290
 _MIN_CONCURRENT_CORE_COUNT = 24
 _MIN_CORES_PER_TRIAL = 8
 
@@ -42,19 +43,27 @@ def find_bounds(trials: Sequence[dict[str, Any]]) -> tuple[int, float]:
     return max((count for count in counts if count < failing_count), default=0), failing_count
 
 
+def find_confirmed_count(trials: Sequence[dict[str, Any]]) -> int:
+    """Return the highest load below every failure that passed _PASS_COUNT times, or 0."""
+    counts = [
+        each["devices_per_core"] for each in trials if each["devices_per_core"] < find_bounds(trials)[1]
+    ]
+    return max((count for count in counts if counts.count(count) >= _PASS_COUNT), default=0)
+
+
 def select_next_count(trials: Sequence[dict[str, Any]], initial_count: float) -> int | None:
     """Step until a load passes and one fails, bisect, and repeat the passing load. Return None at the end."""
     passing_count, failing_count = find_bounds(trials)
-    step_factor = _STEP_FACTOR ** min(len(trials), 2)
+    pass_count = sum(each["devices_per_core"] == passing_count for each in trials)
+    must_confirm = 0 < _PLANNED_TRIAL_COUNT - len(trials) < _PASS_COUNT and pass_count < _PASS_COUNT
     if not trials:
         count = initial_count
     elif not passing_count:
-        count = failing_count / step_factor
-    elif failing_count > _RESOLUTION_FACTOR * passing_count:
-        count = min(passing_count * step_factor, math.sqrt(passing_count * failing_count))
+        count = failing_count / _STEP_FACTOR
+    elif failing_count > _RESOLUTION_FACTOR * passing_count and not must_confirm:
+        count = min(passing_count * _STEP_FACTOR, math.sqrt(passing_count * failing_count))
     else:
-        is_confirmed = sum(each["devices_per_core"] == passing_count for each in trials) >= _PASS_COUNT
-        return None if is_confirmed else passing_count
+        return None if pass_count >= _PASS_COUNT else passing_count
     return int(round(count, -2)) or None
 
 
@@ -87,16 +96,21 @@ class CapacitySearch:
         if count := self.next_count:
             device_count = count * len(self.benchmark.server_cores)
             scenario = Scenario(name="capacity", device_count=device_count, transport=self._transport)
-            self.trials.append({"devices_per_core": count} | await self.benchmark.run_scenario(scenario))
+            try:
+                report = await self.benchmark.run_scenario(scenario)
+            except Exception as error:  # An overloaded cluster may fail an operator's command.
+                report = {"is_well_served": False, "misses": [repr(error)]}
+            self.trials.append({"devices_per_core": count} | report)
             self._trials_path.write_text(json.dumps(self.trials))
             print(self.name, json.dumps(self.trials[-1]), file=sys.stderr)
 
     def list_results(self) -> list[tuple[int, list[str], float]]:
         """Return each trial's devices per core, misses and slate p99 in ms. JSON has no infinity."""
-        return [
-            (each["devices_per_core"], each["misses"], min(1e6, each["p50_p99_p999_ms"]["sync"][1]))
-            for each in self.trials
-        ]
+        results = []
+        for each in self.trials:
+            p99_ms = each["p50_p99_p999_ms"]["sync"][1] if "p50_p99_p999_ms" in each else math.inf
+            results.append((each["devices_per_core"], each["misses"], min(1e6, p99_ms)))
+        return results
 
 
 def _divide_cores(searches: Sequence[CapacitySearch]) -> bool:
@@ -156,7 +170,7 @@ async def main() -> None:
         )
     print(describe_machine())
     for search in searches:
-        print(search.name, find_bounds(search.trials), search.list_results())
+        print(search.name, find_confirmed_count(search.trials), search.list_results())
 
 
 if __name__ == "__main__":

@@ -25,7 +25,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from benchmarks.capacity_search import find_bounds, search_capacities
+from benchmarks.capacity_search import find_confirmed_count, search_capacities
 from benchmarks.fleet.population import record_population
 from benchmarks.peers.nginx import configure_static_nginx
 from benchmarks.serving.cluster import PEER_PYTHON, REPOSITORY, create_items, describe_machine, run_cluster
@@ -131,7 +131,7 @@ async def measure_rates(directory: Path, arguments: argparse.Namespace) -> dict[
 async def measure_capacities(directory: Path, arguments: argparse.Namespace) -> dict[str, Any]:
     deadline = time.monotonic() + _STAGE_SECONDS
     searches = await search_capacities(directory, arguments.items, arguments.release, _TRANSPORTS, deadline)
-    counts = {search.name: find_bounds(search.trials)[0] for search in searches}
+    counts = {search.name: find_confirmed_count(search.trials) for search in searches}
     names = {
         "devices_per_core_vs_release": "reference",
         "devices_per_core_without_udp_vs_release": "fallback",

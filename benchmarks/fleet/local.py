@@ -29,6 +29,7 @@ from splitrank.simulation.harness.resources import get_process_role
 
 SOURCE_ADDRESSES = [f"127.0.1.{octet}" for octet in range(1, 255)]
 _START_DELAY_SECONDS = 6
+_RELEASE_TIMEOUT_SECONDS = 130  # A re-encoding takes 20 CPU seconds, which only idle time provides.
 _LOSS_DELAY_SECONDS = 5
 _FAILOVER_SECONDS = 77  # By then every device has synced, and those of the lost node have reconnected.
 _CREATE_CLUSTER = """
@@ -141,7 +142,7 @@ class LocalBenchmark:
         if scenario.name == "capacity":
             commands = OperatorCommands(nodes[0].config_path, self.release_python, self.server_cores)
             with contextlib.suppress(TimeoutError, EOFError):  # The run then misses the adoption.
-                await asyncio.wait_for(commands.release_feature_space(), plan.measured_seconds / 2)
+                await asyncio.wait_for(commands.release_feature_space(), _RELEASE_TIMEOUT_SECONDS)
             # The verdict covers a fixed time around the release, so that a slow re-encoding cannot dilute it.
             release_second = int(time.time() - start_time)
             start = max(start, release_second - 2 * WINDOW_SECONDS)
