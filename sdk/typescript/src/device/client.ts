@@ -12,7 +12,7 @@ import { DeviceState, drawIdentifier, loadPool } from "./state.js";
 import { type Records } from "./storage.js";
 import { RecordStore } from "./records.js";
 import { Syncer } from "./syncer.js";
-import { getMonotonicTime, runInSlices, startTimer, yieldThread } from "./clock.js";
+import { getMonotonicTime, runInLongSlices, startTimer, yieldThread } from "./clock.js";
 import { type UploadBlocker, Uploader } from "./uploader.js";
 
 const MAX_SYNC_WAIT_SECONDS = 1; // For a device that has stored items.
@@ -56,7 +56,7 @@ export class ProtocolClient {
     const store = RecordStore.getInstance(options.storage);
     return store.runExclusive(async () => {
       await store.load();
-      const pool = await runInSlices(loadPool(store.records), yieldThread);
+      const pool = await runInLongSlices(loadPool(store.records));
       await yieldThread();
       const client = new ProtocolClient(options, store, pool);
       if (hasConsent !== client.state.account.hasConsent) client.state.changeAccount({ hasConsent });

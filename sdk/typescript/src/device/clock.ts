@@ -59,16 +59,19 @@ export function runSteps<T>(steps: Steps<T>): T {
   }
 }
 
-/** Run `steps`, and wait for `pause` after each slice of a few milliseconds. */
-export async function runInSlices<T>(steps: Steps<T>, pause: () => unknown): Promise<T> {
+/** Run `steps`, and wait for `pause` after each slice of `sliceMs`. */
+export async function runInSlices<T>(steps: Steps<T>, pause: () => unknown, sliceMs = SLICE_MS): Promise<T> {
   for (let startTime = performance.now(); ;) {
     const step = steps.next();
     if (step.done) return step.value;
-    if (performance.now() - startTime < SLICE_MS) continue;
+    if (performance.now() - startTime < sliceMs) continue;
     await pause();
     startTime = performance.now();
   }
 }
+
+/** For work that the app waits for, where each pause delays the result. */
+export const runInLongSlices = <T>(steps: Steps<T>) => runInSlices(steps, yieldThread, 4 * SLICE_MS);
 
 /** A hidden page's timers are slow, and a closing page's never fire. */
 export const isPageInteractive = () =>

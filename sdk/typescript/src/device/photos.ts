@@ -1,6 +1,6 @@
 /** Prefetching and keeping photos. A download follows a sync, and never a tile or an event. */
 
-import { sleep } from "./clock.js";
+import { sleep, yieldThread } from "./clock.js";
 import { sendHttpRequest } from "./connection.js";
 import type { Device } from "./device.js";
 import { NO_BYTES, joinBytes } from "../protocol/framing.js";
@@ -51,6 +51,7 @@ export class PhotoCache {
     const cache = new PhotoCache(device, store, fetchResponse);
     device.setCachedImages(await store.listByteCounts());
     device.subscribe(({ type }) => (type === "install" || type === "previews") && cache.prefetchPhotos());
+    await yieldThread(); // The app's first tiles get a task of their own.
     return cache;
   }
 

@@ -27,7 +27,7 @@ import {
 import { BUDGET_KEY, MemoryStorage, HISTORY_KEY, type Records } from "./storage.js";
 import { type RecordStore, readRecord } from "./records.js";
 import { TicketStore, TicketsRecord } from "./tickets.js";
-import { SYSTEM_CLOCK, type Steps, getUnixTime, runInSlices, runSteps, yieldThread } from "./clock.js";
+import { SYSTEM_CLOCK, type Steps, getUnixTime, runInLongSlices, runSteps } from "./clock.js";
 import { UploadQueue } from "./uploads.js";
 
 const STORAGE_FORMAT = 2;
@@ -204,7 +204,7 @@ export class DeviceState {
 
   private readonly adoptCommit = async (changes: Records): Promise<void> => {
     const steps = changes.cursor && loadPool(this.store.records, this.feed.pool);
-    this.adoptChanges(changes, steps && (await runInSlices(steps, yieldThread)));
+    this.adoptChanges(changes, steps && (await runInLongSlices(steps)));
   };
 
   private adoptChanges(changes: Records, pool?: Pool): void {
