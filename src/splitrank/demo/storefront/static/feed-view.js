@@ -32,7 +32,7 @@ export class FeedView {
   /** `onEvent` receives a description of each event, and `onOrder` the duration of each re-rank. */
   constructor(device, photos, { defaultCurrency, onEvent, onOrder }) {
     Object.assign(this, { device, photos, defaultCurrency, onOrder });
-    this.list = new TileList(device, () => queueMicrotask(() => this.update()));
+    this.list = new TileList(device, () => setTimeout(() => this.update())); // One task for each row.
     this.tracker = new DomTracker(device, {
       root: this.#feed,
       onTileEvent: (event) => {
