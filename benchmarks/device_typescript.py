@@ -47,6 +47,8 @@ RUN_IN_PAGE = """async (json) => {
     createStorage: () => (window.storage?.close(), (window.storage = new sdk.IndexedDbStorage())),
     createPhotoStore: () => new sdk.BrowserPhotoStore(),
     waitForFrame: () => new Promise(requestAnimationFrame),
+    // Like input, it runs ahead of queued storage results and messages.
+    setUrgentTimer: (callback) => scheduler.postTask(callback, { priority: "user-blocking", delay: 2 }),
     measureMs: (work) => -performance.now() + (work(), performance.now()),
   };
   return JSON.stringify(await createBenchmark(engine, options)[step](input));

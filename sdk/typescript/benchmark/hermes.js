@@ -40,6 +40,7 @@ const engine = {
   sdk,
   measureMs,
   waitForFrame() {},
+  setUrgentTimer: setTimeout,
   createStorage: () => (storage = Object.assign(new sdk.MemoryStorage(copyRecords()), { previews })),
   countHeapBytes: (device) => countHeapBytes(device) - initialBytes,
 };

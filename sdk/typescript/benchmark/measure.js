@@ -20,7 +20,7 @@ function recordEvent(device, tile, kind, dwellMs) {
   else device.hideItem(tile.itemId);
 }
 
-/** `engine` has `sdk`, `createStorage`, `waitForFrame`, and `measureMs`, which times a function. */
+/** `engine` has `sdk`, `createStorage`, `waitForFrame`, `setUrgentTimer` and `measureMs`, which times a function. */
 export function createBenchmark(engine, options) {
   const durations = {};
   const addDuration = (name, durationMs) => (durations[name] ??= []).push(durationMs);
@@ -55,13 +55,13 @@ export function createBenchmark(engine, options) {
 
   /** Record the longest time without a timer until the promise of `work` resolves. */
   async function measurePauses(name, work) {
-    let [timer, time, maxPauseMs] = [undefined, performance.now(), 0];
+    let [isDone, time, maxPauseMs] = [false, performance.now(), 0];
     const measurePause = () => {
       maxPauseMs = Math.max(maxPauseMs, -time + (time = performance.now()));
-      timer = setTimeout(measurePause);
+      if (!isDone) engine.setUrgentTimer(measurePause);
     };
     measurePause();
-    await work().finally(() => clearTimeout(timer));
+    await work().finally(() => (isDone = true));
     addDuration(`${name}: longest pause`, Math.max(maxPauseMs, performance.now() - time));
   }
 
