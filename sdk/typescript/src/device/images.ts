@@ -130,7 +130,7 @@ export class ImagePlanner {
     for (const url of urls) while (!url.startsWith(prefix)) prefix = prefix.slice(0, -1);
     const prefixHash = hashText(prefix);
     urls.forEach((url, index) =>
-      this.addImage(url, byteCounts[index], hashText(url.slice(prefix.length), prefixHash)),
+      this.addImage(url, byteCounts[index], hashText(url, prefixHash, prefix.length)),
     );
   }
 

@@ -6,6 +6,7 @@ import { type Cache, removePersonalization } from "./cache.js";
 import { Feed } from "./feed.js";
 import { PreviewCache } from "./previews.js";
 import { ImagePlanner, ImageSpending } from "./images.js";
+import { getCodes } from "../protocol/displays.js";
 import { getDeviceId } from "../protocol/token-format.js";
 import { NetworkHistory, NetworksRecord } from "./networks.js";
 import type { Settings } from "./options.js";
@@ -51,7 +52,7 @@ export const drawIdentifier = () => Math.floor(Math.random() * 2 ** 32);
 
 export function* loadPool(records: Records, previous?: Pool): Steps<Pool> {
   const cache = yield* loadCache(records);
-  yield;
+  yield void getCodes(cache.dictionary); // It would otherwise lengthen the task of the first tiles.
   return yield* createPool(cache, getUnixTime(), previous, decodeOrders(records.orders, cache.blocks));
 }
 

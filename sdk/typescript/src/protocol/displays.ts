@@ -30,7 +30,7 @@ const splitTerminated = (text: string, terminator: string, maxCount = text.lengt
   text.split(terminator, maxCount + 1).slice(0, -1);
 
 /** An invalid `dictionary` has no codes. */
-function getCodes(dictionary: Uint8Array): PrefixCode[] {
+export function getCodes(dictionary: Uint8Array): PrefixCode[] {
   let codes = codesByDictionary.get(dictionary);
   if (!codes) {
     const text = readOrSkip(() =>

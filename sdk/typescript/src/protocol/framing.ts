@@ -98,12 +98,12 @@ export function computeCrc32(content: Uint8Array, previous = 0): number {
   return ~crc >>> 0;
 }
 
-/** Return the CRC-32 of `value` in UTF-8, which is 0 if it is empty. */
-export function hashText(value: string, previous = 0): number {
+/** Return the CRC-32 of `value` from index `start` in UTF-8, which is 0 if that is empty. */
+export function hashText(value: string, previous = 0, start = 0): number {
   let crc = ~previous;
-  for (let index = 0, end = value.length; index < end; index++) {
+  for (let index = start, end = value.length; index < end; index++) {
     const code = value.charCodeAt(index);
-    if (code > 127) return computeCrc32(encodeText(value), previous);
+    if (code > 127) return computeCrc32(encodeText(value.slice(start)), previous);
     crc = CRC_TABLE[(crc ^ code) & 255] ^ (crc >>> 8);
   }
   return ~crc >>> 0;
