@@ -374,6 +374,17 @@ def test_lagging_details_leave_a_full_slate_and_the_vector_of_a_returned_item(ca
     assert len(client.get_slate()) >= 300 and any(client.get_items()["item-1"].vector)
 
 
+def test_new_space_has_vectors_for_a_full_slate_while_reassigned_slots_are_empty(catalog, client):
+    added_items = [create_item(8000 + index, sales_rank=index + 1) for index in range(400)]
+    removed_numbers = catalog.view.get_plan("")[0][:800:2].tolist()
+    catalog.apply_changes(added_items, [f"item-{number}" for number in removed_numbers])
+    change_items(catalog, 5000, draw_image)
+    catalog.reencode()
+    response = client.sync_catalog(catalog)
+    assert response.kept_block_count and not response.rows and client.response_size <= DATAGRAM_LIMIT
+    assert sum(any(item.vector) for item in client.get_slate().values()) >= 300
+
+
 def test_swaps_and_new_pages_leave_the_checkpoint_as_it_is(catalog):
     weights = create_initial_weights()
     for index in range(4):

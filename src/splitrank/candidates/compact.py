@@ -160,7 +160,7 @@ class LibraryUpdate:
         while (index := self.vector_count) < self._min_count:
             frames = library.list_block_frames(index, index < self.block_count, self._offer_revision)
             max_bytes -= sum(map(len, frames))
-            if max_bytes < 0 and library.slate_block_count <= index and self._min_count <= self.block_count:
+            if max_bytes < 0 and self._min_count <= self.block_count and self._can_fill_slate(index):
                 break
             self.frames += frames
             self.vector_count += 1
@@ -168,6 +168,12 @@ class LibraryUpdate:
             self.block_count = max(self.block_count, self.vector_count)
             self._repeat_offers()
         self.frames += library.list_returned_vectors(self.detail_revision)
+
+    def _can_fill_slate(self, block_count: int) -> bool:
+        """The slots that offers empty do not count, because their rows may take several syncs."""
+        library = self._library
+        revisions = [each.unemptied_revision for each in library.list_offer_overlays(self._offer_revision)]
+        return library.get_slate_revision(block_count) <= min([self.detail_revision, *revisions])
 
     def encode_offers(self, max_bytes: int) -> bytes:
         """Return the offers of as many leading blocks as fit, and hide the other blocks."""

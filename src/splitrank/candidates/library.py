@@ -5,6 +5,7 @@ A new revision therefore invalidates nothing, and a new feature space only vecto
 journal/library-server.md has the costs.
 """
 
+import math
 from bisect import bisect_left
 from dataclasses import replace
 from functools import lru_cache, partial
@@ -115,8 +116,17 @@ class RegionLibrary:
         self.is_available[len(plan.item_numbers) :] = False
         slots = np.flatnonzero(self.is_available[: MIN_BLOCK_COUNT * BLOCK_SIZE])
         slots = (slots if len(slots) >= SLATE_SIZE else np.flatnonzero(self.is_available))[:SLATE_SIZE]
-        self.slate_block_count = int(slots.max(initial=0)) // BLOCK_SIZE + 1  # These can fill a slate.
-        self.min_block_count = max(MIN_BLOCK_COUNT, self.slate_block_count)
+        self.min_block_count = max(MIN_BLOCK_COUNT, int(slots.max(initial=0)) // BLOCK_SIZE + 1)
+        self._slate_revisions: dict[int, float] = {}  # By block count.
+
+    def get_slate_revision(self, block_count: int) -> float:
+        """Return the revision by which a slate's number of available items was assigned to these blocks."""
+        if block_count not in self._slate_revisions:
+            revisions = self.encoder.plan.revisions[: block_count * BLOCK_SIZE]
+            revisions = np.sort(revisions[self.is_available[: len(revisions)]])
+            has_slate = len(revisions) >= SLATE_SIZE
+            self._slate_revisions[block_count] = revisions.item(SLATE_SIZE - 1) if has_slate else math.inf
+        return self._slate_revisions[block_count]
 
     def _reset_counts(self, first_revision: int) -> None:
         self._change_counts = ChangeCounts(first_revision)
