@@ -1,6 +1,7 @@
 """An app that is online shows current prices, on its first screen and on tiles that are already visible."""
 
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from queue import SimpleQueue
 
 import pytest
@@ -56,5 +57,7 @@ def test_tile_of_an_earlier_slate_stays_only_for_a_few_minutes():
     tile = next(each for each in phone.device.get_next_tiles(1000) if each.item_number >= FIRST_INLINE_NUMBER)
     phone.sync_again()
     assert phone.device.refresh_tile(tile) is tile
+    assert phone.device.refresh_tile(replace(tile, sale_end_time=tile.price_time - 1)) is None
+    assert phone.device.refresh_tile(replace(tile, price_time=tile.price_time + 9999)) is None
     phone.run_for(400)
     assert phone.device.refresh_tile(tile) is None

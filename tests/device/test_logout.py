@@ -66,6 +66,15 @@ def test_next_token_removes_what_the_previous_one_brought_back_and_syncs_at_once
     assert len(phone.get_requests(SYNC_PATH)) == 3 and find_personalization(phone)["slate"]
 
 
+def test_next_token_invalidates_the_tiles_that_the_previous_one_brought_back():
+    phone = log_in()
+    phone.device.reset()
+    phone.sync_again()
+    (tile,) = phone.device.get_next_tiles(1)
+    phone.device.set_token(create_token(nonce_byte=9))
+    assert (tile.label, phone.device.refresh_tile(tile)) == ("VIP", None)
+
+
 def test_start_with_another_identity_removes_the_personalization():
     phone = log_in()
     phone.token = create_token(2)

@@ -1,6 +1,7 @@
 /** Nothing that followed from one shopper's token reaches the next shopper. */
 
 import { beforeEach, expect, test, vi } from "vitest";
+import { TileList } from "../src/index.js";
 import { CampaignRule, FeedRules, PIN } from "../src/protocol/messages.js";
 import { createSlate } from "./gateway.js";
 import { Phone, failNetwork, phone, runFor } from "./phone.js";
@@ -49,8 +50,14 @@ test.each([RENEWED_TOKEN, OTHER_TOKEN])(
     await phone.device.reset();
     phone.device.requestSync();
     await runFor(2);
+    const list = new TileList(phone.device, () => {});
+    list.appendTiles(1);
+    const [pinned] = list.tiles;
     phone.answer = failNetwork;
     await phone.device.setToken(token);
+    list.close();
+    expect([pinned.label, phone.device.refreshTile(pinned)]).toEqual(["VIP", undefined]);
+    expect(list.tiles).toMatchObject([{ label: "" }]);
     expect(phone.sent.length).toBeGreaterThan(2);
     await expectPersonalization(false);
   },

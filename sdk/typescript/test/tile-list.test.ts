@@ -48,6 +48,34 @@ test("a list fills after the first sync, and follows prices, removals and a logo
   list.close();
 });
 
+test("a list whose tiles all become unavailable gets new ones", async () => {
+  const list = new TileList(phone.device, () => {});
+  phone.device.startSession();
+  list.appendTiles(2);
+  await runFor(2);
+  const slots = list.tiles.map(({ itemId }) => Number(itemId)).sort((first, second) => first - second);
+  const overlay = { ...selectSlots(slots), availabilities: encodePlanes([1, [0, 0]]) };
+  phone.slate = createSlate({ keptBlockCount: 1, updates: [overlay] });
+  await runFor(90);
+  expect(list.tiles.map(({ itemId }) => slots.includes(Number(itemId)))).toEqual([false, false]);
+  list.close();
+});
+
+test("a tile whose item the device does not hold expires with its sale, or when the clock is set back", async () => {
+  await phone.runSession(2, 0);
+  const [tile] = phone.device.getNextTiles(1);
+  const time = Date.now() / 1000 + phone.device["client"].state.cache.clockOffset;
+  const changes = [
+    { saleEndTime: time + 9 },
+    { saleEndTime: time - 9 },
+    { priceTime: tile.priceTime + 9999 },
+  ];
+  const tiles = changes.map((change) =>
+    phone.device.refreshTile({ ...tile, itemId: "absent", isInLibrary: false, ...change }),
+  );
+  expect(tiles.map(Boolean)).toEqual([true, false, false]);
+});
+
 test("displayed tiles get their photos, within the budget and the size of the cache", async () => {
   await phone.restart(true, { imagePolicy: { cacheBytes: 50 * PHOTO_BYTES } });
   const { cache, stored, requests } = await openPhotos(phone);

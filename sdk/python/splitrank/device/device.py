@@ -293,7 +293,7 @@ class Device:
 
         with self._install_lock:
             self._pending_shopper_change_count += 1
-            self._feed.install_cache(self._feed.candidates.cache.remove_personalization())
+            self._feed.remove_personalization()
         self.dispatch(apply_change)
 
     def _install_cache(self, cache: Cache) -> None:

@@ -68,6 +68,13 @@ class Feed:
         self._images.set_candidates(candidates)
         self.candidates = candidates
 
+    def remove_personalization(self) -> None:
+        """Delete the slate and the campaigns, and invalidate the tiles that were chosen with them."""
+        cache = self.candidates.cache
+        self.install_cache(cache.remove_personalization())
+        with self._lock:
+            self._reset_count += bool(cache.slate and len(cache.slate.slots))
+
     def start_session(self) -> None:
         self.take_examples()
         with self._lock:
@@ -191,8 +198,11 @@ class Feed:
             if tile.reset_count != self._reset_count:
                 return None
             if (row := candidates.find_row(tile.item_id)) is None:
-                state = candidates.cache.state
-                is_expired = state.price_time - tile.price_time > MAX_UNCONFIRMED_SECONDS
+                state, now = candidates.cache.state, self._clock.get_unix_time()
+                # The second difference is positive after the clock was set back.
+                age_seconds = max(state.price_time - tile.price_time, tile.price_time - now)
+                has_sale_ended = tile.sale_end_time is not None and tile.sale_end_time <= now
+                is_expired = has_sale_ended or age_seconds > MAX_UNCONFIRMED_SECONDS
                 return None if (tile.is_in_library and not state.hidden_block_count) or is_expired else tile
             library, slot = candidates.locate_row(row)
             is_available = library.columns["availability"][slot] == 1

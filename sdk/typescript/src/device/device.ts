@@ -21,7 +21,7 @@ export interface ItemDescription {
 export type SubscriberEvent =
   | DeviceEvent
   | { type: "images"; urls: string[] } // These were cached or evicted.
-  | { type: "reset" }; // `reset` or `setToken` erased the history.
+  | { type: "reset" }; // `reset` or `setToken` erased the history or the slate.
 type Listener = (event: SubscriberEvent) => unknown;
 
 /** Each listener runs in a microtask of its own, so that it cannot interrupt a state change or another listener. */
@@ -70,9 +70,9 @@ export class Device {
     return this.client.runner.isMetered;
   }
 
-  /** It changes when the history is erased. A tile with another value was chosen for an earlier shopper. */
-  get historyId(): number {
-    return this.client.feed.behaviour.historyId;
+  /** A tile with a lower value was chosen for an earlier shopper. */
+  get resetCount(): number {
+    return this.client.feed.resetCount;
   }
 
   /** The active version; 0 before the first sync. */
@@ -271,9 +271,9 @@ export class Device {
   }
 
   private reportReset(changeAccount: () => Promise<void>): Promise<void> {
-    const { historyId } = this;
+    const { resetCount } = this;
     const saving = changeAccount();
-    if (historyId !== this.historyId) notifyListeners(this.listeners, { type: "reset" });
+    if (resetCount !== this.resetCount) notifyListeners(this.listeners, { type: "reset" });
     return saving;
   }
 }

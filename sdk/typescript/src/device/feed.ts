@@ -46,9 +46,13 @@ export interface Tile extends DisplayFields, Offer {
   item: Item;
   featureSpace: string;
   historyId: number;
+  resetCount: number;
 }
 
-type TileContent = Omit<Tile, "isReranked" | "modelVersion" | "position" | "featureSpace" | "historyId">;
+type TileContent = Omit<
+  Tile,
+  "isReranked" | "modelVersion" | "position" | "featureSpace" | "historyId" | "resetCount"
+>;
 
 export type BehaviourChange = (behaviour: Behaviour) => Partial<Behaviour>;
 
@@ -71,6 +75,7 @@ export class Feed {
   pool = runSteps(createPool(EMPTY_CACHE, 0));
   behaviour = NO_BEHAVIOUR; // Its feature space is that of the pool and of the session's events.
   page = new ProductPage();
+  resetCount = 0; // Erasures of the history or of a slate. A tile with a lower value is an earlier shopper's.
   private unsavedChanges: BehaviourChange[] = []; // To apply again to what another tab stores.
   private session: Omit<Session, "pool"> = { history: EMPTY_HISTORY, events: [] };
   private selector = new TileSelector();
@@ -112,6 +117,7 @@ export class Feed {
 
   reset(historyId: number): void {
     this.behaviour = { ...NO_BEHAVIOUR, historyId, featureSpace: this.behaviour.featureSpace };
+    this.resetCount++;
     this.unsavedChanges = [];
     this.selector = new TileSelector();
     this.pool.relatives.clear();
@@ -122,6 +128,7 @@ export class Feed {
   }
 
   installPool(pool: Pool): void {
+    if (this.pool.cache.slate?.references.length && !pool.cache.slate?.references.length) this.resetCount++;
     this.pool = pool;
     if (this.setFeatureSpace(hashFeatureSpace(pool.cache.featureSpace))) this.takeSession();
   }
@@ -196,6 +203,7 @@ export class Feed {
       modelVersion: pool.cache.cursor.modelVersion,
       featureSpace,
       historyId,
+      resetCount: this.resetCount,
     };
     return contents.map((content, position) => Object.assign(content, { position }, shared));
   }
@@ -203,14 +211,15 @@ export class Feed {
   refreshTile(tile: Tile): Tile | undefined {
     const { pool } = this;
     parseTile(tile);
-    if (tile.historyId !== this.behaviour.historyId) return undefined;
+    if (tile.historyId !== this.behaviour.historyId || tile.resetCount < this.resetCount) return undefined;
     const row = findRow(pool, tile.itemId);
     if (row !== undefined)
       return pool.columns.availability[row] === 1 ? { ...tile, ...this.readCurrentFields(row) } : undefined;
     const hasLeftLibrary = tile.isInLibrary && pool.cache.cursor.hiddenBlockCount === 0;
-    return hasLeftLibrary || pool.cache.priceTime - tile.priceTime > MAX_UNCONFIRMED_SECONDS
-      ? undefined
-      : tile;
+    const hasSaleEnded = (tile.saleEndTime ?? Infinity) <= getUnixTime() + pool.cache.clockOffset;
+    // The second difference is positive after the clock was set back.
+    const ageSeconds = Math.max(pool.cache.priceTime - tile.priceTime, tile.priceTime - getUnixTime());
+    return hasLeftLibrary || hasSaleEnded || ageSeconds > MAX_UNCONFIRMED_SECONDS ? undefined : tile;
   }
 
   private readRow(row: number, label = ""): TileContent {

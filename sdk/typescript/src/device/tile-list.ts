@@ -64,7 +64,7 @@ export class TileList {
     else if (event.type === "install") this.scheduleRefresh();
     else if (event.type === "previews") this.scheduleRefresh((tile) => !tile.preview && !tile.canShowImage);
     else if (event.type === "images") this.scheduleRefresh((tile) => event.urls.includes(tile.image));
-    else if (this.tiles.length > 0 && this.tiles[0].historyId !== this.device.historyId) {
+    else if (this.tiles.length > 0 && this.tiles[0].resetCount < this.device.resetCount) {
       this.clear(); // They were chosen for the previous shopper.
       this.appendTiles(this.lastCount);
     }
@@ -90,6 +90,8 @@ export class TileList {
       if (JSON.stringify(current) !== JSON.stringify(tile)) changes.set(tile, current ? [current] : []);
     }
     if (changes.size > 0) this.setTiles(this.tiles.flatMap((tile) => changes.get(tile) ?? tile));
+    // An empty list cannot be scrolled, so the app would never ask for more.
+    if (changes.size > 0 && this.tiles.length === 0) this.missingCount = this.lastCount;
     if (this.missingCount > 0 && !this.refreshTimer) this.appendTiles(this.missingCount);
   }
 }
