@@ -66,7 +66,7 @@ def test_experiments_are_independent():
     assert len(counts) == 256 and chisquare(list(counts.values())).pvalue > 0.001
 
 
-@pytest.mark.parametrize(("source", "expected_scores"), [("orders", {0, 24}), ("exploration", {0, 64})])
+@pytest.mark.parametrize(("source", "expected_scores"), [("orders", {0, 24}), ("exploration", {0, 64, 80})])
 @pytest.mark.slow
 def test_arm_excludes_a_candidate_source(source, expected_scores):
     shop = LocalShop()
@@ -75,7 +75,7 @@ def test_arm_excludes_a_candidate_source(source, expected_scores):
     shop.apply_settings()
     for arm_code in (None, compute_name_code("test/a")):
         shop.open_phone(order_keys=compute_item_key("item-1"), arm_code=arm_code)
-    assert [set(each.group_scores) for each in shop.responses] == [{0, 24, 64}, expected_scores]
+    assert [set(each.group_scores) for each in shop.responses] == [{0, 24, 64, 80}, expected_scores]
 
 
 async def test_invalid_commands_change_nothing(tmp_path):
