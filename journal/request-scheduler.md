@@ -47,3 +47,7 @@ stored, because a quarter of syncs open a session and would otherwise wait 415 m
 
 React Native on Android runs only timers without a delay once the app is hidden. Blocking for the quiet period would freeze an app that
 has only left its feed, so outside a session the SDK waits up to 2.5 s through a chain of such timers. A longer backoff waits for the next start.
+
+That holds only for the legacy architecture. In the source of React Native 0.86, `JavaTimerRegistry::createTimer` calls
+`JavaTimerManager.createTimer`, which queues every timer for a frame callback that `onHostPause` removes. The package therefore passes a
+timer from its native module as `setBackgroundTimer`. No phone has confirmed either reading.

@@ -17,4 +17,6 @@ The tracker kept the pointed tile, and a scroll cleared it. It now keeps the poi
 
 A touch screen has no such signal. Crediting every visible tile would spread one dwell over six categories, so the tracker still
 guesses one row. The guess now moves from the top to the middle during the first half screen of scrolling, because the first row can
-never reach the middle. Further down, a shopper who looks at the top row still credits the middle one.
+never reach the middle. Further down, each row above it gets half of the time, unless over a fifth of it has left the screen, or in a React
+Native list half. A stop of 4 s then has a strength of 0.2 there, which is enough for retrieval, and 0.5 in the middle. The full time was
+rejected, because skipped sneakers just above a jacket would count as much as the jacket. No eye-tracking data supports the factor.

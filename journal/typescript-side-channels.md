@@ -18,7 +18,31 @@ early is safe. If a phone is so slow that one list and the solver take over 100 
 
 A page can also end a session while it is visible. It then pauses ten times for 40 ms, and starts no step in the second half of a
 pause. A step is one retrieval, a third of a list's features, one row of the curvature or one codeword. The margin for a step falls
-from 100 to 20 ms, and the CPU time doubles. Hidden and closing pages, Node and React Native keep the single pause.
+from 100 to 20 ms, and the CPU time doubles. Hidden and closing pages, Node and an app in the background keep the single pause.
+
+The first test of those pauses advanced its clock only when the SDK read it, so no step could overrun. `test/training-time.test.ts` instead
+counts each function call and loop iteration. One such operation takes 140 to 210 ns in Hermes on a loaded server core, and the test
+allows 600. It gave these limits, as the time for an operation at which a full session first changed the pauses:
+
+| Upload | Limit in ns | Change |
+|---|---|---|
+| A delta at epsilon 8 | Under 200 | The codebook took 540,000 operations, and its quantiles were one step, whose slice depended on the session. It is now generated before the fixed time. |
+| The same, after that change | Under 600 | A list's curvature ran to its end after the time had expired. An unfinished list is now dropped, and the test passes. |
+| A Gaussian delta, before both changes | 700 | |
+| A comparison or a trial, in slices | 930 | |
+
+## Install time
+
+The app's work runs between the slices of an install. To cover it, the next request waited for eight times the slices' duration. That
+amplified the signal: the independent check separated five idle from five active devices completely, by 1,110 to 1,209 ms against
+1,055 to 1,072 ms between a response and the next sync.
+
+| Option | Result |
+|---|---|
+| A wait in proportion to the number of steps | Not built. A server chooses the content, and so how long a step takes. |
+| **Intervals start at the response, and a request that falls due waits for the next of 0.5, 2, 8 and 32 s** | The request times are equal after commits of 20 and 150 ms, and of 2.5 and 3.5 s. A server still learns whether an install crossed a limit. |
+
+Python does the same from 0.25 s on, where a fill shares the GIL with the app.
 
 What remains is the app's own thread: a request can start a few milliseconds late while it ranks or draws tiles.
 
