@@ -74,12 +74,13 @@ def test_held_out_sequences_are_whole_and_have_two_items(seed, row_count):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_repeated_attempts_never_lower_the_held_out_value_or_move_unobserved_weights(seed):
+def test_repeated_attempts_never_follow_held_out_noise_or_move_unobserved_weights(seed):
     validator, generator, gate = create_validator(), np.random.default_rng(seed), open_gate(1, FIRST_WEIGHTS)
     for version in range(2, 22):
         attempt = gate.weights + generator.normal(0, 0.02, WEIGHT_COUNT).astype(np.float32)
         parent, gate = gate, advance_gate(gate, version, attempt, (), validator, ends_round=False)
-        assert validator.measure_gain(gate.weights, parent.weights).mean >= 0
+        gain = validator.measure_gain(gate.weights, parent.weights)
+        assert gain.mean >= gain.standard_error
     assert gate.validation.accepted_by == "views" and gate.weights[SKIP_INDEX] == FIRST_WEIGHTS[SKIP_INDEX]
 
 

@@ -90,12 +90,12 @@ def advance_gate(
 
     if validator and (validator.is_decisive or validation.accepted_by != "comparisons"):
         # Every change raises the value on one fixed set, so tolerated losses cannot add up. Small steps
-        # could still follow the set's noise, so each must also be harmless against version 1.
+        # could still follow the set's noise, so each must exceed it, and be harmless against version 1.
         proposal = np.where(validator.is_observed, training_weights, weights)
         gain = validator.measure_gain(proposal, weights)
         validation = replace(validation, gain=gain.mean, standard_error=gain.standard_error)
         if (
-            gain.mean > 0
+            gain.mean > gain.standard_error
             and _is_harmless(gain)
             and _is_harmless(validator.measure_gain(proposal, create_starting_weights()))
         ):
