@@ -1,6 +1,8 @@
 """Each kind of process is suspended in turn. Run with `-s` to see how long each reaction takes."""
 
 import contextlib
+import subprocess
+import sys
 import time
 
 import aiohttp
@@ -10,10 +12,13 @@ import pytest
 from fixtures.admin import read_metric
 from fixtures.cluster import run_cluster
 from fixtures.waiting import wait_until
+from splitrank.cluster.children import list_process_slots
+from splitrank.cluster.launcher import LocalCluster
 from splitrank.membership.probes import probe_gateway
 from splitrank.protocol.messages import SYNC_PATH, SyncRequest
 from splitrank.protocol.token_format import parse_token
 from splitrank.protocol.wire import encode_message
+from splitrank.runtime.progress import get_progress_time
 from splitrank.simulation.harness.resources import get_process_role
 from splitrank.store.interface import StoreUnavailableError
 
@@ -95,3 +100,14 @@ async def test_gateway_refuses_devices_while_its_follower_hangs(tmp_path):
             assert (await response.json())["code"] == "retry_elsewhere"
         processes["supervisor"].resume()
         await cluster.wait_until_ready()
+
+
+async def test_every_process_of_the_node_command_records_progress(tmp_path):
+    cluster = LocalCluster.create(tmp_path)
+    (node,) = cluster.nodes
+    slots = list_process_slots(node.config)
+    with subprocess.Popen([sys.executable, "-m", "splitrank", "node", node.config_path]) as process:
+        try:
+            await wait_until(lambda: all(get_progress_time(slot.progress_path) for slot in slots))
+        finally:
+            process.terminate()

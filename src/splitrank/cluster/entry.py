@@ -121,7 +121,8 @@ async def run_process(
     slot: ProcessSlot, config: NodeConfig, config_path: Path, worker_type: "type[GatewayWorker] | None" = None
 ) -> int:
     """Return the exit status. A simulation passes a `worker_type` that opens no socket."""
-    recorder = asyncio.create_task(record_loop_progress(slot.progress_path))
+    is_child = slot.role is not Role.SUPERVISOR  # `run_node`, which commands call too, records its own.
+    recorder = asyncio.create_task(record_loop_progress(slot.progress_path)) if is_child else None
     try:
         service = _run_role(slot.role, config, config_path, worker_type)
         await run_until_terminated(service, watch_parent=not get_environment().is_virtual)
@@ -129,7 +130,8 @@ async def run_process(
         logger.error("%s", error, exc_info=not isinstance(error, SplitRankError))
         return 1
     finally:
-        recorder.cancel()
+        if recorder:
+            recorder.cancel()
     return 0
 
 

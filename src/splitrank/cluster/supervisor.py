@@ -28,7 +28,7 @@ from splitrank.errors import SplitRankError
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.events import wait_for_event
 from splitrank.runtime.processes import stop_process
-from splitrank.runtime.progress import get_progress_time, wait_for_stall
+from splitrank.runtime.progress import get_progress_time, record_loop_progress, wait_for_stall
 from splitrank.runtime.resources import raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
 
@@ -165,6 +165,7 @@ async def run_node(config: NodeConfig, config_path: Path) -> None:
         )
         if config.store.backend == "etcd" and not config.is_gateway_node:
             services.append(run_store_services(config))
+        services.append(record_loop_progress(get_process_slot(config, Role.SUPERVISOR, 0).progress_path))
         tasks = list(map(asyncio.create_task, services))
         try:
             done_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
