@@ -111,9 +111,11 @@ class CandidateIndex:
         for name in (DEFAULT_REGION, *sorted(self.state.view.named_regions)):
             if get_cpu_time() < deadline:
                 region = self._follow_region(name.encode())
-                region.library.warm_caches()
-                region.slates.warm_caches()
                 region.compact_slates.warm_caches()
+        for region in self._regions.values():  # Only plain syncs need these, which take longer.
+            for cache in (region.slates, region.library):
+                if get_cpu_time() < deadline:
+                    cache.warm_caches()
 
     def list_active_steps(self, view: CatalogView) -> list[LibraryStep]:
         """Return the last step of each region that should follow at once, and not at its next sync.

@@ -20,7 +20,7 @@ from splitrank.store.interface import Store
 
 ADOPTION_INTERVAL_SECONDS = 6.0  # Each adopted revision costs every worker a few overlays to encode.
 _ADOPTION_BURST_COUNT = 8
-_MAX_WARMING_CPU_SECONDS = 1.0  # No further region is warmed after this time.
+_MAX_WARMING_CPU_SECONDS = 0.5  # No further cache is warmed after this time.
 
 _REPLICAS = Gauge(
     "splitrank_catalog_replicas", "Gateway workers that follow the catalog.", multiprocess_mode="livesum"
