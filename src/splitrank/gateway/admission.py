@@ -34,6 +34,7 @@ class LoadMonitor:
     def __init__(self) -> None:
         self.shed_level = ShedLevel.NONE
         self.utilization = 0.0
+        self.is_starting = False  # The worker can only refuse syncs so far.
         self.has_drained = False  # A round of this window served every ready connection.
         self.has_urgent_datagrams = False  # Syncs other than delayed ones await the next round.
         self._delays: list[float] = []

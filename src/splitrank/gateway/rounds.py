@@ -9,6 +9,7 @@ DRAIN_TIMEOUT_SECONDS = 5.0  # For the requests in progress when a worker stops.
 _LATE_SECONDS = 0.03  # A device repeats a sync at another gateway after 40 ms more than its round trip.
 _COALESCING_UTILIZATION = 0.3
 _COALESCING_HOST_COUNT = 16
+_STARTING_PAUSE_SECONDS = 0.2  # Refusing every device would take the time that loading the catalog needs.
 
 
 def select_queue_end(oldest_delay: float) -> int:
@@ -50,7 +51,7 @@ class RoundScheduler:
         self.is_coalescing = (
             len(self.recent_sources) >= _COALESCING_HOST_COUNT
             and self._load_monitor.utilization >= min_utilization
-        )
+        ) or (self._load_monitor.is_starting and len(self.recent_sources) > 1)
         self.recent_sources.clear()
         if self.is_coalescing:
             self._loop.remove_reader(self._descriptor)
@@ -75,7 +76,10 @@ class RoundScheduler:
         try:
             self.has_work = self._serve_round()
         finally:
-            if self.has_work:
+            if self.is_coalescing and self._load_monitor.is_starting:
+                self._cancel_round()
+                self._next_round = self._loop.call_later(_STARTING_PAUSE_SECONDS, self._run_round)
+            elif self.has_work:
                 self.request_round()
             elif self.is_coalescing and not self._next_round:
                 self._next_round = self._loop.call_at(next_time, self._run_round)

@@ -222,6 +222,7 @@ class GatewayWorker:
     def _update_release(self) -> None:
         """Switch to the latest version once the index of its feature space is loaded, and not before."""
         service, manifest = self._sync_service, self._versions.latest
+        self.load_monitor.is_starting = service.release is None
         service.pack_lister.lists_packs = self._downloads.has_spare_capacity()
         settings = self._settings.get_settings(get_unix_time())
         live_nodes = self._membership.live_nodes
@@ -244,6 +245,7 @@ class GatewayWorker:
             inputs = settings, self._membership.controls, model.feature_space
             variants = previous.variants if previous and previous.variants.inputs == inputs else None
             service.release = Release(model, index, variants or VariantSelector(*inputs))
+            self.load_monitor.is_starting = False
 
     def _reload_token_keys(self) -> None:
         token_keys = load_token_keys(self._secret_files.token_keys)
