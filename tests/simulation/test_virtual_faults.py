@@ -11,6 +11,7 @@ from splitrank.admin.operator import open_operator
 from splitrank.catalog.item import CatalogItem
 from splitrank.cluster.etcd.process import EtcdProcess
 from splitrank.cluster.etcd.recovery import recover_groups
+from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.etcd.status import fetch_member_statuses
 from splitrank.environment.virtual.runner import get_current_process
 from splitrank.membership.connections import open_stores
@@ -70,6 +71,22 @@ async def test_member_that_was_recorded_before_its_name_was_known_does_not_block
         assert process.load_members() != members
     await faults.procedures.wait_for_store()
     assert not faults.records, "the store asked for the override"
+
+
+async def test_leaving_node_is_not_evicted_while_the_quorum_needs_it(faults, operator, monkeypatch):
+    async def lose_report(client, *arguments, **keywords):
+        return await fetch_reports(client, *arguments, **keywords) | {leaving.node.config.name: None}
+
+    followers = [
+        each.node_name for each in await fetch_member_statuses(operator.config) if each.state != "leader"
+    ]
+    stopped, leaving = (each for each in faults.machines if each.node.config.name in followers)
+    await faults.procedures.add_store_machine(leaving, is_replacement=True)
+    async with stopped.keep_stopped(is_silent=True):
+        fetch_reports = ReportClient.fetch_reports
+        monkeypatch.setattr(ReportClient, "fetch_reports", lose_report)
+        await asyncio.sleep(15)
+        assert not await is_training_enabled(operator)
 
 
 async def test_store_that_waits_for_a_lost_machine_is_recovered_by_the_override(faults, operator):

@@ -81,8 +81,11 @@ class MemberEvictor:
                     elapsed_seconds / EVICTION_INTERVAL_SECONDS
                 )
         voter_count = sum(member.is_voter for member in members)
-        keeps_quorum_size = (
-            get_quorum_size(voter_count) == get_quorum_size(voter_count - 1) >= get_quorum_size(active_count)
+        quorum_size = get_quorum_size(voter_count)
+        may_remove_voter = quorum_size == get_quorum_size(voter_count - 1) >= get_quorum_size(active_count)
+        # Otherwise a member that seems absent is part of the quorum, which its removal would end.
+        may_remove_voter &= quorum_size <= sum(
+            member.is_voter and not self._absence_counts[member.member_id] for member in members
         )
         min_count = self._config.store.absent_member_timeout_seconds / EVICTION_INTERVAL_SECONDS
         removed_names = get_topology(self._config).removed_names  # These are not expected to return.
@@ -90,7 +93,7 @@ class MemberEvictor:
             member
             for member in members
             if member.name != self._config.name
-            and (keeps_quorum_size or not member.is_voter)
+            and (may_remove_voter or not member.is_voter)
             and self._absence_counts[member.member_id] >= (1 if member.name in removed_names else min_count)
         ]
 
