@@ -219,7 +219,10 @@ def check_libraries(evidence):
         items, revision = [*available.values(), *slate], install.response.catalog_revision
         for error in catalog.list_differences(items, install.region, revision, install.response.detail_lag):
             yield f"{install.client}: {error}"
-        if len({item.display.item_id for item in slate}) < 300:
+        may_be_short = (
+            install.response.detail_lag and sum(slot < 4 * wire.BLOCK_SIZE for slot in available) < 300
+        )
+        if len({item.display.item_id for item in slate}) < 300 and not may_be_short:
             yield f"{install.client} got a slate of {len(slate)} items at revision {revision}"
     for display in evidence.history.displays:
         for error in catalog.list_differences(

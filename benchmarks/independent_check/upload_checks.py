@@ -55,14 +55,21 @@ def check_refusals(evidence):
     """A permanent refusal is truthful, and nothing that was refused as invalid is acknowledged."""
     history = evidence.history
     content_counts = Counter(upload.upload_id for upload in evidence.attempts)
+    asked_devices = {
+        (each.request.token, each.response.model_version)
+        for each in evidence.syncs
+        if each.response.model and each.response.model.comparison_fraction
+    }
     published = sorted(evidence.manifests.items())
     for upload, attempts in evidence.attempts.items():
         base, name = evidence.manifests.get(upload.base_version), _describe_upload(upload)
         is_valid = upload.payload[0] < (2 if upload.kind == 1 else 16)
-        if is_valid and upload.kind == 1:
-            # A restore may have lost the version that names the cohort, and release 0.2.0 enforces none.
-            is_exempt = upload in evidence.receipts and not (base and wire.has_gate(base))
-            is_valid = is_exempt or (base and wire.is_in_cohort(upload.token, base.model))
+        if is_valid and upload.kind == 1 and base and base.model.cohort_seed:
+            is_valid = wire.is_in_cohort(upload.token, base.model)
+        elif (
+            is_valid and upload.kind == 1
+        ):  # A restore has lost the version, or release 0.2.0 chose its cohort.
+            is_valid = upload in evidence.receipts or (upload.token, upload.base_version) in asked_devices
         codes = {each.code: each.end for each in reversed(attempts)}  # The first time of each.
         if "ok" in codes and (not is_valid or codes.keys() & {"stale", "conflict", "malformed"}):
             yield f"{name} got the answers {sorted(codes)}"
