@@ -5,10 +5,12 @@ written from the manual. Its wire format, arithmetic and checks import nothing f
 uses the product only to start nodes, issue tokens, act as the operator and run real `Device` objects.
 
 ```sh
-python -m benchmarks.independent_check      # 1, 3 and 5 nodes, about 25 minutes; etcd must be on PATH
+python -m benchmarks.independent_check      # 1, 3 and 5 nodes, about 45 minutes; etcd must be on PATH
 python -m benchmarks.independent_check --nodes 3 --faults overlapping --seed 4
 python -m benchmarks.independent_check --release build/release-0.2.0/source   # adds that release's SDKs
-python -m benchmarks.independent_check.hostile_server   # both SDKs, about 8 minutes, as root on Linux
+python -m benchmarks.independent_check --release build/release-0.2.0/source --upgrade rolling   # or: backup
+python -m benchmarks.independent_check.machines --help  # against separate machines
+python -m benchmarks.independent_check.hostile_server   # about 25 minutes, as root on Linux, on 8 idle cores
 ```
 
 It exits with 1 on a violation or an undetected planted violation, and then keeps the history and the nodes' logs.
@@ -66,7 +68,7 @@ Each fault begins right after an acknowledgment or the first sight of a version:
 - Gateway nodes that join, drain and die. `store add-node`, `replace-node` and `remove-node`, each suspended and repeated,
   with every node killed during the change.
 
-Sensitivity is tested twice. Every passing run plants 57 violations in its own history, one at a time, and the named
+Sensitivity is tested twice. Every passing run plants 58 violations in its own history, one at a time, and the named
 check must fail. And three defects were planted once in the product:
 
 | Planted defect | Checks that failed |
@@ -102,10 +104,10 @@ had since changed, and removals compared across a restore.
 
 ## Not covered
 
-- Network partitions, power loss, full or corrupt disks and overload; see `benchmarks/fault_campaign.py` and `workloads/`.
+- Full or corrupt disks, wrong server clocks and overload, and on one host partitions and power loss; see `benchmarks/fault_campaign.py` and `workloads/`.
 - The Gaussian mechanism, the noise's distribution, the order of tiles, previews, recalls and the gain on a validation set.
-- Under server faults, only the Python SDK uploads, at its sans-I/O interface. Apps of both SDKs only sync. Gateways have no TLS. The hostile server meets both SDKs' transports,
-  but without TLS, and TypeScript runs in Node with a storage of files, not in a browser.
+- Gateways have no TLS, nor has the hostile server. TypeScript runs in Node with a storage of files, not in a browser. Only the Python SDK is
+  killed at its commits.
 - Suspicions from reading that were not reproduced. Each needs a coincidence within about a second:
   - An old disk *copied* while its group was below its usual size, after a reseed or during two rebuilds, lists
     few enough voters to form a quorum with old disks alone.
@@ -370,7 +372,7 @@ The [review of the datagram protocol](datagram-review.md) has eight more.
 | 24 | **A CDN exceeds a device's metered budget**: 26 to 34 MB were sent for a pack of 70 KB, in both SDKs | A download ignored the pack's size, and the excess counted as already held | The download ends at that size | The hostile server |
 | 25 | A slate has 270 to 299 usable items instead of 300 | It referred to slots whose items were still among the pending details | A further group replaces them | 1 node, seed 407 |
 | 26 | A device reports twice in one round of a trial | A restore continued the round, and the new epoch's log held no earlier report | A restore cancels the trial | 1 node, seed 409 |
-| 27 | After an import of orders, three items on one compact client keep their old related slots, with a `detail_lag` of 0 | Unknown. The one that was traced had just arrived as a whole item | **Open** | 5 nodes, seed 410 |
+| 27 | After an import of orders, three items on one compact client keep their old related slots, with a `detail_lag` of 0 | A row of details had another position in the stream once the library had grown | One position for every size of library (feebdb8) | 5 nodes, seed 410, and 1 node, seed 421 |
 
 ### Restored checks
 
@@ -418,3 +420,47 @@ Seed 403, on 5 nodes, ended after 25 faults with its history unchecked: at a loa
 harness crashed. Such an error now fails the run, and the history is checked.
 
 The hostile server's 32 attacks and 7 scenarios have each passed on both SDKs. They ran with one pair each, so **times were not compared**.
+
+## The campaign on one commit
+
+### What the check gained
+
+- **Apps upload.** Six apps, on the Python and TypeScript SDKs of both releases, now have consent. They upload through their own transports, one of them over
+  a WebSocket, and report each queued upload, answer and outcome. Their uploads enter the same checks as all others.
+- **Upgrades.** `--upgrade` starts the nodes on 0.2.0, and grows the model to the dimensions (8, 2, 1, 1). A rolling restart or a restore of that release's backup
+  follows under traffic, and then a frozen arm and a rollback to the grown version. That restores the coverage that 64fbc04 removed, which the table above wrongly accepted.
+- **Separate machines.** `machines` runs the same traffic and checks against a cluster whose faults come from outside.
+- **More faults.** The survivor of a recovery is now the former leader, which was killed while its followers were paused. A second `store recover` is suspended, and
+  resumes in a later outage. Backups are suspended too, and hundreds of items go out of stock and return at once.
+- **Times on every transport.** The hostile server compares five idle and five active devices over datagrams, packs and a WebSocket too. It times the next sync,
+  upload and pack request, and the reaction to a probe just after a session: invalid bytes, a ping, or a demand for a new exchange.
+
+The check of a history had been quadratic, because the catalog model scanned all writes of an item for each revision. A 3-node history was stopped unchecked for that
+reason. The model now computes once the period in which each value is allowed, and a planted violation builds only the views that its check reads. Seed 421 took 53 s of
+CPU time instead of 100, and a 5-node history with 1,400 library states takes 140 s, planted violations included. Old and new model agreed on 133,200 random comparisons, of which
+27,255 were violations.
+
+### Findings
+
+| # | Effect | Cause | Fix | Found by |
+|--:|---|---|---|---|
+| 28 | In a rolling upgrade, the nodes of 0.2.0 stop following versions and appending uploads | They cannot decode the first version that an upgraded node publishes | Upgraded nodes publish nothing until the last one is upgraded | `--upgrade rolling`, seed 501 |
+| 29 | **The time of a TypeScript device's next sync shows whether its shopper was active**: 1,110 to 1,209 ms when idle, and 1,055 to 1,072 when active | The interval began after eight times the measured duration of the install, which is shorter after ranking | It begins at the response's arrival, and an install holds requests until a fixed limit | The hostile server |
+| 30 | With a `time_scale`, a device that once reaches its quota sends no upload for the rest of a run | That refusal's `retry_after_ms` was in scaled time, and the schedulers read it as wall time | The server divides it | Separate machines, seed 510, and 5 nodes, seed 515 |
+| 31 | A slate has 260 usable items instead of 300 | After a new tag, it got the vectors of two blocks, although half of their slots still awaited their items | Up to four blocks get vectors, until 300 items have one. [packs.md](../docs/contributor/packs.md) states the exception that remains, and the check allows it | 5 nodes, seed 515 |
+
+Other failures before the campaign were the harness's own. It crashed on a late datagram for an earlier socket (seed 504), shipped an outdated TypeScript bundle (507), and
+sent no datagram to other machines (510). It applied the wrong release's cohort rule to comparisons (503, 512, 513, 522), and lacked the rules for a `shape` version and for 0.2.0's frozen networks (503). It killed both followers
+before a recovery, and expected them to continue without the leader (513, 519). It gave a node a disk from before the restore of an upgrade, and after all nodes had stopped, the store waited and asked
+to have that disk erased (524). One short run had no new tag on a kept library, so a planted violation changed nothing (521). An attack
+also passed without being sent, after the schema's fields were reordered; an attack now counts only once its response exists.
+
+### Changes to other checks
+
+| Change | As strict? |
+|---|---|
+| The simulation's checker takes no staleness time from a publisher whose clock was evidently fast | Less, for those versions only. It had used their first observation, which a truthful refusal can precede (seed 2741) |
+| 97705cb: bounded retries after a permanent loss | Stricter |
+| c1fdd64: the aggregator's interleavings in virtual time | Yes: the same assertions, and at least as many requests |
+| b464744: a silent member, and a full store | Yes. The second now bounds the settled size, and neither version bounded the peak |
+| e4e86fd: the simulated operator repeats a suspended command | Yes: at most three times, and only where the command asks for it |

@@ -101,7 +101,7 @@ class Nemesis:
             event = self._random.choice([self._recorder.acknowledged, self._recorder.published])
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(wait_for_next(event), 3)
-            start, healed = time.time(), None
+            start, healed, earlier_restore = time.time(), None, self._history.restore
             try:
                 await asyncio.wait_for(run_fault(), 3 * RECOVERY_TIMEOUT_SECONDS)
                 healed = time.time()
@@ -115,6 +115,8 @@ class Nemesis:
             except SplitRankError as error:
                 self._history.stalls.append(f"{name}: {error}")
                 return
+            if self._history.restore != earlier_restore:
+                self._copies.clear()  # A restore or recovery requires erasing the earlier disks.
             self._history.faults.append((name, start, healed, time.time()))
             print(f"  {name}: healthy {time.time() - healed:.1f} s after the fault ended", flush=True)
 
@@ -328,7 +330,6 @@ class Nemesis:
             await asyncio.sleep(ABSENCE_SECONDS)
             await self._start(new_nodes)
         await self._probe_credentials(secret)
-        self._copies.clear()
 
     async def _restore_backup(self, loses_access_records=False):
         secret = await self._create_credential()
@@ -359,7 +360,6 @@ class Nemesis:
                 await Command(nodes[-1], *arguments).run()
                 await asyncio.sleep(4)
         await self._probe_credentials(secret)
-        self._copies.clear()
 
     async def _suspend_commands(self, name):
         """Two re-encodings drop the feature space that the commands read. A node then restarts."""

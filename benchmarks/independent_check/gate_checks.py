@@ -35,7 +35,11 @@ def _is_acceptance_justified(manifests, manifest):
         return has_lead and np.array_equal(weights, np.frombuffer(parent.candidate_weights, "<f2"))
     is_trained = weights == _round_weights(manifest.training_state.weights)
     is_kept = weights == np.frombuffer(parent.weights, "<f4")  # The set cannot observe every weight.
-    return validation.accepted_by == "orders" and validation.gain > 0 and (is_trained | is_kept).all()
+    return (
+        validation.accepted_by == "orders"
+        and validation.gain > validation.standard_error
+        and (is_trained | is_kept).all()
+    )
 
 
 def check_validated_weights(evidence):

@@ -190,7 +190,7 @@ def _check_validated_weights(parent: Manifest, manifest: Manifest, findings: Fin
             min_lead = max(3 * math.sqrt(validation.report_count), 0.03 * validation.report_count)
             if lead > min_lead and validation.round_version == model.version:
                 sources = [np.frombuffer(parent.model.candidate_weights, "<f2").astype(float)]
-            if validation.accepted_by in ("views", "orders") and validation.gain > 0:
+            if validation.accepted_by in ("views", "orders") and validation.gain > validation.standard_error:
                 sources.append(training_weights)
     is_explained = np.any([weights == each for each in sources if len(each) == len(weights)], axis=0).all()
     findings.expect(Check.U5, bool(is_explained), "version %d serves unvalidated weights", model.version)
