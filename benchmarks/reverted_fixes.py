@@ -14,19 +14,19 @@ from pathlib import Path
 SOURCE_DIRECTORY = Path(__file__).parents[1] / "src"
 # By defect: a file, text of the fix, and text that restores the defect.
 REVERSIONS = {
-    "recovery-reuses-versions": ("cluster/etcd/supervision.py", "=action is Action.RECOVER", "=False"),
+    "recovery-reuses-versions": ("cluster/etcd/supervision.py", "= action is Action.RECOVER", "= False"),
     "restore-waits-for-replaced-node": (
         "cluster/etcd/decision_table.py",
         "(leaving_names if len(leaving_names) == 1 else set()):\n",
         "set():\n        return Decision(Action.WAIT, 'start every node')\n",
     ),
     "restore-revives-credentials": (
-        "access/restores.py",
-        "await suspend_credentials(records, saved)",
-        "pass",
+        "admin/backup.py",
+        "await suspend_credentials(",
+        "False and suspend_credentials(",
     ),
     "restore-drops-access-records": (
-        "access/restores.py",
+        "admin/backup.py",
         "        await records.merge_record(",
         "        if not (await records.read_record(name)).revision: await records.merge_record(",
     ),
