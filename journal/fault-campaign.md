@@ -39,9 +39,8 @@ the copy unsynchronized, so that a power loss took its snapshot files. Another n
 seconds of that. In the third run the logs fit two machine losses at once. I infer all this from logs and timing;
 the disks were not kept.
 
-Two bad disks of three is outside the promises, and waiting is the specified behaviour. So the harness now
-synchronizes the copy, and holds a disk loss until the previous victim votes again. The author of the independent
-check reviewed that change, and the three seeds then passed.
+Two bad disks of three is outside the promises, and waiting is the specified behaviour. So the harness now synchronizes the copy, and
+holds a disk loss until the previous victim votes again. That change was reviewed separately, and the three seeds then passed.
 
 ### Was that explanation right?
 
