@@ -3,7 +3,8 @@
     python -m benchmarks.alternatives.attention_network CATALOG EVENTS
 
 It prints the hit rate of the SDK's feed on validation targets, without and with the network. The network is
-fitted without privacy noise. See journal/sequence-model.md.
+fitted without privacy noise, so the linear weights are those of 50 million uploads.
+See journal/sequence-model.md.
 
 It compares candidate `c` with each event `e` among the first `anchor_count` anchors and the newest
 `skip_count` skips, newest first. docs/contributor/model.md defines the kernels. The 12 inputs `x` are:
@@ -190,7 +191,7 @@ def collect_lists(sequences, spans, linear_weights):
 
 
 def main():
-    sequences, linear_weights = train_on_log(*map(Path, sys.argv[1:]))
+    sequences, linear_weights = train_on_log(*map(Path, sys.argv[1:]), projected_upload_count=50_000_000)
     weights, generator = get_layout(SHAPE).priors.copy(), np.random.default_rng(0)
     training_lists = collect_lists(sequences, sequences.training_uploads[-20_000:], linear_weights)
     for indexes in generator.integers(len(training_lists[0]), size=(3000, 256)):
