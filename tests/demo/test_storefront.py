@@ -430,7 +430,10 @@ async def test_demo_command_serves_the_feed_and_stops_cleanly(shop):
     async with run_demo(shop.browser) as (process, page):
         children = psutil.Process(process.pid).children(recursive=True)
         await process.stdout.readuntil(b"4 invented orders")
-        await expect(page.locator('.tile[data-category*="Sneakers"]').first).to_be_visible()
+        await page.locator(".tile").nth(5).wait_for()
+        await page.evaluate(SCROLL_ROWS, 3)
+        categories = {tile["category"].rpartition(" > ")[2] for tile in (await list_tiles(page))[:10]}
+        assert {"Sneakers", "Rain Jackets"} <= categories
     assert children
     for child in children:
         with contextlib.suppress(psutil.NoSuchProcess):
