@@ -66,15 +66,23 @@ execution did not expose the first of them either.
    journal positions of those that wait.
 2. **`store recover` reported lost uploads as counted.** An isolated leader held an uncommitted batch 5. The majority acknowledged
    another batch 5, and was lost. The recovery committed the survivor's whole log, so the majority's receipts named a batch that existed.
-   With a majority absent, the recovery now ends the log at the commit index that etcd reported after it lost its leader.
-
-   **One case remains.** A survivor whose supervisor has restarted has no such report, and the commit index on its disk trails the last
-   acknowledged write. Its recovery keeps the whole log, so the last batch of a shard, or the last version, may differ from the one that
-   the majority acknowledged. Cutting at the saved index would instead lose an acknowledged write that the disk holds. A receipt that
-   names its batch's content would avoid both for uploads.
+   [The recovery](recovery.md) now discards the end of a log that a lost quorum may have replaced.
 
 3. **The checker's reference library related an empty slot to slot 0**, so seed 276 failed check D1 at f1a24a5 although the device was right.
    It zeroed the slot's `related_slots` instead of setting them to `NO_SLOT`.
+
+The next ones needed thousands of seeds. Of the first 3,000, eight failed.
+
+4. **A power loss just after `store add-node` asked for the override with intact disks** (2 seeds). A node had recorded the new member under its
+   URL, before it knew the node's name, and then waited for a report from that URL.
+5. **With a log group, a backup lacked the uploads of a version that was published during it** (1 seed), so that version could not be audited
+   after a restore. My first guess was retention, and I nearly excused it in the invariant. A backup now copies the versions first. That alone
+   lost uploads if the backup was suspended for days, which the exhaustive interleavings found, so such a backup is refused.
+6. **One lost report made the leader evict a leaving node that the quorum needed** (1 of 1,800 later seeds).
+
+The other five of those eight were errors of the harness and the checker: the simulated operator did not repeat a suspended command, and the checker
+trusted the clock of a skewed publisher. Then 47 of 3,000 seeds failed after the recovery began to read etcd's database. Most of them were a gap
+in the model, which had no database, and a refusal by the empty store, which was withdrawn.
 
 ## What stays
 

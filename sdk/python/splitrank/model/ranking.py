@@ -1,6 +1,7 @@
 """Scoring candidates and selecting a varied set of next tiles.
 
-A candidate's score is its linear score, plus 0.25 if its image can be displayed.
+A candidate's score is its linear score, plus 0.25 if its image can be displayed. On a device with
+previews, that bonus is 3.
 
 Tiles are chosen one at a time. Each choice maximizes score - n^2 / 32, where `n` is the number of the
 session's preceding 8 tiles, displayed or just chosen, that have the candidate's known category. This penalty
