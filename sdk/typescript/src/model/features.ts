@@ -109,15 +109,17 @@ export function addSimilarities(
 // prettier-ignore
 export function sumVectors(events: BehaviourEvent[], factors: ArrayLike<number>): Float64Array {
   const sums = new Float64Array(VECTOR_DIMENSION);
-  for (let part = 0; part < VECTOR_DIMENSION / 8; part++) {
+  for (let axis = 0; axis < VECTOR_DIMENSION; axis += 8) {
     let s0 = 0, s1 = 0, s2 = 0, s3 = 0, s4 = 0, s5 = 0, s6 = 0, s7 = 0;
     for (let index = factors.length - 1; index >= 0; index--) {
-      const axes = events[index].unitVector?.[part], factor = factors[index];
-      if (!axes) continue;
-      s0 += factor * axes.x0; s1 += factor * axes.x1; s2 += factor * axes.x2; s3 += factor * axes.x3;
-      s4 += factor * axes.x4; s5 += factor * axes.x5; s6 += factor * axes.x6; s7 += factor * axes.x7;
+      const vector = events[index].unitVector, factor = factors[index];
+      if (!vector) continue;
+      s0 += factor * vector[axis]; s1 += factor * vector[axis + 1];
+      s2 += factor * vector[axis + 2]; s3 += factor * vector[axis + 3];
+      s4 += factor * vector[axis + 4]; s5 += factor * vector[axis + 5];
+      s6 += factor * vector[axis + 6]; s7 += factor * vector[axis + 7];
     }
-    sums.set([s0, s1, s2, s3, s4, s5, s6, s7], 8 * part);
+    sums.set([s0, s1, s2, s3, s4, s5, s6, s7], axis);
   }
   return sums;
 }
@@ -216,7 +218,7 @@ function setItemFeatures(features: Float64Array[], { columns, rows }: Candidates
 function setLatestFeatures(features: Float64Array[], candidates: Candidates, latest: BehaviourEvent): void {
   const { item, strength, unitVector } = latest;
   const similarities = features[8];
-  if (unitVector) addSimilarities(similarities, candidates, createDotProduct(sumVectors([latest], [1])));
+  if (unitVector) addSimilarities(similarities, candidates, createDotProduct(unitVector));
   candidates.rows.forEach((row, index) => {
     const square = similarities[index] > 0 ? similarities[index] * similarities[index] : 0;
     const offset = candidates.columns.identifierCode[row] - item.identifierCode;

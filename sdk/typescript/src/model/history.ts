@@ -11,17 +11,9 @@ const MIN_DWELL_MS = 500;
 const HALF_STRENGTH_DWELL_MS = 4000;
 const MAX_POSITION = 255;
 
-/** Return `vector` as groups of eight axes. Hermes reads a property several times as fast as an array element. */
-// prettier-ignore
-const groupAxes = (vector?: Float64Array) =>
-  vector && [0, 8, 16].map((axis) => ({
-    x0: vector[axis], x1: vector[axis + 1], x2: vector[axis + 2], x3: vector[axis + 3],
-    x4: vector[axis + 4], x5: vector[axis + 5], x6: vector[axis + 6], x7: vector[axis + 7],
-  }));
-
 export interface BehaviourEvent {
   item: Item;
-  unitVector?: ReturnType<typeof groupAxes>;
+  unitVector?: Float64Array;
   kind: "skip" | "tap" | "dwell" | "view";
   position: number;
   strength: number; // Interest in (0, 1], or 0 for a skip.
@@ -45,7 +37,7 @@ export const createEvent = (
   position = 0,
 ): BehaviourEvent => ({
   item,
-  unitVector: groupAxes(unpackVector(item)),
+  unitVector: unpackVector(item),
   kind,
   position: Math.min(position, MAX_POSITION),
   strength,
