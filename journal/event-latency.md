@@ -7,7 +7,7 @@ The first benchmark had only dwells, and gave 1.5 to 2.6 ms in Python and 3.4 ms
 and a sync in every 100 events raised that to 2.8 to 5.1 ms and 6.2 to 7.5 ms. A request for two tiles ranks twice if one belongs
 to a campaign, and the first event after a sync scanned the neighbours of four anchors again.
 
-Except for the [three runs on an idle machine](#three-runs-on-an-idle-machine), all figures are from a Zen 5 virtual machine whose
+Unless a section names an idle machine, its figures are from a Zen 5 virtual machine whose
 other cores were overloaded. One build's median varied by a factor of 1.5 to 2
 between runs. Gains in µs are therefore from profiles with a timer around each function or line, which adds about 40%.
 That work missed every p99 target on this machine.
@@ -144,9 +144,92 @@ Each commit ran its own benchmark, so the columns compare the two default config
 Chromium waits for a frame before each event, and Hermes does not wait. The p99 ranges in Hermes overlap, so they show no gain.
 The fill's longest step became slower in all three engines, and so did the first tile in Python and Hermes.
 
+## Long tasks in a browser
+
+A Chromium trace at 4x named each long task. Tracing and the host's load about doubled these durations.
+
+| Task, and its ms in that trace | Change |
+|---|---|
+| A fill's commit of 550 records, 104 | 64 records in each task, in one transaction. This reverses the decision above: the transaction lasts a fraction of a second, and only an install has that many records. |
+| One table of a pack, 45 to 59 | One step for each column |
+| Loading and verifying the stored library, 82 to 130 | One step for each block. Another tab's install takes the same path. |
+| The first slice of training, 74 to 89 | It shared its task with saving the history. A timer now precedes the first slice and follows the last. |
+| Growing one map to 40,000 previews, 38 to 48 | 64 maps |
+| A whole install outside a session, not in the benchmark | It runs in slices whenever the page is visible. |
+
+The benchmark had left out the listing of stored photos, which precedes an app's first tile. For 3,330 photos at 4x on the loaded host, the
+keys of Cache Storage took 240 to 380 ms, those of IndexedDB 120 to 145, and 16 records of sizes 36 to 62.
+
+**Rejected:** V8's hint to compile every function at load. The first tile took 359 ms with it and 343 without.
+
+The benchmark changed in three ways, and the runs below apply them to both commits. It parses its input without garbage. Its stand-in for React
+Native's native `btoa` allocates less. In Chromium, its timer has the priority of input, because ordinary timers wait behind queued storage results.
+
+## Hermes, second round
+
+An array read takes 17 ns, a call 10 to 20, `Set.has` 20, and a new typed array 100. An average event scores 256 candidates and makes an
+estimated 28,000 array reads, so reads alone take 0.5 ms. One that has a new anchor and a campaign tile does about twice the work of the
+median event. The stand-in for `btoa` still has 7% of the samples.
+
+The variants ran concurrently, three times, on an otherwise idle machine. Each row includes those above it.
+
+| Change | Median in ms | KB allocated |
+|---|---|--:|
+| Before | 1.93, 2.12, 1.79 | 109 |
+| The benchmark's `btoa` | 1.81, 1.99, 1.67 | 82 |
+| A scorer with fixed working memory and one pass over the views, and prefix codes as linked lists | 1.77, 2.07, 1.88 | 70 |
+| A display's symbols joined once, and a slug without match objects | 1.77, 2.18, 1.57 | 54 |
+| Items and records without temporary arrays | 1.74, 2.00, 1.56 | 50 |
+| A table before the sets of excluded items | 1.69, 1.86, 1.55 | 49 |
+| **Rejected:** unit vectors as properties | 1.71, 1.93, 1.59 | 50 |
+
+Events with a garbage collection fell from 3.5% to 1.4%, but the p99 only by 7% to 9%. The wrong guess was that collections set the p99.
+
+The second design works in idle time. After each ranking, it ranks for a dwell and for a tap on the next tile, and decodes the likely results.
+
+| Design, run concurrently | Median | p99 | Idle work for each event |
+|---|---|---|---|
+| **On demand** | 1.62, 1.31, 2.18 | 2.90, 2.52, 3.70 | |
+| In idle time | 1.38, 0.91, 1.67 | 2.61, 1.79, 3.29 | 5.5, 3.6, 6.0 |
+
+It met the target in one run, but the prototype was told which tile would get the event. An app shows six tiles, so it would spend about
+20 ms of battery and of the same thread to save 0.4.
+
+## Python, second round
+
+A profile by line was flat again: no line has 2.5% of an event. These variants ran concurrently, on two idle machines, three times on each.
+Where the host delayed the virtual CPUs, all three slowed down together.
+
+| Design | Median in ms | p99 in ms |
+|---|---|---|
+| **NumPy**, second machine only | 2.02, 1.56, 2.41 | 3.40, 2.93, 5.56 |
+| The history's sums and the scores in C, with the same 1,600 tiles | 1.32, 1.37, 1.33; 1.34, 1.02, 1.64 | 2.32, 2.24, 2.39; 2.35, 1.90, 3.07 |
+| The floor: no retrieval, scoring or selection at all | 0.82, 0.86, 0.82; 0.80, 0.60, 1.04 | 1.56, 1.47, 1.47; 1.48, 1.12, 2.01 |
+
+Recording an event, planning campaigns and decoding two tiles thus use the whole 1.5 ms once the CPU's caches are cold. Reaching the target would
+take a compiled copy of nearly the whole feed, and a compiler at installation, for the one SDK that no phone runs. That was rejected.
+
+Keeping related items across price changes, joining events through the buffer protocol and sorting keys instead of indexes were measured
+only together, on the loaded host. They took the first event after an install from 3.6 to 3.0 ms, and the median from 2.52 to 2.44.
+
+An event during a fill took 30 to 86 ms, because NumPy releases the GIL in many calls, and the filling thread then keeps it for 5 ms. An
+install is now a generator. The runner's own thread sleeps after each step, which doubles the fill's duration, and a shared event loop gets
+a turn every 2 ms. Decoding the packs and the last step, with the commit, still take 30 to 35 ms each. A worker thread was not built,
+because it would compete with training, whose duration must stay hidden.
+
+The first tile had split 40,000 previews into objects, and called `np.isin` three times. In a profile of 204 ms, previews that stay in their packs
+saved 52, and a binary search 26.
+
 ## Bundle
 
-Nothing cheap was found. Of 166 KB minified, pako has 28, MessagePack 22, SHA-3 11 and pbf 9, and no module of the SDK more than 6.
+| Change | KB gzipped |
+|---|--:|
+| Before | 77.3 |
+| Rolldown instead of esbuild | 73.7 |
+| Without pako's compressor, which two calls in its module scope had kept | 69.6 |
+| MessagePack from its source instead of its ES5 build | 67.9 |
+| **Rejected:** no datagrams. Node programs use the same file. | 1.4 less |
+| **Rejected:** short names for private methods | 0.7 less |
 
 ## New installations
 
