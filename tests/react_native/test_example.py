@@ -199,9 +199,12 @@ async def test_shopper_uses_the_app_in_a_browser(tmp_path):
         await page.evaluate(HIDE_PAGE)
         assert await wait_until(lambda: count_uploads(operator)) == 1
 
-        # Without a gateway, a new start has tiles with photos.
+        # Without a gateway, a new start has tiles with photos, although its storage fails at first.
         await cluster.nodes[0].kill()
+        await page.add_init_script("indexedDB.open = () => { throw (window.openError = new Error('lost')); }")
         await page.reload()
+        await page.wait_for_function("window.openError")
+        await page.evaluate("delete indexedDB.open")
         await expect(tiles.first).to_be_visible()
         await scroll_to(12)
         await expect(tiles.nth(11).locator("img[src^='data:image/jpeg']")).to_be_attached()

@@ -4,14 +4,17 @@ import { Runtime, type RuntimeOptions } from "./runtime";
 
 export type ProviderProps = RuntimeOptions & { children: ReactNode };
 
+const OPEN_RETRY_DELAY_MS = 5000;
+
 const RuntimeContext = createContext<Runtime | undefined | null>(null);
 
 /** Put it above the navigator, because unmounting it ends the session. Only `token`, `hasConsent` and `onEvent` may change. */
 export function SplitRankProvider({ children, ...options }: ProviderProps) {
   const { token, hasConsent = false } = options;
   const [runtime, setRuntime] = useState<Runtime>();
+  const [failureCount, setFailureCount] = useState(0);
   const onEvent = useEffectEvent((event: DeviceEvent) => options.onEvent?.(event));
-  /** An invalid prop is thrown to the error boundary. A storage failure leaves the feed empty, and the app running. */
+  /** An invalid prop is thrown to the error boundary. A storage failure leaves the app running. */
   function handleError(error: unknown): void {
     if (![TypeError, RangeError, ProtocolError].some((type) => error instanceof type))
       return onEvent({ type: "error", error });
@@ -23,12 +26,15 @@ export function SplitRankProvider({ children, ...options }: ProviderProps) {
   useEffect(() => {
     let isMounted = true;
     const opening = Runtime.open({ ...options, onEvent }).catch(handleError);
-    void opening.then((opened) => isMounted && opened && setRuntime(opened));
+    void opening.then((opened) => {
+      if (isMounted && opened) setRuntime(opened);
+      else if (isMounted) setTimeout(() => setFailureCount(failureCount + 1), OPEN_RETRY_DELAY_MS);
+    });
     return () => {
       isMounted = false;
       void opening.then((opened) => opened?.close());
     };
-  }, []);
+  }, [failureCount]);
   useEffect(() => void runtime?.device.setToken(token).catch(handleError), [runtime, token]);
   useEffect(() => void runtime?.device.setConsent(hasConsent).catch(handleError), [runtime, hasConsent]);
 
