@@ -97,6 +97,15 @@ async def _read_final_state(recorder, token, library_clients):
             break
 
 
+async def _wait_for_tasks(tasks):
+    """A cancellation is repeated until every task has ended, because a retry loop can swallow one."""
+    try:
+        await asyncio.wait(tasks)
+    finally:
+        while sum(task.cancel() for task in tasks):
+            await asyncio.sleep(1)
+
+
 class Traffic:
     """`releases` are the source directories of earlier releases, whose SDKs some devices run."""
 
@@ -159,8 +168,10 @@ class Traffic:
         try:
             async with self.recorder.session, asyncio.timeout(None) as drain_timeout:
                 async with asyncio.TaskGroup() as tasks:
-                    for actor in self._list_actors(tasks):
-                        tasks.create_task(self._run_actor(*actor, is_stopping))
+                    actors = [
+                        tasks.create_task(self._run_actor(*each, is_stopping))
+                        for each in self._list_actors(tasks)
+                    ]
                     try:
                         await run_faults()
                         if not history.stalls:
@@ -169,6 +180,7 @@ class Traffic:
                         is_stopping.set()  # `wait_for` can swallow the cancellation after an error.
                     history.drain_time = time.time()
                     drain_timeout.reschedule(asyncio.get_running_loop().time() + 2 * RECOVERY_TIMEOUT_SECONDS)
+                    await _wait_for_tasks(actors)
                 token = wire.decode_token(self._issue_token("auditor"))
                 await _read_final_state(self.recorder, token, self._library_clients)
         except TimeoutError:
