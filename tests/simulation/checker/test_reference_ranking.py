@@ -31,7 +31,7 @@ def test_reference_retrieval_and_scores_equal_those_of_the_device(seed, event_co
     for name, limit in limits.items():
         items[name] = generator.integers(limit, size=ROW_COUNT)
     rows = np.zeros(ROW_COUNT, ROW_DTYPE)
-    rows["item"] = items
+    rows["item"], rows["item_id"] = items, "item"
     rows["related_slots"] = generator.integers(2 * SLOT_COUNT, size=(ROW_COUNT, 1)) + 7 * np.arange(8)
     slate_rows, slate_scores = generator.permutation(ROW_COUNT)[:300], np.arange(400, 100, -1)
     weights = np.float32(generator.normal(size=WEIGHT_COUNT))

@@ -83,7 +83,11 @@ def _compute_newest_interest_features(items: ItemArray, interests: EventArray) -
 
 def _compute_related_kernel(items: ItemArray, anchor: np.void, pool: ReferencePool) -> Vector:
     def weigh_entries(row: list[int]) -> list[tuple[int, float]]:
-        return [(slot, 9 / (6 + index)) for index, slot in enumerate(row) if slot < pool.slot_count]
+        return [
+            (slot, 9 / (6 + index))
+            for index, slot in enumerate(row)
+            if slot < pool.slot_count and pool.rows["item_id"][slot]
+        ]
 
     kernel, numbers = np.zeros(len(items)), pool.rows["item"]["item_number"]
     for slot, weight in weigh_entries(get_related_row(pool, anchor)):
