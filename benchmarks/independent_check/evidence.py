@@ -79,6 +79,15 @@ class Evidence:
         )
         return [time for time, _ in sightings], [0, *accumulate((version for _, version in sightings), max)]
 
+    def count_erasures(self, uploads):
+        """Count the erasures of the device of `uploads` between them. Each removes its record of quotas."""
+        attempts = [each for upload in uploads for each in self.attempts[upload]]
+        start, end = min(each.start for each in attempts), max(each.end for each in attempts if each.response)
+        return sum(
+            start < time < end and attempts[0].client in clients
+            for time, clients in self.history.reinstatements
+        )
+
     def get_highest_version(self, time):
         """Return the highest version that any client had seen before `time`."""
         times, versions = self._sightings

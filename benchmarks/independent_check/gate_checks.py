@@ -80,10 +80,5 @@ def check_cohorts(evidence):
         if base and base.model.candidate_weights and any(status == wire.COUNTED for status, _ in outcomes):
             reports[evidence.attempts[upload][0].client, base.model.cohort_seed].append(upload)
     for (client, seed), uploads in reports.items():
-        attempts = [each for upload in uploads for each in evidence.attempts[upload]]
-        start, end = min(each.start for each in attempts), max(each.end for each in attempts if each.response)
-        erasure_count = sum(  # An erasure also removes the record of the device's report.
-            start < time < end and client in clients for time, clients in evidence.history.reinstatements
-        )
-        if len(uploads) > 1 + erasure_count:
+        if len(uploads) > 1 + evidence.count_erasures(uploads):
             yield f"{len(uploads)} comparisons of {client} were counted in the round of the seed {seed.hex()}"

@@ -153,5 +153,8 @@ def check_weights(evidence):
                 break
         else:
             yield f"version {version} does not follow from its {len(reported)} reported uploads"
-        if max(Counter(upload.token for upload in reported).values(), default=0) > MAX_UPLOADS_PER_VERSION:
-            yield f"version {version} holds more than {MAX_UPLOADS_PER_VERSION} uploads of one device"
+        for token, count in Counter(upload.token for upload in reported).items():
+            if count > MAX_UPLOADS_PER_VERSION:
+                erasure_count = evidence.count_erasures(each for each in reported if each.token == token)
+                if count > MAX_UPLOADS_PER_VERSION * (1 + erasure_count):
+                    yield f"version {version} holds {count} uploads of one device"
