@@ -413,7 +413,9 @@ outside its deliberate restore or recovery, counted an upload twice, or showed a
 The last two rows are subsets of the schedule, and each detected 57 of 57 planted violations. **The full schedule was not repeated after the last
 fixes**: seeds 414 to 417 were stopped for lack of processor time.
 
-The second comparison of seed 408 is unexplained. An erasure permits one, and the harness then recorded only confirmed erasures. That run also
+The second comparison of seed 408 has three possible causes. An erasure permits one, and the harness then recorded only confirmed erasures. A restore or recovery
+did not yet cancel the trial. And retention could delete the first comparison while versions of its round still accepted uploads, which
+`tests/versions/test_comparison_limit.py` reproduced on all six of its runs. The log now keeps a round until it is stale. That run also
 left an app without any gateway, by replacing every machine in its own list. The harness now updates that list, as recovery.md says.
 
 Seed 403, on 5 nodes, ended after 25 faults with its history unchecked: at a load average of 160, the backup found the store unavailable, and the

@@ -64,3 +64,24 @@ With 5% of devices taking the steepest loss, that log keeps -1.18 to -0.30 of it
 cancel or are zero, while attackers all point one way. One byte of an attacker looks like that of an honest shopper with a strong taste, so nothing can be trimmed.
 On simulated shoppers that attack cost 5 to 6 points of one-step lift. Five times the decay left 3.6 to 4.5 points, and summing three sessions in an upload 2.6 to 3.3.
 More decay on the biases alone, a smaller clip norm and other dampings did not help. [colluding-devices.md](colluding-devices.md) continues this.
+
+## A longer tolerance for the category biases
+
+With slower annealing, late uploads cost more again. These are the shares of the gain that 90% hours late keep on validation sessions, as means of three seeds
+after 60 versions. In parentheses is the greatest drop of the training weights' hit rate, which shows oscillation.
+
+| Rule | KuaiRand | REES46 | Online Retail |
+|---|--:|--:|--:|
+| `lag_tolerance` 3 | 0.83 | 0.83 | 1.02 (0.001) |
+| 6 | 0.95 | 0.85 | 1.01 (0.002) |
+| 12 | 0.99 | 0.81 | 1.00 (0.009) |
+| No discount | 0.98 | 0.81 | 0.94 (0.008) |
+| 12, and subtracting a multiple of the change since the base version | 0.98 | 0.83 | 1.02 (0.006) |
+| 3, and dividing by the weighted count | 1.03 | 0.92 | 0.84 (0.003) |
+| **3, and 24 for the category biases** | 0.99 | 0.84 | 1.02 (0.001) |
+
+KuaiRand's gain is all in the biases, and Online Retail oscillates in the feature weights: at 90% N-3, a tolerance of 6 raises its drop from 0.012 to 0.039.
+So the two get different tolerances. UCI, whose few categories make its biases move fastest, keeps 0.99 either way.
+
+No rule brings REES46 to 0.95, not even counting every delta in full, because in 60 versions a delta that is hours late was trained on one of the first. After a
+whole day of 288 versions, a tolerance of 3 keeps 0.97 there, 1.00 on KuaiRand and 1.08 on Online Retail (two seeds). The loss is a delay.

@@ -109,3 +109,68 @@ Counting a tap like a view, with new starting weights, moved most of the former 
 | `rees46_multicategory --seed 2` | 0.2023 | 0.0084 | 1.02 | 0.75 | 0.00 | 0.0 | 0.0022 |
 
 A gain of half a point wins too few comparisons to pass a margin that 5% of attackers cannot reach. So with neither views nor orders, most REES46 runs keep version 1.
+
+## A more powerful trial
+
+The figures of this section are from validation sessions, before the last changes to the features. An honest net vote is the mean over up to 8,400 reports.
+
+**The limit.** Attackers can only add reports, so no encoding tells a better candidate from an equal one unless the share of devices that gain exceeds the
+share that lose by 0.05. On REES46 half of the reports have no list at all, and a gain of 0.002 to 0.008 changes the hits of a net 0.014 to 0.040 of the devices.
+No number of reports can therefore certify the hit rate itself. A trial needs a smoother measure, and each smoother one also credits attacked weights.
+
+| Net vote on REES46 without orders | Margin | Honest | Best attacked weights that lose over 0.003 | Difference |
+|---|--:|--:|--:|--:|
+| Smooth hits, as before | 1/4 | 0.075 | 0.004 | 0.071 |
+| Smooth hits | 1/64 | 0.116 | 0.033 | 0.083 |
+| The same, with hits deciding first | 1/64 | 0.110 | 0.029 | 0.080 |
+| Exponent 1.5 instead of 3 | 1/16 | 0.153 | 0.057 | 0.096 |
+| Logarithm of the rank | 1/16 | 0.200 | 0.105 | 0.095 |
+| A vote of the targets | 1/16 | 0.140 | 0.080 | 0.060 |
+
+The log likelihood gave 0.24 to weights that lose 0.007. Of the difference, the attackers' votes take 0.05. The remaining 0.03 to 0.05 is 4 or 5 standard errors
+of all 13,000 reports of eight days, so any rule errs in a few percent of such runs. Longer reports or more of them are the only way past that.
+
+The next table repeats the eight days 40 to 100 times for each rule and training run. **Harm** is the share of runs, under the worst of five attacks, that serve weights more than
+0.003 below version 1 on REES46 without orders. Those attackers had tuned their direction on the very sessions that measure it.
+
+| Rule | Runs that improve: REES46, without orders, Online Retail, KuaiRand | KuaiRand's gain | Harm |
+|---|---|--:|--:|
+| As before | 0.02, 0.05, 0.74, 0.86 | 0.020 | 0 |
+| Margin 1/64, and a new trial at a net vote of 0.09 or less | 0.88, 0.90, 1, 1 | 0.026 | 0.20 |
+| That, with a candidate halfway to the training weights | 0.99, 0.94, 1, 1 | 0.016 | 0.07 |
+| **Margin 1/256, and halfway except for the biases** | 1, 1, 1, 1 | 0.025 | 0.06 |
+| That, with thresholds 0.02 higher | 0.93, 0.90, 1, 1 | 0.018 | 0.06 |
+| Exponent 1.5, margin 1/16, thresholds 0.03 higher, whole steps | 0.93, 1, 1, 1 | 0.026 | 0.10 |
+
+- The chosen rule's worst run lost 0.005. On the cohort's own sessions, such weights lose less than half as much. This is the price of any improvement at all.
+- The minimum of 0.09 has two uses. It replaces a weak early candidate, which alone raised the share of improving runs from 0.77 to 0.97. And at a million reports
+  it stops the attacked weights, which a threshold of 0.06 would accept every time.
+- One standard error instead of three, with the old margin, improved 0.87 of the runs and accepted the worst attacked weights in 0.62.
+- A cohort of half the devices gains 0.03 to 0.04, and costs a third of the deltas. Averaging the training weights over 15 versions gains nothing.
+- The exponent stays 3. With long reports a vote follows the measure's mean, so that must stay close to the hit rate.
+
+## Position bias won every first trial
+
+Logs have no positions, so this showed only on simulated shoppers. Impression lists have a `position` feature, which the feed never uses. Version 1 has no weight for it
+and training soon does, so every candidate predicted taps better.
+
+| Net vote on two seeds | Taps in the next viewport | With `position` | **Without it** | Only pairs of equal position |
+|---|--:|--:|--:|--:|
+| Half of the training step | +3.9%, +4.4% | 0.39, 0.47 | 0.15, 0.17 | 0.22, 0.24 |
+| The inverted step | -4.1%, -5.4% | 0.22, 0.24 | -0.25, -0.29 | -0.07, -0.11 |
+| Random noise | -1.5%, -2.3% | 0.24, 0.31 | -0.07, -0.06 | 0.08, 0.11 |
+
+Comparisons now ignore that weight. Position bias then favours the served weights, which offsets another bias: among tiles that those chose, any other weights
+separate taps better. The last column has only that second bias, and accepts noise.
+
+## A set's noise
+
+On KuaiRand's test sessions, an adaptive attack got weights through the gate on views that were 0.015 of AUC below earlier ones. Each step had raised the held-out
+value. Ten further runs on validation sessions then found a loss of 0.009 against version 1.
+
+| Required gain, in standard errors | Worst on KuaiRand against version 1 | Honest gain: KuaiRand, REES46, Online Retail |
+|--:|--:|---|
+| 0 | -0.0088 | 0.0529, 0.0084, 0.0016 |
+| 0.5 | -0.0088 | 0.0529, 0.0083, 0.0016 |
+| **1** | -0.0041 | 0.0510, 0.0083, 0.0014 |
+| 2 | -0.0035 | 0.0497, 0.0083, 0.0012 |
