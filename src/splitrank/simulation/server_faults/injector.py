@@ -249,6 +249,9 @@ class ServerFaults:
             await self._sleep_until_repair(event.duration_s)
             await new_machine.start_if_due()
             await self.procedures.remove_machine(old_machine)
+            if not is_replacement:  # As deployment.md says.
+                for machine in self.machines:
+                    machine.save_topology()
             record.end_time = get_unix_time()
 
     async def _run_disaster(self, event: TimelineEvent) -> None:

@@ -32,7 +32,11 @@ class Machine:
         self._stop_count = self._pause_count = 0
         self._clock_offset_seconds = 0.0
         self._clock_path = node.config_path.with_name("clock-offset")
-        topology_path = SecretFiles(node.config.secrets_directory).topology
+        self.save_topology()
+
+    def save_topology(self) -> None:
+        """Update the operator's copy of the node's `topology.json`."""
+        topology_path = SecretFiles(self.node.config.secrets_directory).topology
         self.saved_topology = topology_path.read_bytes() if topology_path.exists() else b""
 
     async def run_command(self, command: Callable[[], Awaitable[ResultT]]) -> ResultT:
