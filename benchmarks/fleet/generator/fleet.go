@@ -41,8 +41,8 @@ type fleet struct {
 	deviceCount                   atomic.Int64
 	latestVersion, latestRevision atomic.Uint64
 	// Both stop changing when the warm-up ends: a returning device does not know of a recent fault.
-	savedStates      [directoryBucketCount]atomic.Pointer[savedState]
-	latestSavedState atomic.Pointer[savedState]
+	savedStates  [directoryBucketCount]atomic.Pointer[savedState]
+	recentStates [1024]atomic.Pointer[savedState]
 }
 
 func newFleet(p plan) *fleet {
@@ -105,7 +105,7 @@ func (f *fleet) observeSync(d *device) {
 		f.latestRevision.Store(d.cursor.catalogRevision)
 		state := &savedState{d.gateways.listed, d.roundTripSeconds}
 		f.getSavedState(d.token).Store(state)
-		f.latestSavedState.Store(state)
+		f.recentStates[rand.IntN(len(f.recentStates))].Store(state)
 	}
 }
 
@@ -137,13 +137,17 @@ func (f *fleet) restoreDevice(d *device, revision uint64, tickets ticketStore) {
 	if d.hasUDP {
 		d.tickets, d.udp = append(d.tickets, tickets...), udpObservation{expiryTime: udpWorkingSeconds}
 	}
-	state := f.getSavedState(d.token).Load()
-	if state == nil {
-		state = f.latestSavedState.Load()
+	// A bucket's state may date from the cluster's cold start, so the round trip is that of a recent sync.
+	recent := f.recentStates[rand.IntN(len(f.recentStates))].Load()
+	if recent != nil {
+		d.addRoundTrip(recent.roundTripSeconds)
 	}
-	if state != nil {
+	if state := f.getSavedState(d.token).Load(); state != nil {
 		d.gateways.setListed(state.listedGateways, nil)
-		d.addRoundTrip(state.roundTripSeconds)
+	} else if recent != nil {
+		// The device's own list must not look like a change of its first gateway, for which it would reconnect.
+		d.gateways.setListed(recent.listedGateways, nil)
+		d.gateways.listed = nil
 	}
 }
 
