@@ -15,7 +15,7 @@ from splitrank.gateway.service import DeviceService
 from splitrank.runtime.resources import raise_open_file_limit
 
 _RESERVED_DESCRIPTORS = 200  # For the store, the aggregators and the catalog's files.
-_COALESCING_SECONDS = 0.005  # For one worker on a core. See journal/node-cpu.md.
+_COALESCING_SECONDS = 0.003  # For one worker on a core. See journal/node-cpu.md.
 
 
 async def run_transports(
