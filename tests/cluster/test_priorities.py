@@ -1,4 +1,5 @@
 import os
+import sys
 
 import pytest
 
@@ -18,3 +19,11 @@ async def test_niceness_applies_to_gateways_only(tmp_path):
         base_value = os.nice(0)
         expected_values = dict.fromkeys(("supervisor", "follower", "control", "aggregator"), base_value)
         await wait_until(lambda: get_nice_values() == expected_values | {"gateway": min(base_value + 3, 19)})
+
+        def get_policies():
+            processes = cluster.nodes[0].list_processes()
+            return {get_process_role(each): os.sched_getscheduler(each.pid) for each in processes}
+
+        if sys.platform == "linux":
+            expected_policies = dict.fromkeys(expected_values, os.SCHED_BATCH) | {"gateway": os.SCHED_OTHER}
+            await wait_until(lambda: get_policies() == expected_policies)

@@ -1,6 +1,7 @@
 """Starting the processes of a node."""
 
 import asyncio
+import contextlib
 import os
 import sys
 from collections.abc import Mapping, Sequence
@@ -9,6 +10,7 @@ from pathlib import Path
 from typing import IO, NamedTuple
 
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_environment
 from splitrank.protocol.digests import compute_digest
 from splitrank.runtime.resources import get_worker_count
 
@@ -29,6 +31,16 @@ class Role(StrEnum):
 def get_pinning_prefix(cores: Sequence[int]) -> list[str]:
     """Return the command prefix that confines a process to `cores`; none if `cores` is empty."""
     return ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
+
+
+def set_batch_policy(config: NodeConfig, *, is_batch: bool) -> None:
+    """Children inherit it. A batch process waits for the end of a worker's time slice when it wakes up.
+
+    Each preemption would evict the worker's code and data from the processor's caches.
+    """
+    if config.gateway.niceness and sys.platform == "linux" and not get_environment().is_virtual:
+        with contextlib.suppress(OSError):  # Some container runtimes have only one policy.
+            os.sched_setscheduler(0, os.SCHED_BATCH if is_batch else os.SCHED_OTHER, os.sched_param(0))
 
 
 def get_metrics_directory(config: NodeConfig) -> Path:

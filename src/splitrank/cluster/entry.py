@@ -24,6 +24,7 @@ from splitrank.cluster.children import (
     get_heartbeat_progress_path,
     get_metrics_directory,
     get_process_slot,
+    set_batch_policy,
 )
 from splitrank.config.node import NodeConfig, load_node_config
 from splitrank.environment import get_environment
@@ -142,12 +143,7 @@ def main() -> None:
     configure_logging(node_name=config.name, role=role)
     if role is Role.GATEWAY:
         os.nice(config.gateway.niceness)  # Before any thread starts: on Linux, each has its own value.
-    if config.gateway.niceness and sys.platform == "linux":
-        # A batch process waits for the end of a worker's time slice, instead of evicting its caches at each
-        # wake-up. etcd inherits the policy.
-        os.sched_setscheduler(
-            0, os.SCHED_OTHER if role is Role.GATEWAY else os.SCHED_BATCH, os.sched_param(0)
-        )
+        set_batch_policy(config, is_batch=False)
     # Thousands of uploads await their append, and the default threshold of 700 would rescan them repeatedly.
     # In a worker, a scan of 50,000 objects would delay syncs by 60 ms. Its full collections are as rare.
     gc.set_threshold(*((1500, 0, 2000) if role is Role.GATEWAY else (50_000,)))

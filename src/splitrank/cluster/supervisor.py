@@ -17,6 +17,7 @@ from splitrank.cluster.children import (
     get_metrics_directory,
     get_process_slot,
     list_process_slots,
+    set_batch_policy,
     start_child,
 )
 from splitrank.cluster.joining import follow_store_nodes
@@ -153,6 +154,7 @@ async def run_node(config: NodeConfig, config_path: Path) -> None:
         )
     load_token_keys(SecretFiles(config.secrets_directory).token_keys)
     raise_open_file_limit()  # Inherited by etcd and the other children.
+    set_batch_policy(config, is_batch=True)
     with lock_data_directory(config):
         config.format_error_path.unlink(missing_ok=True)
         check_prerequisites(config)
