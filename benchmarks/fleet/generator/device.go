@@ -65,7 +65,7 @@ type device struct {
 	returnTime                        float64    // Of a device with UDP, until all its prices are current; otherwise 0.
 	lastSyncTime, endTime             float64
 	wakeTime                          float64 // Of the earliest timer that is still to fire.
-	isClosed                          bool
+	isWarm, isClosed                  bool
 }
 
 // update applies `change` at the current time, and then sends what is due.
@@ -74,6 +74,12 @@ func (d *device) update(change func()) {
 	defer d.mutex.Unlock()
 	if d.now = d.fleet.getTime(); d.isClosed || d.fleet.isStopped.Load() {
 		return
+	}
+	if !d.isWarm && d.now >= d.fleet.WarmupSeconds {
+		d.isWarm = true // The warm-up opens every connection at once, so its round trips are not those of the fleet.
+		if recent := d.fleet.drawRecentState(); recent != nil && d.hasRoundTrip {
+			d.roundTripSeconds = recent.roundTripSeconds
+		}
 	}
 	change()
 	// A session lasts until its due sync is answered, so that no latency is cut short.

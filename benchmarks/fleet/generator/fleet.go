@@ -99,6 +99,10 @@ func (f *fleet) getSavedState(token string) *atomic.Pointer[savedState] {
 	return &f.savedStates[(int(token[6])|int(token[7])<<8)%directoryBucketCount]
 }
 
+func (f *fleet) drawRecentState() *savedState {
+	return f.recentStates[rand.IntN(len(f.recentStates))].Load()
+}
+
 func (f *fleet) observeSync(d *device) {
 	f.latestVersion.Store(max(f.latestVersion.Load(), d.cursor.modelVersion))
 	if d.now < f.WarmupSeconds {
@@ -138,7 +142,7 @@ func (f *fleet) restoreDevice(d *device, revision uint64, tickets ticketStore) {
 		d.tickets, d.udp = append(d.tickets, tickets...), udpObservation{expiryTime: udpWorkingSeconds}
 	}
 	// A bucket's state may date from the cluster's cold start, so the round trip is that of a recent sync.
-	recent := f.recentStates[rand.IntN(len(f.recentStates))].Load()
+	recent := f.drawRecentState()
 	if recent != nil {
 		d.addRoundTrip(recent.roundTripSeconds)
 	}
