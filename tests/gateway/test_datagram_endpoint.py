@@ -313,3 +313,33 @@ async def test_backlog_validates_a_new_address_before_the_response_is_built(clus
         [part] = gateway.deliver_datagram(exchange.create_datagram(0), OTHER)
         status, [ticket], _ = exchange.receive_datagram(part)
         assert (status, gateway.messages) == (expected_status, expected_messages)
+
+
+async def test_new_address_is_validated_first_only_while_opening_responses_are_long(cluster):
+    gateway, ticket = cluster.gateways[0], cluster.issue_ticket()
+    for usual_message, expected_status in [(b"5000", ResponseStatus.RETRY), (b"10", ResponseStatus.OK)]:
+        for _ in range(200):
+            exchange = create_exchange(ticket, usual_message, RequestKind.OPENING_SYNC)
+            gateway.deliver_datagram(exchange.create_datagram(0))
+        exchange = create_exchange(ticket, b"10", RequestKind.OPENING_SYNC)
+        [part] = gateway.deliver_datagram(exchange.create_datagram(0), OTHER)
+        assert exchange.receive_datagram(part).status == expected_status
+
+
+async def test_periodic_rounds_hold_an_upload_briefly_but_no_sync(cluster, monkeypatch):
+    gateway, ticket = cluster.gateways[0], cluster.issue_ticket()
+    requests = [(b"1", RequestKind.UPLOAD), (b"2", RequestKind.REFRESH_SYNC)]
+    packets = [
+        (create_exchange(ticket, *each).create_datagram(0), pack_address(HOME), None) for each in requests
+    ]
+    arrivals = [[], packets, []]
+    with open_udp_socket("127.0.0.1", 0) as udp_socket:
+        monkeypatch.setattr(udp_socket, "receive_packets", lambda max_count: arrivals.pop(0))
+        monkeypatch.setattr(udp_socket, "send_datagrams", len)
+        server = DatagramServer(udp_socket, gateway.handle_messages, gateway.sealer, LoadMonitor(), 0.01)
+        server._rounds.close()
+        server._rounds.is_coalescing = True
+        for expected_messages in ([], [b"2"], [b"2", b"1"]):
+            server._serve_round()
+            assert gateway.messages == expected_messages
+            cluster.time += 0.03

@@ -21,6 +21,8 @@ _REQUESTS_PER_ROUND = 96
 _BUSY_REQUESTS_PER_ROUND = 32
 _MAX_DELAYED_COUNT = 256  # While more delayed syncs wait, the kernel drops further ones.
 _EXPIRY_SECONDS = 0.5
+_UPLOAD_BATCH_SIZE, _UPLOAD_BATCH_SECONDS = 32, 0.05
+_UPLOAD_KIND = bytes([RequestKind.UPLOAD])
 
 
 class PacketQueue:
@@ -94,6 +96,8 @@ class DatagramServer:
         self._endpoint = DatagramEndpoint(handle_messages, sealer, udp_socket.send_datagrams)
         self._queue = PacketQueue(load_monitor)
         self._is_filtering = False
+        self._held_uploads: list[Packet] = []
+        self._upload_due_time = 0.0
         self._backlog_start_time = math.inf
         self._load_monitor = load_monitor
         self._rounds = RoundScheduler(
@@ -113,9 +117,20 @@ class DatagramServer:
                     while self._endpoint.pending_count:
                         await asyncio.sleep(0.05)
 
+    def _receive_packets(self, now: float) -> list[Packet]:
+        """No shopper waits for an upload, so periodic rounds collect several and run their code once."""
+        packets, uploads = self._socket.receive_packets(_RECEIVES_PER_ROUND), self._held_uploads
+        if self._rounds.is_coalescing and not self._endpoint.has_backlog:
+            uploads += [packet for packet in packets if packet[0][1:2] == _UPLOAD_KIND]
+            packets = [packet for packet in packets if packet[0][1:2] != _UPLOAD_KIND]
+            if len(uploads) < _UPLOAD_BATCH_SIZE and now < self._upload_due_time:
+                return packets
+        self._held_uploads, self._upload_due_time = [], now + _UPLOAD_BATCH_SECONDS
+        return packets + uploads
+
     def _serve_round(self) -> bool:
         now = get_monotonic_time()
-        self._queue.add_packets(self._socket.receive_packets(_RECEIVES_PER_ROUND), now)
+        self._queue.add_packets(self._receive_packets(now), now)
         max_count = _BUSY_REQUESTS_PER_ROUND if self._endpoint.has_backlog else _REQUESTS_PER_ROUND
         request_count = 0  # Anyone can forge a high kind, so only authentic requests end a round.
         while request_count < max_count // 2 and self._queue:
