@@ -464,6 +464,8 @@ also passed without being sent, after the schema's fields were reordered; an att
 | The simulation's checker takes no staleness time from a publisher whose clock was evidently fast | Less, for those versions only. It had used their first observation, which a truthful refusal can precede (seed 2741) |
 | The reference ranking ignores an empty related slot, as protocol.md says | Yes. It had credited the item with number 0 (seed 6440) |
 | A version may hold four more uploads of a device for each erasure between them | Slightly less. A reinstated device had five in one version (seed 531), because an erased upload names no device. aggregation.md now says so |
+| The simulation's checker replays the first matching response of a round instead of the last | Yes. In an overloaded run, three installs followed two different responses. That probably explains one D6 violation in an earlier such run, whose history was not kept |
+| d47e41b: the simulated operator saves the topology after a removal | Yes: deployment.md has that step |
 | 97705cb: bounded retries after a permanent loss | Stricter |
 | c1fdd64: the aggregator's interleavings in virtual time | Yes: the same assertions, and at least as many requests |
 | b464744: a silent member, and a full store | Yes. The second now bounds the settled size, and neither version bounded the peak |

@@ -142,6 +142,15 @@ def test_correct_history_passes(session):
         assert any(getattr(response, field) for response in session.responses), field
 
 
+def test_hedge_that_is_answered_during_an_install_is_not_replayed(session):
+    change_hedge, history = change_responses(offers=()), []
+    for record in session.records:
+        is_sync = isinstance(record, records.Exchange) and record.path == SYNC_PATH
+        history += [record, change_hedge(record)] if is_sync else [record]
+    run = RecordedRun(records.RunSettings(0, 10), history, session.cluster.manifests)
+    assert not run.evaluate().checks["S5"].violation_count
+
+
 @pytest.mark.parametrize("name", VIOLATIONS)
 def test_planted_violation_is_detected(session, name):
     expected_check, change_exchange = VIOLATIONS[name]

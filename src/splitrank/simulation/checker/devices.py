@@ -59,7 +59,8 @@ class Delivery(NamedTuple):
     """A sync response that reached the device intact."""
 
     body: bytes
-    slate_counter: int  # The device's, once it has installed the response.
+    intended_time: float  # The attempts of one round share it.
+    result: tuple[int, int, int]  # The device's slate counter, version and revision after installing it.
     replaces_library: bool
     region: str
     clock_offset: float  # The server's Unix time minus the harness's.
@@ -79,7 +80,7 @@ class DeviceState:
     cursors: tuple[Cursor, ...] = ()  # Of the last request, then of its responses.
     capabilities: tuple[int, int] | None = None  # Of the last request.
     downloaded_paths: tuple[str, ...] = ()  # Of the packs in `cursors`.
-    delivery: Delivery | None = None  # Until it is installed.
+    deliveries: tuple[Delivery, ...] = ()  # Of the latest round, until one is installed.
     region: str = ""
     replacement_time: float = -math.inf  # When the harness last replaced its cache.
     catalog_revision: int = 0

@@ -120,7 +120,7 @@ class PartChecker:
         self._meter.abandon_fill(device)
         self.libraries.replace_library(device_index, snapshot_id)
         device.version = device.paired_version = device.catalog_revision = 0
-        device.cursors, device.delivery, device.active_time = (), None, None
+        device.cursors, device.deliveries, device.active_time = (), (), None
         device.replacement_time = time
 
     def _add_state_change(self, change: records.StateChange) -> None:
@@ -240,13 +240,16 @@ class PartChecker:
         if exchange.origin == Origin.DEVICE and not device.registration.is_defective:
             self._meter.add_download(device, exchange, request, response, sizes)
         if exchange.origin == Origin.DEVICE and not exchange.is_corrupted:
-            device.delivery = Delivery(
+            delivery = Delivery(
                 exchange.response,
-                request.slate_counter + 1,
+                exchange.intended_time,
+                (request.slate_counter + 1, response.model_version, response.catalog_revision),
                 response.kept_block_count == 0 and response.model is not None,
                 device.region,
                 response.unix_time - exchange.end_time,
             )
+            earlier = (each for each in device.deliveries if each.intended_time == exchange.intended_time)
+            device.deliveries = (*earlier, delivery)
         return response
 
     def _check_version(self, device: DeviceState, record: records.Install | records.Rank) -> None:
@@ -261,9 +264,11 @@ class PartChecker:
 
     def _add_install(self, install: records.Install) -> None:
         device = self.devices[install.device]
-        delivery, device.delivery = device.delivery, None
-        if delivery is not None and delivery.slate_counter != install.slate_counter:
-            delivery = None  # The app was killed before it stored the response.
+        # A hedge may be answered during the install, and an app may be killed before it stores any response.
+        result = install.slate_counter, install.version, install.catalog_revision
+        candidates = [each for each in device.deliveries if each.result[0] == install.slate_counter]
+        delivery = max(candidates, key=lambda each: each.result == result, default=None)
+        device.deliveries = ()
         if delivery is not None:
             self._meter.end_revision(device, install.time, install.catalog_revision)
         device.catalog_revision, device.capabilities = install.catalog_revision, None
