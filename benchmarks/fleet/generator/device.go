@@ -306,7 +306,7 @@ func (d *device) install(r *request, body []byte) {
 		}
 	}
 	d.recordSyncSuccess(r.attempt, result.intervalSeconds, result.retry)
-	f.observeSync(d)
+	f.observeSync(d, d.now-r.startTime)
 	if d.hasUpload {
 		d.request(uploadRequest)
 	}

@@ -103,11 +103,11 @@ func (f *fleet) drawRecentState() *savedState {
 	return f.recentStates[rand.IntN(len(f.recentStates))].Load()
 }
 
-func (f *fleet) observeSync(d *device) {
+func (f *fleet) observeSync(d *device, elapsedSeconds float64) {
 	f.latestVersion.Store(max(f.latestVersion.Load(), d.cursor.modelVersion))
 	if d.now < f.WarmupSeconds {
 		f.latestRevision.Store(d.cursor.catalogRevision)
-		state := &savedState{d.gateways.listed, d.roundTripSeconds}
+		state := &savedState{d.gateways.listed, elapsedSeconds}
 		f.getSavedState(d.token).Store(state)
 		f.recentStates[rand.IntN(len(f.recentStates))].Store(state)
 	}
