@@ -23,11 +23,17 @@ def simulate_utilizations(capacities, fixed_costs, total_rate, seconds, move_sec
 def test_unequal_machines_reach_equal_utilization_without_overshoot(seed, move_seconds):
     rng = np.random.default_rng(seed)
     capacities = rng.uniform(500, 1500, 6)
-    history, _ = simulate_utilizations(
+    history, weights = simulate_utilizations(
         capacities, rng.uniform(0, 0.25, 6), 0.5 * capacities.sum(), 1200, move_seconds
     )
-    assert np.ptp(history[-1]) < 0.05 < np.ptp(history[0]) / 3
+    is_below_max_weight = weights < 1.45
+    assert np.ptp(history[-1][is_below_max_weight]) < 0.05 < np.ptp(history[0]) / 3
     assert history.max() == pytest.approx(history[0].max(), abs=0.01)
+
+
+def test_fast_machine_gets_a_bounded_share():
+    _, weights = simulate_utilizations(np.array([3000] + [1000] * 15), np.zeros(16), 12_000, 300)
+    assert 1.4 / 16 < weights[0] / weights.sum() < 1.7 / 16
 
 
 def test_lightly_loaded_cluster_keeps_the_configured_weights():

@@ -10,7 +10,8 @@ RAMP_SECONDS = 30.0
 _INITIAL_RAMP_FRACTION = 0.1
 _SMOOTHING_SECONDS = 15.0
 _MIN_BALANCED_UTILIZATION = 0.3  # Of the busiest node. Below it, fixed costs hide a node's capacity.
-_MAX_WEIGHT_FACTOR = 4.0  # Between the weight and the configured one, in either direction.
+# Of the configured weight. The maximum bounds the share of devices that the loss of one fast machine delays.
+_MIN_WEIGHT_FACTOR, _MAX_WEIGHT_FACTOR = 0.25, 1.5
 _MIN_ANNOUNCED_CHANGE = 0.03  # Each change makes every gateway worker rebuild its directory.
 _MIN_GATEWAY_NODE_COUNT = 2  # With fewer, store nodes keep their devices.
 # Store nodes take devices back as the gateway nodes' utilization without their help goes through this range.
@@ -57,7 +58,7 @@ class WeightController:
             return self._base_weight
         target = _estimate_capacity(own_load) / total_capacity * sum(load.base_weight for load in loads)
         target = min(
-            max(target, self._base_weight / _MAX_WEIGHT_FACTOR), self._base_weight * _MAX_WEIGHT_FACTOR
+            max(target, self._base_weight * _MIN_WEIGHT_FACTOR), self._base_weight * _MAX_WEIGHT_FACTOR
         )
         # A node that has just joined underestimates its capacity, and must not lose weight for that.
         is_below_mean = own_load.utilization < statistics.fmean(load.utilization for load in loads)
