@@ -205,6 +205,14 @@ def test_device_keeps_its_turn_for_a_pack_while_blocks_are_hidden(catalog, clien
     assert listing_count == client.cache.state.slate_counter - counter > 1
 
 
+def test_busy_gateway_postpones_a_refill_until_the_next_sync(catalog, client):
+    catalog.pack_lister.early_requests_per_second, catalog.pack_lister.is_busy = 0, True
+    catalog.reencode()
+    assert not any(client.sync_catalog(catalog).packs for _ in range(20))
+    catalog.pack_lister.is_busy = False
+    assert client.sync_catalog(catalog).packs
+
+
 def test_release_that_enlarges_the_library_still_spreads_its_packs():
     catalog, client = LocalCatalog(create_items(3000)), CompactClient()
     block_count = client.catch_up(catalog)[-1].block_count

@@ -294,6 +294,8 @@ class LibraryUpdate:
         self, lister: "PackLister", kind: PackKind, is_urgent: bool, max_bytes: int
     ) -> tuple[bytes, Continuation | None, int]:
         """Return the fields, a continuation that describes the packs, and a shorter interval or 0."""
+        if lister.is_busy and kind == PackKind.VECTORS and not (is_urgent or self._sent.pack_block_count):
+            return b"", Continuation(pack_kind=kind), 0
         library, checkpoint_revision = self._library, lister.packs.revision
         keys, free_bytes = self._list_pack_keys(kind, checkpoint_revision), self._request.max_pack_bytes
         packs = lister.get_packs(keys)
@@ -323,6 +325,7 @@ class PackLister:
         self.sync_interval_ms = sync_interval_ms
         self.early_requests_per_second = _EARLY_REQUESTS_PER_SECOND
         self.lists_packs = True
+        self.is_busy = False  # A refill of vectors that is due then waits for the device's next sync.
         self.is_overloaded = False  # It then lists none, and responses have few details.
         self._refill_time = 0.0
 

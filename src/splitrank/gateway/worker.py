@@ -43,6 +43,7 @@ from splitrank.store.stores import Stores
 from splitrank.versions.follower import VersionFollower
 
 _BUSY_UTILIZATION = 0.3
+_MAX_REFILL_UTILIZATION = 0.87
 _RELEASE_POLL_SECONDS = 0.25
 _MAX_NEW_NODES_PER_POLL = 4
 _EXPORT_INTERVAL_SECONDS = 1.0
@@ -224,6 +225,7 @@ class GatewayWorker:
         service, manifest = self._sync_service, self._versions.latest
         self.load_monitor.is_starting = service.release is None
         service.pack_lister.lists_packs = self._downloads.has_spare_capacity()
+        service.pack_lister.is_busy = self.load_monitor.utilization >= _MAX_REFILL_UTILIZATION
         settings = self._settings.get_settings(get_unix_time())
         live_nodes = self._membership.live_nodes
         if self.draining.is_set():
