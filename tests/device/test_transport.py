@@ -238,3 +238,28 @@ async def test_long_install_lets_other_tasks_run_and_is_not_repeated():
             turn_count += bool(sent_requests)
             await asyncio.sleep(0)
     assert turn_count > 20 and len(sent_requests) == 1
+
+
+async def test_first_of_two_responses_is_installed_although_it_takes_longer():
+    phone, retry_event, sent_requests = VirtualPhone(), asyncio.Event(), []
+    create_steps, extra_step_counts = phone.device.client.handle_response_in_steps, iter([1000])
+    phone.device.client.handle_response_in_steps = lambda *arguments: itertools.chain(
+        range(next(extra_step_counts, 0)), create_steps(*arguments)
+    )
+
+    class ScriptedTransport(Transport):
+        async def send(self, request, on_progress):
+            sent_requests.append(request)
+            if len(sent_requests) == 1:  # It is answered just after its early retry.
+                phone.clock.now += 1
+                await retry_event.wait()
+                phone.gateway.publish()
+            else:
+                phone.clock.get_monotonic_time = itertools.count(phone.clock.now).__next__
+                retry_event.set()
+            return Response(*phone.gateway.answer(request.path, request.body), request.gateways[0])
+
+    with contextlib.closing(ClientRunner(phone.device.client, ScriptedTransport())):
+        phone.device.start_session()
+        await wait_until(lambda: phone.observer.installed_versions)
+    assert phone.observer.installed_versions[0] == 1

@@ -49,7 +49,7 @@ class ClientRunner:
         self._timer: asyncio.Handle | None = None
         self._tasks: dict[Request, asyncio.Task[None]] = {}
         self._is_closed = False
-        self._running_install_count = 0
+        self._response_lock = asyncio.Lock()
         self._idle_waiter: asyncio.Future[None] | None = None
         client.on_change = self._handle_change
         self._handle_change()
@@ -94,7 +94,7 @@ class ClientRunner:
             self._timer = self._loop.call_soon(self._poll)
 
     def _poll(self) -> None:
-        if self._running_install_count:  # Its request must neither time out nor be repeated.
+        if self._response_lock.locked():  # Its request must neither time out nor be repeated.
             return
         client = self._client
         while request := client.poll_request():
@@ -133,28 +133,25 @@ class ClientRunner:
         """Let the loop's other tasks run after each slice of a long install."""
         clock = self._client.clock
         start_time = clock.get_monotonic_time()
-        self._running_install_count += 1
-        try:
-            for _ in steps:
-                if clock.get_monotonic_time() - start_time > _SLICE_SECONDS * clock.time_scale:
-                    await asyncio.sleep(0)
-                    if self._is_closed:
-                        raise TransportError("the runner was closed during an install")
-                    start_time = clock.get_monotonic_time()
-        finally:
-            self._running_install_count -= 1
-            self._handle_change()
+        for _ in steps:
+            if clock.get_monotonic_time() - start_time > _SLICE_SECONDS * clock.time_scale:
+                await asyncio.sleep(0)
+                if self._is_closed:
+                    raise TransportError("the runner was closed during an install")
+                start_time = clock.get_monotonic_time()
 
     async def _send(self, request: Request) -> None:
         try:
             if not await self._update_network(request):
                 return
             response = await self._transport.send(request, lambda: self._client.handle_progress(request))
-            del self._tasks[request]
-            arrival_time = self._client.clock.get_monotonic_time()
-            await self._run_steps(self._client.handle_response_in_steps(request, response))
+            async with self._response_lock:  # Responses take effect in the order of their arrival.
+                del self._tasks[request]
+                arrival_time = self._client.clock.get_monotonic_time()
+                await self._run_steps(self._client.handle_response_in_steps(request, response))
             if self._hides_durations:
                 self._hide_install_duration(arrival_time)
+            self._handle_change()
         except Exception as error:  # A request that stayed in flight would block all later ones.
             if not isinstance(error, TransportError):
                 _logger.exception("unexpected error in a request to %s", request.path)
