@@ -352,8 +352,10 @@ async def test_saturated_worker_behind_a_proxy_answers_new_connections(start_ser
 
 
 @pytest.mark.slow
-async def test_burst_of_handshakes_is_served_whole(start_server):
+@pytest.mark.parametrize("has_urgent_datagrams", [False, True])
+async def test_burst_of_handshakes_is_served_whole(start_server, has_urgent_datagrams):
     echo = await start_server(tls_enabled=True, max_burst_seconds=60, request_expiry_seconds=60)
+    echo.load_monitor.has_urgent_datagrams = has_urgent_datagrams
     connections = await asyncio.gather(*(echo.connect() for _ in range(200)))
     assert {(await connection.send_request("/echo")).status for connection in connections} == {200}
 

@@ -27,6 +27,7 @@ _EVENTS_PER_ROUND = 64
 _HANDSHAKES_PER_ROUND = 16
 _BUSY_HANDSHAKES_PER_ROUND = 3  # While established connections or urgent datagrams have a backlog.
 _ACCEPTS_PER_ROUND = 64  # Bounds the time spent on connections that are shed. The kernel drops further SYNs.
+_BUSY_ACCEPTS_PER_ROUND = 4  # While urgent datagrams have a backlog.
 _DEFERRED_STEPS_PER_ROUND = 8
 _READS_PER_SAMPLE = 16
 _SWEEP_INTERVAL_SECONDS = 1.0
@@ -95,9 +96,12 @@ class HttpServer:
         if ready_connections:
             self._serve_connections(ready_connections)
         now = get_monotonic_time()
+        accept_count = (
+            _BUSY_ACCEPTS_PER_ROUND if self._load_monitor.has_urgent_datagrams else _ACCEPTS_PER_ROUND
+        )
         for descriptor, listening in self._listening_sockets.items():
             if is_busy or descriptor in other_descriptors:  # Its event may be behind thousands of others.
-                self._queue.accept_sockets(listening, min(self._free_descriptors(), _ACCEPTS_PER_ROUND), now)
+                self._queue.accept_sockets(listening, min(self._free_descriptors(), accept_count), now)
         if self._queue:
             self._start_connections(now, is_busy=is_busy)
         if deferred_connections:
