@@ -27,7 +27,7 @@ from splitrank.simulation.checker.summary import PartSummary, decode_compressed,
 from splitrank.simulation.checker.verdict import evaluate_run
 
 _PUBLICATION_SECONDS = 10
-_REENCODING_LEAD_SECONDS = 40  # A million items take longer, so the release falls in the measured interval.
+_REENCODING_LEAD_SECONDS = 10  # So it starts with the measured interval.
 _PART_FORMAT = 1
 
 
