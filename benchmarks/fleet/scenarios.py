@@ -126,7 +126,7 @@ def _list_misses(scenario: Scenario, result: LoadResult, verdict: Verdict, secon
     if scenario.name == "capacity":
         conditions["adoption"] = (
             result.get_adoption_seconds() <= _MAX_ADOPTION_SECONDS
-            and min(result.counts["adoption"]) + _MIN_ADOPTION_WINDOW_SECONDS <= seconds.stop
+            and seconds.start <= min(result.counts["adoption"]) <= seconds.stop - _MIN_ADOPTION_WINDOW_SECONDS
         )
         conditions["refill"] = _estimate_refill_minutes(result, seconds) <= _MAX_REFILL_MINUTES
     return [name for name, is_met in conditions.items() if not is_met]
