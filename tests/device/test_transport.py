@@ -229,6 +229,7 @@ async def test_long_install_lets_other_tasks_run_and_is_not_repeated():
     class ScriptedTransport(Transport):
         async def send(self, request, on_progress):
             sent_requests.append(request)
+            phone.device.client.packs.contents = [b""]  # Only packs are installed in slices.
             phone.clock.get_monotonic_time = itertools.count(phone.clock.now).__next__  # 1 s for each step.
             return Response(*phone.answer(request.path, request.body), request.gateways[0])
 
@@ -250,6 +251,7 @@ async def test_first_of_two_responses_is_installed_although_it_takes_longer():
     class ScriptedTransport(Transport):
         async def send(self, request, on_progress):
             sent_requests.append(request)
+            phone.device.client.packs.contents = [b""]  # Only packs are installed in slices.
             if len(sent_requests) == 1:  # It is answered just after its early retry.
                 phone.clock.now += 1
                 await retry_event.wait()

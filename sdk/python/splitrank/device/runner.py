@@ -130,11 +130,12 @@ class ClientRunner:
         return True
 
     async def _run_steps(self, steps: Steps[None]) -> None:
-        """Let the loop's other tasks run after each slice of a long install."""
+        """Let the loop's other tasks run while packs are installed. Slices would delay a sync's removals."""
         clock = self._client.clock
+        slice_seconds = _SLICE_SECONDS * clock.time_scale if self._client.packs.contents else math.inf
         start_time = clock.get_monotonic_time()
         for _ in steps:
-            if clock.get_monotonic_time() - start_time > _SLICE_SECONDS * clock.time_scale:
+            if clock.get_monotonic_time() - start_time > slice_seconds:
                 await asyncio.sleep(0)
                 if self._is_closed:
                     raise TransportError("the runner was closed during an install")
