@@ -220,6 +220,40 @@ because it would compete with training, whose duration must stay hidden.
 The first tile had split 40,000 previews into objects, and called `np.isin` three times. In a profile of 204 ms, previews that stay in their packs
 saved 52, and a binary search 26.
 
+## Six runs after the second round
+
+Commit c920031 ran alternately with 237bdd1 on one machine (runs 1 to 3), and with b2ea6c0 on another (runs 4 to 6), as in the three runs
+above. Both had the new benchmark, except that runs 1 to 3 still used ordinary timers, and ran the prototypes beside the new commit.
+Nothing else ran on the machines, but their hosts were shared. Virtual CPUs waited 15, 7, 0, 0, 0 and 4 s for the old commit, and 13, 0, 18, 0, 0 and 17 s for the new.
+
+| Measurement, in ms | Target | c920031 | New |
+|---|---|---|---|
+| Chromium at 4x: event, median | | 3.8, 3.4, 2.8, 3.7, 4.3, 4.9 | 3.7, 2.1, 4.1, 5.1, 3.5, 4.3 |
+| The same, p99 | 10: missed in three | 9.0, 7.8, 6.8, 9.6, 8.3, 10.5 | 8.4, 5.5, 10.2, 18.0, 8.4, 11.7 |
+| First tile, median | | 221, 200, 171, 182, 202, 203 | 225, 149, 235, 207, 169, 207 |
+| The same, maximum | 200: missed in five | 252, 278, 233, 270, 269, 405 | 247, 171, 389, 704, 267, 241 |
+| Listing the photos, which an app adds to that | | 266, 202, 190, 209, 228, 239 | 23, 16, 24, 30, 21, 25 |
+| Longest pause at the start, runs 4 to 6 | 50: missed | 55, 78, 96 | 111, 56, 55 |
+| The same with ordinary timers, runs 1 to 3 | | 182, 216, 173 | 99, 68, 107 |
+| Longest pause in a fill | 50: missed in two | 112, 106, 79, 123, 130, 98 | 63, 42, 55, 44, 30, 35 |
+| The same, while previews load | 50: met | 73, 57, 52, 59, 42, 124 | 50, 48, 39, 47, 42, 41 |
+| The same, during training | 50: missed in three | 56, 58, 55, 58, 63, 62 | 52, 45, 55, 55, 46, 43 |
+| Hermes: event, median | | 1.36, 1.98, 1.26, 1.55, 1.51, 2.58 | 1.62, 1.31, 2.18, 1.42, 1.27, 2.53 |
+| The same, p99 | 2: missed | 2.7, 3.4, 2.4, 3.2, 3.2, 5.7 | 2.9, 2.5, 3.7, 2.8, 2.6, 4.6 |
+| Longest pause in a fill | | 46, 56, 54, 49, 40, 42 | 15, 14, 16, 13, 14, 10 |
+| The same, during training in the foreground | | 200 to 201 | 40 to 42 |
+| Python: event, median | | 1.90, 2.06, 1.48, 2.14, 2.12, 2.49 | 2.02, 1.56, 2.41, 2.02, 1.95, 2.66 |
+| The same, p99 | 1.5: missed | 4.5, 3.8, 3.0, 4.7, 3.4, 6.2 | 3.4, 2.9, 5.6, 5.7, 3.1, 7.2 |
+| The same, during a fill | | 55, 65, 44, 47, 71, 48 | 9, 7, 12, 8, 7, 9 |
+| First tile, median | | 125, 112, 93, 92, 95, 109 | 78, 56, 58, 66, 59, 61 |
+
+Fills, photos, training and Python's first tile improved by more than the noise. Events and Chromium's first tile did not. To check for a
+regression, the old and the new event path also alternated by page load at 4x on the loaded host, in three runs. The medians were 5.65,
+5.88 and 5.28 against 5.39, 5.20 and 4.64, and the p99 was 10.3, 10.5 and 10.0 against 11.9, 9.9 and 9.4.
+
+Of Chromium's first tile, reading IndexedDB is 36%, verifying and indexing the library 27%, the history 10%, the photos' hashes 9% and the
+first ranking 11%. The last two are its longest task in the benchmark, and `PhotoCache.open` separates them.
+
 ## Bundle
 
 | Change | KB gzipped |
