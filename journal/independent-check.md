@@ -450,6 +450,7 @@ CPU time instead of 100, and a 5-node history with 1,400 library states takes 14
 | 29 | **The time of a TypeScript device's next sync shows whether its shopper was active**: 1,110 to 1,209 ms when idle, and 1,055 to 1,072 when active | The interval began after eight times the measured duration of the install, which is shorter after ranking | It begins at the response's arrival, and an install holds requests until a fixed limit | The hostile server |
 | 30 | With a `time_scale`, a device that once reaches its quota sends no upload for the rest of a run | That refusal's `retry_after_ms` was in scaled time, and the schedulers read it as wall time | The server divides it | Separate machines, seed 510, and 5 nodes, seed 515 |
 | 31 | A slate has 260 usable items instead of 300 | After a new tag, it got the vectors of two blocks, although half of their slots still awaited their items | Up to four blocks get vectors, until 300 items have one. [packs.md](../docs/contributor/packs.md) states the exception that remains, and the check allows it | 5 nodes, seed 515 |
+| 32 | The store waits for the operator although only one disk of three was ever bad | A supervisor rebuilds an intact disk after etcd exits twice within seconds, even by SIGKILL. The leader returned with an old disk during that rebuild | **Open** | 3 nodes, seed 528 |
 
 Other failures before the campaign were the harness's own. It crashed on a late datagram for an earlier socket (seed 504), shipped an outdated TypeScript bundle (507), and
 sent no datagram to other machines (510). It applied the wrong release's cohort rule to comparisons (503, 512, 513, 522), and lacked the rules for a `shape` version and for 0.2.0's frozen networks (503). It killed both followers
@@ -466,6 +467,7 @@ also passed without being sent, after the schema's fields were reordered; an att
 | A version may hold four more uploads of a device for each erasure between them | Slightly less. A reinstated device had five in one version (seed 531), because an erased upload names no device. aggregation.md now says so |
 | The simulation's checker replays the first matching response of a round instead of the last | Yes. In an overloaded run, three installs followed two different responses. That probably explains one D6 violation in an earlier such run, whose history was not kept |
 | d47e41b: the simulated operator saves the topology after a removal | Yes: deployment.md has that step |
+| An erasure that an empty store confirmed is verified once the restore has ended | Less, during that restore. Seed 530 searched the store 2 s before its first version, and found the backup's identifiers |
 | 97705cb: bounded retries after a permanent loss | Stricter |
 | c1fdd64: the aggregator's interleavings in virtual time | Yes: the same assertions, and at least as many requests |
 | b464744: a silent member, and a full store | Yes. The second now bounds the settled size, and neither version bounded the peak |

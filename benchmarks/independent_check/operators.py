@@ -327,6 +327,8 @@ class Operators:
         }
         result = await operator.erase_devices(names)
         await asyncio.sleep(self._random.uniform(0, 4))
+        while not (result.upload_count or await operator.get_latest_version()):
+            await asyncio.sleep(0.5)  # An empty store has confirmed it, so the restore performs it.
         content = b"".join(
             [
                 value
