@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import signal
 
 import pytest
 from msgspec.structs import replace
@@ -87,6 +88,17 @@ async def test_leaving_node_is_not_evicted_while_the_quorum_needs_it(faults, ope
         monkeypatch.setattr(ReportClient, "fetch_reports", lose_report)
         await asyncio.sleep(15)
         assert not await is_training_enabled(operator)
+
+
+async def test_member_whose_etcd_is_killed_repeatedly_keeps_its_disk(faults, operator):
+    process = EtcdProcess(faults.machines[1].node.config, 0)
+    expected_members = process.load_members()
+    for _ in range(3):
+        (etcd,) = (each for each in list_node_processes(faults.machines[1].node) if "etcd" in each.name)
+        etcd.send_signal(signal.SIGKILL)
+        await asyncio.sleep(3)
+    await faults.procedures.wait_for_store()
+    assert process.load_members() == expected_members
 
 
 async def test_store_that_waits_for_a_lost_machine_is_recovered_by_the_override(faults, operator):

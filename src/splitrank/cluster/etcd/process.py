@@ -273,9 +273,9 @@ class EtcdProcess:
         assert self._process.stdout
         self._output_task = asyncio.create_task(_forward_output(self._process.stdout))
 
-    async def wait_for_exit(self) -> None:
-        if self._process is not None:
-            await self._process.wait()
+    async def wait_for_exit(self) -> int:
+        """Return the exit code."""
+        return 0 if self._process is None else await self._process.wait()
 
     async def kill_when_stalled(self, get_progress: Callable[[], object]) -> None:
         assert self._process

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import signal
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
@@ -245,9 +246,9 @@ class MemberSupervisor:
         must be in the same directory and hold all that etcd reported, and this process was not paused.
         """
         with self._process.hold_directory() as is_same_directory:
-            await self._process.wait_for_exit()
+            exit_code = await self._process.wait_for_exit()
             is_observed = get_monotonic_time() - self._status_time < _MAX_UNOBSERVED_SECONDS
-            self._exit_count += 1
+            self._exit_count += exit_code != -signal.SIGKILL  # A kill is no evidence of a damaged disk.
             self._has_leader = self._is_leader = False
             self._set_state("etcd exited", logging.ERROR)
             return (
@@ -262,7 +263,6 @@ class MemberSupervisor:
 
     async def _kill_when_hung(self) -> float:
         await self._process.kill_when_stalled(lambda: self._progress_count)
-        self._exit_count -= 1  # This exit is no evidence of a damaged disk.
         self._set_state("etcd was killed, because it did not answer", logging.ERROR)
         return _MONITOR_INTERVAL_SECONDS
 
