@@ -38,7 +38,7 @@ half of that, and would find none of the recovery defects. Shortening the faults
 | Garbage collection runs finalizers | It is off during a run |
 | String hashes, the vector code of NumPy, OpenBLAS and glibc, and the user's name | Seeds run in child interpreters that pin them |
 
-The second to fourth were found by comparing two runs' callbacks. Traces were compared on one machine only, with other core sets,
+The second to fourth were found by comparing two runs' callbacks. Traces were compared between two machines, and with other core sets,
 hash seeds, time zones, users and preceding seeds.
 
 ## Reverted fixes
@@ -91,13 +91,17 @@ competing restores, none of which a seed of one minute reaches.
 
 ## The simulator's lag
 
-`workloads/simulator-lag.toml` has 1M items and one simulator process. The host's load was 2 to 4 times its core count, so these are upper bounds.
+`workloads/simulator-lag.toml` has 1M items and one simulator process. The aim is a lag p99 under 10 ms with 300 full or 5,000 light clients.
 
-| Clients | Lag p99 | Share of a core |
-|---|--:|--:|
-| 5,000 light | 8.1 ms | 0.36 |
-| 300 full | 137 ms | 0.53 |
+| Design | Machine | Clients | Lag p99 |
+|---|---|---|--:|
+| Each install runs to its end | Loaded | 300 full | 137 to 1,030 ms |
+| A library fill yields to the loop every 2 ms | Loaded, 150,000 items | 300 full | 34 ms |
+| The same | Idle 8-core VM, one run each | 300 full | **12.7 ms** |
+| The same | The same | 150 full | 7.3 ms |
+| The same | The same | 5,000 light | 1.6 ms |
 
-Full clients miss the aim of 10 ms. Replaying their callbacks' CPU times through one queue, which excludes waiting for a core, gives 77 ms.
-Viewports take about 3 ms each and 30% of the time. Another 6% is in steps of over 10 ms, mostly the SDK's installs and training, which a phone runs on
-a background thread. A p99 of 10 ms needs those steps to be preemptible, or fewer full clients in a process. Neither was built.
+In the first design one fill took 609 ms, and so decided the p99 by itself. The rest is queueing. The 300 clients show 117 viewports a second. On the
+loaded machine each took 3.4 ms, about two thirds of it in the SDK's ranking, which is 43% of a core. An M/D/1 queue with those values alone has a
+p99 wait of about 9 ms. Installs, training and app starts add 7% in steps of 6 to 20 ms. So the aim needs a faster ranking, or about 200 full
+clients in a process. These runs sliced every install; now only those with packs are sliced.
