@@ -33,6 +33,9 @@ With 3, a first session has 97.2% (Python) and 98.7% (TypeScript), and a week 99
 category, those are 95.4%, 98.1%, **96.7%** and 98.9%. The bold figure, of 180 tiles, misses the target of 98%: that library has 38,670 items,
 and a week brings 23,000 previews.
 
+A later [order of the library](realistic-hit-rate.md#the-library) moves small brands and categories forward, and so their previews too. Three runs on the final code
+had a picture on every tile after a week, rare categories included, and on 97.2% to 99.7% in a first session.
+
 A device with only photos keeps 0.25, because a large bonus would show the same hundred items whatever the shopper does.
 
 ## Limits

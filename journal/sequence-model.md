@@ -162,4 +162,13 @@ Each part had to gain half a point on validation sessions to stay. These figures
 | Linear; with the network, at 50 million uploads | 0.2028; 0.2049 | 0.0619; 0.0620 | 0.5925; 0.5933 |
 | Shared; personal weights, with each user's history | 0.2202; 0.2209 | 0.0607; 0.0607 | |
 
-Both are now in `benchmarks/alternatives/`.
+Both are now in `benchmarks/alternatives/`, whose scripts repeated the decision through the SDK's feed after the changes to ranking in 0.3.0. The sample has the same size.
+
+| Hit rate | REES46 | Online Retail |
+|---|--:|--:|
+| Linear at 50 million uploads; with a network fitted without privacy noise | 0.2036; 0.2053 | 0.2759; 0.2793 |
+| Linear at the log's own size; with such a network | 0.2027; 0.2051 | 0.2729; 0.2782 |
+| Shared; personal weights, with each user's history | 0.2261; 0.2265 | 0.2728; 0.2728 |
+
+The second row was run first, and gains 0.53 points on Online Retail. It credits the network with the absence of noise, which a shop of that size
+does not have, so the first row was added. Online Retail has no user identifiers, and so says nothing of personal weights.
