@@ -119,6 +119,14 @@ def test_comparisons_overrule_only_orders_and_few_views(source, sequence_count, 
     assert np.array_equal(gate.weights, (FIRST_WEIGHTS + candidate) / 2) == is_overruled
 
 
+@pytest.mark.parametrize("has_trial", [False, True])
+def test_orders_decide_only_without_a_trial(has_trial):
+    gate = open_gate(1, FIRST_WEIGHTS)._replace(candidate=2 * FIRST_WEIGHTS if has_trial else None)
+    weights, validator = FIRST_WEIGHTS + NEXT_ITEM_DELTA, create_validator("orders", 5000)
+    gate = advance_gate(gate, 2, weights, (), validator, ends_round=False)
+    assert gate.validation.accepted_by == ("" if has_trial else "orders")
+
+
 async def fold_uploads(harness, base_version, delta, **options):
     await harness.submit_all(create_directed_uploads(base_version, delta, 300, **options))
     return await harness.publish()

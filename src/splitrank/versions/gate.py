@@ -88,6 +88,8 @@ def advance_gate(
             candidate = _create_candidate(weights, training_weights)
             validation = replace(validation, trial_version=version)
 
+    if validator and validator.source == "orders" and parent.candidate is not None:
+        validator = None  # Attackers can raise the value of orders while the hit rate on taps falls.
     if validator and (validator.is_decisive or validation.accepted_by != "comparisons"):
         # Every change raises the value on one fixed set, so tolerated losses cannot add up. Small steps
         # could still follow the set's noise, so each must exceed it, and be harmless against version 1.
