@@ -127,7 +127,7 @@ class _Narrator:
                     sign * (after - before) > 0,
                 )
 
-    def print_learning(self, report: Report) -> None:
+    def print_learning(self, report: Report, *, has_prices: bool) -> None:
         lifts, upload_counts = report.details["session_lifts"], report.details["upload_counts"]
         table = Table(box=None, padding=(0, 0, 0, 2))
         for header in ("Version", "Uploads folded", "Tap rate of held-out shoppers"):
@@ -143,9 +143,12 @@ class _Narrator:
         self._console.print()
         metrics = report.metrics
         gain = metrics["model_lift"] - 1
-        self._check_quality(
-            f"the shared model {'improved' if gain > 0 else 'changed'} by {gain:.1%}", gain > 0
-        )
+        if gain == 0 and not has_prices:
+            self._print_note("without prices there is little to learn, and no new weights passed validation")
+        else:
+            self._check_quality(
+                f"the shared model {'improved' if gain > 0 else 'changed'} by {gain:.1%}", gain > 0
+            )
         self._console.print(
             f"        at epsilon {metrics.get('upload_epsilon', 0):.1f} per upload, the default budget"
         )
@@ -182,6 +185,7 @@ async def run_demo(
     items = create_catalog(workload).create_items() if shop_items is None else list(shop_items)
     groups = choose_groups(items)
     expects_gain = len(items) >= _MIN_GAIN_ITEM_COUNT and len({item.category for item in items}) > 1
+    has_prices = any(item.price for item in items)
     narrator = _Narrator(console, *groups, expects_gain=expects_gain)
     store = "1 node on SQLite" if node_count == 1 else f"{node_count} nodes on etcd"
     console.print(f"SplitRank demo: {len(items):,} products, {store}, in a temporary directory", style="bold")
@@ -207,14 +211,19 @@ async def run_demo(
         console.print(
             f"  {workload.population.scrolling_count} phones scroll for {workload.run.duration_s:g} s, "
             f"at {workload.run.time_scale:g}x speed. "
-            "2% of responses are lost, and 2% of uploads sent again.\n"
-            "  These simulated shoppers strongly prefer low prices, which version 1 does not know:\n"
-            f"  a price 10% lower multiplies the odds of a tap by {0.9**-_PRICE_AVERSION:.1f}.\n"
+            "2% of responses are lost, and 2% of uploads sent again."
+        )
+        if has_prices:
+            console.print(
+                "  These simulated shoppers strongly prefer low prices, which version 1 does not know:\n"
+                f"  a price 10% lower multiplies the odds of a tap by {0.9**-_PRICE_AVERSION:.1f}."
+            )
+        console.print(
             "  Phones rank with new weights once those win on held-out views from the shop's web site.\n"
         )
         with show_progress() as report_progress:
             report = await simulation.run(report_progress)
-    narrator.print_learning(report)
+    narrator.print_learning(report, has_prices=has_prices)
     narrator.print_heading("4. The checker's verdict, from what the phones sent and received")
     narrator.print_verdict(report)
     if narrator.failures:
