@@ -107,7 +107,7 @@ async def test_device_on_a_slow_link_gets_prices_first_and_then_catches_up(tmp_p
 
     async def copy_bytes(reader, writer):
         with contextlib.suppress(OSError), contextlib.closing(writer):
-            while chunk := await reader.read(4096):
+            while (chunk := await reader.read(4096)) and not writer.is_closing():
                 writer.write(chunk)
                 link["byte_count"] += len(chunk)
                 await asyncio.sleep(len(chunk) / link["bytes_per_second"])
