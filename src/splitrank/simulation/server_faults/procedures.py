@@ -29,7 +29,7 @@ ResultT = TypeVar("ResultT")
 
 _TIMEOUT_SECONDS = 300.0
 _RECOVERY_TIMEOUT_SECONDS = 120.0
-_MAX_RECOVERY_ATTEMPT_COUNT = 3
+_MAX_REPETITION_COUNT = 2
 _POLL_INTERVAL_SECONDS = 1.0
 _MIN_WAITING_SECONDS = 25.0  # The store continues without an absent member after 20 s, if it can.
 _VERSION_FLOOR_STEP = 2_000_000
@@ -108,21 +108,18 @@ class Procedures:
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
     async def _run_command(self, command: Callable[[], Awaitable[ResultT]]) -> ResultT:
-        return await retry_while_unavailable(lambda: self._machines[0].run_command(command))
+        """A command asks to be repeated if it was suspended, or if a fault hit the nodes that it needs."""
+        run_attempt = functools.partial(self._machines[0].run_command, command)
+        for _ in range(_MAX_REPETITION_COUNT):
+            try:
+                return await retry_while_unavailable(run_attempt)
+            except SplitRankError as error:
+                if not re.search("repeat the (command|restore)|start the remaining nodes", str(error)):
+                    raise
+        return await retry_while_unavailable(run_attempt)
 
     async def recover_store(self) -> None:
-        """The command asks to be repeated if it, or every remaining node, was suspended."""
-        for remaining_count in reversed(range(_MAX_RECOVERY_ATTEMPT_COUNT)):
-            try:
-                await self._run_command(
-                    lambda: recover_groups(self._cluster.config, _RECOVERY_TIMEOUT_SECONDS)
-                )
-                return
-            except SplitRankError as error:
-                if not remaining_count or not re.search(
-                    "repeat the command|start the remaining nodes", str(error)
-                ):
-                    raise
+        await self._run_command(lambda: recover_groups(self._cluster.config, _RECOVERY_TIMEOUT_SECONDS))
 
     async def recover_when_asked(self, records: list[FaultRecord]) -> NoReturn:
         """Run `store recover` if the store keeps asking for it although every remaining machine works."""
