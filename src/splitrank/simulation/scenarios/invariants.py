@@ -94,9 +94,10 @@ class Invariants:
         ledger = self._ledger
         for manifest, time in list(self._publication_times.items()):
             is_kept = manifest in manifests and manifest.kind != VersionKind.RESTORE
+            times = time, min(time, manifest.published_at)  # A later fault can delay the first read.
             ledger.expect(
                 "only the operator accepts data loss",
-                is_kept or ledger.may_be_lost("version", time),
+                is_kept or any(ledger.may_be_lost("version", each) for each in times),
                 f"version {manifest.model.version} was lost, or has started an epoch",
             )
         for version in (manifest.model.version for manifest in manifests):
