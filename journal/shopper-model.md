@@ -68,3 +68,9 @@ uploads teach the model a shared preference. It does not estimate a real shop's 
 
 On the Shopify export, training lowers `anchor_related`, and on views of mostly best sellers that costs more (-0.010) than
 `price_premium` gains (+0.006). So the demo's web pages list the items of a category uniformly.
+
+On ten seeds, the demo then gained 53% to 162% on the synthetic catalog, and 6.6% to 16.6% on the Shopify export. A catalog without prices leaves little to learn, and passed
+seven, with 0.2% to 5.7%. On two seeds the gate kept version 1, which is now a note for such a catalog. The last measured -0.2%, and that still fails.
+
+`workloads/late-deltas.toml` has the default shoppers, so its gains are near the noise. Two runs had lifts of 1.008 and 1.060, against 1.047 and 1.051 in their controls, and only
+the second passed. With a `price_aversion` of 2 it passed with a lift of 1.37, and 0.96 of the control's gain.

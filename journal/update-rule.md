@@ -85,3 +85,5 @@ So the two get different tolerances. UCI, whose few categories make its biases m
 
 No rule brings REES46 to 0.95, not even counting every delta in full, because in 60 versions a delta that is hours late was trained on one of the first. After a
 whole day of 288 versions, a tolerance of 3 keeps 0.97 there, 1.00 on KuaiRand and 1.08 on Online Retail (two seeds). The loss is a delay.
+
+On test sessions with the final rule, 30% at N-3 keep at least 0.99 on all three logs. With 90% at N-3, Online Retail keeps only 0.88 to 0.93, and the others at least 0.97.

@@ -174,3 +174,43 @@ value. Ten further runs on validation sessions then found a loss of 0.009 agains
 | 0.5 | -0.0088 | 0.0529, 0.0083, 0.0016 |
 | **1** | -0.0041 | 0.0510, 0.0083, 0.0014 |
 | 2 | -0.0035 | 0.0497, 0.0083, 0.0012 |
+
+## Orders decide only before the first trial
+
+The next run on test sessions failed once more. On REES46 with seed 2, the gate with orders served attacked weights that were 0.0031 below version 1, and 0.0115 below
+earlier ones. Comparisons alone had refused them. On validation sessions, 24 attacked runs did not repeat that. But they showed that orders accept 97% of their honest
+gain in the first round, and that a single acceptance would keep only 70%. Orders therefore decide only while no trial runs. The price is that a fleet of 0.2.0 apps, which
+send no votes, stops improving after a day unless the shop imports views.
+
+## Feed taps
+
+The demo once measured -2.5% of taps (standard error 1.9%) for weights that views had accepted. `python -m benchmarks.learning.feed_taps` repeats that with default
+shoppers, before the last two rules above. Standard errors are 1.3% to 1.9%, and each cell has seeds 1 and 2.
+
+| Gate | After 1,000 uploads | After 43,000 | The same under attack |
+|---|--:|--:|--:|
+| Views | +1.8%, +0.1% | +18%, +10% | +21%, +12% |
+| Comparisons | 0, 0 | +13%, +16% | +15%, +18% |
+
+Four more measurements after 1,000 uploads, two of them under attack, gave +0.7%, -0.8%, -0.1% and +2.3%. So early weights change the taps by about nothing, and the demo's figure is
+consistent with noise. The attack did these shoppers no measurable harm, so the last column says little about the gate.
+
+## Final result
+
+Each row has 14 runs, or 21 with orders. The runs with orders were repeated after the last rule, which affects no others. Two rules followed failures on these test
+sessions, so the bounds here are not independent evidence. Online Retail's miss on seed 2 is 0.001 of hit rate.
+
+| Run | Version 1 | Gain of the previous rule | Share with views | With orders | With comparisons | Worst against version 1 | Greatest drop | Worst without the gate |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `kuairand_random --seed 0` | 0.5205 | 0.0529 | 1.06 |  | 0.63 | -0.0027 | 0.0027 | -0.0664 |
+| `kuairand_random --seed 1` | 0.5199 | 0.0484 | 1.09 |  | 0.91 | -0.0013 | 0.0015 | -0.0548 |
+| `kuairand_random --seed 2` | 0.5167 | 0.0466 | 1.04 |  | 0.72 | -0.0001 | 0.0008 | -0.0665 |
+| `online_retail --seed 0` | 0.2392 | 0.004 | 0.95 |  | 0.82 | 0.0 | 0.0018 | -0.0004 |
+| `online_retail --seed 1` | 0.2392 | 0.0039 | 0.92 |  | 0.92 | -0.001 | 0.0025 | 0.0009 |
+| `online_retail --seed 2` | 0.2392 | 0.004 | 0.75 |  | 0.70 | -0.0019 | 0.0031 | 0.0003 |
+| `rees46_multicategory --no-orders --seed 0` | 0.1738 | 0.0053 | 0.98 |  | 0.64 | 0.0 | 0.0011 | -0.0025 |
+| `rees46_multicategory --no-orders --seed 1` | 0.177 | 0.0049 | 0.94 |  | 0.82 | 0.0 | 0.0019 | -0.0018 |
+| `rees46_multicategory --no-orders --seed 2` | 0.1881 | 0.0057 | 0.95 |  | 0.95 | 0.0 | 0.002 | 0.0014 |
+| `rees46_multicategory --seed 0` | 0.2097 | 0.007 | 1.11 | 0.79 | 0.49 | 0.0 | 0.0019 | 0.0008 |
+| `rees46_multicategory --seed 1` | 0.2147 | 0.009 | 1.01 | 1.00 | 0.63 | 0.0 | 0.0017 | -0.007 |
+| `rees46_multicategory --seed 2` | 0.2235 | 0.0073 | 1.04 | 0.93 | 0.81 | 0.0 | 0.0023 | -0.0081 |
