@@ -23,8 +23,8 @@ from benchmarks.fleet.scenarios import TRANSPORTS, Scenario
 from benchmarks.serving.cluster import describe_machine
 from splitrank.runtime.resources import get_available_cores
 
-_INITIAL_COUNTS = {"reference": 45_000, "datagram": 54_000, "fallback": 22_000, "websocket": 22_000}
-_INITIAL_HTTPS_COUNT = 24_000
+_INITIAL_COUNTS = {"reference": 41_000, "datagram": 48_000, "fallback": 19_000, "websocket": 19_000}
+_INITIAL_HTTPS_COUNT = 15_000
 _STEP_FACTOR = 1.2
 _RESOLUTION_FACTOR = 1.14
 _PASS_COUNT = 3

@@ -13,6 +13,7 @@ import argparse
 import asyncio
 import contextlib
 import json
+import math
 import os
 import statistics
 import subprocess
@@ -25,7 +26,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from benchmarks.capacity_search import find_confirmed_count, search_capacities
+from benchmarks.capacity_search import find_bounds, find_confirmed_count, search_capacities
 from benchmarks.fleet.population import record_population
 from benchmarks.peers.nginx import configure_static_nginx
 from benchmarks.serving.cluster import PEER_PYTHON, REPOSITORY, create_items, describe_machine, run_cluster
@@ -132,15 +133,19 @@ async def measure_capacities(directory: Path, arguments: argparse.Namespace) -> 
     deadline = time.monotonic() + _STAGE_SECONDS
     searches = await search_capacities(directory, arguments.items, arguments.release, _TRANSPORTS, deadline)
     counts = {search.name: find_confirmed_count(search.trials) for search in searches}
+    # Without a confirmed load of 0.2.0, its lowest failed load makes each ratio a lower bound.
+    release_count = counts.get("release") or (
+        find_bounds(searches[-1].trials)[1] if arguments.release else math.inf
+    )
     names = {
         "devices_per_core_vs_release": "reference",
         "devices_per_core_without_udp_vs_release": "fallback",
     }
     return {
         "ratios": {
-            name: round(counts[key] / counts["release"], 3)
+            name: round(counts[key] / release_count, 3)
             for name, key in names.items()
-            if counts.get("release")
+            if release_count < math.inf
         },
         "devices_per_core": counts,
         "trials": {search.name: search.list_results() for search in searches},

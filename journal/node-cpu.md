@@ -7,7 +7,7 @@ The target was five times the well-served devices per core of release 0.2.0. On 
 
 Unless stated otherwise, the figures are single runs on four cores of a 32-core AMD EPYC VM whose other cores were busy. Equal code varied there by a
 factor of 1.7. Small changes were therefore compared by a **replay**: several variants of a worker answered the same datagrams at the same time
-on one core. Equal variants then agreed within 2%.
+on one core. Differences under 3% are noise.
 
 ## The measurement's own faults
 
@@ -16,7 +16,7 @@ on one core. Equal variants then agreed within 2%.
 | The local harness prepared every fleet as for 0.2.0 | No compact syncs and no packs, and a third of the sessions had no ticket. HTTPS was 54% of the profile. **The collapse, and every earlier one-host figure of 0.3.0, came from that workload** |
 | Each generator process had one source address | Gateways of both releases batch connections only from 16 addresses on, so they never did |
 | The release was timed by the command's exit | At a low priority that came 20 s after the publication, so the window missed the release itself |
-| Devices kept the round trips of the warm-up, and those without a stored list all took the same gateway | The warm-up opens every connection within a minute. Its round trips later delayed the retry after a node's loss by up to 400 ms |
+| Devices kept the round trips of the warm-up, and those without a stored list all took the same gateway | The warm-up opens every connection within a minute. Its round trips later delayed the retry after a node's loss. Without UDP, at 24,000 devices a core, the p99 was 250 ms instead of 110. Two first corrections failed, because they copied smoothed estimates that still held the cold start |
 
 One fault remains, and makes the fleet harder than its definition. The preparation applies a day of changes in seconds, so the planner replaces that
 day's items only afterwards. Every returning device then downloads 8 KB of details, where about 2 KB would be due.
@@ -72,6 +72,7 @@ one sync in six first waits 40 ms and 1.5 round trips for the lost node, and a n
 | Dependencies of groups in flat arrays | Nothing in the replay. It removes the 300,000 lists that a release freed at once |
 | Validating a new address first, while nearly all opening responses are long | Not separated. It saves building 6% of the answers twice |
 | Rounds of 3 ms instead of 5 | p99 from 110 to 89 ms at 50,000 devices a core |
+| Collecting uploads for up to 50 ms, because short rounds would each run their code | Not separated |
 | Direct indexes into dense tables; one future for an upload instead of two | Not separated |
 
 | Not kept | Result in the replay |
@@ -83,3 +84,49 @@ one sync in six first waits 40 ms and 1.5 round trips for the lost node, and a n
 | Encrypting and sending eight responses at a time, keeping plaintext for repairs, and three fewer copies of the rows | Nothing |
 
 Sharing whole library updates between devices with equal cursors was not built. Their parts are already shared, and the profile bounds the gain at 7%.
+
+## Results: every target is missed
+
+The stages of `make bench` ran one after another on commit 4f0eb50, on an otherwise idle 32-core AMD EPYC (Zen 3) VM with an open-file limit of 20,000.
+They took 4.2, 7.1, 13.2 and 12.3 minutes. The three searches ran at the same time on separate cores, over loopback with its MTU of 65,536.
+Each cell has the trials in order, with the p99 in ms. Bold passed, and no trial had a violation.
+
+| Fleet | Trials | Passed three of three | A survivor's worker at that load |
+|---|---|--:|--:|
+| Reference | 45,000 (84), **37,500** (65), **41,100** (66, 66, 66) | **41,100** | 68% to 70% of its core |
+| No UDP | 22,000 (140), **18,300** (97), **20,100** (98, 95, 98) | **20,100** | 58% to 62%, in two processes |
+| Release 0.2.0 | 24,000 (130), 20,000 (120), **16,700** (99), 18,300 (110), 16,700 (110), **13,900** (82) | None in six trials | 39% at 16,700 |
+
+The ratios in `benchmarks/results/latest.json`, 2.46 and 1.20, divide by 16,700, which is 0.2.0's lowest failed load. That rule was added after the run,
+and applied to its trials. Three things limit what they mean:
+
+- **Most of the gain is latency, not CPU time.** Release 0.2.0 fails with a third of its cores idle, because its retry after the loss waits three round trips and then
+  needs a handshake. Its workers used 51% at 24,000 devices a core, which extrapolates to about 35,000 at this release's 68%.
+- Release 0.2.0 published 42,900, with another generator, another machine and a catalog without related items. This release's figure is below that number.
+- The first round was disturbed: its re-encodings took twice as long, and in that stage the virtual cores waited 1,856 s for their host. At 45,000, the only miss was a refill of 24
+  minutes, but one failure disqualifies a load. On the other VM, earlier commits passed single trials at 45,000 and 50,000.
+
+| For each server CPU second, three alternating rounds | SplitRank | Peer | Ratio of medians | 0.2.0 published | Target |
+|---|---|---|--:|--:|--:|
+| Slates over plaintext HTTP, against FastAPI with Faiss | 14,908, 11,917, 12,561 | 1,950, 1,440, 1,751 | 7.2 | 8.7 | 10 |
+| Slates in encrypted datagrams | 10,636, 7,272, 7,684 | The same | 4.4 | | |
+| Uploads in encrypted datagrams, against Flower | 5,699, 5,457, 5,683 | 1,077, 1,004, 1,053 | 5.4 | 5.8 | 8 |
+
+On the busy VM, an earlier commit had 10.2, 5.9 and 5.3, so the first ratio depends on the machine. The ratio to nginx is 0.31, against 0.32 for 0.2.0, which
+suggests no large regression. The two releases' rates were not measured side by side. The uploads of 0.2.0 were not encrypted, and opening and
+encrypting datagrams is about 30% of a worker's time for an upload.
+
+## The three transports
+
+`python -m benchmarks.fleet local steady --devices 100000 --seconds 30 --transport NAME` ran three times on the idle VM, with all four rows at once, on commit b7d692d.
+
+| Every device uses | Cores of the four nodes' workers | Of all processes | Sync p50; p99 in ms | Handshakes a second |
+|---|---|---|---|--:|
+| Datagrams | 1.03, 0.90, 0.88 | 1.73, 1.51, 1.48 | 6; 13 to 16 | 8 |
+| A WebSocket | 1.94, 1.79, 1.77 | 2.51, 2.42, 2.31 | 17 to 18; 34 to 44 | 1,225 |
+| HTTPS, half of them reconnecting | 1.72, 1.54, 1.49 | 2.29, 2.11, 2.00 | 10 to 12; 21 to 31 | 1,810 |
+| The same on 0.2.0 | 1.60, 1.44, 1.45 | 2.13, 1.93, 1.93 | 13 to 15; 30 to 39 | 1,820 |
+
+The generator then still caused needless reconnections. After its correction, one run on the busy VM gave 0.84, 1.77 and 1.60 cores, with 7, 543 and 1,481 handshakes a second.
+**So the WebSocket does not win here**, unlike in [the earlier comparison](datagrams.md#the-three-transports). Under this open-file limit, its connections need two workers on
+each core where the others need one. That may be the cause, but a higher limit was not available to test it.
