@@ -365,7 +365,8 @@ def test_step_that_a_region_shares_equals_its_own_reading_of_the_catalog():
     assert 100 < shared_count < 590
 
 
-def test_lagging_details_leave_a_full_slate_and_the_vector_of_a_returned_item(catalog):
+@pytest.mark.parametrize("later_change", [{}, {"title": "Another title"}])
+def test_lagging_details_leave_a_full_slate_and_the_vector_of_a_returned_item(catalog, later_change):
     client = CompactClient(max_block_count=4)
     client.catch_up(catalog)
     catalog.apply_changes([ItemPatch("item-1", {"regions": ("JP",)})], plans_libraries=False)
@@ -373,6 +374,7 @@ def test_lagging_details_leave_a_full_slate_and_the_vector_of_a_returned_item(ca
     client.catch_up(catalog)
     change_items(catalog, 7000, draw_image)
     catalog.apply_changes([ItemPatch("item-1", {"regions": ()})], plans_libraries=False)
+    catalog.apply_changes([ItemPatch("item-1", later_change)], plans_libraries=False)
     removed_ids = [f"item-{index}" for index in range(2, 1000, 4)]
     catalog.apply_changes(
         [create_item(8000 + index, sales_rank=index + 1) for index in range(250)], removed_ids

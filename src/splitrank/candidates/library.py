@@ -275,10 +275,9 @@ class RegionLibrary:
             return []
         if self._returns is None:
             rows = self.last_step.slot_revisions
-            revisions = rows[Change.WHOLE_ITEM]
-            slots = np.flatnonzero(
-                (revisions > rows[Change.ASSIGNMENT]) & (revisions <= rows[Change.AVAILABILITY])
-            )
+            # A return changes both of these, and a later change may advance either.
+            revisions = np.minimum(rows[Change.WHOLE_ITEM], rows[Change.AVAILABILITY])
+            slots = np.flatnonzero(revisions > rows[Change.ASSIGNMENT])
             slots = slots[self.is_available[slots]]
             self._returns = sorted(zip(revisions[slots].tolist(), slots.tolist(), strict=True))[
                 -_MAX_RETURN_COUNT:
