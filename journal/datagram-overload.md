@@ -1,7 +1,7 @@
 # Overload and outages with datagrams
 
 These are runs of `python -m benchmarks.fleet` with 1M items on AMD EPYC cloud VMs, whose speed varies by a quarter from one run to the next.
-Each figure is one run. The checker found no violation in any of them. [gateway-start.md](gateway-start.md) has the power losses.
+Each figure is one run, on successive commits. The checker found no violation in any of them. [gateway-start.md](gateway-start.md) has the power losses.
 
 ## The collapse on one host
 
@@ -26,16 +26,20 @@ a p99 of 100 ms again after 5 s, and removals within 120 s for scrolling devices
 
 | Servers | Policy | Capacity, syncs/s | Goodput | Removals, p99 | Afterwards |
 |---|---|--:|--:|--:|---|
-| One node of one core, on loopback | **Silence** | 2,550; 2,550; 3,530 | 81%; 85%; 60% | 75 s | New syncs over UDP had a p99 of 35 to 240 ms in each 10 s window but one. Those over HTTPS were slow for one to two minutes |
+| One node of one core, on loopback | Silence | 2,550; 2,550; 3,530 | 81%; 85%; 60% | 75 s | New syncs over UDP had a p99 of 35 to 240 ms in each 10 s window but one. Those over HTTPS were slow for one to two minutes |
+| | **Silence, and 4 accepted connections in a busy round instead of 64** | 3,650 | 86%; 83%; 89% | 75 s | UDP normal after over 110 s; 68 s; 3 s. HTTPS not normal after 110 s |
 | | Refuse the excess, with a wait of 5 to 60 s | 3,040 | 44% | 75 s | UDP normal after 7 s |
-| 8 gateway machines of two cores | **Silence** | 12,250 | 47% | 130 s | Not normal after 60 s |
+| 8 gateway machines of two cores | Silence | 12,250 | 47% | 130 s | Not normal after 60 s |
 | | Refuse the excess, and 12 handshakes a round | | 39% | Unanswered | Not normal after 40 s |
 | | Silence, and a session's first sync backs off nine times as long | | 57% | 120 s | Not normal after 60 s |
 
-The generator lagged by up to 2 s late in the surges, so these runs give no latencies for that time. **The targets are missed**, except for removals on one host.
+The generator lagged by up to 2 s late in the surges, so these runs give no latencies for that time. **The targets are missed**, except on one host for removals, and for goodput in two runs of three.
 
-- The one host served 2,060 to 2,170 syncs a second in all three runs. The ratio fell as the node became faster below saturation. Accepting and resetting connections
+- The one host served 2,060 to 2,170 syncs a second in the first row's three runs. The ratio fell as the node became faster below saturation. Accepting and resetting connections
   took 15% of the worker, and reading datagrams 7%.
+- Accepting fewer gave 3,400 and 3,160 syncs a second against 2,390 and 2,470, in alternating runs. It has a price: handshakes in the surge fell by half, so more devices without UDP
+  wait afterwards, and their handshakes then delay everyone. In two of the three runs, over 1% of the scrolling devices' syncs in some later 10 s stayed unanswered until the run ended. On loopback the generator's cores
+  pay for dropped SYNs, which flatters it. It was not run on the 8 machines, whose accept queues overflowed already.
 - **Roofline on the machines.** Their tunnel takes about 35 µs for each arriving packet, before any filter, against 1,300 µs for a served sync. It drops packets of all kinds alike from about 40,000 a second.
   A goodput of 85% leaves 200 µs for two unanswered sessions, or under three packets each. A first attempt and its early retry already make
   2.4, given that a tenth of the devices need three packets for a connection. They really sent about ten, and the workers kept 0.45 of the two cores.
@@ -72,8 +76,8 @@ The time until a returning device has current prices, at a round trip of 60 ms w
 | None | 86 | 570 |
 | A lost part is requested as soon as the last has arrived | 85 | 490 |
 | Only a timeout doubles the next timeout; an address validation or a gap does not | 81 | 360 |
-| The same on separate machines, where the network adds the delay and the loss | 73 | 340 |
+| The same on separate machines, where the network adds the delay and the loss: two commits | 73, 67 | 340, 300 |
 
-The first three rows use the generator's own delay, whose timers add about 3 ms. Requesting at once with any number of parts missing tripled the
-transmissions when parts arrived in reverse order. Not built: fitting a new address's first response into three datagrams. It saves a round trip,
+The first three rows use the generator's own delay, whose timers add about 3 ms. The network may drop a response's datagrams together, which was not checked. Requesting at once with any number of parts missing caused needless
+retransmissions when parts arrived in reverse order. Not built: fitting a new address's first response into three datagrams. It saves a round trip,
 but hides most of the library for another second.

@@ -1,14 +1,16 @@
-# Capacity with datagrams and packs
+# Three million devices on separate machines
 
 ## Problem
 
-The targets were 3 million well-served devices on 48 cores, and five times the devices per core of release 0.2.0 on one host. **Both are missed.**
-Every run here is a single trial of [the load generator](load-generator.md) with 1M items, so no load counts as confirmed.
+The target was 3 million well-served devices on 48 cores, and release 0.2.0 had failed on 220. **The smallest size that passed twice is 82 cores**, so the target is missed.
+The runs use [the load generator](load-generator.md) with 1M items, and do not measure tiles. [node-cpu.md](node-cpu.md) has the figures of one host, and
+[datagram-overload.md](datagram-overload.md) the overloads and outages.
 
-## Separate machines
+The machines were AMD EPYC VMs, whose speeds differ by up to a factor of 4. Their network runs in user space, with an MTU of 60,000 unless stated.
 
-The machines were 4-core AMD EPYC VMs, whose speeds differ by up to a factor of 2. Their network runs in user space, with an MTU of 60,000.
-Three more of them were store nodes, with almost no devices except in the first run.
+## First runs
+
+These single trials had machines of four cores, three more of which held the store.
 
 | Run | Devices | Gateway cores | Slate p50, p99 (ms) | Lag p99 (ms) | Result |
 |---|--:|--:|--:|--:|---|
@@ -18,16 +20,10 @@ Three more of them were store nodes, with almost no devices except in the first 
 | Release and loss | 270,000 | 12, then 8 | 290, unanswered | 11,000 | Surge 1 |
 | Release and loss | 270,000 | 12, then 8 | 35, 350 | 4.4 | Surge 2 |
 | Release and loss | 270,000 | 12, then 8 | 27, 150 | 4.6 | 53 to 94 ms before the loss, and 120 to 200 after it |
-| Cold start | 3,000,000 | 100 | | | No gateway became ready |
-| **Release and two losses, 600 s** | **3,000,000** | **100, then 96** | **20, 90** | 4.8 | **Passed on 112 cores** |
+| Cold start | 3,000,000 | 100 | | | [No gateway became ready](gateway-start.md) |
+| Release and two losses, 600 s | 3,000,000 | 100, then 96 | 20, 90 | 4.8 | Passed on 112 cores |
 
-In the last run, the space changed at 85 s, a gateway was cut off at 209 s, and the store's leader at 269 s. Adoption took 71 s, and the pace of
-refills implies 13 scrolling minutes. The checker found no violation in 8,147,273 uploads, whose p99 was 2.5 s. The slate p99.9 was 920 ms, and seven
-10 s windows had a p99 above 100 ms. Release 0.2.0 failed on 220 cores, with a slower generator. Three things make the run easier than the target's:
-
-- The gateway was chosen during the warm-up. When lost, it was the fifth busiest, with 90% of the busiest one's connections.
-- The gateway nodes started 3 s apart.
-- Tiles were not measured.
+In the last, the lost gateway was only the fifth busiest, the gateway nodes started 3 s apart, and the source mixed two commits.
 
 **Surge 1: a library that grows.** Its catalog was planned by an older commit, so the re-encoding enlarged the library from 116 to 117 blocks. A device
 that lacked a block counted as a new installation and got its vectors at once. While the pack was being encoded, it also synced every 2 s.
@@ -36,61 +32,61 @@ Now only a device that lacks half of its library skips its turn.
 **Surge 2: a new plan.** In the same situation, devices then synced every 15 s, and got 72,000 datagrams a second instead of 34,000. That is the interval
 for a backlog of details. A worker now shortens at most 50 intervals a second. The next run used a new catalog, so only a unit test covers this limit.
 
-**The cold start is unsolved.** Twenty-five gateway nodes with empty disks, started at once, were not ready after 200 s. Their reads of the store timed out,
-while each store node's supervisor used 1.1 cores and its machine 5 to 11 GB. The code suggests a cause, which was not confirmed: chunk sharing stops after
-three slow peers, and after 30 s each process of a node downloads the catalog for itself.
+## Full size
 
-**Why losing one of three gateways fails.** A returning device tries its stored first gateway, and the next only after 1.5 round trips and 40 ms. With a
-third of the sessions affected, that wait sets the p99. With one in 25, it raised the p99 from 57 ms to 110 for a minute, and then to 85.
+Three store nodes had two cores each, and each gateway node four. All started at once, the gateways with empty disks, and with default settings. In each run of 600 s, the feature
+space changed within 45 s. The gateway with the most syncs was cut off at about 130 s, and the store's leader at 185 s. The first two runs used partitions, and the others dropped all that those nodes sent.
+
+| Source | Cores in all | Share of the lost gateway | Sync p50, p99, p99.9 (ms) | Lag p99 (ms) | Adoption; refill | Result |
+|---|--:|--:|--:|--:|--:|---|
+| 62b332b with rounds of 7 ms | 74 | 15% | 16, 120, 1,200 | 5.5 | 71 s; 13.9 min | Missed |
+| 5adf8cd with the first two changes below | 74 | 10% | 15, 110, 240 | 5.7 | | Missed. One of the 24 generator machines failed late in the run, so the history was not checked |
+| 78c4af9 | 82 | 9% | 13, 80, 140 | 6.8 | 70 s; 14.6 min | Passed |
+| **d31e428** | **82** | 9% | 10, **75**, 140 | 6.3 | 71 s; 14.3 min | **Passed** |
+| **d31e428** | **82** | 8% | 9.5, **73**, 130 | 4.5 | 70 s; 14.3 min | **Passed** |
+
+The checker found no violation in the 8.1 million uploads of each checked run. Sizes of 78, 64 and 48 cores were not run. The catalog had been imported by e8e8adf.
+From the third run on, the generator's returning devices remember the round trip of a recent sync instead of one from the cluster's cold start, which changes when they leave a lost gateway.
+
+With an **MTU of 1,500** on each machine's interface, four gateway nodes of two cores went through a release and the loss of the busiest, in runs of 200 s:
+
+| Devices | Sync p99 of each run (ms) | Source |
+|--:|--:|---|
+| 150,000 | 73 | As in the second run above |
+| 210,000 | 90, 99 | As in the second and third. In the latter, the release came 2 s before the measured interval |
+| **180,000** | **73, 75, 74** | d31e428 |
 
 ## Changes
 
 | Change | Gain by itself |
 |---|---|
-| Rounds of 15 and 25 ms instead of 7.8, switched during one run | From 2.03 cores to 1.77 and 1.59 on a slow machine, which also lost 6% of its devices. From 1.85 to 1.82 and 1.79 on a fast one. A busy worker now uses up to 21 ms for datagrams |
-| Four workers on four cores instead of five | Not separated |
-| A GIL switch interval of 0.3 ms | Not separated |
+| A node's weight is at most 1.5 times the configured one | The fastest machine's share fell from 15% to 10%. Returning devices try a lost gateway first, so that share sets the p99 afterwards: about 98 ms before, and 85 with both changes and shorter rounds. The price is higher utilization on the others |
+| A worker that is 87% busy postpones refills of vectors | Refills in a release's first minute fell by 30%. The p99 of its second to fourth 10 s fell from 150-250 ms to 110, not separated from shorter pauses of the garbage collector |
+| All workers adopt a stream of catalog changes at the same multiples of 6 s | Syncs that were refused for a later revision fell from 481 a second to 56 |
+| The proxy [merges the gateways' calls](gateway-start.md#idle-gateways) | Store nodes need two cores instead of four |
+| Rounds of 7 ms instead of 21, on two of four machines in one run | The p99 of an attempt was 28 and 30 ms instead of 52 and 77. No cost in CPU time showed above the noise |
+| Three workers on four cores: **not kept** | Two machines needed 22% less CPU time for a sync. With the machines swapped, no gain was left: their speed varies that much by itself |
+
+Wrong guess: that rounds of 21 ms were worth their latency. An earlier trial had suggested a saving of 3% to 22%. But a device waits 1.5 round trips and 40 ms for a lost gateway,
+and then needs one or two more.
 
 ## Roofline
 
-Measured in the full-size run, during the refill. The floors are from [datagrams.md](datagrams.md#roofline) and the reference fleet's definition.
+Measured in the first run of d31e428, during the refill and after both losses. The floors are from [node-cpu.md](node-cpu.md#roofline) and the reference fleet's definition.
 
-| Resource | Floor | Measured |
-|---|--:|--:|
-| Syncs a second | 56,400 | 63,100. The rest follow packs and hidden blocks |
-| Response datagrams for each request | 1 | 3.8, or 263,000 a second |
-| TLS handshakes a second | About 4,200: 1,700, and a refill in 20 minutes | 5,600 |
-| Bytes a second | | 282 MB in datagrams, and 635 MB over TCP |
-| Worker CPU for each sync, uploads and packs included | 70 to 110 µs in a saturated worker, without either | 610 µs, or 38 cores |
-| Busy cores on the gateways; on each store node | | 62 of 96; 2 to 2.4 |
+| Resource | Floor | Before the release | During the refill |
+|---|--:|--:|--:|
+| Syncs a second | 56,400 | 57,300 | 62,000. The rest follow packs and hidden blocks |
+| Response datagrams a second | 61,600, one for each sync and upload | 158,000 | 221,000 |
+| Packets a second on the gateways: sent, received | | | 274,000, 140,000 |
+| TLS handshakes a second | 1,700, and 2,500 more for a refill in 20 minutes | 1,890 | 5,360 |
+| MB a second: datagrams, TCP | 360 in all at 7 KiB a minute, and 330 more for that refill | 156, 159 | 232, 594 |
+| Worker CPU for each sync, uploads and packs included | 83 µs, or 5 cores | | 564 µs, or 35 cores |
+| Cores for the user-space network | | | 14.6, or 35 µs a packet |
+| Busy cores on the gateways; on each store node | | | 54 of 72; 0.65 |
 
-The tunnels take 16 of those cores. So 64 provisioned cores cannot pass, and 48 would need half the cost. The profile is flat. During a refill, a worker spent 32%
-on building answers, 24% on HTTPS and packs, 15% on encrypting and sending datagrams, and 7% on encoding packs. A third of the first share was cache misses for
-the related items of orders. Those and the packs have since become cheaper. Wrong guess: that syncs would cost what they did in the prototype, which held
-80,000 devices a core without a store, a release or a loss.
+With 48 cores, 38 remain for gateways after a loss, and 29 may be busy at this utilization. The network and the machines' other work take 19 of those, which would leave the
+workers 160 µs for a sync. With 64 cores they would have 340. Wrong guess: that syncs would cost what they did in the prototype, which held 80,000 devices a core
+without a store, a release or a loss.
 
-## One host
-
-Four nodes had one core each, on a 32-core AMD EPYC VM. These trials and the rates ran at the same time, on separate cores.
-
-| Release | Devices a core | Result |
-|---|--:|---|
-| 0.2.0 | 43,000 | Missed: p99 150 ms, with nodes 89% busy before the release |
-| 0.3.0 | 100,000 | Collapsed: nodes were 92% busy before the release, and then 2,000 of 7,500 syncs a second were answered. The generator also ran out of sockets |
-| 0.3.0 | 150,000 | The run ended with an exception, whose cause was not recorded |
-
-Equal utilization at 2.3 times the devices suggests a gain near 2, but no passing load was found for either release. I did not establish whether the
-gateways or the generator caused the collapse.
-
-| Rate for each server CPU second, one round | SplitRank | Peer | Ratio | Target |
-|---|--:|--:|--:|--:|
-| Slates over plaintext HTTP, against FastAPI with Faiss | 9,049 | 1,739 | 5.2 | 10 |
-| Slates in datagrams, at 6,700 a second | 7,496 | 1,739 | 4.3 | |
-| Uploads in datagrams, against Flower | 5,017 | 1,068 | 4.7 | 8 |
-
-Release 0.2.0 had 8.7 and 5.8 on a quiet host. Its catalog had no related items, and its uploads were not encrypted. The drop was not profiled.
-
-## Not measured
-
-An MTU of 1,500, the fleet without UDP, the three transports side by side, overload, blocked UDP, power loss, two sites, and a mobile network.
-[The commands](../benchmarks/fleet/README.md) exist, but those scenarios have not been run.
+The generator's returning devices carry no unfinished details from earlier sessions, so it downloads about 15% less than `benchmarks.download_bytes` calculates.
