@@ -450,9 +450,10 @@ CPU time instead of 100, and a 5-node history with 1,400 library states takes 14
 | 29 | **The time of a TypeScript device's next sync shows whether its shopper was active**: 1,110 to 1,209 ms when idle, and 1,055 to 1,072 when active | The interval began after eight times the measured duration of the install, which is shorter after ranking | It begins at the response's arrival, and an install holds requests until a fixed limit | The hostile server |
 | 30 | With a `time_scale`, a device that once reaches its quota sends no upload for the rest of a run | That refusal's `retry_after_ms` was in scaled time, and the schedulers read it as wall time | The server divides it | Separate machines, seed 510, and 5 nodes, seed 515 |
 | 31 | A slate has 260 usable items instead of 300 | After a new tag, it got the vectors of two blocks, although half of their slots still awaited their items | Up to four blocks get vectors, until 300 items have one. [packs.md](../docs/contributor/packs.md) states the exception that remains, and the check allows it | 5 nodes, seed 515 |
-| 32 | The store waits for the operator although only one disk of three was ever bad | A supervisor rebuilds an intact disk after etcd exits twice within seconds, even by SIGKILL. The leader returned with an old disk during that rebuild | **Open** | 3 nodes, seed 528 |
+| 32 | The store waits for the operator although only one disk of three was ever bad | A supervisor rebuilds an intact disk after etcd exits twice within seconds, even by SIGKILL. The leader returned with an old disk during that rebuild | An exit by SIGKILL does not count | 3 nodes, seed 528 |
+| 33 | After a new tag, one available item has no vector for up to 11 syncs | It had returned to the region, and a later change of its title removed it from the list of returned items. That is from reading, and fits both items | The list uses the earlier of the two changes (7368bea) | The campaign: seeds 609 and 610 |
 
-Other failures before the campaign were the harness's own. It crashed on a late datagram for an earlier socket (seed 504), shipped an outdated TypeScript bundle (507), and
+I attribute the other failures before the campaign to the harness. It crashed on a late datagram for an earlier socket (seed 504), shipped an outdated TypeScript bundle (507), and
 sent no datagram to other machines (510). It applied the wrong release's cohort rule to comparisons (503, 512, 513, 522), and lacked the rules for a `shape` version and for 0.2.0's frozen networks (503). It killed both followers
 before a recovery, and expected them to continue without the leader (513, 519). It gave a node a disk from before the restore of an upgrade, and after all nodes had stopped, the store waited and asked
 to have that disk erased (524). One short run had no new tag on a kept library, so a planted violation changed nothing (521). An attack
@@ -468,7 +469,37 @@ also passed without being sent, after the schema's fields were reordered; an att
 | The simulation's checker replays the first matching response of a round instead of the last | Yes. In an overloaded run, three installs followed two different responses. That probably explains one D6 violation in an earlier such run, whose history was not kept |
 | d47e41b: the simulated operator saves the topology after a removal | Yes: deployment.md has that step |
 | An erasure that an empty store confirmed is verified once the restore has ended | Less, during that restore. Seed 530 searched the store 2 s before its first version, and found the backup's identifiers |
+| A restore's version is also judged by its publication time | Slightly less. A pause had delayed its first read beyond the margin (seed 4353) |
+| aaaeb5a: the simulated operator repeats a restore that asks for it; c233780: the slow link counts no undelivered bytes | Yes |
 | 97705cb: bounded retries after a permanent loss | Stricter |
 | c1fdd64: the aggregator's interleavings in virtual time | Yes: the same assertions, and at least as many requests |
 | b464744: a silent member, and a full store | Yes. The second now bounds the settled size, and neither version bounded the peak |
 | e4e86fd: the simulated operator repeats a suspended command | Yes: at most three times, and only where the command asks for it |
+
+### Results
+
+Every run was on d31e428, with `--release` and the full schedule, on AMD EPYC virtual machines of 6 or 8 cores with etcd 3.4.23. None was repeated or left out.
+Every `lost` upload belongs to the run's deliberate restore or recovery. An upgrade counts as one fault.
+
+| Nodes | Seed | New epoch, and upgrade | Faults | Acknowledged | Counted | Stale | Lost | Slowest recovery | Result |
+|--:|--:|---|--:|--:|--:|--:|--:|--:|---|
+| 5 | 601 | Restore | 32 | 45,798 | 35,322 | 8,461 | 2,015 | 34.5 s | Passed |
+| 3 | 603 | Recovery, after a rolling upgrade | 32 | 41,085 | 34,481 | 6,284 | 320 | 27.5 s | Passed |
+| 3 | 604 | Restore | 31 | 27,100 | 21,918 | 3,887 | 1,295 | 17.1 s | Passed |
+| 3 | 605 | Restore on new machines | 31 | 34,336 | 26,848 | 6,190 | 1,298 | 23.7 s | Passed |
+| 3 | 606 | Recovery | 31 | 36,397 | 28,248 | 8,000 | 149 | 46.9 s | Passed |
+| 3 | 607 | Restore of a backup of 0.2.0 | 31 | 31,541 | 27,536 | 3,959 | 46 | 15.6 s | Passed |
+| 1 | 608 | Restore on new machines | 18 | 12,928 | 9,491 | 1,917 | 1,520 | 4.7 s | Passed |
+| 1 | 609 | Restore | 18 | 12,425 | 9,070 | 2,071 | 1,284 | 5.5 s | **Finding 33** |
+| 3 separate machines | 610 | None | 37 | 24,454 | 21,252 | 3,202 | 0 | See below | **Finding 33** |
+
+The passing runs each detected 58 of 58 planted violations, and the other two passed their other 21 checks. The recorded clients got 546,712 responses over datagrams,
+408,991 over HTTP and 304,993 over WebSockets, and the apps reported 3,570 outcomes. 91 commands of ten kinds were suspended. The two upgrades folded 992 deltas on a grown model.
+
+The separate machines had 3 cores each and an MTU of 60,000. Within nine minutes they had 19 power losses that dropped unsynchronized writes, 17 partitions and one period of
+packet loss. Two power losses hit all machines, and seven also erased a disk. Uploads and publication stopped for at most 10.9 s, the fault included.
+
+The hostile server ran 35 attacks on each SDK with one pair, and 8 scenarios with five pairs on Python, TypeScript, and TypeScript over a WebSocket. No time separated idle from active
+devices. That comparison sees only a difference of over 30 ms that holds for all five pairs. **One case failed**: in "skewed costs" over a WebSocket, one device sent an upload by POST, and another over the WebSocket.
+In ten more runs, that recurred once, on three of 50 active and one of 50 idle devices, each of which sent one more upload request. It is probably the retry of a late attempt, because this server answers an upload only after
+the pending sync. I did not confirm that, and so few cases cannot show whether it depends on behaviour.
