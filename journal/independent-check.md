@@ -496,6 +496,9 @@ Every `lost` upload belongs to the run's deliberate restore or recovery. An upgr
 The passing runs each detected 58 of 58 planted violations, and the other two passed their other 21 checks. The recorded clients got 546,712 responses over datagrams,
 408,991 over HTTP and 304,993 over WebSockets, and the apps reported 3,570 outcomes. 91 commands of ten kinds were suspended. The two upgrades folded 992 deltas on a grown model.
 
+After the fix of finding 33, five runs on one node (7368bea, seeds 609 and 611 to 614) had 90 faults, 56,500 acknowledged uploads and no violation. A seed does not fix the timing, so
+that is weak evidence for the fix, which has its own test. The rest of the campaign was not repeated.
+
 The separate machines had 3 cores each and an MTU of 60,000. Within nine minutes they had 19 power losses that dropped unsynchronized writes, 17 partitions and one period of
 packet loss. Two power losses hit all machines, and seven also erased a disk. Uploads and publication stopped for at most 10.9 s, the fault included.
 
