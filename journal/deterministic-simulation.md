@@ -60,6 +60,8 @@ where each failing seed passes with the fix.
 The last two need a particular command within a window of about a second. Starting commands at random points of each other's
 execution did not expose the first of them either.
 
+On commit aaaeb5a, with seeds 1 to 200 in order, the first six rows failed at seeds 3, 71, 16, 195, 86 and 183. The last was still not found.
+
 ## New defects
 
 1. **A suspended import replayed a removal that a later import had overridden**, which no serial order explains. An import now advances the
@@ -96,12 +98,13 @@ competing restores, none of which a seed of one minute reaches.
 | Design | Machine | Clients | Lag p99 |
 |---|---|---|--:|
 | Each install runs to its end | Loaded | 300 full | 137 to 1,030 ms |
-| A library fill yields to the loop every 2 ms | Loaded, 150,000 items | 300 full | 34 ms |
+| Every install yields to the loop each 2 ms | Loaded, 150,000 items | 300 full | 34 ms |
 | The same | Idle 8-core VM, one run each | 300 full | **12.7 ms** |
-| The same | The same | 150 full | 7.3 ms |
+| Only installs with packs yield | The same | 300 full | **15.5 ms** |
+| Every install yields | The same | 150 full | 7.3 ms |
 | The same | The same | 5,000 light | 1.6 ms |
 
 In the first design one fill took 609 ms, and so decided the p99 by itself. The rest is queueing. The 300 clients show 117 viewports a second. On the
 loaded machine each took 3.4 ms, about two thirds of it in the SDK's ranking, which is 43% of a core. An M/D/1 queue with those values alone has a
 p99 wait of about 9 ms. Installs, training and app starts add 7% in steps of 6 to 20 ms. So the aim needs a faster ranking, or about 200 full
-clients in a process. These runs sliced every install; now only those with packs are sliced.
+clients in a process. The product slices only installs with packs, so that a removal takes effect on arrival.

@@ -269,3 +269,9 @@ first ranking 11%. The last two are its longest task in the benchmark, and `Phot
 
 The 0.5% to 0.6% of tiles missing in `workloads/new-installations.toml` are no exhausted library. In one run, all 155 short viewports
 preceded the device's first response, whose three round trips last five times as long in simulated time.
+
+## The machine's speed
+
+Two more pairs ran side by side on an otherwise idle 32-core VM, in Chromium at 4x. The event's p99 was 11.2 and 11.7 ms on c920031, and 12.2 twice on 0045b21.
+The first tile's median was 235 and 293 ms against 320 and 261. A run of 0045b21 alone on nine cores gave 16.5 and 421 ms. Hours earlier, the same VM had given 6.5 to
+8.4 ms, so the target of 10 ms holds only while the machine is fast.
