@@ -1,6 +1,6 @@
 """A shard's log in the store: its head, its segments and their seals.
 
-Every change to a log is one commit that compares and sets the head. A new batch is a segment of its own;
+Every append or seal is one commit that compares and sets the head. A new batch is a segment of its own;
 sealing replaces a run of them by one segment, which keeps the key count and the rebuild time low.
 """
 
@@ -226,14 +226,16 @@ class ShardLog:
         expected: dict[str, bytes | None],
     ) -> Head | None:
         """Return `next_head` once it has replaced `head`, or None if `head` is out of date."""
-        if next_head.deleted_sequence > head.deleted_sequence:
-            deleted_ranges = deleted_ranges + self._get_key_ranges(0, next_head.deleted_sequence)
         is_committed = await self.store.commit(
             expected={self._head_key: None if head == EMPTY_HEAD else encode_versioned(head), **expected},
             puts={self._head_key: encode_versioned(next_head), **puts},
             deleted_ranges=deleted_ranges,
         )
         return next_head if is_committed else None
+
+    async def delete_segments(self, through: int) -> None:
+        """Delete the segments that end by batch `through`, which is at most the head's `deleted_sequence`."""
+        await self.store.commit(expected={}, puts={}, deleted_ranges=self._get_key_ranges(0, through))
 
     async def append_batch(
         self, head: Head, next_head: Head, uploads: UploadTable, barrier: bytes | None = None

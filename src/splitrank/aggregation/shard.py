@@ -82,6 +82,7 @@ class ShardAggregator:
         self._head = Head(epoch)
         self._index = UploadIndex()
         self._indexed_sequence = 0
+        self._collected_sequence = 0  # This aggregator has deleted the segments up to this batch.
         self._erasure_count: int | None = None  # Of those that the index reflects.
         self._erasures_read_at = get_monotonic_time()
         self._is_loaded = False
@@ -123,6 +124,7 @@ class ShardAggregator:
                     await self._seal_if_due()
                 if get_monotonic_time() - self._erasures_read_at > _ERASURE_INTERVAL_SECONDS:
                     await self._apply_erasures()
+                await self._delete_expired_segments()
                 self._last_error = ""
             except SplitRankError as error:
                 if isinstance(error, FencedError):  # A recovery may have lost batches that are indexed.
@@ -208,6 +210,7 @@ class ShardAggregator:
             self._reset_state(self._head.epoch)
             return await self._catch_up()
         if count < erasures.count:
+            self._collected_sequence = 0  # An erasure may have written a deleted segment back.
             await self._catch_up()
         for after, through in erasures.latest_ranges[first_index:]:
             async for segment in self._log.read_segments(max(after, self._head.deleted_sequence), through):
@@ -217,6 +220,13 @@ class ShardAggregator:
                 return None
         self._erasures_read_at = get_monotonic_time()
         return None
+
+    async def _delete_expired_segments(self) -> None:
+        """After a restore, `deleted_sequence` is ahead of the batches that have expired."""
+        expired_sequence = self._get_latest_record().expired_log_ends[self._log.shard]
+        if (through := min(expired_sequence, self._head.deleted_sequence)) > self._collected_sequence:
+            await self._log.delete_segments(through)
+            self._collected_sequence = through
 
     def _apply_segment(self, segment: Segment, head: Head) -> None:
         self._index.add_segment(segment)
