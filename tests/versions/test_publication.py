@@ -23,7 +23,7 @@ from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.log import MissingBatchError, Seal, ShardLog
 from splitrank.aggregation.status import get_shard_statuses
 from splitrank.aggregation.version_records import LATEST_KEY, VersionError, VersionRecord, read_latest_record
-from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key
+from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key, send_heartbeat
 from splitrank.model.shapes import ShapeError
 from splitrank.model.update_rule import DeltaSum, fold_deltas
 from splitrank.model.weights import (
@@ -171,7 +171,10 @@ async def test_publisher_waits_while_a_node_runs_an_earlier_release(start_harnes
             harness.start_task(run_publisher(harness.config, harness.stores))
         await asyncio.sleep(1)
     assert (await read_latest_record(store)).version == 1
-    await asyncio.sleep(70)  # The node was stopped.
+    await asyncio.sleep(70)  # The node is stopped, and can return with its release.
+    assert (await read_latest_record(store)).version == 1
+    await send_heartbeat(store, "outdated", is_ready=True)
+    await asyncio.sleep(10)
     assert (await read_latest_record(store)).version > 1
 
 

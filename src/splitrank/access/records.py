@@ -18,6 +18,7 @@ from splitrank.environment import get_unix_time
 from splitrank.protocol.digests import compute_digest
 from splitrank.runtime.files import get_file_stamp, write_atomically
 from splitrank.runtime.secrets import SecretFiles, read_secret
+from splitrank.store.compatibility import ProtocolVersion, require_upgraded_nodes
 from splitrank.store.follower import KeyFollower
 from splitrank.store.interface import CorruptRecordError, Store, StoreFormatError, StoreReader
 from splitrank.store.records import decode_record, encode_record
@@ -119,6 +120,7 @@ class AccessRecords:
         self, name: str, update_content: Callable[[bytes, int], bytes], *merged_records: AccessRecord
     ) -> None:
         """Store `update_content(content, next_revision)`. The node's copy has it too once this returns."""
+        await require_upgraded_nodes(self.store, ProtocolVersion.RELEASE_0_3, "this change of access")
         while True:
             revisions_value = await self.store.get_value(REVISIONS_KEY)
             stored = await read_stored_record(self.store, name)

@@ -8,6 +8,7 @@ from splitrank.aggregation.version_records import LATEST_KEY, read_latest_record
 from splitrank.catalog.blobs import COMMITTED, PENDING, BlobReference
 from splitrank.catalog.item import CatalogError
 from splitrank.environment import get_random
+from splitrank.store.compatibility import ProtocolVersion, require_upgraded_nodes
 from splitrank.store.interface import Store
 from splitrank.versions.manifests import require_manifest
 
@@ -19,6 +20,8 @@ FORMAT_VERSION = 5  # Covers the head and every blob that it refers to.
 # A subset of FORMAT_VERSION. A head keeps it until it needs more, so that changes reach the nodes of the
 # previous release during a rolling upgrade.
 _COMPATIBLE_FORMAT_VERSION = 4
+# The first release that reads each later format.
+_PROTOCOL_VERSION_BY_FORMAT = {5: ProtocolVersion.RELEASE_0_3}
 EPOCH_SHIFT = 21  # An epoch is at most 2**31, and a revision must fit the protocol's 53 bits.
 _MIGRATED_FORMAT_VERSION = 3  # Its head decodes as one without an index, which the next writer builds.
 
@@ -105,6 +108,9 @@ async def commit_head(
 ) -> bool:
     """Replace `stored_head`, unless it, a new blob or the served space that `new_head` rests on changed."""
     old_head = decode_head(stored_head) if stored_head else None
+    version = _PROTOCOL_VERSION_BY_FORMAT.get(new_head.format_version)
+    if version and not (old_head and old_head.format_version >= new_head.format_version):
+        await require_upgraded_nodes(store, version, "this change of the catalog")
     old_blobs = set(old_head.list_blobs() if old_head else ())
     new_blobs = [blob for blob in new_head.list_blobs() if blob not in old_blobs]
     marker_keys = [blob.marker_key for blob in new_blobs if not blob.content]

@@ -28,6 +28,7 @@ from splitrank.catalog.view import (
 )
 from splitrank.environment import get_unix_time
 from splitrank.model.weights import Weights
+from splitrank.store.compatibility import ProtocolVersion, list_outdated_nodes
 from splitrank.store.interface import Store
 from splitrank.store.quota import allow_reserved_space, wait_for_space
 
@@ -43,8 +44,11 @@ class Planner:
 
     async def plan_libraries(self, swap_count: int = 0, stock_revision: int = 0) -> CatalogHead:
         """See `plans.plan_libraries`."""
+        is_upgraded = not await list_outdated_nodes(self._store, ProtocolVersion.RELEASE_0_3)
         return await self._append_plans(
-            lambda view, revision: plan_libraries(view, revision, swap_count, None, stock_revision)
+            lambda view, revision: plan_libraries(
+                view, revision, swap_count, None, stock_revision, allows_retirement=is_upgraded
+            )
         )
 
     async def relate_items(self, *, is_exact: bool = False) -> CatalogHead:

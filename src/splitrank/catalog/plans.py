@@ -60,10 +60,10 @@ def _needs_own_plan(view: CatalogView, region: str) -> bool:
     return bool((in_region & ~by_default).any() or (by_default & ~in_region).sum() > _MAX_WITHHELD_ITEM_COUNT)
 
 
-def _select_plan_regions(view: CatalogView) -> tuple[list[str], Segment]:
+def _select_plan_regions(view: CatalogView, allows_retirement: bool) -> tuple[list[str], Segment]:
     """Return the regions to plan, and the rows that retire the plans of others or end a retirement."""
     regions = {each for each in view.named_regions if _needs_own_plan(view, each)} | {DEFAULT_REGION}
-    if len(view.planned_regions - regions) <= _MAX_UNNEEDED_PLAN_COUNT:
+    if not allows_retirement or len(view.planned_regions - regions) <= _MAX_UNNEEDED_PLAN_COUNT:
         regions |= view.planned_regions
     resumed_regions = view.list_suffixes(RETIREMENTS) & (regions - view.planned_regions)
     return sorted(regions), {
@@ -72,7 +72,9 @@ def _select_plan_regions(view: CatalogView) -> tuple[list[str], Segment]:
     }
 
 
-def complete_delta(view: CatalogView, segment: Segment, revision: int, item_count: int) -> Segment:
+def complete_delta(
+    view: CatalogView, segment: Segment, revision: int, item_count: int, allows_retirement: bool = True
+) -> Segment:
     """Return `segment` as it is appended to `view`, with new plans if they are cheap beside the change."""
     segment = finish_segment(view, segment, revision)
     row_count = sum(len(table.keys) for name, table in segment.items() if name.startswith(AVAILABILITIES))
@@ -80,7 +82,9 @@ def complete_delta(view: CatalogView, segment: Segment, revision: int, item_coun
         view = CatalogView([*view.segments, segment])
         max_cost = min(_FREE_PLANNING_COST + _PLANNING_COST_PER_CHANGE * row_count, _MAX_PLANNING_COST)
         if item_count * len(view.list_suffixes(AVAILABILITIES) | view.planned_regions) <= max_cost:
-            return merge_segments([segment, plan_libraries(view, revision)])
+            return merge_segments(
+                [segment, plan_libraries(view, revision, allows_retirement=allows_retirement)]
+            )
     return segment
 
 
@@ -96,6 +100,8 @@ def plan_libraries(
     swap_count: int = 0,
     slot_count: int | None = None,
     stock_revision: int = 0,
+    *,
+    allows_retirement: bool = True,
 ) -> Segment:
     """Fill each plan's free slots, admit the top best sellers, and replace at most `swap_count` more items.
 
@@ -110,7 +116,7 @@ def plan_libraries(
         (related_items != NO_ITEM_NUMBER).sum(axis=1), estimate_related_counts(view, item_numbers)
     )
     sizes = _ROW_BYTES + _TEXT_DOWNLOAD_COUNT * text_sizes + 2 * related_counts
-    regions, segment = _select_plan_regions(view)
+    regions, segment = _select_plan_regions(view, allows_retirement)
     regions_without_pages = []
     has_moved_relative, has_lost_relative = np.zeros((2, len(item_numbers)), np.bool_)
     for region in regions:

@@ -20,6 +20,7 @@ Chain = tuple[BlobReference, ...]  # A snapshot, then deltas from oldest to newe
 
 # A commit merges only deltas below this size, which bounds its latency. Compaction merges the others.
 SMALL_DELTA_BYTES = 1 << 17
+_RETIREMENT_FORMAT_VERSION = 5
 _MERGE_RATIO = 2  # Each delta is at least this many times larger than the next, so chains are logarithmic.
 
 _Decoded = TypeVar("_Decoded")
@@ -111,7 +112,11 @@ class RevisionBuilder:
         self, head: CatalogHead, segment: Segment, entries: Sequence[SourceEntry] = ()
     ) -> CatalogHead:
         view, revision = await self.load_view(head), head.revision + 1
-        segment = await asyncio.to_thread(complete_delta, view, segment, revision, head.item_count)
+        # Only maintenance raises the format for a retirement, because it can wait for outdated nodes.
+        allows_retirement = head.format_version >= _RETIREMENT_FORMAT_VERSION
+        segment = await asyncio.to_thread(
+            complete_delta, view, segment, revision, head.item_count, allows_retirement
+        )
         if entries:
             content = await asyncio.to_thread(encode_source, entries)
             head = replace(
@@ -124,7 +129,7 @@ class RevisionBuilder:
         if not segment:
             return head
         if any(name.startswith(RETIREMENTS) for name in segment):
-            head = replace(head, format_version=FORMAT_VERSION)
+            head = replace(head, format_version=max(head.format_version, _RETIREMENT_FORMAT_VERSION))
         content = await asyncio.to_thread(encode_segment, segment)
         return replace(head, index=await self.append_delta(head.index, content, merge_index_blobs))
 

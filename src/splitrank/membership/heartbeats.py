@@ -11,6 +11,7 @@ from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.membership.probes import GatewayHealth, NodeState
 from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY
 from splitrank.membership.topology import TOPOLOGY_KEY, get_topology
+from splitrank.store.compatibility import HEARTBEAT_PREFIX, MAX_NODE_COUNT, ProtocolVersion
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError, get_prefix_range
 
 HEARTBEAT_INTERVAL_SECONDS = 1.0
@@ -25,9 +26,6 @@ _REWEIGHTING_INTERVAL_SECONDS = 5.0  # Each change of `live_nodes` makes a gatew
 # One range read returns the switches and all heartbeats.
 _PREFIX = "membership/"
 CONTROLS_KEY = _PREFIX + "controls"
-_HEARTBEAT_PREFIX = _PREFIX + "heartbeats/"
-_MAX_ENTRY_COUNT = 4096
-_PROTOCOL_VERSION = 3
 
 
 class Controls(msgspec.Struct, frozen=True):
@@ -79,12 +77,12 @@ async def update_controls(store: Store, **changes: bool) -> Controls:
 
 
 def get_heartbeat_key(node_name: str) -> str:
-    return _HEARTBEAT_PREFIX + node_name
+    return HEARTBEAT_PREFIX + node_name
 
 
 def is_node_record(key: str) -> bool:
     """Return whether `key` describes this cluster's machines or ticket keys, so that a backup omits it."""
-    return key in (TOPOLOGY_KEY, TICKET_SEEDS_KEY) or key.startswith(_HEARTBEAT_PREFIX)
+    return key in (TOPOLOGY_KEY, TICKET_SEEDS_KEY) or key.startswith(HEARTBEAT_PREFIX)
 
 
 async def send_heartbeat(
@@ -97,7 +95,7 @@ async def send_heartbeat(
     health: GatewayHealth | None = None,
 ) -> None:
     value = msgspec.msgpack.encode(
-        Heartbeat(get_unix_time(), is_ready, address, load, _PROTOCOL_VERSION, health)
+        Heartbeat(get_unix_time(), is_ready, address, load, max(ProtocolVersion), health)
     )
     await store.commit(expected={}, puts={get_heartbeat_key(node_name): value})
 
@@ -135,9 +133,9 @@ class MembershipFollower:
         return self.is_alive(node_name) and self._heartbeats[node_name].is_ready
 
     def has_outdated_node(self) -> bool:
-        """Return whether a node has run an earlier release within the last minute."""
+        """Return whether a node has run a release before 0.3.0 within the last minute."""
         return any(
-            heartbeat.protocol_version < _PROTOCOL_VERSION
+            heartbeat.protocol_version < ProtocolVersion.RELEASE_0_3
             for name, heartbeat in self._heartbeats.items()
             if self._missed_counts[name] < _OUTDATED_MISSED_HEARTBEATS
         )
@@ -184,14 +182,14 @@ class MembershipFollower:
         return get_monotonic_time() < self._loss_end_time
 
     async def poll_store(self) -> None:
-        entries = dict(await self._store.get_range(*get_prefix_range(_PREFIX), limit=_MAX_ENTRY_COUNT))
+        entries = dict(await self._store.get_range(*get_prefix_range(_PREFIX), limit=MAX_NODE_COUNT))
         if value := entries.pop(CONTROLS_KEY, None):  # Only the loss of the store removes the record.
             self.controls = _decode_controls(value)
         for name in [name for name in self._heartbeats if get_heartbeat_key(name) not in entries]:
             del self._heartbeats[name], self._missed_counts[name]
             self._loss_times.pop(name, None)
         for key, value in entries.items():
-            self._record_heartbeat(key.removeprefix(_HEARTBEAT_PREFIX), _HEARTBEAT_DECODER.decode(value))
+            self._record_heartbeat(key.removeprefix(HEARTBEAT_PREFIX), _HEARTBEAT_DECODER.decode(value))
         ready_nodes = {node.name: node for node in self.list_nodes() if self.is_ready(node.name)}
         has_same_names = ready_nodes.keys() == {node.name for node in self.live_nodes}
         if ready_nodes and (not has_same_names or get_monotonic_time() >= self._reweighting_time):

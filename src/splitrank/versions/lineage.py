@@ -28,6 +28,7 @@ from splitrank.model.weights import encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.versions import Manifest, Mechanism, Model, ModelShape, TrainingState, VersionKind
+from splitrank.store.compatibility import ProtocolVersion, require_upgraded_nodes
 from splitrank.store.fencing import RESTORING_KEY
 from splitrank.store.interface import Store, get_prefix_range
 from splitrank.versions.clock import CLOCK_KEY, ClusterTime
@@ -179,6 +180,10 @@ def _create_record(
     )
 
 
+async def require_manifest_readers(store: Store) -> None:
+    await require_upgraded_nodes(store, ProtocolVersion.RELEASE_0_3, "publishing a version")
+
+
 async def commit_version(
     settings: AggregationConfig,
     store: Store,
@@ -194,6 +199,7 @@ async def commit_version(
     version, feature_space = manifest.model.version, manifest.model.feature_space
     is_restore = manifest.kind is VersionKind.RESTORE
     records = RecordCache(store)
+    await require_manifest_readers(store)
     while True:
         # The stored bytes are compared, because a record of an earlier release has fewer fields.
         latest_value = await store.get_value(LATEST_KEY)

@@ -8,14 +8,19 @@ from splitrank.aggregation.heads import count_pending_uploads, read_heads
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
-from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, MembershipFollower
 from splitrank.model.shapes import DEFAULT_SHAPE
 from splitrank.store.fencing import fence_store
 from splitrank.store.leases import yield_to_holder
 from splitrank.store.stores import Stores
 from splitrank.versions.clock import ClockDriver
 from splitrank.versions.folding import fold_logs
-from splitrank.versions.lineage import Draft, commit_version, create_reshaped_manifest, read_parent
+from splitrank.versions.lineage import (
+    Draft,
+    commit_version,
+    create_reshaped_manifest,
+    read_parent,
+    require_manifest_readers,
+)
 from splitrank.versions.precedence import RELEASE_LEASE_KEY
 
 logger = logging.getLogger(__name__)
@@ -33,16 +38,6 @@ def compute_required_count(settings: AggregationConfig, age_seconds: float) -> i
         return settings.buffer_size
     # Floors and quotas advance only with a version, so an idle or full cluster publishes empty ones.
     return 1 if age_seconds < settings.staleness_limit_seconds else 0
-
-
-async def _wait_until_upgraded(config: NodeConfig, stores: Stores) -> None:
-    """Nodes of an earlier release cannot read this release's versions."""
-    membership = MembershipFollower(config, stores.control)
-    while True:
-        await membership.poll_store()
-        if not membership.has_outdated_node():
-            return
-        await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
 
 
 async def publish_if_due(settings: AggregationConfig, stores: Stores, cluster_time: float) -> bool:
@@ -74,7 +69,7 @@ async def run_publisher(config: NodeConfig, stores: Stores) -> None:
     while True:
         try:
             fenced_stores = stores.replace_control(await fence_store(stores.control))
-            await _wait_until_upgraded(config, stores)
+            await require_manifest_readers(stores.control)  # Leaves the clock to the outdated nodes.
             clock = ClockDriver(fenced_stores.control, config.time_scale)
             while True:
                 await yield_to_holder(fenced_stores.control, RELEASE_LEASE_KEY)
