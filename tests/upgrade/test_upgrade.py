@@ -328,7 +328,11 @@ def test_rolling_upgrade_of_three_nodes(shop):
                     shop.upload_from_new_phone(LANGUAGES[shard % 2], [gateway], is_upgraded, token)
 
             run_in_parallel(upload_to_shard, range(SHARD_COUNT))
-            assert machine.read_json("publish", "--json")["counted_upload_count"] >= SHARD_COUNT
+            if machine is not machines[-1]:
+                assert "earlier release" in " ".join(
+                    machine.run_command("publish", check=False).stderr.split()
+                )
+            assert machines[-1].read_json("publish", "--json")["counted_upload_count"] >= SHARD_COUNT
             if index == 1:
                 time.sleep(max(migration_time + COLLECTION_SECONDS - time.monotonic(), 0))
     assert change_statuses[200] >= 30
