@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fixtures.catalog import CompactClient, IndexClient, create_item, create_items, create_model
+from fixtures.catalog import CompactClient, IndexClient, create_item, create_items, create_model, start_epoch
 from fixtures.libraries import REGIONS, draw_changes
 from splitrank.candidates.compact import PackLister
 from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
@@ -62,7 +62,7 @@ class Shop:
             await self.store.commit(expected={}, puts={key: value})
         self._epoch += 1
         self.writer = CatalogWriter(self.store, self._directory / f"writer-{self._epoch}")
-        await self.writer.start_epoch(self._epoch)
+        await start_epoch(self.store, self.writer, self._epoch)
 
     async def import_views(self):
         views = [(index // 4, self._rng.choice(ITEM_IDS)) for index in range(4000)]

@@ -1,7 +1,7 @@
 import asyncio
 from unittest.mock import AsyncMock
 
-from fixtures.catalog import create_item, open_catalog
+from fixtures.catalog import create_item, open_catalog, start_epoch
 from fixtures.clocks import override_clock
 from splitrank.candidates.replica import ADOPTION_INTERVAL_SECONDS, CatalogReplica
 from splitrank.catalog.head import HEAD_KEY, decode_head
@@ -16,7 +16,7 @@ async def test_replica_skips_the_older_head_that_precedes_a_new_epoch(tmp_path):
         await catalog.store.commit(expected={}, puts={HEAD_KEY: old_head})
         await replica.refresh()
         assert replica.get_index(feature_space).revision == lost_revision > decode_head(old_head).revision
-        await catalog.writer.start_epoch(100)
+        await start_epoch(catalog.store, catalog.writer, 100)
         await replica.refresh()
         assert replica.get_index(feature_space).revision > lost_revision
 

@@ -11,7 +11,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fixtures.catalog import IndexClient, create_item, create_items, open_catalog, pause_build
+from fixtures.catalog import IndexClient, create_item, create_items, open_catalog, pause_build, start_epoch
 from splitrank.catalog.indexing import get_display_fields
 from splitrank.catalog.item import CatalogBusyError, CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch
@@ -211,7 +211,7 @@ async def test_change_needs_a_catalog_and_one_meaning_for_each_item(tmp_path):
 async def test_new_epoch_raises_the_revision_and_refills_libraries(tmp_path):
     async with open_catalog(tmp_path, create_items(10)) as catalog:
         await catalog.sync_client(client := IndexClient())
-        await catalog.writer.start_epoch(1)
+        await start_epoch(catalog.store, catalog.writer, 1)
         response = (await catalog.sync_client(client)).response
     assert (
         response.catalog_revision > 1000 and response.kept_block_count == 0 and len(client.get_items()) == 10

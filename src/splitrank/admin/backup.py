@@ -12,6 +12,7 @@ from splitrank.access.change_log import CHANGES_PREFIX, merge_change_logs
 from splitrank.access.credentials import suspend_credentials
 from splitrank.access.formats import CREDENTIALS_NAME
 from splitrank.access.records import ACCESS_PREFIX, AccessRecords, list_record_names, read_stored_record
+from splitrank.admin.epoch_numbers import compute_clock_version, load_saved_epoch
 from splitrank.admin.epochs import start_epoch
 from splitrank.admin.operator import Operator, ProgressCallback
 from splitrank.aggregation.log import ShardLog
@@ -24,6 +25,7 @@ from splitrank.feed_settings.records import SETTINGS_KEY, merge_settings
 from splitrank.membership.heartbeats import CONTROLS_KEY, is_node_record, merge_controls
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.files import sync_directory
+from splitrank.store.compatibility import ProtocolVersion, require_upgraded_nodes
 from splitrank.store.fencing import (
     FENCE_PREFIX,
     INCARNATION_BYTES,
@@ -159,6 +161,20 @@ def _check_version_floor(version_floor: int, backup_version: int) -> None:
         raise SplitRankError(f"version_floor must be in [{backup_version}, {max_floor}], got {version_floor}")
 
 
+async def _raise_version_floor(
+    config: NodeConfig, backup: Store, parent: Manifest, version_floor: int
+) -> int:
+    """Return a floor that also covers lost recoveries, unless the operator knows the highest version."""
+    known_epoch = max(parent.epoch, load_saved_epoch(config))
+    known_version = max(parent.model.version, known_epoch)
+    if version_floor < known_epoch:  # It predates a jump, so the highest version is unknown.
+        version_floor = known_version + _VERSION_HEADROOM
+    _check_version_floor(version_floor, known_version)
+    if version_floor < parent.model.version + _VERSION_HEADROOM // 2:
+        return version_floor
+    return max(version_floor, await compute_clock_version(backup, parent) + _VERSION_HEADROOM // 2)
+
+
 async def _merge_settings(store: Store, backup: Store) -> dict[str, bytes]:
     """Return the writes that apply the empty store's switches, experiments and campaigns to the backup's.
 
@@ -227,9 +243,8 @@ async def restore_backup(
     async with SqliteStore(path, is_read_only=True) as backup:
         summary = await _verify_backup(backup, path, report_progress)
         parent = await read_parent(config.aggregation, backup)  # Raises if shard_count differs.
-        if version_floor < parent.record.epoch:  # It predates a jump, so the highest version is unknown.
-            version_floor = summary.version + _VERSION_HEADROOM
-        _check_version_floor(version_floor, summary.version)
+        version_floor = await _raise_version_floor(config, backup, parent.manifest, version_floor)
+        await require_upgraded_nodes(operator.stores.control, max(ProtocolVersion), "a restore")
         await _merge_settings(operator.stores.control, backup)  # Raises while commands can still remove some.
         if (stores := await start_incarnation(operator.stores, {LATEST_KEY: None})) is None:
             raise SplitRankError(_HAS_VERSIONS_MESSAGE)

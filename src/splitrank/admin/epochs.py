@@ -12,13 +12,14 @@ import msgspec
 
 from splitrank.access.credentials import suspend_credentials
 from splitrank.access.revocations import list_erased_devices
+from splitrank.admin.epoch_numbers import compute_clock_version, load_saved_epoch, save_epoch
 from splitrank.admin.operator import Operator
 from splitrank.aggregation.encoding import decode_versioned
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.version_records import LATEST_KEY, RecordCache, VersionRecord
 from splitrank.catalog.blobs import get_cache_directory
+from splitrank.catalog.head import HEAD_KEY
 from splitrank.catalog.writer import CatalogWriter
-from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.records import renew_settings
 from splitrank.membership.heartbeats import update_controls
@@ -30,6 +31,7 @@ from splitrank.store.fencing import (
     fence_log_groups,
     is_recovery_pending,
     is_recovery_required,
+    stage_write,
     start_incarnation,
 )
 from splitrank.store.interface import StoreUnavailableError, get_prefix_range
@@ -43,7 +45,6 @@ from splitrank.versions.releases import publish_restore
 _LEASE_KEY = "recovery/lease"
 _POLL_INTERVAL_SECONDS = 1.0
 _MIN_SKIPPED_COUNT = 100_000  # A year of versions at the default cadence.
-_MAX_SKIPPED_COUNT = 1_000_000  # Bounds the effect of a wrong clock.
 
 logger = logging.getLogger(__name__)
 
@@ -61,7 +62,9 @@ async def start_epoch(
 ) -> Manifest:
     """Publish version `epoch`. `stores` come from `start_incarnation`, and have no latest version."""
     config = operator.config
-    await CatalogWriter(stores.control, get_cache_directory(config)).start_epoch(epoch)
+    # A running gateway would serve this head at once, although a repetition may choose another epoch.
+    head = await CatalogWriter(stores.control, get_cache_directory(config)).create_epoch_head(epoch)
+    await stage_write(stores.control, HEAD_KEY, head)
     heads = [
         await ShardLog(stores, shard).start_epoch(epoch, parent.record)
         for shard in range(len(parent.record.log_ends))
@@ -74,14 +77,9 @@ async def start_epoch(
     if erased_ids := await list_erased_devices(access_records):
         await erase_uploads(config, stores, erased_ids)
     await operator.change_log.record_result(stores.control, action, f"version {parent.record.version}")
-    return await publish_restore(config, stores, parent, heads)
-
-
-def select_epoch(highest_known_version: int, parent_age_seconds: float) -> int:
-    """Skip one more number for each second, to pass the epoch of an earlier recovery that was lost too."""
-    return highest_known_version + min(
-        _MIN_SKIPPED_COUNT + max(int(parent_age_seconds), 0), _MAX_SKIPPED_COUNT
-    )
+    manifest = await publish_restore(config, stores, parent, heads)
+    await asyncio.to_thread(save_epoch, config, epoch)
+    return manifest
 
 
 async def _start_recovered_epoch(operator: Operator) -> None:
@@ -101,8 +99,10 @@ async def _start_recovered_epoch(operator: Operator) -> None:
     # After another loss in the control group, the planned epoch may have been published.
     if (has_control_loss := await is_recovery_required(control)) or not plan.epoch:
         epochs = [(await ShardLog(stores, shard).read_head()).epoch for shard in range(len(record.log_ends))]
-        age_seconds = get_unix_time() - parent.manifest.published_at
-        epoch = select_epoch(max(record.version, plan.epoch, *epochs), age_seconds)
+        clock_version = await compute_clock_version(control, parent.manifest)
+        epoch = (
+            max(clock_version, plan.epoch, load_saved_epoch(operator.config), *epochs) + _MIN_SKIPPED_COUNT
+        )
         plan = _Plan(record.version, epoch, has_control_loss or plan.has_control_loss)
     if fenced_stores := await start_incarnation(stores, expected, msgspec.json.encode(plan), LATEST_KEY):
         if plan.has_control_loss:
@@ -133,6 +133,9 @@ async def run_recovery(operator: Operator) -> None:
                     if await store.wait_for_change(RESTORING_KEY, None, 0) is not None:
                         await finish_recovery(operator)
                         break
+                if value := await operator.stores.control.wait_for_change(LATEST_KEY, None, 0):
+                    epoch = decode_versioned(value, VersionRecord).epoch
+                    await asyncio.to_thread(save_epoch, operator.config, epoch)
         except SplitRankError as error:
             logger.error("cannot start the epoch of a recovery: %s", error)
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)

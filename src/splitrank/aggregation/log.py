@@ -17,7 +17,7 @@ from splitrank.aggregation.version_records import VersionRecord
 from splitrank.environment import get_random
 from splitrank.errors import SplitRankError
 from splitrank.protocol.framing import Message
-from splitrank.store.fencing import FencedStore, fence_store
+from splitrank.store.fencing import FencedStore, fence_store, register_log_incarnation
 from splitrank.store.stores import Stores
 
 MAX_SEGMENT_BATCH_COUNT = 1024
@@ -120,6 +120,11 @@ class ShardLog:
     async def renew_fence(self) -> None:
         """Make later commits fail if the store group is erased or restored after this call."""
         self.store = await fence_store(self._unfenced_store)
+
+    async def register_fence(self) -> None:
+        """Call this after `renew_fence`, and before the first append."""
+        if isinstance(self.store, FencedStore) and self._unfenced_store is not self.control_store:
+            await register_log_incarnation(self.control_store, self.store, self.shard)
 
     async def check_fence(self) -> None:
         if isinstance(self.store, FencedStore):

@@ -179,6 +179,7 @@ class ShardAggregator:
             await self._log.renew_fence()
             if not await self._versions.refresh():
                 raise VersionError("no version is published yet, or a restore is unfinished")
+            await self._log.register_fence()
         record = self._get_latest_record()
         check_shard_count(self._settings, record)
         head = await self._log.read_head()

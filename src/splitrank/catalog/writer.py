@@ -12,7 +12,7 @@ from splitrank.catalog.committer import Committer
 from splitrank.catalog.differences import (
     create_change,
 )
-from splitrank.catalog.head import EPOCH_SHIFT, CatalogHead, read_head
+from splitrank.catalog.head import EPOCH_SHIFT, encode_head, read_head
 from splitrank.catalog.imports import Importer
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.journal import Journal
@@ -88,14 +88,11 @@ class CatalogWriter:
         entries = find_entries(tables, create_change((), item_ids).removed_item_ids)
         return {item_id: entry.item for item_id, entry in entries.items() if entry.item}
 
-    async def start_epoch(self, epoch: int) -> None:
-        """After a restore, continue above every revision of earlier epochs. Every device then refills."""
-
-        async def raise_revision(head: CatalogHead) -> CatalogHead:
-            if head.epoch >= epoch:
-                return head
-            revision = max(head.revision + 1, epoch << EPOCH_SHIFT)
-            return replace(head, revision=revision, epoch=epoch, catalog_id=get_random().randbytes(4))
-
+    async def create_epoch_head(self, epoch: int) -> bytes:
+        """Return an encoded head above every revision of earlier epochs. With it, every device refills."""
         await self.migrate()
-        await self._committer.update_head(raise_revision)
+        _, head = await self._committer.require_head()
+        revision = max(head.revision + 1, epoch << EPOCH_SHIFT)
+        return encode_head(
+            replace(head, revision=revision, epoch=epoch, catalog_id=get_random().randbytes(4))
+        )

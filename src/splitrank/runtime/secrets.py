@@ -69,6 +69,11 @@ class SecretFiles:
         return self.directory / "topology.json"
 
     @property
+    def epoch(self) -> Path:
+        """The highest epoch that this store node has seen. It too must outlive the data directory."""
+        return self.directory / "epoch"
+
+    @property
     def ca_certificate(self) -> Path:
         return self.directory / "ca.crt"
 

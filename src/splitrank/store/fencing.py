@@ -12,7 +12,7 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 
 from splitrank.environment import get_random
 from splitrank.errors import SplitRankError
-from splitrank.store.interface import Store, StoreUnavailableError, get_prefix_range
+from splitrank.store.interface import MAX_COMMIT_OPERATIONS, Store, StoreUnavailableError, get_prefix_range
 from splitrank.store.stores import Stores
 
 INCARNATION_BYTES = 16
@@ -22,6 +22,9 @@ RESTORING_KEY = f"{FENCE_PREFIX}restoring"  # In the control group, until a rest
 _RECOVERY_REQUIRED = b"recovery"  # The value of RESTORING_KEY in any group that may have lost writes.
 # In the control group, from the start of a recovery's incarnation. It is deleted with RESTORING_KEY's prefix.
 RECOVERY_PLAN_KEY = f"{RESTORING_KEY}/plan"
+_STAGED_PREFIX = f"{RESTORING_KEY}/staged/"
+# In the control group, for each shard in a log group: the incarnations of both groups at its first append.
+_LOG_INCARNATION_PREFIX = f"{FENCE_PREFIX}shards/"
 
 
 class FencedError(SplitRankError):
@@ -101,6 +104,36 @@ async def fence_store(store: Store, *, allows_restore: bool = False) -> FencedSt
             else "a restore is unfinished; wait for it, or repeat `splitrank store restore`"
         )
     return fenced_store
+
+
+async def register_log_incarnation(control: Store, log_store: FencedStore, shard: int) -> None:
+    """Raise if the log group of `shard` was erased within this epoch, because it would reuse receipts."""
+    key, control = f"{_LOG_INCARNATION_PREFIX}{shard}", await fence_store(control)
+    await log_store.check_incarnation()  # So no restore has ended it before `control` was fenced.
+    incarnations = control.incarnation + log_store.incarnation
+    while not ((value := await control.get_value(key)) or b"").startswith(control.incarnation):
+        await control.commit(expected={key: value}, puts={key: incarnations})
+    if value != incarnations:
+        raise FencedError(f"the log group of shard {shard} has lost its data; see `splitrank store status`")
+
+
+async def has_lost_log_incarnation(stores: Stores, shard: int) -> bool:
+    value = await stores.control.get_value(f"{_LOG_INCARNATION_PREFIX}{shard}")
+    return (
+        value is not None
+        and await stores.get_shard_store(shard).get_value(INCARNATION_KEY) != value[INCARNATION_BYTES:]
+        and await stores.control.get_value(INCARNATION_KEY) == value[:INCARNATION_BYTES]
+    )
+
+
+async def stage_write(control: Store, key: str, value: bytes) -> None:
+    """Make the commit that publishes a restore's version write `value` to `key` as well."""
+    await control.commit(expected={}, puts={_STAGED_PREFIX + key: value})
+
+
+async def read_staged_writes(control: Store) -> dict[str, bytes]:
+    entries = await control.get_range(*get_prefix_range(_STAGED_PREFIX), MAX_COMMIT_OPERATIONS)
+    return {key.removeprefix(_STAGED_PREFIX): value for key, value in entries}
 
 
 async def require_recovery(store: Store) -> None:

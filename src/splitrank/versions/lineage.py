@@ -29,7 +29,7 @@ from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.versions import Manifest, Mechanism, Model, ModelShape, TrainingState, VersionKind
 from splitrank.store.compatibility import ProtocolVersion, require_upgraded_nodes
-from splitrank.store.fencing import RESTORING_KEY
+from splitrank.store.fencing import RESTORING_KEY, read_staged_writes
 from splitrank.store.interface import Store, get_prefix_range
 from splitrank.versions.clock import CLOCK_KEY, ClusterTime
 from splitrank.versions.gate import open_gate
@@ -228,6 +228,7 @@ async def commit_version(
         expected = {LATEST_KEY: latest_value, CLOCK_KEY: clock_value, get_manifest_key(version): None}
         deleted_ranges = list_expired_ranges(version)
         if is_restore:
+            puts |= await read_staged_writes(store)
             deleted_ranges.append(get_prefix_range(RESTORING_KEY))
         if await store.commit(
             expected={**expected, **space_condition}, puts=puts, deleted_ranges=deleted_ranges

@@ -37,3 +37,8 @@ def test_command_that_was_suspended_within_its_timeout_refuses_a_new_outage(firs
 def test_command_that_was_suspended_before_its_first_poll_refuses():
     with pytest.raises(SplitRankError, match="may have begun after"):
         OverridePlanner(start_time=0, now=60).plan_overrides(REPORTS, now=60)
+
+
+def test_node_of_a_release_without_epochs_is_not_overridden():
+    with pytest.raises(SplitRankError, match="the release on B cannot start the epoch"):
+        OverridePlanner(start_time=0, now=1).plan_overrides(REPORTS | {"B": MemberReport()}, now=1)

@@ -17,6 +17,7 @@ from splitrank.store.etcd_client import MemberConnection
 from splitrank.store.fencing import (
     fence_log_groups,
     fence_store,
+    has_lost_log_incarnation,
     is_recovery_pending,
     require_recovery,
 )
@@ -46,6 +47,11 @@ class OverridePlanner:
             self._discovery_deadline = min(self._discovery_deadline, self._poll_time)
         self._poll_time = now
         answers = {name: report for name, report in reports.items() if report and not report.has_leader}
+        if outdated_names := sorted(name for name, report in answers.items() if not report.outage_id):
+            raise SplitRankError(
+                f"the release on {', '.join(outdated_names)} cannot start the epoch of a recovery; "
+                "restart it with this release, and repeat the command"
+            )
         for name, report in answers.items():
             if self._outage_ids.get(name) != report.outage_id and now < self._discovery_deadline:
                 self._outage_ids[name], self._discovery_time = report.outage_id, now
@@ -104,11 +110,13 @@ async def override_waiting_members(config: NodeConfig, command_age_seconds: floa
 
 
 async def _has_lost_log(stores: Stores) -> bool:
-    """Return whether a log lacks folded batches, as it does once every disk of its group was empty."""
+    """Return whether a log has lost batches, as it has once every disk of its group was empty."""
     if record := await read_latest_record(stores.control):
         for shard, log_end in enumerate(record.log_ends):
             head = await ShardLog(stores, shard).read_head()
-            if (head.epoch, head.sequence) < (record.epoch, log_end):
+            if (head.epoch, head.sequence) < (record.epoch, log_end) or await has_lost_log_incarnation(
+                stores, shard
+            ):
                 return True
     return False
 

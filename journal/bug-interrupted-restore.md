@@ -1,0 +1,12 @@
+# An interrupted restore cut devices off for good
+
+**Found by** an independent model-run test of the operator's tools.
+
+**Symptom.** A restore was interrupted and repeated with a lower, correct floor. A device held a catalog revision that the cluster never reached.
+
+**Cause.** The catalog's head got the new epoch's revision before the epoch was published, and a running gateway served it.
+
+**Fix.** The head is staged, and written by the commit that publishes the version. Reserving each attempted epoch was rejected, because a repetition
+would no longer publish the version after its floor. The original case waits for the early revision, so it can no longer interrupt the restore.
+
+**Cost.** None measured; the publishing commit also holds the head. **Test.** `test_interrupted_restore_exposes_no_revision_of_its_epoch` in `tests/admin/test_epochs.py`.

@@ -1,0 +1,1 @@
+from fixtures.aggregation import start_harness  # noqa: F401

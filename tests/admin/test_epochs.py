@@ -1,0 +1,123 @@
+"""Whatever may lose writes starts an epoch that was never used, and every receipt keeps a true outcome."""
+
+import time
+
+import pytest
+
+from fixtures.aggregation import DAY_SECONDS, create_upload, erase_stores
+from fixtures.cluster import create_items
+from splitrank.admin.backup import create_backup, restore_backup
+from splitrank.admin.epochs import finish_recovery
+from splitrank.admin.operator import open_operator
+from splitrank.cluster.etcd.recovery import _has_lost_log
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.errors import SplitRankError
+from splitrank.protocol.refusals import RefusalCode
+from splitrank.store.fencing import require_recovery
+
+
+def ignore_progress(stage, fraction):
+    pass
+
+
+@pytest.fixture
+async def operator(tmp_path):
+    async with open_operator(LocalCluster.create(tmp_path / "cluster").config) as operator:
+        yield operator
+
+
+async def create_image(operator, monkeypatch, age_days):
+    """Publish a version `age_days` ago, and return the store's entries."""
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            "splitrank.versions.lineage.get_unix_time", lambda: time.time() - age_days * DAY_SECONDS
+        )
+        if await operator.get_latest_version():
+            await operator.publish()
+        else:
+            await operator.import_catalog(create_items())
+    return await operator.stores.control.get_range("", "~", 10_000)
+
+
+async def erase_machines(operator):
+    await erase_stores(operator.stores)
+    (operator.config.secrets_directory / "epoch").unlink(missing_ok=True)
+
+
+async def recover_image(operator, image):
+    await erase_machines(operator)
+    for key, value in image:
+        await operator.stores.control.commit(expected={}, puts={key: value})
+    await require_recovery(operator.stores.control)
+    await finish_recovery(operator)
+    return await operator.get_latest_version()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("ages", [(11, 11), (400, 400), (5, 0)])
+async def test_each_recovery_from_a_machine_image_starts_a_higher_epoch(operator, monkeypatch, ages):
+    first_image = await create_image(operator, monkeypatch, ages[0])
+    second_image = first_image if ages[0] == ages[1] else await create_image(operator, monkeypatch, ages[1])
+    first_epoch = await recover_image(operator, first_image)
+    time.sleep(1.1)
+    assert await recover_image(operator, second_image) > first_epoch
+
+
+@pytest.mark.xfail(strict=True, reason="no surviving record shows how many recoveries were lost")
+async def test_recovery_from_an_image_that_predates_two_recoveries(operator, monkeypatch):
+    image = await create_image(operator, monkeypatch, 1)
+    await recover_image(operator, image)
+    second_epoch = await recover_image(operator, await create_image(operator, monkeypatch, 0))
+    assert await recover_image(operator, image) > second_epoch
+
+
+async def test_unknown_floor_covers_a_lost_recovery_of_an_old_cluster(operator, monkeypatch, tmp_path):
+    image = await create_image(operator, monkeypatch, 400)
+    await create_backup(operator, tmp_path / "backup", ignore_progress)
+    lost_epoch = await recover_image(operator, image)
+    await erase_machines(operator)
+    assert (
+        await restore_backup(operator, tmp_path / "backup", 10_000_001, ignore_progress)
+    ).epoch > lost_epoch
+
+
+async def test_second_restore_with_the_same_floor_starts_a_higher_epoch(operator, tmp_path):
+    await operator.import_catalog(create_items())
+    await create_backup(operator, tmp_path / "backup", ignore_progress)
+    for _ in range(2):
+        lost_version = (await operator.publish()).model.version
+        await erase_stores(operator.stores)
+        assert (
+            await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+        ).epoch > lost_version
+
+
+async def test_interrupted_restore_exposes_no_revision_of_its_epoch(operator, monkeypatch, tmp_path):
+    await operator.import_catalog(create_items())
+    await create_backup(operator, tmp_path / "backup", ignore_progress)
+    await erase_stores(operator.stores)
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr("splitrank.admin.epochs.publish_restore", lambda *_: 1 / 0)
+        await restore_backup(operator, tmp_path / "backup", 10_000_001, ignore_progress)
+    exposed_revision = (await operator.catalog.get_summary()).revision
+    await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    assert (await operator.catalog.get_summary()).revision > exposed_revision
+
+
+async def test_log_group_that_is_erased_before_its_first_fold_issues_no_receipt(start_harness):
+    harness = await start_harness(shard_count=1, group_count=2)
+    assert (await harness.submit(create_upload())).batch_sequence == 1
+    assert not await _has_lost_log(harness.stores)
+    await harness.stores.groups[1].commit(expected={}, puts={}, deleted_ranges=[("", "~")])
+    for _ in range(3):
+        assert await harness.submit_once(create_upload()) is RefusalCode.UNAVAILABLE
+    assert await _has_lost_log(harness.stores)
+
+
+@pytest.mark.xfail(strict=True, reason="a backup does not identify its cluster's receipt key")
+async def test_restore_under_another_receipt_key_is_refused(operator, tmp_path):
+    await operator.import_catalog(create_items())
+    await create_backup(operator, tmp_path / "backup", ignore_progress)
+    async with open_operator(LocalCluster.create(tmp_path / "new").config) as new_operator:
+        with pytest.raises(SplitRankError, match=r"receipt\.key"):
+            await restore_backup(new_operator, tmp_path / "backup", 100, ignore_progress)
