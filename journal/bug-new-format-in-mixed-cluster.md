@@ -12,6 +12,8 @@ SKUs, manual publications and access records, a line in the changelog was the on
 `commit_head`, `commit_version` and `AccessRecords.update_record`. The error names the nodes, and the admin API answers 503. Plans are retired only once
 that is allowed, so the price change itself succeeds.
 
+The first version of the fix broke restores of 0.1.0 backups, whose old heartbeats looked like running nodes. A restore now omits them.
+
 **Rejected.** Ignoring a node that has been silent for a minute, as the publisher did: a suspended node returns with its release, and freezes. Delaying a
 recovery's epoch too: a node of 0.2.0 would meanwhile issue receipts of the lost epoch.
 

@@ -217,6 +217,8 @@ async def _copy_records(
     async for page in backup.read_snapshot():
         entries_by_store: dict[Store, list[tuple[str, bytes]]] = {store: [] for store in stores.groups}
         for key, value in page:
+            if is_node_record(key):  # A backup of release 0.1.0 has its nodes' heartbeats.
+                continue
             if key.startswith(_SHARD_PREFIX):
                 entries_by_store[stores.get_shard_store(int(key.split("/")[1]))].append((key, value))
             elif key not in (_SUMMARY_KEY, HEAD_KEY, LATEST_KEY) and not key.startswith(_MERGED_PREFIXES):
