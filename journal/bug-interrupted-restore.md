@@ -9,4 +9,6 @@
 **Fix.** The head is staged, and written by the commit that publishes the version. Reserving each attempted epoch was rejected, because a repetition
 would no longer publish the version after its floor. The original case waits for the early revision, so it can no longer interrupt the restore.
 
+Seed 46 then showed a superseded restore that reported a missing catalog. It now reports that it was fenced.
+
 **Cost.** None measured; the publishing commit also holds the head. **Test.** `test_interrupted_restore_exposes_no_revision_of_its_epoch` in `tests/admin/test_epochs.py`.

@@ -30,6 +30,7 @@ from splitrank.store.fencing import (
     FENCE_PREFIX,
     INCARNATION_BYTES,
     RESTORING_KEY,
+    FencedStore,
     fence_store,
     start_incarnation,
 )
@@ -252,4 +253,9 @@ async def restore_backup(
             raise SplitRankError(_HAS_VERSIONS_MESSAGE)
         await _copy_records(backup, stores, summary, report_progress)
         await _merge_records(operator.get_access_records(stores), backup)
-    return await start_epoch(operator, stores, parent, version_floor + 1, "store restore")
+    try:
+        return await start_epoch(operator, stores, parent, version_floor + 1, "store restore")
+    except SplitRankError:
+        assert isinstance(stores.control, FencedStore)
+        await stores.control.check_incarnation()  # A later restore deletes the records that this one reads.
+        raise
