@@ -81,7 +81,7 @@ async def test_items_variants_and_offers_of_a_file_expire_at_their_dates(tmp_pat
     first_date = 3_786_998_400  # The end of 2090-01-01.
     async with open_catalog(tmp_path, create_items(1)) as catalog:
         file, client = read_catalog(path), IndexClient(region="DE")
-        await catalog.writer.import_items(file.items, field_paths=file.field_paths)
+        await catalog.writer.import_items(file.items, create_patch=file.create_import_patch)
         for unix_time, expected_ids in [
             (first_date - 1, {"ticket", "lasting", "shirt"}),
             (first_date, {"shirt"}),

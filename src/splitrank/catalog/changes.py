@@ -157,7 +157,8 @@ class ChangeWriter:
 
         new_head, segment, entries, outcomes = await asyncio.to_thread(index_changes)
         new_head = await builder.append_revision(new_head, segment, entries) if entries else head
-        return await self._journal.append_changes(new_head, _list_accepted(changes, outcomes)), outcomes
+        accepted = _list_accepted(changes, outcomes)
+        return await self._journal.append_changes(new_head, accepted, rules.unix_time), outcomes
 
     async def _commit_small_changes(self, changes: Sequence[Change]) -> list[ChangeResult | Exception]:
         outcomes: list[_Outcome] = []
@@ -218,6 +219,6 @@ class ChangeWriter:
             conflicts = {key: final[key].item if key in final else None for key in sorted(conflict_ids)}
             if entries or changed:
                 head = await delta.append_revision(head, current, conflicts)
-            return await self._journal.append_changes(head, accepted)
+            return await self._journal.append_changes(head, accepted, base_rules.unix_time)
 
         return _create_results(outcomes, await self._committer.commit_next_head(append_delta))

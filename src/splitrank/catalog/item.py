@@ -60,6 +60,12 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
         """Whether the item is available by default or in some region."""
         return self.is_offer_available() or any(map(self.is_offer_available, self.offers))
 
+    @property
+    def has_regional_rows_only(self) -> bool:
+        """Whether the item has the form of a product whose every row named a region."""
+        priced_regions = {offer.region for offer in self.offers if offer.price}
+        return bool(self.regions and self.offers) and not self.price and priced_regions <= {*self.regions}
+
     def is_offer_available(self, offer: Offer = DEFAULT_OFFER) -> bool:
         has_expired = self.passed_expiration_date and any(
             date and date <= self.passed_expiration_date

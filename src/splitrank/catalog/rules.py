@@ -39,6 +39,9 @@ class ChangeRules:
         else:
             base = stored or CatalogItem(upsert.item_id)
             item = apply_patch(base, complete_patch(base, upsert, self.unix_time))
+        if stored and (recalled_skus := self.recalled_item_ids.intersection(stored.skus)):
+            # A feed often drops the recalled variant, which must not end the product's recall.
+            item = replace(item, skus=tuple(sorted(recalled_skus.union(item.skus))))
         if self.requires_description and not has_description(item):
             if stored is None:
                 return None

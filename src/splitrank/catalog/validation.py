@@ -224,7 +224,7 @@ def _find_violation(item: CatalogItem) -> str | None:
     if len(item.offers) > MAX_REGION_COUNT:
         return f"offers must have at most {MAX_REGION_COUNT} regions, got {len(item.offers)}"
     for offer in item.offers:
-        if offer.currency and not offer.price:
+        if offer.currency and not offer.price and (item.price or not offer.sale_price):
             return f"the offer for {offer.region} has a currency, so it needs a price of its own"
     sales: tuple[CatalogItem | Offer, ...] = (item, *item.offers)
     for sale in sales:

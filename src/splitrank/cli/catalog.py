@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from splitrank.catalog.item import CatalogError
+from splitrank.catalog.readers.listings import Exclusion
 from splitrank.catalog.readers.options import CatalogOptions
 from splitrank.cli import previews
 from splitrank.cli.catalog_options import (
@@ -86,6 +87,11 @@ def _print_result(result: "ChangeResult") -> None:
 def _print_skipped_ids(item_ids: list[str]) -> None:
     if item_ids:
         console.print(f"Skipped {_describe_ids(item_ids)}: a new item needs a title, category or image.")
+
+
+def _print_orphans(catalog: "CatalogFile") -> None:
+    if names := [name for name, cause in catalog.exclusions.items() if cause is Exclusion.PARENT_MISSING]:
+        console.print(f"Skipped {_describe_ids(names)}: the file needs the product's own row too.")
 
 
 def _describe_ids(item_ids: list[str]) -> str:
@@ -179,7 +185,10 @@ def import_catalog(
             catalog = await asyncio.to_thread(_read_file, path, catalog_options, report_progress)
             items, previous_count = catalog.items + catalog.unavailable_items, len(catalog.items)
             result = await operator.import_catalog(
-                items, report_progress, field_paths=catalog.field_paths, check_replacement=check_replacement
+                items,
+                report_progress,
+                create_patch=catalog.create_import_patch,
+                check_replacement=check_replacement,
             )
         return catalog, result, previous_count
 
@@ -190,6 +199,7 @@ def import_catalog(
     )
     _print_result(result)
     _print_skipped_ids(result.unknown_item_ids)
+    _print_orphans(catalog)
     if unavailable_count := len(catalog.unavailable_items):
         console.print(f"The revision includes {unavailable_count} out of stock, stored but not shown.")
     if len(catalog.items) > 2 * previous_count:
@@ -221,7 +231,8 @@ def update_items(
         )
     _print_result(result)
     _print_skipped_ids([item_id for item_id in result.unknown_item_ids if item_id not in removed_ids])
-    if catalog.ignored_columns and not catalog.field_paths:
+    _print_orphans(catalog)
+    if catalog.ignored_columns:
         console.print(f"Ignored the columns {_describe_ids(catalog.ignored_columns)}; see --column.")
 
 

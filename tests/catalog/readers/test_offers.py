@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
-from splitrank.catalog.patches import apply_patch, create_patch
+from splitrank.catalog.patches import apply_patch
 from splitrank.catalog.readers.files import read_catalog
 
 
@@ -20,7 +20,8 @@ def read_items(read_text):
         catalog = read_text(content, **options)
         items = catalog.items + catalog.unavailable_items
         for item in items:
-            assert apply_patch(CatalogItem(item.item_id), create_patch(item, catalog.field_paths)) == item
+            blank = CatalogItem(item.item_id)
+            assert apply_patch(blank, catalog.create_import_patch(item, blank)) == item
         return items
 
     return read
@@ -151,7 +152,7 @@ STORED_ITEM = CatalogItem(
     ("content", "changes"),
     [
         ("id,price\na,10", {"price": "10"}),
-        ("id,sale_price\na,6", {"sale_price": "6", "sale_end": None}),
+        ("id,sale_price\na,6", {"sale_price": "6"}),
         ("Handle,Variant Price\na,4", {"price": "4", "sale_price": "", "sale_end": None}),
         ("Handle,Variant Inventory Qty\na,0", {"available": False}),
         ("Type,SKU,Regular price,External URL\nsimple,a,10,", {"price": "10"}),

@@ -63,6 +63,8 @@ class ReadContext:
         self.format = catalog_format
         self.columns = columns  # The column name of each field that the file has.
         self.times = TimeParser(options.time_zone)
+        self.stated_fields: dict[tuple[str, str], frozenset[str]] = {}  # See CatalogFile.
+        self._field_sets: dict[frozenset[str], frozenset[str]] = {}  # Lets equal sets share their memory.
         self._url_template = options.url_template
         self._path_count = len(paths)
         self._attribute_indexes: dict[str, int] = {}  # Negative, from the end of the row.
@@ -80,6 +82,10 @@ class ReadContext:
 
     def has_column(self, field: str, *names: str) -> bool:
         return normalize_name(self.columns.get(field, "")) in map(normalize_name, names)
+
+    def add_stated_fields(self, item_id: str, region: str, fields: Iterable[str]) -> None:
+        merged = self.stated_fields.get((item_id, region), frozenset()).union(fields)
+        self.stated_fields[item_id, region] = self._field_sets.setdefault(merged, merged)
 
     def convert_rows(
         self, rows: Iterable[tuple[int, Row]], convert_row: Callable[[int, Row], Sequence[Listing]]

@@ -1,18 +1,15 @@
 """Reading a catalog file of any supported format."""
 
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from functools import cache
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from splitrank.catalog.item import CatalogError, CatalogItem
-from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, create_patch
-from splitrank.catalog.readers import flat, merchant_xml
+from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.readers import file_patches, flat, merchant_xml
 from splitrank.catalog.readers.context import ReadContext, list_path_columns, normalize_path
-from splitrank.catalog.readers.folding import PRICE_FIELDS, Products, fold_listings
+from splitrank.catalog.readers.folding import fold_listings
 from splitrank.catalog.readers.formats import (
     ITEM_ID_NAMES,
     TABLE_READERS,
@@ -27,25 +24,6 @@ from splitrank.tables.columns import select_columns
 from splitrank.tables.currencies import CURRENCY_CODES
 from splitrank.tables.delimited import TableError, normalize_name, open_table
 
-_SALE_FIELDS = ("sale_price", "sale_start", "sale_end")
-_OFFER_FIELDS = frozenset({*PRICE_FIELDS, "available", "expiration_date"})
-# The fields of an item or an offer that a reader's field supplies, where their names differ.
-_SUPPLIED_FIELDS = {
-    "structured_title": ("title",),
-    "google_product_category": ("category",),
-    "category_slugs": ("category",),
-    "popularity_rank": ("sales_rank",),
-    "units_sold": ("sales_rank",),
-    **dict.fromkeys(("sku", "variant_id", "item_group_id"), ("skus",)),
-    "variant_image": ("image",),
-    "availability": ("available",),
-    "inventory_quantity": ("available",),
-    "included": ("available",),
-    "sale_price": _SALE_FIELDS,  # The dates of an earlier sale must not limit this one.
-    "compare_at_price": _SALE_FIELDS,
-    "sale_start": (),
-    "sale_end": (),
-}
 _MAX_UNRANKED_ITEM_COUNT = 20_000  # A device holds all of a smaller catalog within a day.
 _MARKET_COLUMN = re.compile(r"\s*(price|included) / ", re.IGNORECASE)
 
@@ -55,7 +33,9 @@ class CatalogFile:
     format: CatalogFormat
     items: list[CatalogItem]
     unavailable_items: list[CatalogItem]  # Out of stock in every region. They are in `exclusions` too.
-    field_paths: frozenset[str]  # The item fields that the file has, as `create_patch` takes them.
+    import_fields: frozenset[str]  # The reader's fields that the columns or the format can express.
+    # By item_id and region, where rows state other fields than `columns` has, as the items of a feed do.
+    stated_fields: dict[tuple[str, str], frozenset[str]]
     exclusions: dict[str, Exclusion]  # Why each product was left out, by item_id.
     row_regions: dict[str, set[str]]  # Of each product with a regional row; "" is a row without a region.
     columns: dict[str, str]  # The column that supplied each field.
@@ -68,23 +48,25 @@ class CatalogFile:
 
     def create_patches(self) -> list[ItemPatch]:
         """Return the changes of a partial file. A product keeps its values where it has no row."""
-
-        @cache
-        def list_paths(regions: frozenset[str]) -> list[str]:
-            if not self.row_regions:
-                return list(self.field_paths)
-            paths = _list_column_paths(self.format, self.columns) | (self.field_paths & {"currency", "url"})
-            fields = _list_row_fields(self.columns, paths)
-            regional_paths = {f"offers.{region}.{field}" for region in regions for field in fields}
-            return [*(paths if "" in regions else ()), *(regional_paths & self.field_paths)]
-
-        patches = [
-            create_patch(item, list_paths(frozenset(self.row_regions.get(item.item_id, [""]))))
+        return [
+            file_patches.create_update_patch(item, self._list_rows(item, frozenset()))
             for item in self.items + self.unavailable_items
         ]
-        return (
-            [replace(patch, is_regional=True) for patch in patches] if "region" in self.columns else patches
-        )
+
+    def create_import_patch(self, item: CatalogItem, stored: CatalogItem) -> ItemPatch:
+        """Return the change of `stored` in an import of this file, of which `item` is a product."""
+        return file_patches.create_import_patch(item, self._list_rows(item, self.import_fields), stored)
+
+    def _list_rows(
+        self, item: CatalogItem, implied_fields: frozenset[str]
+    ) -> dict[str, file_patches.RowFields]:
+        return {
+            region: file_patches.list_row_fields(
+                self.format,
+                self.stated_fields.get((item.item_id, region), self.import_fields) | implied_fields,
+            )
+            for region in self.row_regions.get(item.item_id, [""])
+        }
 
     def list_warnings(self, *, is_partial: bool) -> list[str]:
         warnings = []
@@ -93,11 +75,17 @@ class CatalogFile:
         if names := [name for name in self.ignored_columns if _MARKET_COLUMN.match(name)]:
             warnings.append(f"Ignored market columns such as {names[0]!r}; see --column offers.REGION.FIELD.")
         if is_partial:
+            fields = file_patches.list_row_fields(self.format, frozenset(self.columns))
+            for name in sorted(fields.fallback_names - {"skus"}):
+                warnings.append(
+                    f"The file has only a fallback for {name}, so items that have a {name} keep it;"
+                    f" pass --column {name}=NAME to replace it."
+                )
             return warnings
         if count := sum("" not in regions for regions in self.row_regions.values()):
             warnings.append(f"{count} products have regional rows only, so other regions do not see them.")
         blank_ids = [item.item_id for item in self.items if not (item.title or item.category or item.image)]
-        if blank_ids and (self.ignored_columns or "title" in self.field_paths):
+        if blank_ids and (self.ignored_columns or "title" in self.columns):
             warnings.append(
                 f"{len(blank_ids)} products, such as {blank_ids[0]!r}, have no title, category or image."
             )
@@ -137,8 +125,13 @@ def _read_feed(path: Path, options: CatalogOptions, overrides: dict[str, str]) -
     path_columns = list_path_columns(overrides)
     feed = merchant_xml.Feed({**flat.COLUMN_NAMES, **path_columns}, overrides)
     context = ReadContext(CatalogFormat.MERCHANT_XML, options, feed.columns, list(path_columns))
-    listings = flat.read_listings(feed.read_rows(path), context)
-    return _create_catalog(listings, context, options, feed.ignored_names)
+
+    def read_listings() -> Iterator[Listing]:
+        for listing in flat.read_listings(feed.read_rows(path), context):
+            context.add_stated_fields(listing.item.item_id, listing.region, feed.row_fields)
+            yield listing
+
+    return _create_catalog(read_listings(), context, options, feed.ignored_names, feed.implied_fields)
 
 
 def _read_table(path: Path, options: CatalogOptions, overrides: dict[str, str]) -> CatalogFile:
@@ -169,7 +162,11 @@ def _read_table(path: Path, options: CatalogOptions, overrides: dict[str, str]) 
 
 
 def _create_catalog(
-    listings: Iterable[Listing], context: ReadContext, options: CatalogOptions, ignored_names: Iterable[str]
+    listings: Iterable[Listing],
+    context: ReadContext,
+    options: CatalogOptions,
+    ignored_names: Iterable[str],
+    implied_fields: frozenset[str] = frozenset(),
 ) -> CatalogFile:
     header_code = normalize_name(context.columns.get("price", "")).upper()[len("price") :]  # "Price (EUR)"
     currencies = ({"": header_code} if header_code in CURRENCY_CODES else {}) | dict(options.currencies)
@@ -179,7 +176,8 @@ def _create_catalog(
         format=context.format,
         items=products.items,
         unavailable_items=products.unavailable_items,
-        field_paths=_list_field_paths(context, products),
+        import_fields=implied_fields.union(context.columns),
+        stated_fields=context.stated_fields,
         exclusions=products.exclusions,
         row_regions=products.row_regions,
         columns=dict(context.columns),
@@ -187,51 +185,3 @@ def _create_catalog(
         # An earlier time has passed in every time zone.
         has_assumed_utc=context.times.latest_assumed_time > context.times.current_time - 12 * 3600,
     )
-
-
-def _list_column_paths(catalog_format: CatalogFormat, reader_fields: Collection[str]) -> set[str]:
-    supplied_fields = dict(_SUPPLIED_FIELDS)
-    if catalog_format in (CatalogFormat.SHOPIFY, CatalogFormat.WIX):
-        # Their sale price is derived from the price, so a new price makes the stored one wrong.
-        supplied_fields |= {"type": ("category",), "price": ("price", *_SALE_FIELDS)}
-    elif catalog_format == CatalogFormat.WOOCOMMERCE:
-        supplied_fields["url"] = ()  # Every export has the column, but only external products use it.
-    paths = {field for field in reader_fields if field.startswith("attributes.")}
-    for reader_field in set(reader_fields) - paths - {"item_id"}:
-        prefix, separator, name = reader_field.rpartition(".")
-        fields = set(supplied_fields.get(name, [name])).intersection(CatalogItem.__struct_fields__)
-        paths.update(prefix + separator + field for field in fields)
-    return paths
-
-
-def _list_row_fields(reader_fields: Collection[str], paths: set[str]) -> set[str]:
-    """Return the fields of an offer that a regional row can supply."""
-    has_state = not set(flat.STATE_FIELDS).isdisjoint(reader_fields)
-    return paths & _OFFER_FIELDS | {"currency"} | ({"available"} if has_state else set())
-
-
-def _list_field_paths(context: ReadContext, products: Products) -> frozenset[str]:
-    paths = _list_column_paths(context.format, context.columns)
-    items = products.items + products.unavailable_items
-    if products.row_regions:
-        fields = _list_row_fields(context.columns, paths) - ({"currency"} - paths)
-        regional_count = sum("" not in regions for regions in products.row_regions.values())
-        if regional_count == len(items) and paths.isdisjoint(DESCRIPTIVE_FIELDS):
-            paths -= _OFFER_FIELDS  # A regional inventory feed, which supplements the catalog.
-        elif regional_count:
-            paths.add("available")
-            fields.add("available")
-        regions = set().union(*products.row_regions.values()) - {""}
-        paths.update(f"offers.{region}.{field}" for region in regions for field in fields)
-    # These values may come from price texts, options or other variants instead of a column of their own.
-    if any(item.currency for item in items):
-        paths.add("currency")
-    if any(item.url for item in items):
-        paths.add("url")
-    offers = {(offer.region, offer.currency) for item in items for offer in item.offers if offer.price}
-    for region, currency in offers:
-        if f"offers.{region}.price" not in paths:
-            paths.update(f"offers.{region}.{field}" for field in PRICE_FIELDS)
-        elif currency:
-            paths.add(f"offers.{region}.currency")
-    return frozenset(paths)

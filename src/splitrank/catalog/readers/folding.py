@@ -53,6 +53,8 @@ def fold_listings(listings: Iterable[Listing], price_table: PriceTable, unix_tim
         if any(regions := {row.region for row in group}):
             products.row_regions[item_id] = regions
         product = _fold_group(_merge_rows(group), price_table, unix_time)
+        if "" not in regions and isinstance(product, CatalogItem):
+            product = _restrict_to_regions(product, regions)
         if isinstance(product, Exclusion):
             products.exclusions[item_id] = product
         elif product.is_listed:
@@ -61,6 +63,25 @@ def fold_listings(listings: Iterable[Listing], price_table: PriceTable, unix_tim
             products.exclusions[item_id] = Exclusion.OUT_OF_STOCK
             products.unavailable_items.append(product)
     return products
+
+
+def _restrict_to_regions(product: CatalogItem, row_regions: set[str]) -> CatalogItem:
+    """Express "sold only there" by `regions`, because the next stock feed overwrites `available`."""
+    regions = tuple(sorted(row_regions.intersection(product.regions or row_regions)))
+    if not regions:
+        return product
+    offers = {region: Offer(region) for region in row_regions} | {
+        each.region: each for each in product.offers
+    }
+    inherited = (
+        replace(each, available=None if each.available else False) for _, each in sorted(offers.items())
+    )
+    return replace(
+        product,
+        regions=regions,
+        available=True,
+        offers=tuple(each for each in inherited if each != Offer(each.region)),
+    )
 
 
 def _merge_rows(group: list[Listing]) -> list[Listing]:

@@ -15,6 +15,11 @@ _ITEM_ELEMENTS = ("item", "entry")
 _ATOM_NAMESPACES = ("http://www.w3.org/2005/Atom", "http://purl.org/atom/ns#")
 _FEED_NAMESPACES = ("", "http://purl.org/rss/1.0/", "http://backend.userland.com/rss2", *_ATOM_NAMESPACES)
 _RESERVED_NAMES = ("category", "image", "published")  # These RSS and Atom elements mean something else.
+# A feed omits an attribute that has no value, so an import clears these even if no item has them.
+_PRODUCT_FIELDS = frozenset({
+    "title", "category", "brand", "price", "sale_price", "sale_price_effective_date", "image", "url",
+    "availability", "expiration_date", "item_group_id",
+})  # fmt: skip
 
 
 class Feed:
@@ -34,7 +39,12 @@ class Feed:
         self._element_fields |= {name.rpartition(":")[2]: (field, 0) for field, name in overrides.items()}
         self.columns: dict[str, str] = {}  # The element name of each field that some item has.
         self.ignored_names: dict[str, None] = {}
-        self._rows: list[tuple[int, Row]] = []
+        self.implied_fields = frozenset(
+            field for field in _PRODUCT_FIELDS.union(overrides) if overrides.get(field, field)
+        )
+        self.row_fields: set[str] = set()  # Those whose elements the last row of `read_rows` has.
+        self._item_fields: set[str] = set()
+        self._rows: list[tuple[int, Row, set[str]]] = []
         self._parser = expat.ParserCreate(namespace_separator=" ")
         self._parser.StartElementHandler = self._start_element
         self._parser.EndElementHandler = self._end_element
@@ -77,6 +87,7 @@ class Feed:
             )
             self._text = attributes.get("href", "")
             self.columns.setdefault(field, local_name)
+            self._item_fields.add(field)
 
     def _add_text(self, text: str) -> None:
         if self._element:
@@ -86,10 +97,9 @@ class Feed:
 
     def _end_element(self, name: str) -> None:
         if self._depth == self._item_depth:
-            self._rows.append(
-                (self._item_line, tuple([self._values.get(field, "") for field in self._fields]))
-            )
-            self._item_depth, self._values, self._priorities = None, {}, {}
+            row = tuple([self._values.get(field, "") for field in self._fields])
+            self._rows.append((self._item_line, row, self._item_fields))
+            self._item_depth, self._values, self._priorities, self._item_fields = None, {}, {}, set()
         elif self._element and (self._depth - 1 == self._item_depth or name.endswith(" content")):
             (field, priority), self._element = self._element, None
             # The first of a repeated attribute is the primary one.
@@ -109,7 +119,9 @@ class Feed:
                     raise self._create_error(
                         f"unsupported XML encoding ({error}); save it as UTF-8"
                     ) from None
-                yield from self._rows
+                for line_number, row, fields in self._rows:
+                    self.row_fields = fields
+                    yield line_number, row
                 self._rows.clear()
                 if not chunk:
                     return

@@ -8,6 +8,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
+from splitrank.catalog.patches import check_sale_currency
 from splitrank.catalog.readers.listings import Exclusion, Listing, PriceAdjustment
 from splitrank.catalog.validation import MAX_SALE_TIME, clean_price
 from splitrank.tables.currencies import Currencies, find_currencies, get_currency_code
@@ -97,6 +98,7 @@ class PriceTable:
                 self._resolve_prices(regional.offer, regional.offer.region, regional.compare_at_price, None)
                 for regional in sorted(listing.regional_listings, key=lambda regional: regional.offer.region)
             ]
+            offers = [_inherit_currency(offer, item) for offer in offers]
         except CatalogError as error:
             raise CatalogError(f"line {listing.line_number}: {error}") from None
         offers = [offer for offer in offers if offer != Offer(offer.region)]
@@ -123,7 +125,11 @@ class PriceTable:
             if start >= end or not 0 < float(sale_price) < float(price or "inf"):
                 sale_price = ""
         currency = ""
-        if price or (not region and (sale_price or offer.currency)):
+        if (
+            price
+            or (sale_price and (sale_currencies or offer.currency or region in self._default_currencies))
+            or (not region and (sale_price or offer.currency))
+        ):
             key = (region, offer.currency, currencies, sale_currencies, compare_at_currencies)
             if key not in self._currency_codes:
                 self._currency_codes[key] = self._choose_currency(*key)
@@ -155,6 +161,14 @@ class PriceTable:
                 f" add the code, or pass --currency {region and region + '='}CODE"
             )
         return code
+
+
+def _inherit_currency(offer: Offer, item: CatalogItem) -> Offer:
+    """A regional sale without a regional price reduces the item's price, and so must have its currency."""
+    if offer.price or not (offer.currency and item.price):
+        return offer
+    check_sale_currency(item.item_id, offer.currency, item.currency)
+    return replace(offer, currency="")
 
 
 def _adjust_price(price: str, adjustment: PriceAdjustment) -> tuple[str, str]:
