@@ -9,7 +9,7 @@ const CORRUPTION_PATTERN = /malformed|not a database/;
 /** One file with one table. It is opened at its first use, and tasks take turns on its connection. */
 class Database {
   private connection?: SQLiteDatabase;
-  private hasSucceeded = false; // Until then, no caller relies on its content, so a corrupt file can be replaced.
+  private isReplaced = false; // Until `restoreContent` has succeeded.
   private lastTask: Promise<unknown> = Promise.resolve();
 
   constructor(
@@ -22,19 +22,25 @@ class Database {
     return `splitrank-${this.name}-${FORMAT_VERSION}.db`;
   }
 
+  /** Fill the empty file that has replaced a corrupt one. */
+  protected restoreContent?(connection: SQLiteDatabase): Promise<void>;
+
   protected runTask<T>(task: (connection: SQLiteDatabase) => Promise<T>): Promise<T> {
-    const attemptTask = async () => task(this.connection ?? (await this.openConnection()));
+    const attemptTask = async () => {
+      const connection = this.connection ?? (await this.openConnection());
+      if (this.isReplaced) await this.restoreContent?.(connection);
+      this.isReplaced = false;
+      return task(connection);
+    };
     const result = this.lastTask.then(attemptTask).catch(async (error) => {
-      if (this.hasSucceeded || !CORRUPTION_PATTERN.test(String(error))) throw error;
+      if (!CORRUPTION_PATTERN.test(String(error))) throw error;
       await this.connection?.closeAsync();
       this.connection = undefined;
       await deleteDatabaseAsync(this.fileName, this.directory);
+      this.isReplaced = true;
       return attemptTask();
     });
-    this.lastTask = result.then(
-      () => (this.hasSucceeded = true),
-      () => {},
-    );
+    this.lastTask = result.catch(() => {});
     return result;
   }
 
@@ -54,7 +60,22 @@ class Database {
   }
 }
 
+/** Unlike `withTransactionAsync`, it reports the original error if SQLite has already rolled back, as on a full disk. */
+async function writeRecords(connection: SQLiteDatabase, changes: Records): Promise<void> {
+  try {
+    await connection.execAsync("BEGIN");
+    for (const [key, value] of Object.entries(changes))
+      if (value.length > 0) await connection.runAsync("REPLACE INTO records VALUES (?, ?)", key, value);
+      else await connection.runAsync("DELETE FROM records WHERE key = ?", key);
+    await connection.execAsync("COMMIT");
+  } catch (error) {
+    await connection.execAsync("ROLLBACK").catch(() => {});
+    throw error;
+  }
+}
+
 export class SqliteStorage extends Database implements DeviceStorage {
+  getRecords?: () => Records;
   private previews?: SqliteStorage;
 
   constructor(directory: string, name = "records") {
@@ -73,13 +94,13 @@ export class SqliteStorage extends Database implements DeviceStorage {
   }
 
   commit(changes: Records): Promise<void> {
-    return this.runTask((connection) =>
-      connection.withTransactionAsync(async () => {
-        for (const [key, value] of Object.entries(changes))
-          if (value.length > 0) await connection.runAsync("REPLACE INTO records VALUES (?, ?)", key, value);
-          else await connection.runAsync("DELETE FROM records WHERE key = ?", key);
-      }),
-    );
+    return this.runTask((connection) => writeRecords(connection, changes));
+  }
+
+  /** An empty file would be a new installation. With the marker, a missing privacy budget counts as spent. */
+  protected override async restoreContent(connection: SQLiteDatabase): Promise<void> {
+    await writeRecords(connection, { discarded: Uint8Array.of(1) });
+    await writeRecords(connection, this.getRecords?.() ?? {});
   }
 }
 
