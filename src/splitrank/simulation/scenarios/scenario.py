@@ -155,7 +155,8 @@ class _Scenario:
         self.counts.update(f"fault {kind}" for kind in kinds)
         ledger.expect(
             "intact disks need no override",
-            "store_override" not in kinds or _DISK_LOSS_KINDS.intersection(kinds),
+            "store_override" not in kinds
+            or _DISK_LOSS_KINDS.intersection(kinds[: kinds.index("store_override")]),
             "the store asked for `store recover`",
         )
 
