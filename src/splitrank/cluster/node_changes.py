@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from splitrank.cluster.certificates import load_cluster_secrets, write_node_secrets
 from splitrank.cluster.deployment import CONFIG_FILE_NAME, SECRETS_DIRECTORY_NAME, get_node_name
+from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.config.node import ConfigError, NodeAddress, NodeConfig, format_node_config
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
@@ -17,6 +18,7 @@ from splitrank.membership.connections import open_topology_store, require_etcd
 from splitrank.membership.topology import (
     Topology,
     change_nodes,
+    get_topology,
     read_topology,
     save_topology,
     update_topology,
@@ -29,13 +31,36 @@ _POLL_INTERVAL_SECONDS = 0.25
 _STORE_TIMEOUT_SECONDS = 60.0
 
 
-async def _commit_change(config: NodeConfig, change: Callable[[Topology], Topology]) -> Topology:
+async def _is_replicated(config: NodeConfig, name: str) -> bool:
+    """Return whether each group of the node `name` is known to have had two other voters."""
+    topology = get_topology(config)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((client := ReportClient(config)).close)
+        for index, names in enumerate(topology.groups):
+            reports = filter(None, (await client.fetch_reports(index)).values())
+            voter_names = {member.name for report in reports for member in report.members if member.is_voter}
+            if len(voter_names.intersection(names) - {name}) < 2:
+                return False
+    return True
+
+
+async def _commit_change(
+    config: NodeConfig, change: Callable[[Topology], Topology], removed_name: str | None
+) -> Topology:
     """Nodes are changed after failures, so the store may still be starting. `change` is idempotent."""
+
+    def change_topology(topology: Topology) -> Topology:
+        changed = change(topology)
+        if removed_name and is_replicated and changed.removed_names != topology.removed_names:
+            return replace(changed, replicated_names=(*changed.replicated_names, removed_name))
+        return changed
+
     deadline = get_monotonic_time() + _STORE_TIMEOUT_SECONDS
     async with open_topology_store(config) as store:
         while True:
+            is_replicated = removed_name is not None and await _is_replicated(config, removed_name)
             try:
-                return await update_topology(config, store, change)
+                return await update_topology(config, store, change_topology)
             except StoreUnavailableError:
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
                 if get_monotonic_time() > deadline:
@@ -78,7 +103,7 @@ async def add_store_node(
     cluster_secrets = load_cluster_secrets(SecretFiles(config.secrets_directory))
     require_etcd(config)
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    topology = await _commit_change(config, add_node)
+    topology = await _commit_change(config, add_node, replaced_name)
     node = _find_node(topology, address)
     assert node is not None
     path, secrets_directory = (
@@ -95,7 +120,7 @@ async def add_store_node(
 
 
 async def remove_store_node(config: NodeConfig, name: str) -> None:
-    await _commit_change(config, lambda topology: change_nodes(topology, config.store, None, name))
+    await _commit_change(config, lambda topology: change_nodes(topology, config.store, None, name), name)
 
 
 async def wait_for_departure(config: NodeConfig, name: str, timeout: float = 600.0) -> None:

@@ -13,10 +13,9 @@ from splitrank.cluster.etcd.process import find_etcd
 from splitrank.cluster.etcd.reports import ReportClient, ReportHandler, create_report_routes
 from splitrank.cluster.etcd.supervision import MemberSupervisor
 from splitrank.cluster.joining import create_join_route
-from splitrank.cluster.peers import PeerClient, serve_peers
+from splitrank.cluster.peers import PEER_TIMEOUT_SECONDS, PeerClient, serve_peers
 from splitrank.cluster.store_proxy import create_store_proxy_route
-from splitrank.config.node import NodeConfig
-from splitrank.environment import get_random
+from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import create_group_client
 from splitrank.membership.placement import get_supervised_groups
@@ -53,12 +52,15 @@ async def _follow_stored_topology(config: NodeConfig, store: Store) -> NoReturn:
 
 async def _gossip_topology(config: NodeConfig, client: PeerClient) -> NoReturn:
     """This reaches a node whose files are too old to find the store, and works without a quorum."""
+
+    async def exchange_with(peer: NodeAddress) -> None:
+        encoded = await client.send_request(peer, _TOPOLOGY_PATH, msgspec.json.encode(get_topology(config)))
+        _adopt_topology(config, encoded, peer.name)
+
     while True:
-        topology = get_topology(config)
-        if peers := [node for node in topology.nodes if node.name != config.name]:
-            peer = get_random().choice(peers)
-            encoded = await client.send_request(peer, _TOPOLOGY_PATH, msgspec.json.encode(topology))
-            _adopt_topology(config, encoded, peer.name)
+        await asyncio.gather(
+            *(exchange_with(node) for node in get_topology(config).nodes if node.name != config.name)
+        )
         await asyncio.sleep(_GOSSIP_INTERVAL_SECONDS)
 
 
@@ -102,6 +104,9 @@ async def run_store_services(config: NodeConfig) -> None:
         tasks.create_task(_gossip_topology(config, client))
         if config.store.external_endpoints:
             tasks.create_task(_maintain_external_group(config, store))
+        if get_supervised_groups(config) and len(get_topology(config).nodes) == 1:
+            # The files may predate a growth. Any running peer corrects them within one round of gossip.
+            await asyncio.sleep(_GOSSIP_INTERVAL_SECONDS + PEER_TIMEOUT_SECONDS + _POLL_INTERVAL_SECONDS)
         while True:
             group_indexes = set(get_supervised_groups(config))
             for index in group_indexes - member_tasks.keys():

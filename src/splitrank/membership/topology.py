@@ -32,6 +32,8 @@ class Topology(msgspec.Struct, frozen=True):
     removed_names: tuple[str, ...] = ()
     revision: int = 0
     format_version: int = _FORMAT_VERSION
+    # The removed nodes at whose removal each group had two other voters. Release 0.3.0 omits the field.
+    replicated_names: tuple[str, ...] = ()
 
     @property
     def active_nodes(self) -> list[NodeAddress]:

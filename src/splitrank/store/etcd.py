@@ -3,26 +3,36 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from aetcd import rpc
 from prometheus_client import Counter
 
 from splitrank.config.store import DEFAULT_QUOTA_BYTES
-from splitrank.environment import get_monotonic_time
+from splitrank.environment import get_monotonic_time, get_random
 from splitrank.store.etcd_client import (
     REQUEST_TIMEOUT_SECONDS,
     REQUIRE_LEADER,
+    STATUS_TIMEOUT_SECONDS,
+    DivergedCopyError,
     EtcdClient,
     MemberConnection,
     RpcError,
+    UnconfirmedAnswerError,
     discard_future,
 )
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError
 from splitrank.store.quota import BULK_QUOTA_SHARE, RESERVED_QUOTA_SHARE
 from splitrank.store.records import SNAPSHOT_PAGE_SIZE, decode_record, encode_record, validate_commit
 
+INTERNAL_PREFIX = b"splitrank-internal/"
+# Each write of this key makes every supervisor compare its member's copy with the others.
+CHECK_REQUEST_KEY = b"splitrank-internal/check-request"
+_VERDICT_KEY = b"splitrank-internal/verdict"  # The latest transaction's nonce, and whether it succeeded.
+_NONCE_BYTES = 12
+_CHECK_REQUEST_INTERVAL_SECONDS = 10.0
+_COMPACTION_DELAY_SECONDS = 0.1  # A revision stays readable for this long, so that it can be confirmed.
 # Set from a group's recovery until it has enough voters again. Every commit requires its absence.
 WRITE_BARRIER_KEY = b"splitrank-internal/write-barrier"
 _COMPACTION_HOLD_PREFIX = b"splitrank-internal/compaction-hold/"
@@ -34,7 +44,7 @@ _MAX_CACHED_ENTRIES = 256
 
 _logger = logging.getLogger(__name__)
 _CORRUPT_RECORDS = Counter(
-    "splitrank_store_corrupt_records", "Records that failed their checksum on a member"
+    "splitrank_store_corrupt_records", "Records that failed their checksum or were outvoted on a member"
 )
 
 
@@ -46,6 +56,16 @@ class _Entry(NamedTuple):
 _ABSENT = _Entry(None, 0)
 
 
+class _Answer(NamedTuple):
+    member: MemberConnection
+    revision: int
+    content: Any
+
+
+def _decode_values(member: MemberConnection, ranges: Sequence[Any]) -> list[tuple[str, bytes]]:
+    return [_decode_item(member, item) for item in ranges[0]]
+
+
 def _encode_key(key: str) -> bytes:
     return _KEY_PREFIX + key.encode()
 
@@ -55,7 +75,7 @@ def _increment_key(prefix: bytes) -> bytes:
 
 
 def _decode_item(member: MemberConnection, item: Any) -> tuple[str, bytes]:
-    key = item.key[len(_KEY_PREFIX) :].decode(errors="replace")
+    key = item.key.removeprefix(_KEY_PREFIX).decode(errors="replace")
     try:
         return key, decode_record(key, item.value)
     except CorruptRecordError:
@@ -77,9 +97,34 @@ def _ignore_rpc_error(details: str) -> Iterator[None]:
             raise
 
 
+async def has_corrupt_record(member: MemberConnection) -> bool:
+    """Verify the checksum of every record of the copy of `member`, including those outside the key prefix."""
+    request = rpc.RangeRequest(key=b"\0", range_end=b"\xff", limit=SNAPSHOT_PAGE_SIZE, serializable=True)
+    try:
+        while items := (await member.kv.Range(request, timeout=REQUEST_TIMEOUT_SECONDS)).kvs:
+            for item in items:
+                if item.key < request.key:  # The key differs from the one in etcd's index.
+                    return True
+                if not item.key.startswith(INTERNAL_PREFIX):
+                    _decode_item(member, item)
+                request.key = item.key + b"\0"
+    except CorruptRecordError:
+        return True
+    return False
+
+
+async def read_internal_keys(member: MemberConnection) -> tuple[Any, dict[bytes, int]]:
+    """Return a response header and the `mod_revision` of each key under INTERNAL_PREFIX on `member`."""
+    request = rpc.RangeRequest(key=INTERNAL_PREFIX, range_end=_increment_key(INTERNAL_PREFIX))
+    response = await member.kv.Range(request, timeout=REQUEST_TIMEOUT_SECONDS, metadata=REQUIRE_LEADER)
+    return response.header, {item.key: item.mod_revision for item in response.kvs}
+
+
 class EtcdStore(Store):
-    """Commits compare revisions, not values: every member evaluates a transaction on its own copy, so a
-    comparison with a corrupt value would make that member diverge. See journal/store-etcd-client.md.
+    """Every member answers from its own copy, which may be corrupt, so each result needs two members.
+
+    Commits compare revisions, not values, because a comparison with a corrupt value would make that member
+    diverge. See journal/store-etcd-client.md.
     """
 
     def __init__(
@@ -90,20 +135,85 @@ class EtcdStore(Store):
         self.quota_bytes = quota_bytes
         self._raft_term = 0
         self._compared_entries: dict[str, _Entry] = {}  # Saves the read before a chain of commits.
+        self._check_request_time = 0.0
+
+    async def request_integrity_check(self, member: MemberConnection) -> None:
+        if get_monotonic_time() >= self._check_request_time:
+            self._check_request_time = get_monotonic_time() + _CHECK_REQUEST_INTERVAL_SECONDS
+            with contextlib.suppress(RpcError):  # The next disagreement repeats the request.
+                await member.kv.Put(rpc.PutRequest(key=CHECK_REQUEST_KEY), timeout=STATUS_TIMEOUT_SECONDS)
+
+    async def _fetch_ranges(self, member: MemberConnection, requests: Sequence[Any]) -> tuple[int, list[Any]]:
+        """Return the member's revision, and the items of each of `requests`."""
+        if len(requests) == 1:
+            response = await member.kv.Range(requests[0], metadata=REQUIRE_LEADER)
+            ranges = [response.kvs]
+        else:
+            transaction = rpc.TxnRequest(success=[{"request_range": request} for request in requests])
+            response = await member.kv.Txn(transaction, metadata=REQUIRE_LEADER)
+            ranges = [result.response_range.kvs for result in response.responses]
+        self._raft_term = response.header.raft_term
+        return response.header.revision, ranges
+
+    async def _read_confirmed(
+        self,
+        requests: Sequence[Any],
+        decode: Callable[[MemberConnection, Sequence[Any]], Any],
+        *,
+        may_be_stale: bool = False,
+    ) -> _Answer:
+        """Return an answer to the range `requests` for which `decode` gives the same on two members."""
+        answers: dict[str, _Answer] = {}  # By URL.
+        suspect_urls: set[str] = set()
+
+        async def read_from(member: MemberConnection, **options: Any) -> _Answer:
+            member_requests = [rpc.RangeRequest(**options) for _ in requests]
+            for member_request, request in zip(member_requests, requests, strict=True):
+                member_request.MergeFrom(request)
+            revision, ranges = await self._fetch_ranges(member, member_requests)
+            try:
+                return _Answer(member, revision, decode(member, ranges))
+            except CorruptRecordError:
+                suspect_urls.add(member.url)
+                raise
+
+        async def read_first(member: MemberConnection) -> _Answer:
+            # After a probe, the member's own copy is current without another round of Raft messages.
+            return await read_from(member, serializable=not may_be_stale and await member.prepare_read())
+
+        async def read_second(member: MemberConnection) -> _Answer:
+            answers[member.url] = answer = await read_from(member)
+            for other in [each for url, each in reversed(answers.items()) if url != member.url]:
+                if other.content == answer.content:
+                    return other
+                # The later revision counts: a member that has stopped applying is right about its own.
+                older, newer = sorted((other, answer), key=lambda each: each.revision)
+                try:
+                    if (await read_from(older.member, revision=newer.revision)).content == newer.content:
+                        return newer._replace(member=other.member)
+                except RpcError as error:
+                    if "future revision" not in error.details():
+                        continue
+                _CORRUPT_RECORDS.inc()
+                _logger.error("%s and %s differ at %r", other.member.url, member.url, requests[-1].key)
+                suspect_urls.add(other.member.url)
+            raise UnconfirmedAnswerError("no other member holds the same records")
+
+        source, answer = await self.client.call_any_member(read_first)
+        answers[source.url] = answer
+        try:
+            answer = await self.client.confirm_answer(source, answer, read_second)
+        finally:
+            if suspect_urls:
+                await self.request_integrity_check(answer.member)
+        if answer.member is not source:
+            self.client.prefer_member(answer.member)
+        return answer
 
     async def _read_range(
         self, request: Any, *, may_be_stale: bool = False
     ) -> tuple[MemberConnection, int, list[tuple[str, bytes]]]:
-        async def read_from(member: MemberConnection) -> tuple[int, list[tuple[str, bytes]]]:
-            # After a probe, the member's own copy is current without another round of Raft messages.
-            member_request = rpc.RangeRequest(serializable=not may_be_stale and await member.prepare_read())
-            member_request.MergeFrom(request)
-            response = await member.kv.Range(member_request, metadata=REQUIRE_LEADER)
-            self._raft_term = response.header.raft_term
-            return response.header.revision, [_decode_item(member, item) for item in response.kvs]
-
-        member, (revision, entries) = await self.client.call_any_member(read_from)
-        return member, revision, entries
+        return await self._read_confirmed([request], _decode_values, may_be_stale=may_be_stale)
 
     async def get_value(self, key: str) -> bytes | None:
         _, _, entries = await self._read_range(rpc.RangeRequest(key=_encode_key(key)))
@@ -117,23 +227,73 @@ class EtcdStore(Store):
 
     async def _read_entries(self, keys: Sequence[str]) -> tuple[MemberConnection, dict[str, _Entry], bool]:
         """Return a responsive member, `keys` at one revision, and whether the write barrier is set."""
-        request = rpc.TxnRequest(
-            success=[{"request_range": {"key": key}} for key in (WRITE_BARRIER_KEY, *map(_encode_key, keys))]
-        )
 
-        async def read_from(member: MemberConnection) -> tuple[dict[str, _Entry], bool]:
-            await member.prepare_read()
-            response = await member.kv.Txn(request, metadata=REQUIRE_LEADER)
-            self._raft_term = response.header.raft_term
-            barrier_items, *results = (result.response_range.kvs for result in response.responses)
+        def decode_entries(member: MemberConnection, ranges: Sequence[Any]) -> tuple[dict[str, _Entry], bool]:
             entries = {
                 key: _Entry(_decode_item(member, items[0])[1], items[0].mod_revision) if items else _ABSENT
-                for key, items in zip(keys, results, strict=True)
+                for key, items in zip(keys, ranges[1:], strict=True)
             }
-            return entries, bool(barrier_items) and self._obeys_barrier
+            return entries, bool(ranges[0]) and self._obeys_barrier
 
-        member, (entries, has_barrier) = await self.client.call_any_member(read_from)
+        requests = [rpc.RangeRequest(key=key) for key in (WRITE_BARRIER_KEY, *map(_encode_key, keys))]
+        member, _, (entries, has_barrier) = await self._read_confirmed(requests, decode_entries)
         return member, entries, has_barrier
+
+    async def _run_transaction(self, member: MemberConnection, request: Any) -> Any:
+        """Return the response of `member`, once a second member has taken the same branch of `request`.
+
+        Equal revisions or values would not prove that, since a rival's commit can produce them too.
+        """
+        nonce, marked_request = get_random().randbytes(_NONCE_BYTES), rpc.TxnRequest()
+        marked_request.CopyFrom(request)
+        # Compacting a verdict copies the values on its page, so an unconditional success records none.
+        is_conditional = any(each.key != WRITE_BARRIER_KEY for each in request.compare)
+        verdicts = [nonce + b"\0"], [nonce + b"\1"] if is_conditional else []
+        for values, branch in zip(verdicts, (marked_request.failure, marked_request.success), strict=True):
+            for value in values:
+                branch.add(request_put={"key": _VERDICT_KEY, "value": value})
+        try:
+            response = await self.client.call_once(member, marked_request, self._raft_term)
+        except StoreUnavailableError as error:
+            if "space exceeded" in str(error) and not any(
+                each.HasField("request_put") for each in request.success
+            ):
+                return await self._delete_at_quota(member, request)
+            raise
+        self._raft_term = response.header.raft_term
+        verdict_request = rpc.RangeRequest(key=_VERDICT_KEY, revision=response.header.revision)
+        dissenters: list[MemberConnection] = []
+
+        async def confirm_verdict(witness: MemberConnection) -> None:
+            with _ignore_rpc_error("future revision"):
+                items = (await witness.kv.Range(verdict_request, metadata=REQUIRE_LEADER)).kvs
+                values = [item.value for item in items if item.value.startswith(nonce)]
+                if values == verdicts[response.succeeded]:
+                    return
+            dissenters.append(witness)
+            _logger.error("%s and %s differ on the outcome of a commit", member.url, witness.url)
+            await self.request_integrity_check(witness)
+            raise DivergedCopyError(f"{witness.url} and {member.url} differ")
+
+        try:
+            await self.client.confirm_answer(member, None, confirm_verdict)
+        except StoreUnavailableError as error:
+            if dissenters:
+                self.client.prefer_member(dissenters[0])
+            raise StoreUnavailableError(f"the outcome of a commit is unknown ({error})") from error
+        return response
+
+    async def _delete_at_quota(self, member: MemberConnection, request: Any) -> Any:
+        """A full etcd refuses the put of a nonce, so the deletions of `request` are confirmed by reading."""
+        response = await self.client.call_once(member, request, self._raft_term)
+        deletions = [operation.request_delete_range for operation in request.success]
+        requests = [rpc.RangeRequest(key=each.key, range_end=each.range_end, limit=1) for each in deletions]
+        if (
+            not response.succeeded
+            or (await self._read_confirmed(requests, lambda _, ranges: any(ranges))).content
+        ):
+            raise StoreUnavailableError("the outcome of a deletion is unknown, because the store is full")
+        return response
 
     async def commit(
         self,
@@ -169,11 +329,10 @@ class EtcdStore(Store):
             if self._obeys_barrier:
                 comparisons.append(_compare_revision(WRITE_BARRIER_KEY, 0))
             request = rpc.TxnRequest(compare=comparisons, success=writes)
-            response = await self.client.call_once(member, request, self._raft_term)
-            self._raft_term = response.header.raft_term
+            response = await self._run_transaction(member, request)
             if response.succeeded:
                 break
-            member = None  # Certainly not applied. A key may have been rewritten with the expected value.
+            member = None  # Not applied. A key may have been rewritten with the expected value.
         if len(self._compared_entries) > _MAX_CACHED_ENTRIES:
             self._compared_entries.clear()
         for key, entry in entries.items():
@@ -221,14 +380,17 @@ class EtcdStore(Store):
             key=_KEY_PREFIX, range_end=_increment_key(_KEY_PREFIX), limit=SNAPSHOT_PAGE_SIZE
         )
         try:
+            hold_request = rpc.RangeRequest(key=b"%b%d" % (_COMPACTION_HOLD_PREFIX, lease_id))
+            _, _, request.revision = await self._read_confirmed(
+                [hold_request], lambda _, ranges: sum(item.mod_revision for item in ranges[0])
+            )
+            if not request.revision:
+                raise StoreUnavailableError("the snapshot expired before its first page was read")
             while True:
-                _, revision, entries = await self._read_range(request)
+                _, _, entries = await self._read_range(request)
                 if not entries:
                     return
-                request.key, request.revision = (
-                    _encode_key(entries[-1][0] + "\0"),
-                    request.revision or revision,
-                )
+                request.key = _encode_key(entries[-1][0] + "\0")
                 yield entries
                 await self.client.call_any_member(renew_hold)
         finally:
@@ -258,17 +420,24 @@ class EtcdStore(Store):
         # A backup can be repeated, so its snapshot must not take the space that is reserved for removals.
         is_urgent = await self.get_usage_fraction() >= (BULK_QUOTA_SHARE + RESERVED_QUOTA_SHARE) / 2
 
-        async def compact_history(member: MemberConnection) -> None:
-            response = await member.kv.Range(holds, metadata=REQUIRE_LEADER)
-            if response.count and not is_urgent:
-                return
-            with _ignore_rpc_error("has been compacted"):
-                await member.kv.Compact(rpc.CompactionRequest(revision=response.header.revision))
-            # Pages become free only with later writes, which a group that refuses uploads may never get.
+        async def write_marker(member: MemberConnection) -> None:
             with _ignore_rpc_error("space exceeded"):
                 await member.kv.Put(rpc.PutRequest(key=_COMPACTION_MARKER_KEY))
 
-        await self.client.call_any_member(compact_history)
+        async def compact_history(member: MemberConnection) -> None:
+            # etcd cannot hash a compacted revision, and a crash can lower it if it is the last (issue 17780).
+            await write_marker(member)
+            with _ignore_rpc_error("has been compacted"):
+                await member.kv.Compact(rpc.CompactionRequest(revision=response.header.revision))
+            # Pages become free only with later writes, which a group that refuses uploads may never get.
+            await write_marker(member)
+
+        _, response = await self.client.call_any_member(
+            lambda member: member.kv.Range(holds, metadata=REQUIRE_LEADER)
+        )
+        if is_urgent or not response.count:
+            await asyncio.sleep(_COMPACTION_DELAY_SECONDS)
+            await self.client.call_any_member(compact_history)
 
     async def close(self) -> None:
         await self.client.close()

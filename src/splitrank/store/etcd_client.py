@@ -28,6 +28,7 @@ _RETRY_DELAY_SECONDS = 0.1
 _OUTAGE_RETRY_DELAY_SECONDS = 0.4  # From a timeout to the next answer. Retries take CPU time from gateways.
 _FAILBACK_INTERVAL_SECONDS = 10.0
 _REFRESH_INTERVAL_SECONDS = 1.0
+_MIN_REPLICATED_MEMBER_COUNT = 3
 PROBE_KEY = b"splitrank-internal/probe"
 # The first release of each series in which a paused leader cannot serve a stale read (etcd issue 20418).
 _FIXED_PATCH_VERSIONS = {"3.4": 42, "3.5": 28}
@@ -45,6 +46,14 @@ _CHANNEL_OPTIONS = (
 
 RpcError = grpc.aio.AioRpcError
 _Result = TypeVar("_Result")
+
+
+class UnconfirmedAnswerError(Exception):
+    """No second member has given the same answer yet. The request may be repeated on the same member."""
+
+
+class DivergedCopyError(StoreUnavailableError):
+    """A member's copy contradicts what another node holds. The request is not repeated on that member."""
 
 
 def has_read_defect(etcd_version: str) -> bool:
@@ -80,6 +89,10 @@ class MemberConnection:
     async def get_status(self) -> Any:
         return await self.maintenance.Status(rpc.StatusRequest(), timeout=STATUS_TIMEOUT_SECONDS)
 
+    async def is_only_voter(self) -> bool:
+        response = await self.cluster.MemberList(rpc.MemberListRequest())
+        return sum(not member.isLearner for member in response.members) == 1
+
     async def commit_probe(self) -> None:
         """A deletion goes through the Raft log even if the key is absent, and works at the quota too."""
         await self.kv.DeleteRange(rpc.DeleteRangeRequest(key=PROBE_KEY), metadata=REQUIRE_LEADER)
@@ -109,6 +122,7 @@ class EtcdClient:
         ] = {}  # A former one may still be in use.
         self._members: list[MemberConnection] = []
         self._responsive_member: MemberConnection | None = None
+        self._witness: MemberConnection | None = None  # The member that last confirmed an answer.
         self._failback_time = self._refresh_time = 0.0
         self._retry_delay_seconds = _RETRY_DELAY_SECONDS
 
@@ -144,11 +158,50 @@ class EtcdClient:
         A late member is not abandoned: the next one is asked as well. So a silent member costs the hedge
         delay, and a slow group still gets the whole `timeout`.
         """
-        deadline = get_monotonic_time() + timeout
         first_member = self.get_responsive_member()
-        idle_members = sorted(self.members, key=lambda member: member is not first_member)
+        members = sorted(self.members, key=lambda member: member is not first_member)
+        member, result = await self._call_in_order(members, send_request, timeout)
+        if member is not first_member:
+            self.prefer_member(member)
+        return member, result
+
+    def prefer_member(self, member: MemberConnection) -> None:
+        self._responsive_member = member
+        self._failback_time = get_monotonic_time() + _FAILBACK_INTERVAL_SECONDS
+
+    async def confirm_answer(
+        self,
+        source: MemberConnection,
+        answer: _Result,
+        confirm: Callable[[MemberConnection], Awaitable[_Result]],
+    ) -> _Result:
+        """Return the first result of `confirm` on a member other than `source`, which gave `answer`.
+
+        `answer` itself is returned if the group is too small to outvote a corrupt copy.
+        """
+
+        async def ask_witness(member: MemberConnection) -> _Result:
+            if member.url != source.url:
+                return await confirm(member)
+            if await member.is_only_voter():
+                return answer
+            raise DivergedCopyError(f"no other member confirms the answer of {source.url}")
+
+        if len(self.members) < _MIN_REPLICATED_MEMBER_COUNT:
+            return answer
+        members = sorted(self.members, key=lambda member: (member is source, member is not self._witness))
+        self._witness, result = await self._call_in_order(members, ask_witness, REQUEST_TIMEOUT_SECONDS)
+        return result
+
+    async def _call_in_order(
+        self,
+        members: Sequence[MemberConnection],
+        send_request: Callable[[MemberConnection], Awaitable[_Result]],
+        timeout: float,
+    ) -> tuple[MemberConnection, _Result]:
+        deadline, idle_members = get_monotonic_time() + timeout, list(members)
         attempts: dict[asyncio.Future[_Result], MemberConnection] = {}
-        failure_count, corrupt_count, cause = 0, 0, "no answer"
+        failure_count, cause = 0, "no answer"
         try:
             while (remaining_seconds := deadline - get_monotonic_time()) > 0:
                 if idle_members:
@@ -159,24 +212,21 @@ class EtcdClient:
                     timeout=min(_HEDGE_DELAY_SECONDS, remaining_seconds),
                     return_when=asyncio.FIRST_COMPLETED,
                 )
-                for attempt in finished:
+                for attempt in [each for each in attempts if each in finished]:
                     member = attempts.pop(attempt)
                     try:
                         result = attempt.result()
-                    except CorruptRecordError as error:
-                        corrupt_count, cause = corrupt_count + 1, str(error)
-                        if corrupt_count == len(self.members):
+                    except (CorruptRecordError, DivergedCopyError) as error:
+                        cause = str(error)
+                        if not attempts and not idle_members:
                             raise
-                    except RpcError as error:
-                        failure_count, cause = failure_count + 1, f"{member.url}: {error.details()}"
+                    except (RpcError, UnconfirmedAnswerError) as error:
+                        failure_count, cause = failure_count + 1, f"{member.url}: {describe_error(error)}"
                         idle_members.append(member)
                     else:
-                        if member is not first_member:
-                            self._failback_time = get_monotonic_time() + _FAILBACK_INTERVAL_SECONDS
-                        self._responsive_member = member
                         self._retry_delay_seconds = _RETRY_DELAY_SECONDS
                         return member, result
-                if finished and failure_count >= len(self.members):
+                if finished and failure_count >= len(members):
                     await asyncio.sleep(min(self._retry_delay_seconds, deadline - get_monotonic_time()))
         finally:
             for attempt in attempts:
@@ -226,6 +276,10 @@ class EtcdClient:
     async def close(self) -> None:
         for member in list(self._connections.values()):
             await member.channel.close()
+
+
+def describe_error(error: Exception) -> str:
+    return str(error.details() if isinstance(error, RpcError) else error)
 
 
 def discard_future(future: asyncio.Future[Any]) -> None:

@@ -345,4 +345,8 @@ def test_survivors_restart_during_a_change_of_nodes_unless_they_are_a_minority(
 @pytest.mark.parametrize(("leaving_names", "expected"), [("X", BOOTSTRAP), ("XY", WAIT), ("XYZ", WAIT)])
 def test_empty_nodes_wait_for_leaving_nodes_that_may_be_a_majority(leaving_names, expected):
     reports = dict.fromkeys("ABC", EMPTY) | dict.fromkeys(leaving_names)
-    assert decide_without_quorum("A", reports, removed_names=leaving_names).action is expected
+    assert decide_without_quorum("A", reports, removed_names=leaving_names).action is Action.WAIT
+    decision = decide_without_quorum(
+        "A", reports, removed_names=leaving_names, replicated_names=leaving_names
+    )
+    assert decision.action is expected

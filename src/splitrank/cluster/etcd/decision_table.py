@@ -22,8 +22,10 @@ from enum import StrEnum
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
-from splitrank.cluster.etcd.raft_log import RaftLog
+from splitrank.cluster.etcd.history import VoterMark
+from splitrank.cluster.etcd.raft_log import RaftLog, get_generation
 
 OVERRIDE_COMMAND = "splitrank store recover --accept-data-loss"
 _OVERRIDE_SECONDS = 15.0
@@ -54,6 +56,7 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     state: str = ""  # For the operator.
     topology_revision: int = 0
     target_size: int = 0  # Of the group, by that revision.
+    voter_mark: VoterMark | None = None  # None before release 0.4.0.
 
 
 class Override(msgspec.Struct, frozen=True):
@@ -100,6 +103,10 @@ def get_quorum_size(voter_count: int) -> int:
     return voter_count // 2 + 1
 
 
+def _get_voter_quorum(members: Sequence[GroupMember]) -> int:
+    return get_quorum_size(sum(member.is_voter for member in members))
+
+
 def _get_minority_size(node_count: int) -> int:
     return (node_count - 1) // 2
 
@@ -117,6 +124,9 @@ def decide_with_quorum(name: str, report: MemberReport, members: Sequence[GroupM
         return Decision(Action.REBUILD, "the disk belongs to a member that is not a voter")
     if report.is_damaged:
         return Decision(Action.REBUILD, "the disk is old or damaged")
+    if report.members and _get_voter_quorum(report.members) < _get_voter_quorum(members):
+        # With other disks of that age, or alone, it could elect a leader before it hears from the real one.
+        return Decision(Action.REBUILD, "the disk predates the growth of the group")
     return Decision(Action.START, "the others committed a write without this member")
 
 
@@ -135,10 +145,12 @@ def decide_without_quorum(
     accept_data_loss: bool = False,
     has_timed_out: bool = False,
     removed_names: Collection[str] = (),
+    replicated_names: Collection[str] = (),
 ) -> Decision:
     """Decide when no member has a leader. `reports` has each node of the group; None if it is silent.
 
     `has_timed_out` says that the silent nodes have been so for long enough to count as absent.
+    `removed_names` and `replicated_names` are those of the topology.
     """
     answers = {node_name: report for node_name, report in reports.items() if report is not None}
     if not answers[name].has_free_space:
@@ -148,7 +160,13 @@ def decide_without_quorum(
     if not any(
         each.members or (each.log and each.log.position[0] > _BOOTSTRAP_TERM) for each in answers.values()
     ):
-        return _decide_bootstrap(name, reports, removed_names, accept_data_loss)
+        return _decide_bootstrap(name, reports, removed_names, replicated_names, accept_data_loss)
+    for key in [key for key in answers if _predates_growth(key, reports, removed_names)]:
+        if answers[key].is_running:
+            reason = f"{key} must stop a member whose disk predates the growth of the group"
+            return Decision(Action.STOP if key == name else Action.WAIT, reason)
+        answers[key] = replace(answers[key], log=None, members=())
+    reports = {**reports, **answers}
     decision = _decide_restart(name, reports, removed_names, has_timed_out)
     if not (accept_data_loss and OVERRIDE_COMMAND in decision.reason):
         return decision
@@ -159,6 +177,32 @@ def decide_without_quorum(
             reason = "the operator accepts the loss of writes, and this log is the most recent"
             return Decision(Action.RECOVER, reason) if key == name else _wait_for_reseed(key)
     return _NO_USABLE_MEMBER
+
+
+def _predates_growth(
+    name: str, reports: Mapping[str, MemberReport | None], removed_names: Collection[str]
+) -> bool:
+    """Return whether this disk records a single voter, although a member that it does not know voted later.
+
+    Such a disk counts as lost: it can have run alone, so the position of its log proves nothing.
+    """
+    report = reports[name]
+    if not report or not report.log or [each.name for each in report.members if each.is_voter] != [name]:
+        return False
+    active_names = reports.keys() - removed_names
+    marks = [
+        mark
+        for key in active_names
+        if (other := reports[key])
+        and (mark := other.voter_mark)
+        and all(member.member_id != mark.member_id for member in report.members)
+    ]
+    return any(
+        mark.generation >= get_generation(report.log.position[0])
+        if mark.cluster_id == report.log.cluster_id
+        else sum(each.cluster_id == mark.cluster_id for each in marks) >= get_quorum_size(len(active_names))
+        for mark in marks
+    )
 
 
 def may_be_superseded(name: str, reports: Mapping[str, MemberReport | None]) -> bool:
@@ -190,6 +234,7 @@ def _decide_bootstrap(
     name: str,
     reports: Mapping[str, MemberReport | None],
     removed_names: Collection[str],
+    replicated_names: Collection[str],
     accept_data_loss: bool,
 ) -> Decision:
     """Decide when no node that answers has ever had a leader."""
@@ -199,9 +244,9 @@ def _decide_bootstrap(
     if len({report.topology_revision for report in answers.values()}) > 1:
         return Decision(Action.WAIT, "the nodes are exchanging their lists of store nodes")
     leaving_names, silent_names = reports.keys() & removed_names, reports.keys() - answers.keys()
-    # The saved files of a replacement still list the replaced node. At least three of a group's nodes have
-    # been voters, so if all but that one are empty, a majority of the disks is lost in any case.
-    if silent_names - (leaving_names if len(leaving_names) == 1 else set()):
+    # The saved files of a replacement still list the replaced node. If two others were voters at its removal,
+    # and all but that one are empty, a majority of the disks is lost in any case.
+    if silent_names - (leaving_names.intersection(replicated_names) if len(leaving_names) == 1 else set()):
         cause = f"no answer from {', '.join(sorted(silent_names))}, and the other disks are empty"
         if len(answers.keys() - leaving_names) < get_quorum_size(len(reports) - len(leaving_names)):
             return Decision(Action.WAIT, f"{cause}; start every node")

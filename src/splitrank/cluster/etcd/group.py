@@ -1,22 +1,20 @@
 """The supervisor's operations on a running etcd group."""
 
-import asyncio
-import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 from aetcd import rpc
 from msgspec.structs import replace
 
-from splitrank.cluster.etcd.decision_table import GroupMember, get_quorum_size
+from splitrank.cluster.etcd.decision_table import GroupMember
+from splitrank.cluster.etcd.history import VoterMark, continues_history
+from splitrank.cluster.etcd.integrity import are_copies_equal, is_copy_corrupt
 from splitrank.config.node import NodeConfig
 from splitrank.membership.connections import create_group_client
-from splitrank.membership.placement import get_group_nodes, get_peer_url
+from splitrank.membership.placement import get_client_url, get_group_nodes, get_peer_url
 from splitrank.membership.topology import get_topology
-from splitrank.store.etcd import WRITE_BARRIER_KEY, EtcdStore
-from splitrank.store.etcd_client import REQUEST_TIMEOUT_SECONDS, REQUIRE_LEADER, MemberConnection, RpcError
-
-_HASH_TIMEOUT_SECONDS = 120.0
+from splitrank.store.etcd import CHECK_REQUEST_KEY, WRITE_BARRIER_KEY, EtcdStore, read_internal_keys
+from splitrank.store.etcd_client import REQUEST_TIMEOUT_SECONDS, DivergedCopyError, MemberConnection
 
 
 class EtcdGroup:
@@ -29,6 +27,8 @@ class EtcdGroup:
         self._listing_member = self.local_member
         self.store = EtcdStore(self._client, config.store.quota_bytes)
         self.has_write_barrier = False
+        self.check_request_revision = 0
+        self.voter_mark: VoterMark | None = None  # Of the local disk. A group that lacks it is ignored.
 
     @property
     def local_member(self) -> MemberConnection:
@@ -49,15 +49,39 @@ class EtcdGroup:
         names = {url: name for name, url in self.peer_urls.items()}
         return tuple(replace(member, name=names.get(member.name, member.name)) for member in members)
 
+    async def check_history(
+        self, marks: Mapping[str, VoterMark], member: MemberConnection | None = None
+    ) -> None:
+        """Raise DivergedCopyError if `member` is in a fork of the history of `marks` or of the local disk.
+
+        `member` defaults to the one that last listed the group.
+        """
+        member = member or self._listing_member
+        header, revisions = await read_internal_keys(member)
+        for name, mark in {**marks, self._config.name: self.voter_mark}.items():
+            if mark and not continues_history(name, mark, header.cluster_id, header.raft_term, revisions):
+                raise DivergedCopyError(
+                    f"the group at {member.url} lacks writes that {name} holds; "
+                    'see "The copies differ" in docs/operator/recovery.md'
+                )
+        self.has_write_barrier = WRITE_BARRIER_KEY in revisions
+        self.check_request_revision = revisions.get(CHECK_REQUEST_KEY, 0)
+
+    async def commit_voter_mark(self, mark: VoterMark) -> None:
+        await self.local_member.kv.Put(rpc.PutRequest(key=mark.key), timeout=REQUEST_TIMEOUT_SECONDS)
+
     async def commit_probe(self) -> None:
-        await self._client.call_any_member(MemberConnection.commit_probe)
+        async def probe_member(member: MemberConnection) -> None:
+            await member.commit_probe()
+            await self.check_history({}, member)
+
+        await self._client.call_any_member(probe_member)
 
     async def list_members(self) -> tuple[GroupMember, ...]:
         async def list_from(member: MemberConnection) -> Any:
             # etcd 3.4 lists members from local state. The linearizable read brings that up to date.
             await member.prepare_read()
-            barrier = await member.kv.Range(rpc.RangeRequest(key=WRITE_BARRIER_KEY), metadata=REQUIRE_LEADER)
-            self.has_write_barrier = bool(barrier.kvs)
+            await self.check_history({}, member)
             return await member.cluster.MemberList(rpc.MemberListRequest())
 
         self._listing_member, response = await self._client.call_any_member(list_from)
@@ -94,21 +118,26 @@ class EtcdGroup:
         await self.local_member.kv.DeleteRange(request, timeout=REQUEST_TIMEOUT_SECONDS)
 
     async def is_local_copy_corrupt(self) -> bool | None:
-        """Compare the hash of all keys and values with the other members'. Return None if undecided.
+        """Return None if that is undecided."""
+        return await is_copy_corrupt(self.local_member, self._client.members[1:])
 
-        Hashing stalls a member, so they are asked one at a time, and only until one agrees.
+    async def require_equal_copies(self, members: Sequence[GroupMember]) -> None:
+        """Raise unless the other voters among `members` that answer, at least two, hold the same records.
+
+        A learner copies the leader's database unverified, and would then confirm its corrupt records.
         """
-        local = await self.local_member.maintenance.HashKV(rpc.HashKVRequest(), timeout=_HASH_TIMEOUT_SECONDS)
-        await asyncio.sleep(0.5)  # Lets the others reach that revision.
-        request = rpc.HashKVRequest(revision=local.header.revision)
-        other_hashes = []
-        for member in self._client.members[1:]:
-            with contextlib.suppress(RpcError):
-                await member.get_status()
-                other = await member.maintenance.HashKV(request, timeout=_HASH_TIMEOUT_SECONDS)
-                if other.compact_revision == local.compact_revision:
-                    if other.hash == local.hash:
-                        return False
-                    other_hashes.append(other.hash)
-        agreeing_count = max(map(other_hashes.count, other_hashes), default=0)
-        return True if agreeing_count >= get_quorum_size(self.target_size) else None
+        names = {member.name for member in members if member.is_voter} - {self._config.name}
+        nodes = get_group_nodes(self._config, self.index)
+        names_by_url = {get_client_url(node, self.index): node.name for node in nodes if node.name in names}
+        if len(names) < 2:
+            return
+        voters = [member for member in await self._client.fetch_statuses() if member.url in names_by_url]
+        if len(voters) < 2:
+            raise DivergedCopyError(f"two of {', '.join(sorted(names))} must answer, to compare their copies")
+        for other in voters[1:]:
+            if not await are_copies_equal(voters[0], other):
+                await self.store.request_integrity_check(other)
+                raise DivergedCopyError(
+                    f"the copies of {names_by_url[voters[0].url]} and {names_by_url[other.url]} differ; "
+                    'see "The copies differ" in docs/operator/recovery.md'
+                )

@@ -19,6 +19,7 @@ from aetcd import rpc
 
 from splitrank.cluster.etcd.database import read_applied_index
 from splitrank.cluster.etcd.decision_table import GroupMember
+from splitrank.cluster.etcd.history import VoterMark
 from splitrank.cluster.etcd.raft_log import (
     VERIFIED_ETCD_SERIES,
     RaftLog,
@@ -39,8 +40,8 @@ from splitrank.store.etcd import WRITE_BARRIER_KEY, EtcdStore
 from splitrank.store.etcd_client import EtcdClient, MemberConnection
 from splitrank.store.etcd_maintenance import clear_quota_alarms, get_backend_limit
 from splitrank.store.fencing import require_recovery
-from splitrank.store.interface import StoreUnavailableError
-from splitrank.store.records import STORE_FORMAT_VERSION
+from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
+from splitrank.store.records import STORE_FORMAT_VERSION, decode_record, encode_record
 
 _STOP_TIMEOUT_SECONDS = 3.0
 _MAX_THREAD_COUNT = 2  # More only adds idle spinning; see journal/store-etcd-client.md.
@@ -118,6 +119,7 @@ class EtcdProcess:
         self._members_path = self.directory / "members.json"
         # Erased together with the log. It is not empty if the reseed may lose writes.
         self._reseed_marker_path = self.directory / "member" / "reseeding"
+        self._voter_mark_path = self.directory / "member" / "voter"
         self._output_task: asyncio.Task[None] | None = None
 
     @property
@@ -160,6 +162,17 @@ class EtcdProcess:
 
     def save_members(self, members: tuple[GroupMember, ...]) -> None:
         write_atomically(self._members_path, msgspec.json.encode(_MembersFile(STORE_FORMAT_VERSION, members)))
+
+    def load_voter_mark(self) -> VoterMark | None:
+        try:
+            return msgspec.json.decode(
+                decode_record("voter", self._voter_mark_path.read_bytes()), type=VoterMark
+            )
+        except (FileNotFoundError, CorruptRecordError):
+            return None
+
+    def save_voter_mark(self, mark: VoterMark) -> None:
+        write_atomically(self._voter_mark_path, encode_record("voter", msgspec.json.encode(mark)))
 
     def erase_log(self, members: tuple[GroupMember, ...]) -> None:
         """Record `members`, then erase etcd's files. A crash leaves all of those files or none.

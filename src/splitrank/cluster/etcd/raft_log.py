@@ -55,6 +55,11 @@ class RaftLog(msgspec.Struct, frozen=True):
     position: tuple[int, int]  # Term and index of the last entry. Raft orders logs by this pair.
 
 
+def get_generation(term: int) -> int:
+    """Return a number that each reseed of a group raises."""
+    return term // _RESEED_TERM_STEP
+
+
 def list_segments(member_directory: Path) -> list[Path]:
     return sorted((member_directory / "member" / "wal").glob("*.wal"))
 

@@ -1,6 +1,7 @@
 """Runs one etcd member, and starts it only when the decision table allows it."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import signal
@@ -23,13 +24,15 @@ from splitrank.cluster.etcd.decision_table import (
 )
 from splitrank.cluster.etcd.evictions import EVICTION_INTERVAL_SECONDS, MemberEvictor
 from splitrank.cluster.etcd.group import EtcdGroup
+from splitrank.cluster.etcd.history import VoterMark
 from splitrank.cluster.etcd.process import MIN_FREE_BYTES, EtcdProcess
+from splitrank.cluster.etcd.raft_log import get_generation
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, get_random
 from splitrank.membership.placement import get_client_url
 from splitrank.membership.topology import get_topology
-from splitrank.store.etcd_client import RpcError, discard_future
+from splitrank.store.etcd_client import DivergedCopyError, RpcError, describe_error, discard_future
 from splitrank.store.etcd_maintenance import (
     COMPACTION_INTERVAL_SECONDS,
     MAINTENANCE_INTERVAL_SECONDS,
@@ -50,10 +53,6 @@ _TRANSIENT_ERRORS = (StoreUnavailableError, FencedError, RpcError, OSError)
 logger = logging.getLogger(__name__)
 
 
-def _describe_error(error: Exception) -> str:
-    return str(error.details() if isinstance(error, RpcError) else error)
-
-
 def _has_leader(reports: dict[str, MemberReport | None]) -> bool:
     return any(report and report.has_leader for report in reports.values())
 
@@ -67,7 +66,9 @@ class MemberSupervisor:
         self._group = EtcdGroup(config, group_index)
         self._space_maintainer = SpaceMaintainer(self._group.store, self._fetch_free_bytes)
         self._members = self._process.load_members()  # Always equal to what the disk holds.
+        self._group.voter_mark = self._process.load_voter_mark()
         self._state = "starting"
+        self._check_time, self._checked_request_revision = 0.0, 0
         self._is_admitted = self._has_leader = self._is_leader = self._is_reseeding = False
         self._progress_count = self._exit_count = self._member_id = self._commit_index = 0
         self._status_time = -math.inf
@@ -105,6 +106,7 @@ class MemberSupervisor:
             state=self._state,
             target_size=self._group.target_size,
             topology_revision=get_topology(self._config).revision,
+            voter_mark=self._group.voter_mark,
         )
 
     async def run(self) -> NoReturn:
@@ -114,7 +116,7 @@ class MemberSupervisor:
                     if await self._start_if_safe():
                         await self._run_member()
                 except _TRANSIENT_ERRORS as error:
-                    self._set_state(f"waiting: {_describe_error(error)}", logging.WARNING)
+                    self._set_state(f"waiting: {describe_error(error)}", logging.WARNING)
                 self._bootstrap_token, self._is_reseeding = "", False
                 await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
         finally:
@@ -144,7 +146,18 @@ class MemberSupervisor:
             accept_data_loss=bool(self._override and self._override.is_valid(self._config.name, reports)),
             has_timed_out=has_timed_out,
             removed_names=get_topology(self._config).removed_names,
+            replicated_names=get_topology(self._config).replicated_names,
         )
+
+    def _is_minority(self, members: tuple[GroupMember, ...]) -> bool:
+        return sum(member.is_voter for member in members) < get_quorum_size(self._group.target_size)
+
+    def _get_voter_marks(self, reports: dict[str, MemberReport | None]) -> dict[str, VoterMark]:
+        return {
+            name: report.voter_mark
+            for name in get_topology(self._config).list_active_members(self._group_index)
+            if (report := reports.get(name)) and report.voter_mark
+        }
 
     async def _commit_probe(self) -> bool:
         """Return False as soon as the others have lost their leader, rather than after the timeout."""
@@ -168,6 +181,8 @@ class MemberSupervisor:
             if not await self._commit_probe():
                 return False
             members = await self._group.list_members()
+            if self._is_minority(members):
+                await self._group.check_history(self._get_voter_marks(reports))
             action, reason = decide_with_quorum(name, await self.create_report(), members)
         else:
             action, reason = self._decide_without_quorum(reports)
@@ -180,6 +195,10 @@ class MemberSupervisor:
         if action is Action.WAIT:
             self._set_state(f"waiting: {reason}", logging.WARNING)
             return False
+        if action is Action.REBUILD:
+            await self._require_equal_copies(members)
+            if await self._group.list_members() != members:
+                return False
         self._set_state(f"{action}: {reason}")
         if action is Action.BOOTSTRAP:
             self._bootstrap_token = get_bootstrap_token(reports, removed_names)
@@ -190,7 +209,7 @@ class MemberSupervisor:
                     await self._group.remove_member(member.member_id)
             other_members = tuple(member for member in members if member.name != name)
             await asyncio.to_thread(self._process.erase_log, other_members)
-            self._members, self._exit_count = other_members, 0
+            self._members, self._exit_count, self._group.voter_mark = other_members, 0, None
         if action is Action.REBUILD:
             peer_urls = await self._group.add_learner(name)
         elif action in (Action.RESEED, Action.RECOVER):
@@ -203,6 +222,14 @@ class MemberSupervisor:
             self._members, self._is_reseeding = self._process.load_members(), False
         await self._process.start(peer_urls, self._bootstrap_token)
         return True
+
+    async def _require_equal_copies(self, members: tuple[GroupMember, ...]) -> None:
+        try:
+            await self._group.require_equal_copies(members)
+        except DivergedCopyError as error:
+            self._set_state(f"waiting: {error}", logging.WARNING)
+            await asyncio.sleep(_ELECTION_SECONDS)  # Each comparison stalls the voters.
+            raise
 
     async def _run_member(self) -> None:
         self._is_admitted = True
@@ -219,6 +246,7 @@ class MemberSupervisor:
         self._leader_time, self._status_time = get_monotonic_time(), -math.inf
         self._evictor.reset_absences()
         check_interval = self._config.store.integrity_check_interval_seconds
+        self._check_time, self._verified_members = 0.0, tuple[GroupMember, ...]()
         tasks = [
             asyncio.create_task(coroutine)
             for coroutine in (
@@ -227,6 +255,7 @@ class MemberSupervisor:
                 self._run_periodic_task(self._poll_status, _RETRY_INTERVAL_SECONDS),
                 self._run_periodic_task(self._stop_if_stuck, _MONITOR_INTERVAL_SECONDS),
                 self._run_periodic_task(self._follow_membership, _RETRY_INTERVAL_SECONDS),
+                self._run_periodic_task(self._stop_if_forked, _RETRY_INTERVAL_SECONDS),
                 self._run_periodic_task(self._evict_member, EVICTION_INTERVAL_SECONDS),
                 self._run_periodic_task(self._maintain_space, MAINTENANCE_INTERVAL_SECONDS),
                 self._run_periodic_task(self._check_integrity, min(_INTEGRITY_RETRY_SECONDS, check_interval)),
@@ -276,7 +305,7 @@ class MemberSupervisor:
             try:
                 delay = await run_task()
             except _TRANSIENT_ERRORS as error:
-                logger.debug("store group %d: %s", self._group_index, _describe_error(error))
+                logger.debug("store group %d: %s", self._group_index, describe_error(error))
                 delay = max(first_delay, _MONITOR_INTERVAL_SECONDS)
 
     async def _poll_status(self) -> float | None:
@@ -318,28 +347,54 @@ class MemberSupervisor:
             self._progress_count += self._status_time == -math.inf  # It is waiting for its first quorum.
         return None if is_stuck else _MONITOR_INTERVAL_SECONDS
 
+    async def _stop_if_forked(self) -> float | None:
+        """Only a minority of the disks can be old, so a group with more voters is not a fork."""
+        if self._has_leader and self._is_minority(self._members):
+            marks = self._get_voter_marks(await self._report_client.fetch_reports(self._group_index))
+            try:
+                await self._group.check_history(marks, self._group.local_member)
+            except DivergedCopyError as error:
+                self._set_state(f"stop: {error}", logging.ERROR)
+                return None
+        return _MONITOR_INTERVAL_SECONDS
+
+    async def _save_voter_mark(self) -> None:
+        status = await self._group.local_member.get_status()
+        header, generation = status.header, get_generation(status.raftTerm)
+        mark = VoterMark(self._config.name, header.cluster_id, header.member_id, generation)
+        if mark != self._group.voter_mark:
+            await self._group.commit_voter_mark(mark)
+            await asyncio.to_thread(self._process.save_voter_mark, mark)
+            self._group.voter_mark = mark
+
     async def _follow_membership(self) -> float | None:
         members = await self._group.list_members()
         own_entry = next((member for member in members if member.name == self._config.name), None)
         if own_entry is None or own_entry.member_id != self._member_id:
             return _RETRY_INTERVAL_SECONDS
         self._listed_time = get_monotonic_time()
+        voter_names = [member.name for member in members if member.is_voter]
+        if own_entry.is_voter and len(voter_names) > 1:
+            with contextlib.suppress(RpcError):  # A full store refuses the key for now.
+                await self._save_voter_mark()
         if members != self._members:
             # etcd saves its commit index only with the next entry. Until then, a restart undoes the change.
             await self._group.commit_probe()
             await asyncio.to_thread(self._process.save_members, members)
             self._members = members
-        voter_names = [member.name for member in members if member.is_voter]
         if not own_entry.is_voter:
             reports = await self._report_client.fetch_reports(self._group_index)
             recorded_count = sum(
                 own_entry in report.members for name in voter_names if (report := reports.get(name))
             )
             if self._has_leader and recorded_count >= get_quorum_size(len(voter_names)):
+                if members != self._verified_members:
+                    await self._require_equal_copies(members)
+                    self._verified_members = members
+                    return 0.0  # The membership may have changed meanwhile.
                 await self._group.promote_learner(own_entry.member_id)
                 return 0.0
-        is_replicated = len(voter_names) >= get_quorum_size(self._group.target_size)
-        if self._is_leader and self._group.has_write_barrier and is_replicated:
+        if self._is_leader and self._group.has_write_barrier and not self._is_minority(members):
             await self._group.remove_write_barrier()
         return 2 * _MONITOR_INTERVAL_SECONDS if len(voter_names) == len(members) else _RETRY_INTERVAL_SECONDS
 
@@ -364,15 +419,21 @@ class MemberSupervisor:
         return MAINTENANCE_INTERVAL_SECONDS
 
     async def _check_integrity(self) -> float | None:
+        interval_seconds = self._config.store.integrity_check_interval_seconds
+        request_revision = self._group.check_request_revision
+        if get_monotonic_time() < self._check_time and request_revision == self._checked_request_revision:
+            return _MONITOR_INTERVAL_SECONDS
         is_corrupt = await self._group.is_local_copy_corrupt() and await self._group.is_local_copy_corrupt()
         if is_corrupt:
             self._exit_count = _DAMAGED_EXIT_COUNT
             self._set_state("this copy differs from the majority's", logging.ERROR)
             return None
         self._exit_count = 0
-        interval_seconds = self._config.store.integrity_check_interval_seconds
-        return (
-            interval_seconds
-            if is_corrupt is False
-            else min(interval_seconds, COMPACTION_INTERVAL_SECONDS + 7)
+        if is_corrupt is None:
+            logger.warning("store group %d: no other member confirms this copy", self._group_index)
+            interval_seconds = min(interval_seconds, COMPACTION_INTERVAL_SECONDS + 7)
+        self._check_time, self._checked_request_revision = (
+            get_monotonic_time() + interval_seconds,
+            request_revision,
         )
+        return min(interval_seconds, _INTEGRITY_RETRY_SECONDS)

@@ -48,8 +48,10 @@ class Keyspace:
         ]
 
     def _check_revision(self, revision: int) -> None:
-        if revision and not self.compacted_revision <= revision <= self.revision:
-            raise RequestError("mvcc: required revision has been compacted or is a future revision")
+        if revision > self.revision:
+            raise RequestError("mvcc: required revision is a future revision")
+        if 0 < revision < self.compacted_revision:
+            raise RequestError("mvcc: required revision has been compacted")
 
     def read_range(self, request: Any) -> Any:
         self._check_revision(request.revision)

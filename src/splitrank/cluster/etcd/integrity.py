@@ -1,0 +1,69 @@
+"""Compares the members' copies of a group, and decides which one is corrupt."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+from typing import Any
+
+from aetcd import rpc
+
+from splitrank.store.etcd import has_corrupt_record
+from splitrank.store.etcd_client import (
+    PROBE_KEY,
+    REQUEST_TIMEOUT_SECONDS,
+    REQUIRE_LEADER,
+    MemberConnection,
+    RpcError,
+)
+from splitrank.store.interface import StoreUnavailableError
+
+_HASH_TIMEOUT_SECONDS = 120.0
+
+
+async def _fetch_revision(member: MemberConnection) -> int:
+    request = rpc.RangeRequest(key=PROBE_KEY)
+    response = await member.kv.Range(request, timeout=REQUEST_TIMEOUT_SECONDS, metadata=REQUIRE_LEADER)
+    return int(response.header.revision)
+
+
+async def are_copies_equal(first: MemberConnection, second: MemberConnection) -> bool:
+    """Raise RpcError or StoreUnavailableError if that cannot be established now.
+
+    Hashing stalls a member, so both hash at once only if a compaction separated their hashes before.
+    """
+
+    async def fetch_hash(member: MemberConnection, revision: int) -> Any:
+        return await member.maintenance.HashKV(
+            rpc.HashKVRequest(revision=revision), timeout=_HASH_TIMEOUT_SECONDS
+        )
+
+    for is_concurrent in (False, True):
+        revisions = [await _fetch_revision(member) for member in (second, first, second)]
+        if revisions != sorted(revisions):  # The reads are linearizable, so one member has skipped writes.
+            return False
+        with contextlib.suppress(RpcError):
+            calls = (fetch_hash(member, revisions[1]) for member in (first, second))
+            hashes = await asyncio.gather(*calls) if is_concurrent else [await call for call in calls]
+            if hashes[0].compact_revision == hashes[1].compact_revision:
+                return bool(hashes[0].hash == hashes[1].hash)
+    raise StoreUnavailableError(f"{first.url} and {second.url} gave no hashes of the same revisions")
+
+
+async def is_copy_corrupt(member: MemberConnection, others: Sequence[MemberConnection]) -> bool | None:
+    """Return None if that is undecided.
+
+    The records' checksums outrank a majority, whose members may have copied one corrupt database.
+    """
+    equal_members, different_members = list[MemberConnection](), list[MemberConnection]()
+    for other in others:
+        with contextlib.suppress(RpcError, StoreUnavailableError):
+            await other.get_status()
+            (equal_members if await are_copies_equal(member, other) else different_members).append(other)
+    if not different_members:
+        return False if equal_members or not others else None
+    valid_members = [other for other in different_members if not await has_corrupt_record(other)]
+    if await has_corrupt_record(member):
+        return True if valid_members else None
+    if not valid_members or equal_members:
+        return False
+    return True if len(valid_members) > 1 and await are_copies_equal(*valid_members[:2]) else None

@@ -1,0 +1,54 @@
+"""A cluster that began with one node keeps its data when an old or empty disk could form a group."""
+
+import shutil
+
+import pytest
+
+from fixtures.etcd import EtcdCluster, write_value
+from fixtures.waiting import wait_until
+from splitrank.membership.connections import open_stores
+from splitrank.runtime.secrets import SecretFiles
+
+pytestmark = pytest.mark.slow
+
+
+async def assert_value_survives(cluster):
+    await cluster.wait_until_healthy()
+    async with await open_stores(cluster.configs[1]) as stores:
+        assert await stores.control.get_value("key") == b"acknowledged"
+
+
+async def test_replacement_of_the_only_node_waits_for_that_node(tmp_path):
+    async def get_decision():
+        report = (await cluster.fetch_reports())[-1]
+        return report and (report.has_leader or "no answer" in report.state) and report.state
+
+    async with EtcdCluster(tmp_path, node_count=1) as cluster:
+        await write_value(cluster, "key")
+        new_index = await cluster.add_node(replaced_index=0)
+        await cluster.kill(0)
+        cluster.start(new_index)
+        assert "no answer from node-1" in await wait_until(get_decision)
+        cluster.start(0)
+        await assert_value_survives(cluster)
+
+
+@pytest.mark.parametrize("is_disk_empty", [False, True])
+async def test_node_that_ran_alone_on_files_from_before_a_growth_is_rebuilt(tmp_path, is_disk_empty):
+    async with EtcdCluster(tmp_path / "cluster", node_count=1) as cluster:
+        await cluster.kill(0)
+        shutil.copytree(cluster.get_store_directory(0), tmp_path / "image")
+        cluster.start(0)
+        cluster.start(await cluster.add_node(), await cluster.add_node())
+        await cluster.wait_until_healthy()
+        await write_value(cluster, "key")
+        await cluster.kill(0, 1, 2)
+        cluster.erase_disk(0)
+        if not is_disk_empty:
+            (tmp_path / "image").rename(cluster.get_store_directory(0))
+        SecretFiles(cluster.configs[0].secrets_directory).topology.unlink()
+        cluster.start(0)
+        await cluster.find_leader()
+        cluster.start(1, 2)
+        await wait_until(SecretFiles(cluster.configs[0].secrets_directory).topology.exists)
+        await assert_value_survives(cluster)
