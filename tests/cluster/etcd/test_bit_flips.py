@@ -45,11 +45,13 @@ async def test_flipped_bit_changes_no_answer_and_its_member_is_rebuilt(tmp_path,
         index = (await cluster.find_leader() + (not is_leader)) % 3
         old_members = set((await cluster.fetch_reports())[index].members)
         async with await open_stores(cluster.configs[index]) as stores:
-            assert await stores.control.commit(expected={KEY: None}, puts={KEY: VALUE})
+            assert await stores.control.commit(expected={}, puts={KEY: VALUE})
             await flip_bit(cluster, index, field, Random(f"{field} {is_leader}"))
             with contextlib.suppress(StoreUnavailableError):  # Its outcome may be unknown, but not refused.
                 assert await stores.control.commit(expected={KEY: VALUE, "a": None}, puts={"a": b"applied"})
-            assert await stores.control.get_range("a", "z", 9) == [("a", b"applied"), (KEY, VALUE)]
+        for config in cluster.configs:
+            async with await open_stores(config) as stores:  # Each prefers its own member.
+                assert await stores.control.get_range("a", "z", 9) == [("a", b"applied"), (KEY, VALUE)]
 
         async def list_new_voters():
             members = set((await cluster.fetch_reports())[index].members) - old_members
