@@ -19,10 +19,11 @@ from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.blobs import get_cache_directory
 from splitrank.catalog.differences import ChangeResult
 from splitrank.catalog.head import read_served_space, read_space_condition
-from splitrank.catalog.held_out import Source, build_validation_set
+from splitrank.catalog.held_out import Source, build_validation_set, refresh_validation_set
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.orders import RelatedItems, RelationCounts, Sequences
 from splitrank.catalog.patches import Upsert
+from splitrank.catalog.view import HELD_OUT, CatalogView
 from splitrank.catalog.writer import CatalogSummary, CatalogWriter
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
@@ -38,11 +39,12 @@ from splitrank.runtime.secrets import SecretFiles, load_token_keys
 from splitrank.runtime.tokens import issue_token
 from splitrank.store.fencing import FencedStore, fence_store
 from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.quota import StoreFullError
 from splitrank.store.stores import Stores
 from splitrank.versions import releases
 from splitrank.versions.erasure import erase_uploads
 from splitrank.versions.fitting import fit_weights
-from splitrank.versions.lineage import read_parent
+from splitrank.versions.lineage import Version, read_parent
 from splitrank.versions.manifests import require_manifest
 
 ProgressCallback = Callable[[str, float], None]
@@ -134,8 +136,7 @@ class Operator:
         """Until a version has counted an upload, the import also publishes weights that are fitted to it."""
         async with self.run_command(f"catalog import-{source}") as (stores, catalog, _):
             counts = await catalog.import_sequences(source, rows)
-            latest, record = await read_parent(self.config.aggregation, stores.control)
-            _, view = await catalog.load_view()
+            (latest, record), view = await self._refresh_validation_set(stores, catalog)
 
             def fit_to_catalog() -> Weights | None:
                 validation_set = build_validation_set(view, latest.model.feature_space)
@@ -146,12 +147,27 @@ class Operator:
             is_untrained = latest.shape == DEFAULT_SHAPE and not any(record.upload_counts)
             if not is_untrained or (weights := await asyncio.to_thread(fit_to_catalog)) is None:
                 return counts
-            manifest = await releases.publish_weights(self.config, stores, weights)
-            return replace(counts, fitted_version=manifest.model.version)
+            revision = view.get_max_revision(HELD_OUT)
+            manifest = await releases.publish_fitted_weights(self.config, stores, weights, latest, revision)
+            return replace(counts, fitted_version=manifest.model.version) if manifest else counts
+
+    async def _refresh_validation_set(
+        self, stores: Stores, catalog: CatalogWriter
+    ) -> tuple[Version, CatalogView]:
+        """Make every fold after an import use its set. Return the version and the view that it is for."""
+        latest = await read_parent(self.config.aggregation, stores.control)
+        _, view = await catalog.load_view()
+        with contextlib.suppress(StoreFullError):  # The import is committed, and maintenance retries this.
+            await refresh_validation_set(
+                stores.control, view, latest.manifest.model.feature_space, self.config.time_scale
+            )
+        return latest, view
 
     async def import_related_items(self, related_items: RelatedItems | None) -> RelationCounts:
-        async with self.run_command("catalog import-related") as (_, catalog, _):
-            return await catalog.import_related_items(related_items)
+        async with self.run_command("catalog import-related") as (stores, catalog, _):
+            counts = await catalog.import_related_items(related_items)
+            await self._refresh_validation_set(stores, catalog)
+            return counts
 
     async def reencode_catalog(self, report_progress: ProgressCallback | None = None) -> Manifest:
         """Build a new feature space and publish a version in it once the nodes have loaded it."""

@@ -24,7 +24,7 @@ from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.interface import Store, StoreUnavailableError
 from splitrank.store.quota import UPLOAD_QUOTA_SHARE
 from splitrank.store.stores import Stores
-from splitrank.versions.manifests import read_manifests
+from splitrank.versions.manifests import read_last_manifests
 from splitrank.versions.quality import read_packed_reports
 from splitrank.versions.quality_trend import QualityTrend, compute_quality_trend
 
@@ -114,9 +114,9 @@ def summarize_version(manifest: Manifest) -> VersionSummary:
 
 
 async def read_recent_manifests(store: Store, limit: int) -> list[Manifest]:
-    """Return the manifests of the last `limit` version numbers, oldest first."""
+    """Return the manifests of the last `limit` versions, oldest first."""
     record = await read_latest_record(store)
-    return [] if record is None else await read_manifests(store, max(1, record.version - limit + 1), limit)
+    return [] if record is None else await read_last_manifests(store, record.version, limit)
 
 
 def describe_silent_node(config: NodeConfig, node: NodeAddress, state: NodeState) -> NodeStatus:

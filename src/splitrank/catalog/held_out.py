@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.catalog.segments import Segment, create_table
-from splitrank.catalog.view import DEFAULT_REGION, HELD_OUT, SINGLE_KEY, CatalogView
+from splitrank.catalog.view import DEFAULT_REGION, HELD_OUT, SINGLE_KEY, Availability, CatalogView
 from splitrank.environment import get_unix_time
 from splitrank.model.arrays import MaskArray, count_earlier_occurrences
 from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT
@@ -54,18 +54,35 @@ def hold_out_sequences(
     return {HELD_OUT + source: create_table(SINGLE_KEY, None, [padded.tobytes()])}, ~is_held_out
 
 
-def _read_sequences(view: CatalogView, source: Source, feature_space: bytes) -> tuple[bytes, ...]:
-    """Return the records of each sequence that still has two items in the catalog."""
+def invalidate_validation_set(view: CatalogView) -> Segment:
+    """Return the row whose revision makes `refresh_validation_set` replace the set, if `view` has one."""
+    return {HELD_OUT: create_table(SINGLE_KEY, None)} if view.get_max_revision(HELD_OUT) else {}
+
+
+def _read_sequences(view: CatalogView, source: Source, feature_space: bytes) -> tuple[str, tuple[bytes, ...]]:
+    """Return the region in which the most sequences still have two items, and the records of those."""
     item_numbers = np.frombuffer(view.get_chain(HELD_OUT + source).get_contents(SINGLE_KEY)[0], "<u4")
-    records = view.get_records(item_numbers, feature_space).reshape(-1, _MAX_SEQUENCE_LENGTH)
-    masks = view.get_availabilities(DEFAULT_REGION, item_numbers).reshape(records.shape) > 0
-    return tuple(each[mask].tobytes() for each, mask in zip(records, masks, strict=True) if mask.sum() > 1)
+
+    def find_visible_items(region: str) -> MaskArray:
+        return view.get_availabilities(region, item_numbers).reshape(-1, _MAX_SEQUENCE_LENGTH) > 0
+
+    def count_sequences(region: str) -> tuple[int, int]:
+        """The number of their items that are in stock breaks ties."""
+        is_available = view.get_availabilities(region, item_numbers) == Availability.AVAILABLE
+        return int((find_visible_items(region).sum(axis=1) > 1).sum()), int(is_available.sum())
+
+    region = max([DEFAULT_REGION, *sorted(view.planned_regions)], key=count_sequences)
+    masks = find_visible_items(region)
+    records = view.get_records(item_numbers, feature_space, region).reshape(masks.shape)
+    return region, tuple(
+        each[mask].tobytes() for each, mask in zip(records, masks, strict=True) if mask.sum() > 1
+    )
 
 
 def build_validation_set(view: CatalogView, feature_space: bytes) -> ValidationSet | None:
     for source in get_args(Source):
-        sequences = _read_sequences(view, source, feature_space)
-        if len(sequences) >= MIN_SEQUENCE_COUNT and len(plan := view.get_plan(DEFAULT_REGION)[0]):
+        region, sequences = _read_sequences(view, source, feature_space)
+        if len(sequences) >= MIN_SEQUENCE_COUNT and len(plan := view.get_plan(region)[0]):
             related, order = view.get_related_items(plan), plan.argsort()
             slots = order.take(plan.searchsorted(related, sorter=order), mode="clip")
             related_slots = np.where(plan[slots] == related, slots, NO_SLOT).astype("<u2")
@@ -82,6 +99,6 @@ async def refresh_validation_set(
         return
     head = await read_validation_head(store)
     is_due = abs(get_unix_time() - head.created_at) * time_scale > _REFRESH_INTERVAL_SECONDS
-    if is_due or (head.feature_space, head.held_out_revision) != (feature_space, revision):
+    if is_due or head.feature_space != feature_space or revision >= head.held_out_revision:
         validation_set = await asyncio.to_thread(build_validation_set, view, feature_space)
-        await save_validation_set(store, validation_set, feature_space, revision)
+        await save_validation_set(store, validation_set, feature_space, revision + 1, head.number)

@@ -13,7 +13,7 @@ from splitrank.catalog.differences import (
     resolve_changes,
 )
 from splitrank.catalog.head import FORMAT_VERSION, CatalogHead, commit_head, read_head
-from splitrank.catalog.held_out import Source
+from splitrank.catalog.held_out import Source, invalidate_validation_set
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.journal import Journal, replay_operations, supersede_operations
 from splitrank.catalog.orders import (
@@ -34,19 +34,19 @@ from splitrank.catalog.rebuilds import (
     forget_new_items,
     ignore_progress,
 )
-from splitrank.catalog.related_items import count_sequence_rows
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.rules import ChangeRules, has_description, has_descriptions
 from splitrank.catalog.segments import (
     Segment,
 )
+from splitrank.catalog.sequence_delta import SequenceDelta
 from splitrank.catalog.source import SourceEntry, find_skus, select_entries
 from splitrank.catalog.validation import check_unique_ids
 from splitrank.catalog.view import CatalogView
-from splitrank.protocol.tables import MAX_SLOT_COUNT
 from splitrank.store.interface import Store
 
 _MAX_NEW_FRACTION = 1 / 3  # An import that adds more is a new catalog, whose items do not count as new.
+_MAX_UNVALIDATED_FRACTION = 0.1  # An import that changes more of the items replaces the validation set.
 
 
 class Importer:
@@ -118,15 +118,25 @@ class Importer:
             await self._import_differences(base, rules, differences, report_progress)
         report_progress("Planning the libraries", 0.0)
         await self._planner.plan_libraries()
-        return differences.create_result((await self._planner.relate_items()).revision)
+        head = await self._planner.relate_items()
+        marker = invalidate_validation_set(base.view)
+        if marker and differences.change_count > _MAX_UNVALIDATED_FRACTION * base.head.item_count:
+            head = await self._committer.update_head(partial(self._builder.append_revision, segment=marker))
+        return differences.create_result(head.revision)
 
     async def import_sequences(self, source: Source, rows: Sequences) -> RelationCounts:
-        """Libraries and related items follow gradually, or at once if the rows have more than doubled."""
-        old_count = count_sequence_rows((await self._rebuilder.load_view())[1], source)
-        counts = await self._import_relations(partial(index_sequences, source, rows))
-        has_doubled = count_sequence_rows((await self._rebuilder.load_view())[1], source) > 2 * old_count
-        await self._planner.plan_libraries(MAX_SLOT_COUNT * has_doubled)
-        await self._planner.relate_items(is_exact=has_doubled)
+        """Commit the sequences together with the libraries and the related items that follow from them."""
+        async with self._rebuilder.start_rebuild() as base:
+            segment, counts = await asyncio.to_thread(index_sequences, source, rows, base.view, base.entries)
+            delta = await asyncio.to_thread(SequenceDelta, base.view, source, segment)
+
+            async def append_delta(head: CatalogHead, later: Mapping[str, SourceEntry]) -> CatalogHead:
+                view = await self._builder.load_view(head)
+                return await self._builder.append_revision(
+                    head, await asyncio.to_thread(delta.build_segment, view, later)
+                )
+
+            await self._rebuilder.commit_rebuild(base, append_delta)
         return counts
 
     async def import_related_items(self, related_items: RelatedItems | None) -> RelationCounts:
@@ -141,7 +151,7 @@ class Importer:
                     f"the related items have no pair of items that are in the catalog ({counts.unknown_count}"
                     " identifiers are unknown); `splitrank catalog clear-related` deletes the stored table"
                 )
-            return segment, counts
+            return segment | invalidate_validation_set(view), counts
 
         return await self._import_relations(index_table)
 

@@ -103,6 +103,24 @@ async def _check_gate(store: Store, manifest: Manifest, parent: Manifest, traini
     )
 
 
+async def _check_gate_of_any_release(
+    store: Store, manifest: Manifest, parent: Manifest, training: FoldResult
+) -> bool:
+    """Release 0.3.0 let stale comparisons vote, and dropped the reference with a feature space."""
+    if await _check_gate(store, manifest, parent, training):
+        return True
+    if manifest.kind is VersionKind.FEATURE_SPACE:
+        parent = replace(parent, model=replace(parent.model, reference_weights=b""))
+    else:
+        trial_version, floor = parent.training.validation.trial_version, parent.min_base_version
+        tallies = (each for each in manifest.tallies if each.base_version >= trial_version)
+        manifest = replace(
+            manifest,
+            tallies=tuple(replace(each, base_version=max(each.base_version, floor)) for each in tallies),
+        )
+    return await _check_gate(store, manifest, parent, training)
+
+
 async def audit_version(
     stores: Stores, version: int, report_progress: Callable[[int, int], None] = lambda done, total: None
 ) -> AuditReport:
@@ -135,7 +153,7 @@ async def audit_version(
         "the weights differ": weights == manifest.training.weights,
         "the weights digest differs": compute_digest(manifest.model.weights) == manifest.model.weights_digest,
         "the optimizer state differs": result.optimizer_state == manifest.training.optimizer_state,
-        "the validation differs": await _check_gate(stores.control, manifest, parent, result),
+        "the validation differs": await _check_gate_of_any_release(stores.control, manifest, parent, result),
         "the tallies differ": totals.list_tallies() == manifest.tallies,
         f"{duplicate_count} uploads appear more than once": duplicate_count == 0,
     }

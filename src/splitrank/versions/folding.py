@@ -17,7 +17,7 @@ from splitrank.aggregation.version_records import RecordCache
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.errors import SplitRankError
 from splitrank.membership.heartbeats import read_controls
-from splitrank.model.quality_signal import QUALITY_WINDOW
+from splitrank.model.quality_signal import QUALITY_WINDOW, assess_quality
 from splitrank.model.shapes import DEFAULT_SHAPE, convert_delta_sum, decode_manifest_weights, has_item_reports
 from splitrank.model.update_rule import DeltaSum, FoldResult, create_update_rule, fold_deltas
 from splitrank.privacy.randomizer import compute_delta_scale
@@ -26,10 +26,12 @@ from splitrank.store.interface import Store
 from splitrank.store.stores import Stores
 from splitrank.versions.gated_manifests import apply_fold, cancel_trial, decode_training_weights
 from splitrank.versions.lineage import Draft, Version, create_manifest
-from splitrank.versions.manifests import read_manifests
-from splitrank.versions.quality import list_reports, read_quality_signal
+from splitrank.versions.manifests import read_last_manifests
+from splitrank.versions.quality import list_reports, read_packed_reports
 from splitrank.versions.validation_records import load_validator, read_validation_head
 from splitrank.versions.validation_set import Validator
+
+_MIN_CLEARING_REPORT_COUNT = 100  # An alert takes at least 76.
 
 logger = logging.getLogger(__name__)
 
@@ -52,24 +54,27 @@ async def fold_totals(totals: Totals, parent: Manifest, rule: UpdateRule, record
     )
 
 
-async def _read_gate_inputs(
-    settings: AggregationConfig, store: Store, parent: Version, records: RecordCache
-) -> tuple[Validator | None, bool]:
-    """Return the validator for the successor of `parent`, and whether that version ends a round."""
-    (manifest, record), head, validator = parent, await read_validation_head(store), None
-    if manifest.shape != DEFAULT_SHAPE:
-        return None, False
-    if head.set_name and (
-        head.feature_space != manifest.model.feature_space
-        or not (validator := await load_validator(store, head.set_name))
-    ):
+async def _read_validator(store: Store, parent: Manifest) -> tuple[Validator | None, bool]:
+    """Return the validator for the successor of `parent`, and whether the gate may decide."""
+    head = await read_validation_head(store)
+    if parent.shape != DEFAULT_SHAPE or not head.set_name:
+        return None, parent.shape == DEFAULT_SHAPE
+    if head.feature_space != parent.model.feature_space:
         return None, False  # Catalog maintenance replaces the set.
-    round_start = await records.require_record(manifest.training.validation.round_version)
-    ends_round = record.cluster_time - round_start.cluster_time >= settings.comparison_round_seconds
-    if ends_round and manifest.model.reference_weights:
-        window = await read_manifests(store, record.version - QUALITY_WINDOW + 1, QUALITY_WINDOW)
-        ends_round = (await read_quality_signal(store, window)).evidence == 0
-    return validator, ends_round
+    validator = await load_validator(store, head.set_name)
+    return validator, validator is not None
+
+
+async def _is_monitoring_complete(store: Store, draft: Draft) -> bool:
+    """Return whether the reports through `draft`, which still has the reference, clear the served weights."""
+    window = await read_last_manifests(store, draft.manifest.parent_version, QUALITY_WINDOW - 1)
+    packed_reports = await read_packed_reports(store, window) + draft.packed_reports
+    signal = assess_quality([*window, draft.manifest], packed_reports)
+    # A fleet may be too small to send enough reports within the window.
+    is_window_full = len(window) == QUALITY_WINDOW - 1 and bool(window[0].model.reference_weights)
+    return signal.evidence == 0 and signal.report_count >= (
+        1 if is_window_full else _MIN_CLEARING_REPORT_COUNT
+    )
 
 
 async def fold_logs(
@@ -100,13 +105,22 @@ async def fold_logs(
     manifest = replace(manifest, log_ends=tuple(log_ends), tallies=totals.list_tallies())
     is_paused = not (await read_controls(stores.control)).is_training_enabled
     is_restore = any(head and head.epoch > parent.record.epoch for head in heads)
-    validator, ends_round = (
-        (None, False) if is_restore else await _read_gate_inputs(settings, stores.control, parent, records)
+    validator, can_decide = (
+        (None, False) if is_restore else await _read_validator(stores.control, parent.manifest)
     )
+    round_start = await records.require_record(parent.manifest.training.validation.round_version)
+    round_seconds = parent.record.cluster_time - round_start.cluster_time
+    ends_round = can_decide and not is_paused and round_seconds >= settings.comparison_round_seconds
+    draft = Draft(manifest, tuple(upload_counts), await list_reports(stores, parent.manifest, manifest))
+    if ends_round and parent.manifest.model.reference_weights:
+        monitored = apply_fold(manifest, parent.manifest, result, None, ends_round=False)
+        ends_round = await _is_monitoring_complete(stores.control, draft._replace(manifest=monitored))
     manifest = await asyncio.to_thread(
-        apply_fold, manifest, parent.manifest, result, validator, ends_round=ends_round and not is_paused
+        apply_fold, manifest, parent.manifest, result, validator, ends_round=ends_round
     )
+    # The log keeps all uploads of a round with a trial, so a trial must not wait indefinitely for a set.
+    is_overdue = not can_decide and round_seconds >= 2 * settings.comparison_round_seconds
     # During a pause only attackers would report, and after a restore each device could report again.
-    if (is_paused or is_restore) and manifest.model.candidate_weights:
+    if (is_paused or is_restore or is_overdue) and manifest.model.candidate_weights:
         manifest = cancel_trial(manifest)
-    return Draft(manifest, tuple(upload_counts), await list_reports(stores, parent.manifest, manifest))
+    return draft._replace(manifest=manifest)

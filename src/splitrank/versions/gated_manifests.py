@@ -14,7 +14,7 @@ from splitrank.model.weights import (
     round_weights,
 )
 from splitrank.protocol.digests import compute_digest
-from splitrank.protocol.versions import Manifest, TrainingState
+from splitrank.protocol.versions import Manifest, Model, TrainingState
 from splitrank.versions.gate import Gate, advance_gate, get_cohort_fraction
 from splitrank.versions.validation_set import Validator
 
@@ -71,7 +71,7 @@ def apply_fold(
         _decode_gate(parent),
         previous.version + 1,
         training.weights,
-        manifest.tallies,
+        [tally for tally in manifest.tallies if tally.base_version >= parent.min_base_version],
         validator,
         ends_round=ends_round,
     )
@@ -79,12 +79,21 @@ def apply_fold(
         cohort_seed = create_cohort_seed(version, encode_weights(training.weights))
         return _encode_gate(manifest, training, gate, cohort_seed, get_cohort_fraction(validator))
     manifest = _encode_gate(manifest, training, gate, previous.cohort_seed, previous.comparison_fraction)
-    if previous.reference_weights:
-        names = ("reference_version", "reference_weights", "comparison_fraction")
-        return replace(
-            manifest, model=replace(manifest.model, **{name: getattr(previous, name) for name in names})
-        )
-    return manifest
+    return (
+        _keep_reference(manifest, previous, previous.reference_weights)
+        if previous.reference_weights
+        else manifest
+    )
+
+
+def _keep_reference(manifest: Manifest, previous: Model, reference_weights: bytes) -> Manifest:
+    model = replace(
+        manifest.model,
+        reference_version=previous.reference_version,
+        reference_weights=reference_weights,
+        comparison_fraction=previous.comparison_fraction,
+    )
+    return replace(manifest, model=model)
 
 
 def cancel_trial(manifest: Manifest) -> Manifest:
@@ -95,10 +104,15 @@ def cancel_trial(manifest: Manifest) -> Manifest:
 
 
 def carry_over_training(manifest: Manifest, parent: Manifest) -> Manifest:
-    """Return `manifest` with the weights and the trial of `parent`, which has another feature space."""
+    """Return `manifest` with the weights, trial and reference of `parent`, which has another space."""
     specs, (weights, candidate, validation) = get_layout(parent.shape).specs, _decode_gate(parent)
     training = FoldResult(carry_over_weights(decode_training_weights(parent), specs), INITIAL_OPTIMIZER_STATE)
     candidate = None if candidate is None else carry_over_weights(candidate, specs)
     gate = Gate(carry_over_weights(weights, specs), candidate, validation)
     gate = advance_gate(gate, manifest.model.version, training.weights, (), None, ends_round=False)
-    return _encode_gate(manifest, training, gate, parent.model.cohort_seed, parent.model.comparison_fraction)
+    previous = parent.model
+    manifest = _encode_gate(manifest, training, gate, previous.cohort_seed, previous.comparison_fraction)
+    if not previous.reference_weights:
+        return manifest
+    reference = carry_over_weights(decode_weights(previous.reference_weights, len(weights)), specs)
+    return _keep_reference(manifest, previous, encode_weights(round_weights(reference), len(weights)))

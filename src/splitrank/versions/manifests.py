@@ -29,3 +29,15 @@ async def read_manifests(store: StoreReader, first_version: int, limit: int) -> 
         get_manifest_key(max(first_version, 1)), get_manifest_key(MAX_VERSION + 1), limit
     )
     return [decode_versioned(value, Manifest) for _, value in entries]
+
+
+async def read_last_manifests(store: StoreReader, last_version: int, limit: int) -> list[Manifest]:
+    """Return the last `limit` manifests through `last_version`, oldest first and across epochs."""
+    manifests: list[Manifest] = []
+    while last_version and (count := limit - len(manifests)) > 0:
+        start_key = get_manifest_key(max(last_version - count + 1, 1))
+        if not (entries := await store.get_range(start_key, get_manifest_key(last_version + 1), count)):
+            break
+        manifests[:0] = [decode_versioned(value, Manifest) for _, value in entries]
+        last_version = manifests[0].parent_version
+    return manifests

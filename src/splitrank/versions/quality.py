@@ -52,7 +52,7 @@ async def list_reports(stores: Stores, parent: Manifest, manifest: Manifest) -> 
             reports["device_key"] = compute_device_keys(comparisons.rows)
             reports["base_version"] = comparisons.rows["base_version"]
             reports["is_win"] = [payload[0] for payload in comparisons.payloads]
-            packed_reports += reports.tobytes()
+            packed_reports += reports[reports["base_version"] >= parent.min_base_version].tobytes()
     return packed_reports
 
 

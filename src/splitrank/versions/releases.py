@@ -33,6 +33,7 @@ from splitrank.versions.lineage import (
 )
 from splitrank.versions.manifests import require_manifest
 from splitrank.versions.precedence import defer_publishers
+from splitrank.versions.validation_records import read_validation_head
 
 
 async def publish_initial_version(
@@ -109,6 +110,31 @@ async def publish_weights(config: NodeConfig, stores: Stores, weights: NDArray[n
         return create_manifest(config.aggregation, parent, VersionKind.OVERRIDE, feature_space, weights)
 
     return await _publish_successor(config, stores, create_successor)
+
+
+async def publish_fitted_weights(
+    config: NodeConfig, stores: Stores, weights: NDArray[np.floating], base: Manifest, held_out_revision: int
+) -> Manifest | None:
+    """Publish `weights`, which beat those of `base` on the import at `held_out_revision`.
+
+    Return None if an upload was counted, or the weights, the feature space or the import were replaced.
+    """
+    settings, feature_space = config.aggregation, base.model.feature_space
+    async with defer_publishers(stores.control):
+        while True:
+            parent, record = await read_parent(settings, stores.control)
+            head = await read_validation_head(stores.control)
+            if (
+                any(record.upload_counts)
+                or parent.model.feature_space != feature_space
+                or parent.training.validation.validated_version > base.model.version
+                or head.held_out_revision > held_out_revision + 1
+            ):
+                return None
+            manifest = create_manifest(settings, parent, VersionKind.OVERRIDE, feature_space, weights)
+            draft = Draft(manifest, record.upload_counts)
+            if published := await commit_version(settings, stores.control, draft, record):
+                return published
 
 
 async def roll_back(

@@ -21,21 +21,34 @@ class ValidationHead(Message, frozen=True):
     number: int = 0
     set_name: str = ""  # Empty if the catalog has too few held-out sequences.
     feature_space: bytes = b""
-    held_out_revision: int = 0  # The catalog revision that last replaced the sequences.
+    # An import at this catalog revision or a later one outdates the set. Release 0.3.0 stored the revision of
+    # the set's own import, so its sets, which may be copies of an unfinished import, are replaced.
+    held_out_revision: int = 0
     created_at: float = 0.0
 
 
-async def read_validation_head(store: Store) -> ValidationHead:
+async def _read_head_and_condition(store: Store) -> tuple[ValidationHead, dict[str, bytes | None]]:
+    """Return the head, and a commit condition that holds until it is replaced."""
     value = await store.get_value(_HEAD_KEY)
-    return ValidationHead() if value is None else decode_versioned(value, ValidationHead)
+    return ValidationHead() if value is None else decode_versioned(value, ValidationHead), {_HEAD_KEY: value}
+
+
+async def read_validation_head(store: Store) -> ValidationHead:
+    return (await _read_head_and_condition(store))[0]
 
 
 async def save_validation_set(
-    store: Store, validation_set: ValidationSet | None, feature_space: bytes, held_out_revision: int
+    store: Store,
+    validation_set: ValidationSet | None,
+    feature_space: bytes,
+    held_out_revision: int,
+    replaced_number: int | None = None,
 ) -> None:
-    """Make `validation_set` the one for later versions, unless another process saves one meanwhile."""
-    head_value = await store.get_value(_HEAD_KEY)
-    number, name = (await read_validation_head(store)).number + 1, ""
+    """Make `validation_set` the one for later versions, unless one was saved after `replaced_number`."""
+    head, condition = await _read_head_and_condition(store)
+    if replaced_number not in (None, head.number):
+        return
+    number, name = head.number + 1, ""
     if validation_set:
         encoded = encode_versioned(validation_set)
         name = f"{number:010}-{compute_digest(encoded).hex()}"
@@ -45,7 +58,7 @@ async def save_validation_set(
             await store.commit(expected={}, puts={f"{_SET_PREFIX}{name}/{offset}": part})
     head = ValidationHead(number, name, feature_space, held_out_revision, get_unix_time())
     await store.commit(
-        expected={_HEAD_KEY: head_value},
+        expected=condition,
         puts={_HEAD_KEY: encode_versioned(head)},
         deleted_ranges=[(_SET_PREFIX, f"{_SET_PREFIX}{max(number + 1 - _RETAINED_SET_COUNT, 0):010}")],
     )

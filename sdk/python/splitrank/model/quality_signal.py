@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 
 from splitrank.protocol.digests import compute_digest
-from splitrank.protocol.versions import Manifest
+from splitrank.protocol.versions import Manifest, VersionKind
 
 QUALITY_WINDOW = 256  # The number of latest manifests to pass to the functions of this module.
 COMPARISON_FRACTION = 0.1  # For a version that has reference weights.
@@ -57,8 +57,9 @@ def count_reports(
     win_counts: Counter[int] = Counter()
     for manifest in manifests:
         for tally in manifest.tallies:
-            report_counts[tally.base_version] += tally.comparison_count
-            win_counts[tally.base_version] += tally.comparison_win_count
+            if tally.base_version >= manifest.min_base_version:
+                report_counts[tally.base_version] += tally.comparison_count
+                win_counts[tally.base_version] += tally.comparison_win_count
     reports = np.frombuffer(packed_reports, REPORT_DTYPE)[::-1]
     superseded = np.delete(reports, np.unique(reports["device_key"], return_index=True)[1])
     report_counts.subtract(Counter(superseded["base_version"].tolist()))
@@ -66,14 +67,21 @@ def count_reports(
     return [
         (model.version, report_counts[model.version], win_counts[model.version])
         for model in (manifest.model for manifest in manifests)
-        if model.reference_version == reference_version != 0 and report_counts[model.version]
+        if model.reference_version == reference_version != 0 and report_counts[model.version] > 0
     ]
 
 
 def assess_quality(manifests: Sequence[Manifest], packed_reports: bytes = b"") -> QualitySignal:
     """Return the signal of the last of `manifests`, which are in increasing order and not empty."""
     reference_version = manifests[-1].model.reference_version
-    reports = count_reports(manifests, packed_reports, reference_version)
+    # An override inherits its parent's reference, but not the evidence against the weights that it replaces.
+    overrides = [each.model.version for each in manifests if each.kind is VersionKind.OVERRIDE]
+    first_version, listed = max(overrides, default=0), np.frombuffer(packed_reports, REPORT_DTYPE)
+    reports = count_reports(
+        [each for each in manifests if each.model.version >= first_version],
+        listed[listed["base_version"] >= first_version].tobytes(),
+        reference_version,
+    )
     evidence, first_degraded_version = 0.0, 0
     for version, report_count, win_count in reports if manifests[-1].model.reference_weights else ():
         if evidence == 0:

@@ -1,0 +1,134 @@
+"""The gate, the fit and the quality alert decide on complete and current evidence."""
+
+import pytest
+from msgspec.structs import replace
+
+from fixtures.aggregation import DAY_SECONDS, create_cohort_ids, create_comparison, erase_stores
+from fixtures.validation import ITEMS, NEXT_ITEM_DELTA, create_directed_uploads, create_sequences
+from splitrank.admin.backup import create_backup, restore_backup
+from splitrank.admin.operator import Operator
+from splitrank.catalog import committer
+from splitrank.catalog.held_out import build_validation_set
+from splitrank.model.weights import create_starting_weights
+from splitrank.versions import releases
+from splitrank.versions.audit import audit_version
+from splitrank.versions.validation_records import save_validation_set
+from splitrank.versions.validation_set import ValidationSet
+
+pytestmark = pytest.mark.slow
+
+VIEWS = [(session, ITEMS[index].item_id) for session, index in zip(*create_sequences(1000), strict=True)]
+
+
+async def start_shop(start_harness, items=ITEMS):
+    harness = await start_harness(with_aggregator=False, comparison_round_seconds=DAY_SECONDS / 4)
+    await erase_stores(harness.stores)
+    operator = Operator(harness.config, harness.stores)
+    await operator.import_catalog(items)
+    harness.start_aggregator()
+    return harness, operator
+
+
+async def submit_comparisons(harness, model, report_count, win_count):
+    devices = enumerate(create_cohort_ids(model, report_count))
+    await harness.submit_all(
+        [create_comparison(model.version, each, index < win_count) for index, each in devices]
+    )
+
+
+async def end_round(harness):
+    await harness.advance_cluster_time(DAY_SECONDS / 4)
+    await harness.publish()
+    return (await harness.publish()).model
+
+
+async def start_trial(harness):
+    await harness.submit_all(create_directed_uploads(1, NEXT_ITEM_DELTA, 300))
+    model = await end_round(harness)
+    assert model.candidate_weights
+    return model
+
+
+async def test_every_revision_of_an_import_gives_the_final_validation_set(start_harness, monkeypatch):
+    _, operator = await start_shop(start_harness)
+    commit_head, validation_sets = committer.commit_head, []
+
+    async def commit_and_build_set(*arguments):
+        is_committed = await commit_head(*arguments)
+        head, view = await operator.catalog.load_view()
+        validation_sets.append(build_validation_set(view, head.feature_spaces[0]))
+        return is_committed
+
+    monkeypatch.setattr(committer, "commit_head", commit_and_build_set)
+    await operator.catalog.import_sequences("views", VIEWS)
+    assert validation_sets[-1] and len(set(validation_sets)) == 1
+
+
+async def test_fit_does_not_replace_weights_that_were_published_during_it(start_harness, monkeypatch):
+    _, operator = await start_shop(start_harness)
+    read_parent = releases.read_parent
+
+    async def read_parent_and_publish(*arguments):
+        parent = await read_parent(*arguments)
+        await operator.publish_weights(2 * create_starting_weights())
+        return parent
+
+    monkeypatch.setattr("splitrank.admin.operator.read_parent", read_parent_and_publish)
+    assert (await operator.import_views(VIEWS)).fitted_version is None
+
+
+async def test_regional_catalog_gets_a_fit_and_a_validation_set(start_harness):
+    harness, operator = await start_shop(
+        start_harness, [replace(item, regions=("CA", "US")) for item in ITEMS]
+    )
+    assert (await operator.import_views(VIEWS)).fitted_version == 2
+    assert (await harness.publish()).training.validation.set_name
+
+
+async def test_stale_comparisons_do_not_vote(start_harness):
+    harness, _ = await start_shop(start_harness)
+    await submit_comparisons(harness, await start_trial(harness), 20, 20)
+    await releases.publish_feature_space(harness.config, harness.stores, b"second space tag")
+    fold = await harness.publish()
+    assert fold.tallies and fold.training.validation.report_count == 0
+    assert (await audit_version(harness.stores, fold.model.version)).is_match
+
+
+async def test_trial_without_a_usable_set_is_cancelled(start_harness):
+    harness, _ = await start_shop(start_harness)
+    await start_trial(harness)
+    await save_validation_set(
+        harness.stores.control, ValidationSet("views", b"other", b"", b"", ()), b"other", 1
+    )
+    await end_round(harness)
+    assert not (await end_round(harness)).candidate_weights
+
+
+@pytest.mark.parametrize("event", ["feature_space", "restore", "override"])
+async def test_alert_follows_the_served_weights(start_harness, tmp_path, event):
+    harness, operator = await start_shop(start_harness)
+    await submit_comparisons(harness, await harness.publish_override(), 300, 30)
+    await harness.publish()
+    if event == "feature_space":
+        await releases.publish_feature_space(harness.config, harness.stores, b"second space tag")
+        assert (await audit_version(harness.stores, 4)).is_match
+    elif event == "restore":
+        await create_backup(operator, tmp_path / "backup", lambda *_: None)
+        await erase_stores(harness.stores)
+        await restore_backup(operator, tmp_path / "backup", 100_000, lambda *_: None)
+    else:
+        await harness.publish_override()
+    status = await operator.get_status()
+    assert bool(status.quality.alert) == (event != "override")
+    assert [each.version for each in status.recent_versions[:3]] == [1, 2, 3]
+
+
+@pytest.mark.parametrize(("win_count", "has_alert"), [(30, True), (200, False)])
+async def test_monitoring_outlasts_a_round_without_reports(start_harness, win_count, has_alert):
+    harness, operator = await start_shop(start_harness)
+    await harness.publish_override()
+    model = await end_round(harness)
+    assert model.reference_weights
+    await submit_comparisons(harness, model, 300, win_count)
+    assert bool((await harness.publish()).model.reference_weights) == has_alert
+    assert bool((await operator.get_status()).quality.alert) == has_alert
