@@ -6,7 +6,7 @@ import getpass
 import logging
 import math
 import os
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import AsyncIterator
 from contextvars import ContextVar
 from enum import StrEnum
@@ -14,10 +14,11 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from splitrank.access.authorization import confirm_authorization
 from splitrank.access.formats import Scope
 from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
-from splitrank.store.interface import Store
+from splitrank.store.interface import Store, StoreUnavailableError
 
 MAX_ENTRY_COUNT = 10_000  # Of the largest rings.
 CHANGES_PREFIX = "changes/"
@@ -151,14 +152,20 @@ async def merge_change_logs(store: Store, backup: Store) -> None:
         )
 
 
+def _report_unwritten_entry(entry: LogEntry, cause: object) -> None:
+    command = f"{entry.action} {entry.detail}".strip()
+    logger.warning("%r by %s succeeded, but the change log may lack it: %s", command, entry.actor, cause)
+
+
 class ChangeLog:
-    """A failure to write an entry goes to the process's log, and never fails the change."""
+    """A failure to write an entry never fails the change. A node repeats the write after an outage."""
 
     def __init__(self, node_name: str) -> None:
         self._node_name = node_name
         self._is_buffering = False
         self._details: dict[tuple[Store, str], str] = {}  # By fenced store and actor.
         self._request_counts: Counter[tuple[Store, str]] = Counter()
+        self._unwritten: deque[tuple[Store, _Ring, LogEntry, str]] = deque()  # Arguments of `_append_entry`.
 
     def _create_entry(self, actor: str, action: str, detail: str) -> LogEntry:
         return LogEntry(get_unix_time(), actor, self._node_name, action, _truncate_detail(detail))
@@ -171,15 +178,34 @@ class ChangeLog:
             await store.commit(expected={}, puts={key: msgspec.msgpack.encode(entry)})
         except SplitRankError as error:
             if entry.outcome == "done":
-                command = f"{entry.action} {entry.detail}".strip()
-                logger.warning(
-                    "%r by %s succeeded, but the change log may lack it: %s", command, entry.actor, error
-                )
+                if self._is_buffering and isinstance(error, StoreUnavailableError):
+                    self._unwritten.append((store, ring, entry, key))
+                else:
+                    _report_unwritten_entry(entry, error)
+        except asyncio.CancelledError:
+            if entry.outcome == "done":
+                self._unwritten.append((store, ring, entry, key))
+            raise
         return key
+
+    async def _repeat_failed_writes(self) -> None:
+        while self._unwritten:
+            store, ring, entry, key = self._unwritten[0]
+            try:
+                if entry not in await _read_ring(
+                    store, ring, MAX_ENTRY_COUNT
+                ):  # A timeout may hide a commit.
+                    await _append_entry(store, ring, entry, key)
+            except StoreUnavailableError:
+                return
+            except SplitRankError as error:
+                _report_unwritten_entry(entry, error)
+            self._unwritten.popleft()
 
     @contextlib.asynccontextmanager
     async def record_command(self, store: Store, action: str, detail: str) -> AsyncIterator[None]:
         """The entry is written first, so that a command that is killed leaves one."""
+        await confirm_authorization()
         entry = self._create_entry(_get_actor(), action, detail)
         ring = _RING_BY_SCOPE.get(current_scope.get(), _COMMAND_RING)
         key = await self._write_entry(store, ring.attempts, msgspec.structs.replace(entry, outcome="started"))
@@ -206,10 +232,11 @@ class ChangeLog:
             await self._flush_item_changes()
 
     async def _flush_item_changes(self) -> None:
-        details, counts = self._details, self._request_counts
-        self._details, self._request_counts = {}, Counter()
-        for (store, actor), detail in details.items():
-            prefix = f"{count} requests: " if (count := counts[store, actor]) > 1 else ""
+        for store, actor in list(self._details):
+            if (detail := self._details.pop((store, actor), None)) is None:
+                continue  # A concurrent call has written it.
+            count = self._request_counts.pop((store, actor))
+            prefix = f"{count} requests: " if count > 1 else ""
             await self._write_entry(
                 store, _ITEM_RING, self._create_entry(actor, "catalog change", prefix + detail)
             )
@@ -221,7 +248,12 @@ class ChangeLog:
             while True:
                 await asyncio.sleep(_FLUSH_INTERVAL_SECONDS)
                 await self._flush_item_changes()
+                await self._repeat_failed_writes()
         finally:
             self._is_buffering = False
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._flush_item_changes(), _FLUSH_INTERVAL_SECONDS)
+                async with asyncio.timeout(_FLUSH_INTERVAL_SECONDS):
+                    await self._flush_item_changes()
+                    await self._repeat_failed_writes()
+            for _, _, entry, _ in self._unwritten:
+                _report_unwritten_entry(entry, "this node is stopping")

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.environment import get_unix_time
+from splitrank.store.interface import MAX_COMMIT_BYTES
 
 CREDENTIALS_NAME = "credentials"
 GATEWAYS_NAME = "gateways"
@@ -82,6 +83,10 @@ _FORMAT_1_FIELDS = [("device_id", "V16"), ("expires_at", "<u4"), ("is_erased", "
 # A row is in force if `listed_at` exceeds `reinstated_at`, both revisions. It is dropped at `expires_at`.
 DEVICE_DTYPE = np.dtype([*_FORMAT_1_FIELDS, ("listed_at", "<u8"), ("reinstated_at", "<u8")])
 
+MAX_REVOKED_BUCKET_LENGTH = 2048
+# The merge of two full buckets must fit in one commit.
+MAX_ERASED_BUCKET_LENGTH = int(0.48 * MAX_COMMIT_BYTES / DEVICE_DTYPE.itemsize)
+
 DeviceRows = NDArray[np.void]
 
 
@@ -112,6 +117,14 @@ def merge_devices(contents: Sequence[bytes]) -> bytes:
     return merged[merged["expires_at"] > get_unix_time()].tobytes()
 
 
+def drop_reinstated_devices(content: bytes, max_row_count: int) -> bytes:
+    """Drop the oldest reinstatements until `max_row_count` rows remain, or only rows that are in force."""
+    rows = np.frombuffer(content, DEVICE_DTYPE)
+    (ended_indices,) = (rows["listed_at"] <= rows["reinstated_at"]).nonzero()
+    order = rows["reinstated_at"][ended_indices].argsort(kind="stable")
+    return np.delete(rows, ended_indices[order[: max(len(rows) - max_row_count, 0)]]).tobytes()
+
+
 def _migrate_devices(content: bytes) -> bytes:
     old_rows = np.frombuffer(content, np.dtype(_FORMAT_1_FIELDS))
     rows = np.zeros(len(old_rows), DEVICE_DTYPE)
@@ -131,4 +144,10 @@ def get_content_format(record_name: str) -> ContentFormat:
         return ContentFormat(_merge_credentials, _migrate_credentials)
     if record_name == GATEWAYS_NAME:
         return ContentFormat(_merge_gateways)
-    return ContentFormat(merge_devices, _migrate_devices)
+    # The merge applies the limit too, or each copy would bring back the rows that a writer has dropped.
+    max_row_count = (
+        MAX_ERASED_BUCKET_LENGTH if record_name.startswith(ERASED_PREFIX) else MAX_REVOKED_BUCKET_LENGTH
+    )
+    return ContentFormat(
+        lambda contents: drop_reinstated_devices(merge_devices(contents), max_row_count), _migrate_devices
+    )

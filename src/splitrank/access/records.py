@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from splitrank.access.authorization import confirm_authorization
 from splitrank.access.formats import get_content_format
 from splitrank.environment import get_unix_time
 from splitrank.protocol.digests import compute_digest
@@ -123,6 +124,7 @@ class AccessRecords:
         await require_upgraded_nodes(self.store, ProtocolVersion.RELEASE_0_3, "this change of access")
         while True:
             revisions_value = await self.store.get_value(REVISIONS_KEY)
+            await confirm_authorization()  # A later revocation fails the commit's comparison.
             stored = await read_stored_record(self.store, name)
             record = merge_records(name, stored, load_copy(self.files, name), *merged_records)
             revision = max(record.revision + 1, int(get_unix_time() * 1e6))

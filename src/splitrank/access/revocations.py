@@ -14,8 +14,11 @@ import numpy as np
 from splitrank.access.formats import (
     DEVICE_DTYPE,
     ERASED_PREFIX,
+    MAX_ERASED_BUCKET_LENGTH,
+    MAX_REVOKED_BUCKET_LENGTH,
     REVOKED_PREFIX,
     decode_listed_devices,
+    drop_reinstated_devices,
     merge_devices,
 )
 from splitrank.access.records import (
@@ -28,7 +31,7 @@ from splitrank.access.records import (
 from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.protocol.digests import compute_digest
-from splitrank.store.interface import MAX_COMMIT_BYTES, StoreReader
+from splitrank.store.interface import StoreReader
 from splitrank.store.quota import allow_reserved_space, wait_for_space
 
 MAX_REQUEST_DEVICE_COUNT = 10_000
@@ -46,9 +49,8 @@ class _DeviceList(NamedTuple):
 
 
 # 120,000 devices fill a bucket with a probability below 1%.
-_REVOKED_LIST = _DeviceList("revoked", REVOKED_PREFIX, 64, 2048)
-# The merge of two full buckets must fit in one commit.
-_ERASED_LIST = _DeviceList("erased", ERASED_PREFIX, 256, int(0.48 * MAX_COMMIT_BYTES / DEVICE_DTYPE.itemsize))
+_REVOKED_LIST = _DeviceList("revoked", REVOKED_PREFIX, 64, MAX_REVOKED_BUCKET_LENGTH)
+_ERASED_LIST = _DeviceList("erased", ERASED_PREFIX, 256, MAX_ERASED_BUCKET_LENGTH)
 
 
 def compute_device_ids(devices: Collection[str]) -> set[bytes]:
@@ -77,17 +79,15 @@ async def _update_list(
         changes["device_id"] = np.frombuffer(b"".join(bucket_ids), "V16")
         changes["expires_at"], changes["is_erased"] = expires_at, device_list is _ERASED_LIST
         changes[revision_field] = revision
-        rows = np.frombuffer(merge_devices([content, changes.tobytes()]), DEVICE_DTYPE)
-        (ended_indices,) = (rows["listed_at"] <= rows["reinstated_at"]).nonzero()
-        excess_count = max(len(rows) - max(max_length, len(content) // DEVICE_DTYPE.itemsize), 0)
-        if excess_count > len(ended_indices):
+        max_row_count = max(max_length, len(content) // DEVICE_DTYPE.itemsize)
+        content = drop_reinstated_devices(merge_devices([content, changes.tobytes()]), max_row_count)
+        if len(content) > max_row_count * DEVICE_DTYPE.itemsize:
             raise SplitRankError(
                 f"the list of {device_list.description} devices is full, at about "
                 f"{max_length * device_list.bucket_count:,}, so this request was applied in part at most; "
                 "reinstate devices whose tokens have expired, and repeat it"
             )
-        oldest_indices = ended_indices[rows["reinstated_at"][ended_indices].argsort()[:excess_count]]
-        return np.delete(rows, oldest_indices).tobytes()
+        return content
 
     ids_by_bucket = defaultdict(list)
     for device_id in device_ids:

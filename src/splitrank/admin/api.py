@@ -10,6 +10,12 @@ from aiohttp import BasicAuth, hdrs, web
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
+from splitrank.access.authorization import (
+    Authorization,
+    RevokedCredentialError,
+    check_authorization,
+    current_authorization,
+)
 from splitrank.access.change_log import current_actor, current_scope
 from splitrank.access.credentials import CredentialVerifier, UnknownCredentialError
 from splitrank.admin.access_api import create_credential_routes, create_device_routes
@@ -171,12 +177,19 @@ def create_application(
             return _create_error_response(403, f"the credential {credential.name!r} lacks the scope {scope}")
         current_actor.set(f"credential:{credential.name}")
         current_scope.set(scope)
+        current_authorization.set(
+            Authorization(lambda: verifier.find_credential(secret) is not None, verifier.refresh)
+        )
         try:
             if request.method not in (hdrs.METH_GET, hdrs.METH_HEAD):
                 await _require_current_credentials(operator, verifier)
-                if verifier.find_credential(secret) is None:
-                    return _request_credential(request)
-            return await handler(request)
+                check_authorization()
+                return await handler(request)
+            result = await handler(request)
+            check_authorization()
+            return result
+        except RevokedCredentialError:
+            return _request_credential(request)
         except web.HTTPClientError as error:
             response = _create_error_response(error.status, error.text or error.reason)
             response.headers.extend((hdrs.ALLOW, value) for value in error.headers.getall(hdrs.ALLOW, ()))

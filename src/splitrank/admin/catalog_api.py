@@ -8,6 +8,7 @@ import msgspec
 from aiohttp import web
 from msgspec import UNSET, UnsetType
 
+from splitrank.access.authorization import check_authorization
 from splitrank.admin.operator import Operator
 from splitrank.admin.routes import MAX_BODY_BYTES, RouteTable, Scope, decode_body
 from splitrank.catalog.differences import ChangeResult
@@ -17,6 +18,7 @@ from splitrank.catalog.patches import ItemPatch, describe_item
 from splitrank.catalog.product_pages import describe_related_items
 from splitrank.catalog.validation import validate_patch
 from splitrank.protocol.related_item import RelatedItem
+from splitrank.runtime.request_timeouts import limit_body_time
 
 MAX_PENDING_REQUEST_COUNT = 1000
 _MAX_PENDING_BYTES = 8 * MAX_BODY_BYTES
@@ -110,13 +112,15 @@ def create_catalog_routes(operator: Operator) -> RouteTable:
         pending_count += 1
         try:
             # Bytes count as they arrive, because a chunked or compressed body does not declare its size.
-            async for chunk in request.content.iter_any():
-                content += chunk
-                pending_bytes += len(chunk)
-                if (size := max(len(content), request.content_length or 0)) > MAX_BODY_BYTES:
-                    raise web.HTTPRequestEntityTooLarge(MAX_BODY_BYTES, size)
-                if pending_bytes > _MAX_PENDING_BYTES and size > _SMALL_BODY_BYTES:
-                    raise CatalogBusyError(f"{pending_bytes:,} bytes of changes are pending; try again")
+            async with limit_body_time():
+                async for chunk in request.content.iter_any():
+                    content += chunk
+                    pending_bytes += len(chunk)
+                    if (size := max(len(content), request.content_length or 0)) > MAX_BODY_BYTES:
+                        raise web.HTTPRequestEntityTooLarge(MAX_BODY_BYTES, size)
+                    if pending_bytes > _MAX_PENDING_BYTES and size > _SMALL_BODY_BYTES:
+                        raise CatalogBusyError(f"{pending_bytes:,} bytes of changes are pending; try again")
+            check_authorization()
             body = decode_body(content, CatalogChangesBody)
             if body.upserts and pending_count > MAX_PENDING_REQUEST_COUNT:  # Before it costs a store read.
                 raise CatalogBusyError(f"{pending_count} requests with changes are pending; try again")

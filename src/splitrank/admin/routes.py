@@ -8,8 +8,10 @@ from typing import Any, TypeVar
 import msgspec
 from aiohttp import web
 
+from splitrank.access.authorization import check_authorization
 from splitrank.access.credentials import Scope as Scope
 from splitrank.errors import SplitRankError
+from splitrank.runtime.request_timeouts import limit_body_time
 
 MAX_BODY_BYTES = 8 << 20
 JSON_TYPE = "application/json"
@@ -74,7 +76,10 @@ class Route:
     async def handle_request(self, request: web.Request) -> web.Response:
         arguments = {name: self._parse_parameter(request, name) for name in self.parameter_types}
         if "body" in self.parameters:
-            arguments["body"] = decode_body(await request.read(), self.body_type)
+            async with limit_body_time():
+                content = await request.read()
+            check_authorization()
+            arguments["body"] = decode_body(content, self.body_type)
         if "request" in self.parameters:
             arguments["request"] = request
         result = await self.handler(**arguments)

@@ -9,6 +9,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.runtime.request_timeouts import limit_body_time
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
 
@@ -27,9 +28,17 @@ async def _require_certificate(request: web.Request, handler: Handler) -> web.St
     return await handler(request)
 
 
+@web.middleware
+async def read_body_first(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """The handler then verifies the credential after every delay that the client controls."""
+    async with limit_body_time():
+        await request.read()
+    return await handler(request)
+
+
 @contextlib.asynccontextmanager
 async def serve_peers(config: NodeConfig, routes: Iterable[web.RouteDef]) -> AsyncIterator[None]:
-    application = web.Application(middlewares=[_require_certificate])
+    application = web.Application(middlewares=[_require_certificate, read_body_first])
     application.add_routes(routes)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
     await runner.setup()

@@ -16,8 +16,9 @@ from splitrank.protocol.tokens import MAX_REGION_BYTES, normalize_segment
 
 DEFAULT_INTERVAL = 5
 
+_MAX_TEXT_LENGTH = 255
 _Time = Annotated[datetime, Meta(tz=True)] | None
-_Text = Annotated[str, Meta(pattern=r"\S", max_length=255)]
+_Text = Annotated[str, Meta(pattern=r"\S", max_length=_MAX_TEXT_LENGTH)]
 _Audience = Annotated[tuple[_Text, ...], Meta(max_length=32)]
 _MAX_AUDIENCE_NAME_COUNT = 1024
 
@@ -43,6 +44,13 @@ class Campaign(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         self.positions = tuple(sorted(set(self.positions)))
         self.regions = tuple(region.strip().upper() for region in self.regions)
         self.segments = tuple(map(normalize_segment, self.segments))
+        for name in ("item_ids", "regions", "segments"):  # Normalization can empty or lengthen an entry.
+            for text in getattr(self, name):
+                if not 1 <= len(text) <= _MAX_TEXT_LENGTH:
+                    raise ValueError(
+                        f"each of {name} must have 1 to {_MAX_TEXT_LENGTH} characters after normalization, "
+                        f"got {len(text)}"
+                    )
         if (self.action == "pin") != bool(self.positions):
             raise ValueError("positions must be given if and only if action is pin")
         if self.action != "boost" and self.interval != DEFAULT_INTERVAL:

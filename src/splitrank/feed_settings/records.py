@@ -1,5 +1,7 @@
 """The one record of the store that holds every experiment and campaign, and the commands that change it."""
 
+import functools
+import logging
 import zlib
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager
@@ -8,6 +10,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict, replace
 
+from splitrank.access.authorization import confirm_authorization
 from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.campaigns import Campaign, check_device_limits
@@ -28,6 +31,8 @@ _MAX_RECORD_BYTES = 500_000  # A commit holds the previous value too.
 
 _CommandRunner = Callable[[str, str], AbstractAsyncContextManager[tuple[Stores, object, bytes]]]
 
+logger = logging.getLogger(__name__)
+
 
 class FeedSettings(msgspec.Struct, kw_only=True):
     revision: int = 0
@@ -47,7 +52,24 @@ class FeedSettings(msgspec.Struct, kw_only=True):
         }
 
 
+@functools.lru_cache(MAX_CAMPAIGN_COUNT)  # Once for each process.
+def _report_invalid_campaign(name: str, cause: str) -> None:
+    logger.error("ignoring the invalid campaign %r (%s); set it again if it is needed", name, cause)
+
+
+def _decode_without_invalid_campaigns(content: bytes) -> FeedSettings:
+    fields = msgspec.msgpack.decode(content, type=dict[str, Any])
+    for name, campaign in list(fields.get("campaigns", {}).items()):
+        try:
+            msgspec.convert(campaign, Campaign)
+        except msgspec.ValidationError as error:
+            _report_invalid_campaign(name, str(error))
+            del fields["campaigns"][name]
+    return msgspec.convert(fields, FeedSettings)
+
+
 def decode_settings(encoded: bytes | None) -> FeedSettings:
+    """Omit invalid campaigns, which release 0.3.0 could store. The next change deletes them."""
     if not encoded:
         return FeedSettings()
     if encoded[0] != FORMAT_VERSION:
@@ -55,7 +77,11 @@ def decode_settings(encoded: bytes | None) -> FeedSettings:
             f"the stored experiments and campaigns have format {encoded[0]}, but this release reads format "
             f"{FORMAT_VERSION}; upgrade SplitRank on this node"
         )
-    return msgspec.msgpack.decode(zlib.decompress(encoded[1:]), type=FeedSettings)
+    content = zlib.decompress(encoded[1:])
+    try:
+        return msgspec.msgpack.decode(content, type=FeedSettings)
+    except msgspec.ValidationError:
+        return _decode_without_invalid_campaigns(content)
 
 
 async def read_settings(store: Store) -> FeedSettings:
@@ -63,12 +89,16 @@ async def read_settings(store: Store) -> FeedSettings:
 
 
 def _encode_settings(settings: FeedSettings) -> bytes:
-    """Raise SplitRankError if `settings` exceed a limit."""
+    """Raise SplitRankError if `settings` exceed a limit, or if a reader could not decode them."""
     if len(settings.list_running_experiments()) > MAX_RUNNING_COUNT:
         raise SplitRankError(f"at most {MAX_RUNNING_COUNT} experiments run at a time; stop one first")
     if len(settings.campaigns) > MAX_CAMPAIGN_COUNT:
         raise SplitRankError(f"a cluster has at most {MAX_CAMPAIGN_COUNT} campaigns")
-    encoded = bytes([FORMAT_VERSION]) + zlib.compress(msgspec.msgpack.encode(settings))
+    try:
+        msgspec.msgpack.decode(content := msgspec.msgpack.encode(settings), type=FeedSettings)
+    except (msgspec.ValidationError, UnicodeError) as error:
+        raise SplitRankError(f"invalid feed settings: {error}") from error
+    encoded = bytes([FORMAT_VERSION]) + zlib.compress(content)
     if len(encoded) > _MAX_RECORD_BYTES:
         raise SplitRankError(f"the campaigns exceed {_MAX_RECORD_BYTES} compressed bytes; delete some")
     return encoded
@@ -102,7 +132,7 @@ async def renew_settings(store: Store) -> None:
 def _convert_value(value: object, value_type: Any, description: str) -> Any:
     try:
         return msgspec.convert(value, value_type)
-    except msgspec.ValidationError as error:
+    except (msgspec.ValidationError, UnicodeError) as error:
         raise SplitRankError(f"invalid {description}: {error}") from error
 
 
@@ -200,6 +230,7 @@ class SettingsEditor:
                     await require_manifest(store, version)
                 settings.revision += 1
                 encoded = _encode_settings(settings)
+                await confirm_authorization()
                 if await store.commit(expected={SETTINGS_KEY: stored}, puts={SETTINGS_KEY: encoded}):
                     return settings
 

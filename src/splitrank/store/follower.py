@@ -3,8 +3,10 @@
 import asyncio
 import logging
 import math
+import zlib
 from abc import ABC, abstractmethod
 
+import msgspec
 from prometheus_client import Counter
 
 from splitrank.environment import get_monotonic_time
@@ -41,7 +43,7 @@ class KeyFollower(ABC):
 
     @abstractmethod
     async def _adopt_value(self, value: bytes | None) -> None:
-        """Must be idempotent. After a SplitRankError, the key is read again."""
+        """Must be idempotent. After a SplitRankError or a decoding error, the key is read again."""
 
     async def _wait_until_read_due(self) -> None:
         """Called after each confirmation. An override limits the rate of adoptions."""
@@ -72,7 +74,7 @@ class KeyFollower(ABC):
                 adopted_value, has_adopted, self._is_failing = value, True, False
                 self.confirmed_at = max(self.confirmed_at, read_time)
                 await self._wait_until_read_due()
-            except SplitRankError as error:
+            except (SplitRankError, msgspec.DecodeError, zlib.error) as error:
                 _FAILURES.labels(self._key).inc()
                 if not self._is_failing:
                     logger.warning("cannot follow %s: %s", self._key, error)
