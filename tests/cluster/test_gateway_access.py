@@ -187,6 +187,9 @@ async def test_replacement_of_the_authority_invalidates_earlier_client_certifica
             port = config.address.get_etcd_client_port(0)
             assert await is_certificate_accepted(files, files.ca_certificate, port)
             assert not await is_certificate_accepted(old_files, files.ca_certificate, port)
+        shutil.copy(all_files[0].node_certificate, old_files.node_certificate)  # Any TLS client receives it.
+        with pytest.raises(ssl.SSLError, match="KEY_VALUES_MISMATCH"):
+            await is_certificate_accepted(old_files, files.ca_certificate, port)
 
 
 async def test_revoked_gateway_node_does_not_keep_serving_as_in_an_outage(tmp_path):
@@ -200,3 +203,21 @@ async def test_revoked_gateway_node_does_not_keep_serving_as_in_an_outage(tmp_pa
             return health and "stopped following the store" in health.detail
 
         await wait_until(is_unready)
+
+
+@pytest.mark.xfail(reason="EtcdClient raises if it reads node.crt before the supervisor has replaced it")
+async def test_running_node_replaces_a_deleted_certificate_and_its_key(tmp_path):
+    async with run_cluster(tmp_path, settings=SETTINGS) as (cluster, operator):
+        files = cluster.secret_files
+        for _ in range(3):
+            old_key = files.node_key.read_bytes()
+            files.node_certificate.unlink()
+
+            async def is_replaced():
+                return await operator.get_latest_version() and files.node_certificate.exists()
+
+            await wait_until(is_replaced)
+            assert files.node_key.read_bytes() != old_key
+        port = cluster.config.address.get_etcd_client_port(0)
+        assert await is_certificate_accepted(files, files.ca_certificate, port)
+        assert cluster.nodes[0].is_running

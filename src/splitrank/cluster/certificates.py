@@ -68,8 +68,8 @@ class CertificateRequest(msgspec.Struct, frozen=True):
 
 
 def create_certificate_request(certificate_path: Path, key_path: Path) -> CertificateRequest:
-    """Generate the key if it is absent."""
-    if not key_path.exists():
+    """Generate a key unless both files exist: a certificate is public, so a new one revives a leaked key."""
+    if not (key_path.exists() and (certificate_path.exists() or certificate_path.is_symlink())):
         write_atomically(key_path, _generate_key())
     public_key = _parse_key(read_secret(key_path)).public_key()
     return CertificateRequest(
@@ -135,7 +135,7 @@ class Authority:
             now = datetime.datetime.fromtimestamp(get_unix_time(), datetime.UTC)
             is_kept = current.not_valid_before_utc <= now < current.not_valid_after_utc - _RENEWAL_MARGIN
             if current.issuer != self.certificate.subject:
-                is_kept |= is_for_devices
+                is_kept = is_for_devices or (is_kept and current.public_key() == public_key)
             else:
                 is_kept &= current.public_key() == public_key
                 is_kept &= any(extension.value == names for extension in current.extensions)

@@ -120,9 +120,15 @@ def _renew_certificates(config: NodeConfig) -> None:
 
 
 async def _keep_certificates_valid(config: NodeConfig) -> None:
+    """A deleted node.crt or node.key is replaced at once, because etcd reads them for each connection."""
+    files = SecretFiles(config.secrets_directory)
+    renewed_at = get_monotonic_time()
     while True:
-        await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
-        _renew_certificates(config)
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        is_due = get_monotonic_time() - renewed_at >= _RENEWAL_INTERVAL_SECONDS
+        if is_due or not (files.node_certificate.exists() and files.node_key.exists()):
+            _renew_certificates(config)
+            renewed_at = get_monotonic_time()
 
 
 def _has_departed(config: NodeConfig) -> bool:
