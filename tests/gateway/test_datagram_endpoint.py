@@ -343,3 +343,12 @@ async def test_periodic_rounds_hold_an_upload_briefly_but_no_sync(cluster, monke
             server._serve_round()
             assert gateway.messages == expected_messages
             cluster.time += 0.03
+
+
+async def test_refused_datagrams_neither_end_a_round_nor_keep_reaching_the_service(cluster):
+    gateway, exchange = cluster.gateways[0], create_exchange(cluster.issue_ticket(), b"revoked")
+    for _ in range(100):
+        packet = exchange.create_datagram(0), pack_address(HOME), None
+        assert gateway.endpoint.answer_packets([packet], 0.0) == 0
+    assert len(gateway.messages) == 32
+    assert gateway.send_request(cluster.issue_ticket()).status is ResponseStatus.OK

@@ -316,3 +316,10 @@ async def test_renewed_certificate_is_used_without_a_restart(gateway, tmp_path):
             return False
 
     await wait_until(is_trusted)
+
+
+async def test_retry_elsewhere_closes_the_connection(gateway):
+    response = await gateway.send_sync(model_version=10**6)
+    assert response.refusal.code == RefusalCode.RETRY_ELSEWHERE
+    assert response.headers.get("connection") == "close"
+    assert (await gateway.send_sync()).headers.get("connection") != "close"

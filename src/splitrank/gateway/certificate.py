@@ -5,6 +5,7 @@ import ipaddress
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
@@ -87,7 +88,10 @@ def find_identity_error(certificate: x509.Certificate, host: str | None) -> str:
             names = x509.GeneralNames(value)
     if host and not _is_host_named(names, host):
         return f"it names {[str(name.value) for name in names]}, but this node's public_host is {host!r}"
-    return _find_algorithm_error(certificate)
+    try:
+        return _find_algorithm_error(certificate)
+    except (UnsupportedAlgorithm, ValueError) as error:
+        return f"browsers do not accept its key or signature: {error}"
 
 
 class GatewayCertificate:

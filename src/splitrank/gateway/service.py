@@ -34,6 +34,13 @@ class Reply(msgspec.Struct, frozen=True, gc=False):
     content: bytes | Refusal  # The encoded response, or why there is none.
     is_authenticated: bool  # The request had a valid token of a device that is not revoked.
 
+    @property
+    def is_admitted(self) -> bool:
+        """Whether the sender keeps a device's priority: it is authenticated and within its rate limits."""
+        return self.is_authenticated and not (
+            isinstance(self.content, Refusal) and self.content.code == RefusalCode.RATE_LIMITED
+        )
+
 
 PendingReply = Reply | asyncio.Future[Reply]
 MessageHandler = Callable[[type[DeviceRequest], bytes, float, int], PendingReply]

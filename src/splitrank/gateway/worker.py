@@ -42,6 +42,7 @@ from splitrank.runtime.secrets import SecretFiles, load_token_keys, read_secret
 from splitrank.store.stores import Stores
 from splitrank.versions.follower import VersionFollower
 
+_MAX_CATALOG_AGE_SECONDS = 30  # Devices leave a gateway that reports more.
 _BUSY_UTILIZATION = 0.3
 _MAX_REFILL_UTILIZATION = 0.87
 _RELEASE_POLL_SECONDS = 0.25
@@ -74,7 +75,7 @@ async def _reload_on_change(paths: list[Path], reload: Callable[[], None]) -> No
                 reload()
                 loaded_contents, last_error = contents, ""
                 logger.info("reloaded %s", paths[0])
-        except SplitRankError as error:
+        except Exception as error:  # The parsers of keys and certificates raise many types.
             if str(error) != last_error:
                 logger.error("keeping the previous content: %s", error)
             last_error = str(error)
@@ -219,6 +220,10 @@ class GatewayWorker:
 
     def _update_staleness(self) -> None:
         self._sync_service.is_stale = self._staleness.detect_staleness()
+        self.routes.closes_connections = (
+            bool(self._config.gateway.load_balancer_url)
+            and get_monotonic_time() - self._catalog.confirmed_at > _MAX_CATALOG_AGE_SECONDS
+        )
 
     def _update_release(self) -> None:
         """Switch to the latest version once the index of its feature space is loaded, and not before."""

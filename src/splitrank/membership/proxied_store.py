@@ -86,13 +86,14 @@ class ProxiedStore(RemoteStore):
                         return msgspec.msgpack.decode(body)
                     cause = f"{node.name}: {body.decode(errors='replace')}"
                     refusal_count += status == HTTPStatus.UNAUTHORIZED
+                    if refusal_count >= min_refusal_count:
+                        raise NodeRevokedError(f"no store node served this gateway node ({cause})")
                     if status in _ERROR_BY_STATUS:
                         raise _ERROR_BY_STATUS[status](cause)
         finally:
             for attempt in attempts:
                 attempt.cancel()
-        error_type = NodeRevokedError if refusal_count >= min_refusal_count else StoreUnavailableError
-        raise error_type(f"no store node served this gateway node ({cause})")
+        raise StoreUnavailableError(f"no store node served this gateway node ({cause})")
 
     async def get_range(self, start_key: str, end_key: str, limit: int) -> list[tuple[str, bytes]]:
         wait_seconds = CHUNK_QUEUE_SECONDS if start_key.startswith(CATALOG_PREFIX) else 0.0

@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.gateway import metrics
+from splitrank.gateway.admission import RATE_WINDOW_SECONDS
 from splitrank.gateway.datagram.tickets import TicketSealer
 from splitrank.gateway.datagram.udp import Packet, Transmission
 from splitrank.gateway.service import BatchHandler, DeviceRequest, Reply
@@ -38,6 +39,7 @@ from splitrank.protocol.refusals import Refusal
 MAX_AGE_ERROR_SECONDS = 10
 ADDRESS_VALIDITY_SECONDS = 86400
 MAX_REPAIR_COUNT = 4
+MAX_REFUSAL_COUNT = 32  # Consecutive, for one ticket. It is then ignored until the rate window ends.
 _VALIDATED_AMPLIFICATION_FACTOR = AMPLIFICATION_FACTOR * MAX_PART_COUNT  # A padded sync can get every part.
 _REPAIR_SECONDS = 2.0
 _REQUEST_TYPES: dict[int, type[DeviceRequest]] = {
@@ -102,16 +104,17 @@ class DatagramEndpoint:
         # A datagram passes the check of its ticket's age during twice the allowed error.
         self._nonces = _ExpiringMap[None](2 * MAX_AGE_ERROR_SECONDS + 1, 1 << 19)
         self._repairs = _ExpiringMap[tuple[list[bytes], int]](_REPAIR_SECONDS, 4096)  # With the number left.
+        self._refusal_counts = _ExpiringMap[int](RATE_WINDOW_SECONDS, 1 << 16)  # By sealed ticket.
 
     def answer_packets(self, packets: Iterable[Packet], queue_delay: float) -> int:
-        """Return how many were authentic requests.
+        """Return how many were requests of devices with a valid token and within their rate limits.
 
         Each stage runs for all packets in turn. The processor's caches hold the code of one stage only.
         """
         if not self._sealer.active_key_id:
             return 0  # Reporting every ticket as unknown would move every device to HTTPS.
         unix_time = int(get_unix_time())
-        for entries in (self._nonces, self._repairs):
+        for entries in (self._nonces, self._repairs, self._refusal_counts):
             entries.expire_entries(get_monotonic_time())
         exchanges, answers = [], []
         for packet in packets:
@@ -125,14 +128,20 @@ class DatagramEndpoint:
             queue_delay,
             [_MESSAGE_LIMITS[exchange.ticket_count] for exchange in exchanges],
         )
+        admitted_count, refusal_counts = len(exchanges), self._refusal_counts.current
         for exchange, reply in zip(exchanges, replies, strict=True):
             if isinstance(reply, Reply):
+                if not reply.is_admitted:
+                    admitted_count -= 1
+                    refusal_counts[exchange.sealed_ticket] = refusal_counts.get(exchange.sealed_ticket, 0) + 1
+                elif refusal_counts:
+                    refusal_counts.pop(exchange.sealed_ticket, None)
                 answers.append((self._encrypt_reply(exchange, reply, unix_time), exchange.packet))
             else:
                 self.pending_count += 1
                 reply.add_done_callback(functools.partial(self._finish_exchange, exchange))
         self._send_answers(answers)
-        return len(exchanges)
+        return admitted_count
 
     def _send_answers(self, answers: list[tuple[_Answer, Packet]]) -> None:
         transmissions = []
@@ -152,6 +161,8 @@ class DatagramEndpoint:
             return "invalid", []
         if nonce in self._nonces.current or nonce in self._nonces.previous:
             return "replayed", []
+        if self._refusal_counts.current.get(sealed, 0) >= MAX_REFUSAL_COUNT:
+            return "invalid", []
         try:
             secret, issue_time, ticket_address = self._sealer.open_ticket(sealed)
         except (KeyError, InvalidTag):

@@ -132,7 +132,7 @@ class DatagramServer:
         now = get_monotonic_time()
         self._queue.add_packets(self._receive_packets(now), now)
         max_count = _BUSY_REQUESTS_PER_ROUND if self._endpoint.has_backlog else _REQUESTS_PER_ROUND
-        request_count = 0  # Anyone can forge a high kind, so only authentic requests end a round.
+        request_count = 0  # Anyone can forge a high kind, so only admitted requests end a round.
         while request_count < max_count // 2 and self._queue:
             packets, queue_delay = self._queue.take_packets(max_count, now)
             if not packets:

@@ -230,7 +230,9 @@ class Connection:
         if self.pool is not None:
             table.leave_pool(self)
         self.last_response_time = table.coarse_time
-        self._is_closing = not (head.is_persistent and table.can_keep_connection())
+        self._is_closing = response.closes_connection or not (
+            head.is_persistent and table.can_keep_connection()
+        )
         if self._is_closing and self._codec.has_next_request:
             self._codec.has_next_request, self._is_discarding = False, True
         prefix, body = self._codec.encode_response(response, head.method, is_persistent=not self._is_closing)

@@ -41,6 +41,7 @@ class Response(msgspec.Struct, frozen=True, gc=False):
     body: bytes | memoryview
     is_authenticated: bool = False  # The request had a valid token.
     record_sent: Callable[[int], None] | None = None  # Called with the size of each slice of the body.
+    closes_connection: bool = False  # Behind a load balancer, only a new connection reaches another node.
 
 
 # It takes the head, the body, the queueing delay and the source host. Neither it nor its future raises.
@@ -63,7 +64,12 @@ _REFUSAL_HEADS = {
 
 
 def format_refusal(refusal: Refusal, *, is_authenticated: bool = False) -> Response:
-    return Response(_REFUSAL_HEADS[refusal.code], msgspec.json.encode(refusal), is_authenticated)
+    return Response(
+        _REFUSAL_HEADS[refusal.code],
+        msgspec.json.encode(refusal),
+        is_authenticated,
+        closes_connection=refusal.code in (RefusalCode.RETRY_ELSEWHERE, RefusalCode.UNAVAILABLE),
+    )
 
 
 class _HeadCollector:

@@ -75,6 +75,7 @@ class HttpRoutes:
         packs: PackStore,
         get_unready_reason: Callable[[], str],
     ) -> None:
+        self.closes_connections = False  # After each answer, so that a load balancer picks a node again.
         self._handle_message = handle_message
         self._sealer = sealer
         self._load_monitor = load_monitor
@@ -109,13 +110,13 @@ class HttpRoutes:
 
     def _format_reply(self, head: RequestHead, source_host: str, reply: Reply) -> Response:
         if isinstance(reply.content, Refusal):
-            return format_refusal(reply.content, is_authenticated=reply.is_authenticated)
+            return format_refusal(reply.content, is_authenticated=reply.is_admitted)
         response_head = _FRAME_HEAD
         if TICKETS_QUERY in head.query:
             address = pack_address((source_host, 0))
             if tickets := self._sealer.issue_tickets(MAX_TICKET_COUNT, address, int(get_unix_time())):
                 response_head += f"{TICKETS_HEADER}: {format_tickets(tickets)}\r\n".encode()
-        return Response(response_head, reply.content, reply.is_authenticated)
+        return Response(response_head, reply.content, reply.is_authenticated, None, self.closes_connections)
 
     def _handle_public_request(self, head: RequestHead) -> Response | asyncio.Future[Response]:
         if head.method == "OPTIONS":

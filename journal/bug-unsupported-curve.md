@@ -1,0 +1,8 @@
+# An unsupported curve crashed the workers
+
+- **Found by** an independent model-run test of the gateway.
+- **Symptom.** With a `gateway.crt` on prime239v1, the workers exited at the reload and at each start.
+- **Cause.** `UnsupportedAlgorithm` was not caught.
+- **Fix.** It is reported as a certificate that browsers refuse, and any failed reload keeps the previous files.
+- **Cost.** None.
+- **Shown by** the original scenario on real processes; the repository has no regression test yet.
