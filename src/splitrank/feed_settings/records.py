@@ -10,7 +10,6 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict, replace
 
-from splitrank.access.authorization import confirm_authorization
 from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.campaigns import Campaign, check_device_limits
@@ -230,7 +229,6 @@ class SettingsEditor:
                     await require_manifest(store, version)
                 settings.revision += 1
                 encoded = _encode_settings(settings)
-                await confirm_authorization()
                 if await store.commit(expected={SETTINGS_KEY: stored}, puts={SETTINGS_KEY: encoded}):
                     return settings
 
