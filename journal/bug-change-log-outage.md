@@ -5,4 +5,4 @@
 - **Cause.** An entry was discarded after one failed write.
 - **Fix.** The node keeps it in memory and repeats the write, unless the log already has it. A command-line process still only warns.
 - **Cost.** Each repetition reads the entry's ring.
-- **Shown by** the original scenario on real processes; the repository has no regression test yet.
+- **Shown by** `test_listener_writes_each_entry_once_after_an_outage`.

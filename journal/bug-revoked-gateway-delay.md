@@ -5,4 +5,4 @@
 - **Cause.** Each call waited for the silent node although a majority had refused.
 - **Fix.** The call fails at the majority's refusal.
 - **Cost.** None.
-- **Shown by** the original scenario on real processes; the repository has no regression test yet.
+- **Shown by** `test_refusal_of_a_majority_does_not_wait_for_a_silent_store_node`.

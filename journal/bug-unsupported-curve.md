@@ -5,4 +5,4 @@
 - **Cause.** `UnsupportedAlgorithm` was not caught.
 - **Fix.** It is reported as a certificate that browsers refuse, and any failed reload keeps the previous files.
 - **Cost.** None.
-- **Shown by** the original scenario on real processes; the repository has no regression test yet.
+- **Shown by** `test_curve_that_the_parser_does_not_support_is_refused` and `test_token_key_of_a_wrong_length_leaves_the_previous_keys_in_use`.

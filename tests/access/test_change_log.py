@@ -56,6 +56,37 @@ async def test_listener_merges_item_changes_and_writes_them_when_it_stops(operat
     assert entry.detail == "2 requests: remove item-0; remove item-1"
 
 
+@pytest.mark.parametrize("is_applied", [False, True])
+async def test_listener_writes_each_entry_once_after_an_outage(operator, monkeypatch, is_applied):
+    monkeypatch.setattr("splitrank.access.change_log._FLUSH_INTERVAL_SECONDS", 0.01)
+    store, failure_count = operator.stores.control, 0
+    commit = store.commit
+
+    async def fail_first_entries(**arguments):
+        nonlocal failure_count
+        if failure_count >= 3 or not any(key.startswith("changes/") for key in arguments["puts"]):
+            return await commit(**arguments)
+        failure_count += 1
+        if is_applied:
+            await commit(**arguments)
+        raise StoreUnavailableError("timeout")
+
+    async def list_details():
+        return [entry.detail for entry in await read_entries(store, 100, Stream.ITEMS)]
+
+    monkeypatch.setattr(store, "commit", fail_first_entries)
+    task = asyncio.create_task(operator.change_log.buffer_item_changes())
+    for index in range(4):
+        await operator.apply_catalog_changes(removed_item_ids=[f"item-{index}"])
+
+        async def has_entry(index=index):
+            return f"remove item-{index}" in await list_details()
+
+        await wait_until(has_entry, 10)
+    await cancel_task(task)
+    assert await list_details() == [f"remove item-{index}" for index in range(4)]
+
+
 async def test_failed_write_logs_the_command_in_plain_text(operator, monkeypatch, caplog):
     async def refuse_commit(**_):
         raise StoreUnavailableError("the store is rebuilding")

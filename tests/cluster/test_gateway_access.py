@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import signal
 import ssl
 
 import msgspec
@@ -12,7 +13,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from fixtures.admin import fetch_status_code
 from fixtures.aggregation import create_table
 from fixtures.cluster import run_cluster
-from fixtures.etcd import EtcdCluster
+from fixtures.etcd import EtcdCluster, write_value
 from fixtures.waiting import wait_until
 from splitrank.access.credentials import Scope
 from splitrank.admin.operator import open_operator
@@ -27,6 +28,7 @@ from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
 from splitrank.membership.heartbeats import Heartbeat, NodeLoad, get_heartbeat_key, send_heartbeat
 from splitrank.membership.probes import probe_gateway
+from splitrank.membership.proxied_store import NodeRevokedError
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.interface import StoreUnavailableError
 
@@ -205,7 +207,6 @@ async def test_revoked_gateway_node_does_not_keep_serving_as_in_an_outage(tmp_pa
         await wait_until(is_unready)
 
 
-@pytest.mark.xfail(reason="EtcdClient raises if it reads node.crt before the supervisor has replaced it")
 async def test_running_node_replaces_a_deleted_certificate_and_its_key(tmp_path):
     async with run_cluster(tmp_path, settings=SETTINGS) as (cluster, operator):
         files = cluster.secret_files
@@ -221,3 +222,23 @@ async def test_running_node_replaces_a_deleted_certificate_and_its_key(tmp_path)
         port = cluster.config.address.get_etcd_client_port(0)
         assert await is_certificate_accepted(files, files.ca_certificate, port)
         assert cluster.nodes[0].is_running
+
+
+async def test_store_client_keeps_its_connections_while_the_certificate_is_absent(tmp_path):
+    async with EtcdCluster(tmp_path, node_count=1) as cluster:
+        await write_value(cluster, "key")
+        SecretFiles(cluster.configs[0].secrets_directory).node_certificate.unlink()
+        await asyncio.sleep(1.1)  # Exceeds the interval at which the client checks the file.
+        assert await cluster.stores.control.get_value("key") == b"acknowledged"
+
+
+async def test_refusal_of_a_majority_does_not_wait_for_a_silent_store_node(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.membership.proxied_store._TIMEOUT_SECONDS", 600)
+    async with run_cluster(tmp_path, node_count=3) as (cluster, _):
+        config = (await cluster.add_gateway_node()).config
+        for node in cluster.store_nodes:
+            SecretFiles(node.config.secrets_directory).join_secret.write_text("replacement\n")
+        cluster.store_nodes[2].send_signal(signal.SIGSTOP)
+        async with (await open_stores(config)).control as store:
+            with pytest.raises(NodeRevokedError):
+                await asyncio.wait_for(store.get_value("versions/latest"), 30)

@@ -1,11 +1,17 @@
 import datetime
+import subprocess
 
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec, ed448, ed25519, rsa
 
-from splitrank.gateway.certificate import find_identity_error, get_expiry_time, get_renewal_deadline
+from splitrank.gateway.certificate import (
+    find_identity_error,
+    get_expiry_time,
+    get_renewal_deadline,
+    read_certificates,
+)
 
 KEY_FACTORIES = {
     "P-256": lambda: ec.generate_private_key(ec.SECP256R1()),
@@ -32,6 +38,13 @@ def create_certificate(key_name="P-256", issuer_key_name="P-256", lifetime_days=
 def test_only_keys_that_browsers_support_are_accepted(key_name):
     error = find_identity_error(create_certificate(key_name), None)
     assert ("browsers accept only" in error) == (key_name not in ("P-256", "P-384", "RSA-2048"))
+
+
+@pytest.mark.parametrize("curve_name", ["prime239v1", "sect283k1"])
+def test_curve_that_the_parser_does_not_support_is_refused(tmp_path, curve_name):
+    command = f"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:{curve_name} -nodes -subj /CN=feed"
+    subprocess.run([*command.split(), "-keyout", "key", "-out", "crt"], cwd=tmp_path, check=True)
+    assert "browsers" in find_identity_error(read_certificates(tmp_path / "crt")[0], None)
 
 
 def test_signature_that_browsers_do_not_support_is_refused():

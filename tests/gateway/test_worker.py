@@ -323,3 +323,17 @@ async def test_retry_elsewhere_closes_the_connection(gateway):
     assert response.refusal.code == RefusalCode.RETRY_ELSEWHERE
     assert response.headers.get("connection") == "close"
     assert (await gateway.send_sync()).headers.get("connection") != "close"
+
+
+@pytest.mark.slow
+async def test_token_key_of_a_wrong_length_leaves_the_previous_keys_in_use(gateway):
+    path, node = gateway.cluster.secret_files.token_keys, gateway.cluster.nodes[0]
+    content, token, log_offset = path.read_bytes(), gateway.issue_token(), node.log_path.stat().st_size
+    write_atomically(path, b'{"active_key_id": 1, "keys": {"1": "AAAA"}}')
+    try:
+        await wait_until(
+            lambda: b"keeping the previous content" in node.log_path.read_bytes()[log_offset:], 30
+        )
+        assert (await gateway.send(SYNC_PATH, encode_message(SyncRequest(token=token)))).status == 200
+    finally:
+        write_atomically(path, content)

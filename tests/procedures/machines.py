@@ -17,7 +17,6 @@ SETTINGS = [
     'listen_host="127.0.0.1"',
     "drain_seconds=0",
     "gateway.worker_count=1",
-    "gateway.tls_enabled=false",
     "gateway.niceness=0",
     "aggregation.shard_count=2",
     "aggregation.min_publish_interval_seconds=2",
@@ -115,9 +114,10 @@ class Machines:
 
 
 @contextlib.asynccontextmanager
-async def deploy_cluster(directory, node_count=3, log_group_count=0, settings=()):
+async def deploy_cluster(directory, node_count=3, log_group_count=0, settings=(), has_tls=False):
     with contextlib.ExitStack() as stack:
         machines = Machines(directory, stack)
+        settings = (*settings, f"gateway.tls_enabled={str(has_tls).lower()}")
         await run_command(
             *("cluster", "init", *(f"127.0.0.1:{machines.reserve_port()}" for _ in range(node_count))),
             *("--output", machines.saved_directory, "--data-directory", "data"),

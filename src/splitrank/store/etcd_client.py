@@ -10,6 +10,7 @@ import grpc
 from aetcd import rpc
 
 from splitrank.environment import get_environment, get_monotonic_time
+from splitrank.errors import SplitRankError
 from splitrank.runtime.files import get_file_stamp
 from splitrank.runtime.secrets import SecretFiles, read_secret
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
@@ -128,14 +129,22 @@ class EtcdClient:
 
     @property
     def members(self) -> list[MemberConnection]:
-        """Follows changes of the URLs and renewals of the node's certificate."""
+        """Follows changes of the URLs and renewals of the node's certificate.
+
+        While the certificate or its key is absent, the previous connections stay in use.
+        """
         if get_monotonic_time() >= self._refresh_time:
             stamp = get_file_stamp(self._secret_files.node_certificate)
             keys = [(url, stamp) for url in self._get_urls()]
-            for key in keys:
-                if key not in self._connections:
-                    self._connections[key] = MemberConnection(key[0], self._secret_files)
-            self._members = [self._connections[key] for key in keys]
+            try:
+                for key in keys:
+                    if key not in self._connections:
+                        self._connections[key] = MemberConnection(key[0], self._secret_files)
+            except SplitRankError as error:
+                if not self._members:
+                    raise StoreUnavailableError(str(error)) from error
+            else:
+                self._members = [self._connections[key] for key in keys]
             self._refresh_time = get_monotonic_time() + _REFRESH_INTERVAL_SECONDS
             if self._responsive_member not in self._members:
                 self._responsive_member = None
