@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from fixtures.scripted_gateway import GATEWAYS, VirtualPhone, create_refusal, create_token
+from fixtures.scripted_gateway import GATEWAYS, QuotaStorage, VirtualPhone, create_refusal, create_token
 from splitrank.device import Device, MemoryStorage, Observer, PrivacyLimits, SqliteStorage
 from splitrank.device.storage import StorageError
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY, randomize_delta
@@ -148,7 +148,7 @@ def test_second_process_is_refused_until_the_storage_is_closed(tmp_path):
     "callback_name", [name for name in vars(Observer) if name.startswith("on_") and name != "on_previews"]
 )
 def test_observer_exception_stops_nothing(callback_name, caplog):
-    phone = VirtualPhone()
+    phone = VirtualPhone(QuotaStorage(1 << 30))
     setattr(phone.observer, callback_name, lambda *arguments: 1 / 0)
     phone.run_session()
     for code in (RefusalCode.INVALID_TOKEN, RefusalCode.STALE):
@@ -161,6 +161,8 @@ def test_observer_exception_stops_nothing(callback_name, caplog):
         phone.run_session(100)
     assert phone.device.model_version == 4 and len(phone.gateway.uploads) == 1
     assert phone.device.client.uploader.queue.receipts == ()
+    phone.storage.quota_bytes = 0
+    phone.device.reset()
     assert f"Observer.{callback_name}" in caplog.text
 
 

@@ -9,7 +9,7 @@ from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
 
-from fixtures.scripted_gateway import VirtualPhone, create_vectors
+from fixtures.scripted_gateway import QuotaStorage, VirtualPhone, create_vectors
 from splitrank.device import MemoryStorage, SqliteStorage
 from splitrank.device.records import FORMAT_KEY, _FormatRecord
 from splitrank.device.storage import BUDGET_KEY, StorageError
@@ -350,3 +350,24 @@ class DeviceUnderFaults(RuleBasedStateMachine):
 
 TestDeviceUnderFaults = DeviceUnderFaults.TestCase
 TestDeviceUnderFaults.settings = settings(max_examples=60, stateful_step_count=40)
+
+
+def test_stale_gateway_is_avoided_after_a_restart():
+    phone = VirtualPhone()
+    phone.open_feed()
+    phone.gateway.response_overrides = {"catalog_age_seconds": 31}
+    for _ in range(2):
+        phone.restart()
+        phone.open_feed()
+    assert len({request.gateways[0].url for _, request in phone.sent[-2:]}) == 2
+
+
+def test_removal_reaches_the_screen_although_no_commit_succeeds():
+    phone = VirtualPhone(QuotaStorage(1 << 30))
+    phone.open_feed()
+    tile = next(each for each in phone.device.get_next_tiles(20) if each.is_in_library)
+    phone.storage.quota_bytes = 0
+    phone.gateway.publish()
+    phone.gateway.set_availability([tile.item_number], 0)
+    phone.sync_again()
+    assert (phone.device.refresh_tile(tile), phone.device.model_version) == (None, 1)

@@ -136,3 +136,17 @@ def test_reset_after_any_step_of_an_install_personalizes_nothing():
         phone.restart()
         assert_guest_feed(phone)
     assert step_count > 1
+
+
+@pytest.mark.parametrize("commit_count", range(1, 5))
+def test_logout_is_finished_at_the_next_start_after_any_of_its_commits(commit_count):
+    phone, snapshots = log_in(), []
+    phone.run_session()
+    commit = phone.storage.commit
+    phone.storage.commit = lambda changes: (commit(changes), snapshots.append(dict(phone.storage.records)))
+    phone.device.reset()
+    phone.storage.records = snapshots[:commit_count][-1]
+    phone.restart()
+    assert not any(find_personalization(phone).values())
+    assert len(phone.observer.rankings[-1].history.interests) == 0
+    assert phone.device.client.uploader.queue.queued == ()

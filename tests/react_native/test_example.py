@@ -5,7 +5,9 @@ import base64
 import json
 import os
 import shutil
+import sqlite3
 import subprocess
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -58,6 +60,18 @@ async def export_app(output_directory, platform, **variables):
     )
 
 
+async def bundle_script(script_name, phone_directory):
+    """Write phone.cjs, with Expo replaced for Node, and create the phone's directories."""
+    await run_program(
+        *[SDK_DIRECTORY / "node_modules/.bin/esbuild", TEST_DIRECTORY / script_name],
+        *["--bundle", "--platform=node", "--external:node-sqlite3-wasm"],
+        f"--outfile={phone_directory / 'phone.cjs'}",
+        *[f"--alias:{name}={TEST_DIRECTORY / 'expo-in-node.mjs'}" for name in REPLACED_PACKAGES],
+    )
+    for name in ("cache", "no-backup"):
+        (phone_directory / name).mkdir()
+
+
 def create_pictured_items(host, item_count):
     return [replace(item, image=f"{host.url}/photos/{item.item_id}") for item in create_items(item_count)]
 
@@ -101,20 +115,12 @@ async def test_phone_replaces_a_corrupt_file_uploads_and_restarts_offline(tmp_pa
         variables["BRIDGE_JAR"] = tmp_path / "bridge.jar"
         sources = [*TEST_DIRECTORY.parent.rglob("UdpSockets.kt"), TEST_DIRECTORY / "SocketBridge.kt"]
         await run_program("kotlinc", *sources, "-include-runtime", "-d", variables["BRIDGE_JAR"])
-    await run_program(
-        *[
-            SDK_DIRECTORY / "node_modules/.bin/esbuild",
-            TEST_DIRECTORY / "phone.mjs",
-            "--bundle",
-            "--platform=node",
-        ],
-        *["--external:node-sqlite3-wasm", f"--outfile={tmp_path / 'phone.cjs'}"],
-        *[f"--alias:{name}={TEST_DIRECTORY / 'expo-in-node.mjs'}" for name in REPLACED_PACKAGES],
-    )
-    for name in ("cache", "no-backup"):
-        (tmp_path / name).mkdir()
-    records_path = tmp_path / ("no-backup" if has_native_module else "cache") / "splitrank-records-1.db"
-    records_path.write_bytes(b"corrupt" * 1000)
+    await bundle_script("phone.mjs", tmp_path)
+    # The next test corrupts the records file, whose loss must prevent the upload.
+    previews_path = tmp_path / ("no-backup" if has_native_module else "cache") / "splitrank-previews-1.db"
+    corrupt_paths = [previews_path, tmp_path / "cache" / "splitrank-photos-1.db"]
+    for path in corrupt_paths:
+        path.write_bytes(b"corrupt" * 1000)
     async with (
         serve_images() as host,
         run_cluster(
@@ -126,13 +132,44 @@ async def test_phone_replaces_a_corrupt_file_uploads_and_restarts_offline(tmp_pa
         arguments = [tmp_path / "phone.cjs", operator.issue_token("phone"), *cluster.gateway_urls]
         result = json.loads(await run_program("node", *arguments, **variables))
         assert await count_uploads(operator) == 1
-    assert records_path.read_bytes().startswith(b"SQLite")
+    assert all(path.read_bytes().startswith(b"SQLite") for path in corrupt_paths)
     assert result["sessionStates"] == [True, True, False]
     assert (result["answeredSocketCount"] >= 2) == has_native_module
     assert len(result["photos"]) == 8
     for url, data_url in result["photos"]:
         content = base64.b64decode(data_url.removeprefix("data:image/jpeg;base64,"))
         assert content == draw_photo(url.removeprefix(host.url))
+
+
+def zero_index_page(path):
+    with closing(sqlite3.connect(path)) as connection:
+        (page_number,) = connection.execute(
+            "SELECT rootpage FROM sqlite_schema WHERE type = 'index'"
+        ).fetchone()
+        (page_size,) = connection.execute("PRAGMA page_size").fetchone()
+    with path.open("r+b") as file:
+        file.seek((page_number - 1) * page_size)
+        file.write(bytes(page_size))
+
+
+@pytest.mark.parametrize(
+    "damage_file",
+    [
+        pytest.param(lambda path: path.write_bytes(b"corrupt" * 1000), id="overwritten"),
+        pytest.param(lambda path: path.write_bytes(b""), id="truncated"),
+        pytest.param(Path.unlink, id="deleted"),
+        pytest.param(zero_index_page, id="index"),
+    ],
+)
+async def test_damaged_records_file_is_replaced_and_does_not_refill_the_budget(tmp_path, damage_file):
+    await bundle_script("two-sessions.mjs", tmp_path)
+    async with run_cluster(tmp_path / "cluster", create_items(40)) as (cluster, operator):
+        arguments = ["node", tmp_path / "phone.cjs", operator.issue_token("phone"), *cluster.gateway_urls]
+        first_result = json.loads(await run_program(*arguments, PHONE_DIRECTORY=tmp_path))
+        damage_file(tmp_path / "cache" / "splitrank-records-1.db")
+        second_result = json.loads(await run_program(*arguments, PHONE_DIRECTORY=tmp_path))
+    assert first_result == {"createdUploadCount": 2, "offlineTileCount": 8}
+    assert second_result == {"createdUploadCount": 0, "offlineTileCount": 8}
 
 
 async def test_shopper_uses_the_app_in_a_browser(tmp_path):

@@ -4,16 +4,17 @@ import type { DeviceStorage, Photo, PhotoStore, Records } from "@splitrank/devic
 import { type SQLiteDatabase, deleteDatabaseAsync, openDatabaseAsync } from "expo-sqlite";
 
 const FORMAT_VERSION = 1;
+const MARKER = { installed: Uint8Array.of(1) };
 const CORRUPTION_PATTERN = /malformed|not a database/;
 
 /** One file with one table. It is opened at its first use, and tasks take turns on its connection. */
 class Database {
   private connection?: SQLiteDatabase;
-  private hasSucceeded = false; // Until then, no caller relies on its content, so a corrupt file can be replaced.
+  private isReplaced = false; // Until `restoreContent` has succeeded.
   private lastTask: Promise<unknown> = Promise.resolve();
 
   constructor(
-    protected readonly directory: string,
+    private readonly directory: string,
     private readonly name: string,
     private readonly tableDefinition: string,
   ) {}
@@ -22,19 +23,29 @@ class Database {
     return `splitrank-${this.name}-${FORMAT_VERSION}.db`;
   }
 
+  /** Called before a corrupt file is deleted. */
+  protected prepareDeletion?(): Promise<void>;
+
+  /** Fill the empty file that has replaced a corrupt one. */
+  protected restoreContent?(connection: SQLiteDatabase): Promise<void>;
+
   protected runTask<T>(task: (connection: SQLiteDatabase) => Promise<T>): Promise<T> {
-    const attemptTask = async () => task(this.connection ?? (await this.openConnection()));
+    const attemptTask = async () => {
+      const connection = this.connection ?? (await this.openConnection());
+      if (this.isReplaced) await this.restoreContent?.(connection);
+      this.isReplaced = false;
+      return task(connection);
+    };
     const result = this.lastTask.then(attemptTask).catch(async (error) => {
-      if (this.hasSucceeded || !CORRUPTION_PATTERN.test(String(error))) throw error;
+      if (!CORRUPTION_PATTERN.test(String(error))) throw error;
+      await this.prepareDeletion?.();
       await this.connection?.closeAsync();
       this.connection = undefined;
       await deleteDatabaseAsync(this.fileName, this.directory);
+      this.isReplaced = true;
       return attemptTask();
     });
-    this.lastTask = result.then(
-      () => (this.hasSucceeded = true),
-      () => {},
-    );
+    this.lastTask = result.catch(() => {});
     return result;
   }
 
@@ -54,15 +65,25 @@ class Database {
   }
 }
 
-export class SqliteStorage extends Database implements DeviceStorage {
-  private previews?: SqliteStorage;
-
-  constructor(directory: string, name = "records") {
-    super(directory, name, "records (key TEXT PRIMARY KEY, value BLOB NOT NULL)");
+/** Unlike `withTransactionAsync`, it reports the original error if SQLite has already rolled back, as on a full disk. */
+async function writeRecords(connection: SQLiteDatabase, changes: Records): Promise<void> {
+  try {
+    await connection.execAsync("BEGIN");
+    for (const [key, value] of Object.entries(changes))
+      if (value.length > 0) await connection.runAsync("REPLACE INTO records VALUES (?, ?)", key, value);
+      else await connection.runAsync("DELETE FROM records WHERE key = ?", key);
+    await connection.execAsync("COMMIT");
+  } catch (error) {
+    await connection.execAsync("ROLLBACK").catch(() => {});
+    throw error;
   }
+}
 
-  getPreviewStorage(): DeviceStorage {
-    return (this.previews ??= new SqliteStorage(this.directory, "previews"));
+class RecordDatabase extends Database implements DeviceStorage {
+  getRecords?: () => Records;
+
+  constructor(directory: string, name: string) {
+    super(directory, name, "records (key TEXT PRIMARY KEY, value BLOB NOT NULL)");
   }
 
   async load(): Promise<Records> {
@@ -73,12 +94,57 @@ export class SqliteStorage extends Database implements DeviceStorage {
   }
 
   commit(changes: Records): Promise<void> {
-    return this.runTask((connection) =>
-      connection.withTransactionAsync(async () => {
-        for (const [key, value] of Object.entries(changes))
-          if (value.length > 0) await connection.runAsync("REPLACE INTO records VALUES (?, ?)", key, value);
-          else await connection.runAsync("DELETE FROM records WHERE key = ?", key);
-      }),
+    return this.runTask((connection) => writeRecords(connection, changes));
+  }
+
+  protected override restoreContent(connection: SQLiteDatabase): Promise<void> {
+    return writeRecords(connection, this.getRecords?.() ?? {});
+  }
+}
+
+/**
+ * Storage without any record is a new installation, with a full privacy budget. A marker in a second file therefore
+ * outlives a records file that is replaced, truncated or deleted, and the missing budget counts as spent.
+ */
+export class SqliteStorage extends RecordDatabase {
+  private readonly previews: RecordDatabase;
+  private readonly installation: RecordDatabase;
+  private hasMarker = false;
+
+  constructor(directory: string) {
+    super(directory, "records");
+    this.previews = new RecordDatabase(directory, "previews");
+    this.installation = new RecordDatabase(directory, "installation");
+  }
+
+  getPreviewStorage(): DeviceStorage {
+    return this.previews;
+  }
+
+  override async load(): Promise<Records> {
+    const records = await super.load();
+    return Object.keys(records).length > 0 ? records : this.installation.load();
+  }
+
+  override async commit(changes: Records): Promise<void> {
+    await super.commit(changes);
+    if (!this.hasMarker) await this.saveMarker();
+  }
+
+  protected override prepareDeletion(): Promise<void> {
+    return this.saveMarker();
+  }
+
+  protected override async restoreContent(connection: SQLiteDatabase): Promise<void> {
+    await writeRecords(connection, MARKER); // The second file may lack it after a full disk.
+    await super.restoreContent(connection);
+  }
+
+  /** After a failure, the next commit tries again. */
+  private async saveMarker(): Promise<void> {
+    await this.installation.commit(MARKER).then(
+      () => (this.hasMarker = true),
+      () => {},
     );
   }
 }

@@ -129,7 +129,7 @@ test.each<[string, (phone: Phone) => Promise<void>]>([
 test("a withdrawal whose commit failed holds, and is stored with the next commit", async () => {
   await phone.runSession();
   const commit = vi.spyOn(phone.storage, "commit").mockRejectedValue(new Error("disk full"));
-  await phone.device.setConsent(false);
+  await expect(phone.device.setConsent(false)).rejects.toThrow("disk full");
   commit.mockRestore();
   await phone.runSession(100);
   await (await phone.restart()).uploadInBackground();

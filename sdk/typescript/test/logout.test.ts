@@ -94,3 +94,11 @@ test("a reset rejects if the storage still holds the shopper's data", async () =
   await expect(phone.device.reset()).rejects.toThrow("disk full");
   await expectPersonalization(false);
 });
+
+test("a closed device cannot restore consent", async () => {
+  const closed = phone.device;
+  await phone.restart(false);
+  await closed.setConsent(true);
+  expect(phone.device.getStatus().uploadBlocker).toBe("noConsent");
+  await expect(closed.reset()).rejects.toThrow("closed");
+});

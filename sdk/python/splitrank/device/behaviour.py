@@ -148,13 +148,16 @@ def save_behaviour(
     random_source: Random,
     *,
     must_replace: bool,
-) -> None:
-    """Call it at times that do not depend on behaviour. With `must_replace`, a failure deletes the record."""
+) -> bool:
+    """Return whether the previous record is gone. With `must_replace`, a failure deletes the record.
+
+    Call it at times that do not depend on behaviour.
+    """
     feature_space, history = _limit_tag(behaviour.feature_space), encode_history(behaviour.history)
     frame = encode_frame(
         _BehaviourRecord(feature_space, history, device_id, *behaviour[2:], _encode_learning(learning))
     )
     nonce = random_source.randbytes(_NONCE_SIZE)
     padding = bytes(BEHAVIOUR_RECORD_SIZE - _NONCE_SIZE - len(frame))
-    if not store.try_commit(BEHAVIOUR_KEY, nonce + _apply_mask(nonce, frame + padding)) and must_replace:
-        store.try_commit(BEHAVIOUR_KEY, None)
+    is_saved = store.try_commit(BEHAVIOUR_KEY, nonce + _apply_mask(nonce, frame + padding))
+    return is_saved or (must_replace and store.try_commit(BEHAVIOUR_KEY, None))

@@ -113,7 +113,18 @@ class Cache:
         if weights is not None and self.state.rules.frozen_model:
             weights = get_usable_weights(self.model, self.feature_space, FEATURE_SCHEMA)
         slate = self.slate and create_slate((), b"", create_library(self.library.dictionary))
-        return replace(self, state=state, weights=weights, slate=slate)
+        model = self.model
+        if model and model.candidate_weights:  # Only a cohort's devices get them.
+            model = msgspec.structs.replace(model, candidate_weights=b"")
+        return replace(self, state=state, model=model, weights=weights, slate=slate)
+
+    def keep_previous_model(self, previous: "Cache", max_feature_schema: int) -> "Cache":
+        """Return these items with the version of `previous`, which ranks only if it has their tag."""
+        state = msgspec.structs.replace(self.state, model_version=previous.model_version)
+        model = previous.model if previous.feature_space == self.feature_space else None
+        ranking_model = model and (state.rules.frozen_model or model)
+        weights = get_usable_weights(ranking_model, self.feature_space, max_feature_schema)
+        return replace(self, state=state, model=model, weights=weights)
 
     def limit_blocks(self, block_count: int) -> "Cache":
         """Return the cache with at most `block_count` blocks, and a cursor that says so."""

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from splitrank.device.cache import Cache, apply_sync_response_in_steps
 from splitrank.device.exchange import USE_HTTPS_STATUS, DatagramAttempt, Request, Response
-from splitrank.device.gateways import MAX_CATALOG_AGE_SECONDS, GatewayList
+from splitrank.device.gateways import STALE_GATEWAYS_KEY, GatewayList, StaleGateways
 from splitrank.device.installer import Installer
 from splitrank.device.migration import load_format_1_gateways
 from splitrank.device.networks import NETWORKS_KEY, NetworkHistory, NetworksRecord
@@ -108,6 +108,7 @@ class ProtocolClient:
         self.supports_downloads = False  # Set by a runner.
         self._is_compact_refused = False
         self._installer = Installer(records, options)
+        self.gateways.stale = read_record(records, STALE_GATEWAYS_KEY, StaleGateways) or StaleGateways()
         if format_1_gateways := load_format_1_gateways(records):
             self.gateways.set_listed(format_1_gateways)
         elif gateways_record := read_record(records, _GATEWAYS_KEY, _GatewaysRecord):
@@ -217,6 +218,13 @@ class ProtocolClient:
         self._remove_personalization(compute_digest(self._token))
         self.discard_uploads()
 
+    def save_state(self, changes: Changes) -> None:
+        """Commit `changes` with the cache and the upload queue, which may be unsaved after a failure."""
+        uploader = self.uploader
+        self._installer.save_cache(
+            lambda cache_changes: uploader.save(uploader.queue, uploader.budget, {**cache_changes, **changes})
+        )
+
     def set_token(self, token: str) -> None:
         previous, self._token = self._token, parse_token(token)
         if previous != self._token:
@@ -295,7 +303,8 @@ class ProtocolClient:
             self.scheduler.record_failure(sent.attempt)
         except StorageError as error:
             self._log_error(str(error), logging.WARNING)
-            self.scheduler.record_failure(sent.attempt, _STORAGE_RETRY_SECONDS)
+            if self.is_in_flight(request):  # An observer may have withdrawn it.
+                self.scheduler.record_failure(sent.attempt, _STORAGE_RETRY_SECONDS)
         self._handle_change()
 
     def handle_failure(self, request: Request, *, cause: str = "no response") -> None:
@@ -456,15 +465,22 @@ class ProtocolClient:
         )
 
         gateways = message.gateways if message.gateways or not message.continuation else self.gateways.listed
+        stale = self.gateways.stale.record_sync(response.gateway.url, message.catalog_age_seconds)
 
         def commit_changes(changes: Changes) -> None:
             changes = {**changes, _GATEWAYS_KEY: encode_frame(_GatewaysRecord(gateways))}
+            if stale != self.gateways.stale:
+                changes = {**changes, STALE_GATEWAYS_KEY: encode_frame(stale)}
             self.uploader.apply_sync(sent.receipts, message.outcomes, message.server_time, changes)
 
-        yield from self._installer.install_cache(cache, commit_changes)
+        try:
+            yield from self._installer.install_cache(cache, commit_changes)
+        except StorageError:
+            self._installer.activate_unsaved_cache(cache)
+            self._report_install()
+            raise
+        self.gateways.stale = stale
         self.gateways.set_listed(gateways, response.gateway)
-        if message.catalog_age_seconds > MAX_CATALOG_AGE_SECONDS:
-            self.gateways.avoid(response.gateway, options.random_source)
         self.scheduler.record_sync_success(
             sent.attempt,
             arrival_time=arrival_time,
@@ -480,6 +496,9 @@ class ProtocolClient:
         needs_offers = 0 < self._hiding_sync_count <= _MAX_HIDING_SYNC_COUNT
         if has_new_packs or (needs_offers and not self.scheduler.is_in_session):
             self.scheduler.request(RequestType.SYNC)
+        self._report_install()
+
+    def _report_install(self) -> None:
         self.on_install(self.cache)
         self._observer.on_install(self.cache)
 

@@ -3,6 +3,8 @@
 import math
 import threading
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from splitrank.device.behaviour import load_behaviour, save_behaviour
@@ -15,7 +17,15 @@ from splitrank.device.options import DEFAULT_OPTIONS, DeviceOptions
 from splitrank.device.previews import PreviewCache
 from splitrank.device.product_page import parse_related_items
 from splitrank.device.records import RecordStore, read_record
-from splitrank.device.storage import BUDGET_KEY, MemoryStorage, Storage
+from splitrank.device.storage import (
+    BUDGET_KEY,
+    ERASURE_KEYS,
+    PENDING_LOGOUT_KEY,
+    PENDING_WITHDRAWAL_KEY,
+    MemoryStorage,
+    Storage,
+    StorageError,
+)
 from splitrank.device.tiles import Tile
 from splitrank.device.trainers import LearningState, SessionExamples
 from splitrank.model.history import EventKind, join_events
@@ -61,10 +71,13 @@ class Device:
         self.observer = guard_observer(options.observer)
         self.on_sync: Callable[[], None] = lambda: None  # For the runner.
         self._random = options.secret_random_source
+        self._pending_erasures: set[str] = set()  # Of ERASURE_KEYS: applied in memory, and not yet stored.
+        interrupted_erasures: list[str] = []
 
         def create_feed(store: RecordStore, records: Mapping[str, bytes]) -> None:
             if not records:  # First, so that any other record without a budget indicates a restore.
                 store.try_commit(BUDGET_KEY, encode_frame(PrivacyBudget()))
+            interrupted_erasures.extend(key for key in ERASURE_KEYS if key in records)
             behaviour, self._learning = load_behaviour(
                 store, records, get_device_id(self._token), self._random
             )
@@ -95,6 +108,10 @@ class Device:
         self.client.on_install = self._handle_install
         if not has_consent:
             self._learning = self._learning._replace(log=TrainingLog())
+        if PENDING_LOGOUT_KEY in interrupted_erasures:
+            self.reset()
+        if PENDING_WITHDRAWAL_KEY in interrupted_erasures:
+            self._erase_data(PENDING_WITHDRAWAL_KEY, self.client.discard_uploads)
 
     @property
     def model_version(self) -> int:
@@ -225,10 +242,14 @@ class Device:
         if has_consent != self._has_consent:
             self._has_consent = has_consent
             self._feed.take_examples()
-            if not has_consent:
+            change_client = partial(self.client.set_consent, has_consent)
+            if has_consent:
+                self.dispatch(change_client)
+                self.dispatch(lambda: self._replace_learning(self._learning._replace(log=TrainingLog())))
+            else:
                 self.client.has_consent = False  # Stops sends even while the client's thread is busy.
-            self.dispatch(lambda: self.client.set_consent(has_consent))
-            self.dispatch(lambda: self._replace_learning(self._learning._replace(log=TrainingLog())))
+                self.client.store.mark_erasure(PENDING_WITHDRAWAL_KEY)
+                self.dispatch(lambda: self._erase_data(PENDING_WITHDRAWAL_KEY, change_client))
 
     def set_token(self, token: str) -> None:
         """A token of another device identity also has the effect of `reset`, and deletes the receipts."""
@@ -246,10 +267,10 @@ class Device:
 
         It erases the shopper's behaviour, queued uploads, and what the server chose for the shopper.
         """
+        self.client.store.mark_erasure(PENDING_LOGOUT_KEY)
         self._feed.reset_behaviour()
         self._is_logged_out = True
-        self._change_shopper(self.client.log_out)
-        self.dispatch(lambda: self._replace_learning(LearningState(), must_replace=True))
+        self._change_shopper(lambda: self._erase_data(PENDING_LOGOUT_KEY, self.client.log_out))
 
     def allow_background_upload(self) -> None:
         """Call it whenever the app enters the background. It saves the history, and sends queued uploads."""
@@ -279,9 +300,19 @@ class Device:
             self._replace_learning(self._learning._replace(log=log))
         self.client.end_session(examples)
 
-    def _replace_learning(self, learning: LearningState, *, must_replace: bool = False) -> None:
+    def _replace_learning(self, learning: LearningState) -> None:
         self._learning = learning
-        self._save_behaviour(must_replace=must_replace)
+        self._save_behaviour()
+
+    def _erase_data(self, key: str, change_client: Callable[[], None]) -> None:
+        """The record `key` stays until every part of the erasure is stored, which makes it atomic."""
+        self.client.store.mark_erasure(key)  # An earlier erasure may have finished since the app's call.
+        self.client.store.try_commit(key, b"")
+        change_client()
+        self._pending_erasures.add(key)
+        self._replace_learning(LearningState())
+        if self._pending_erasures:
+            self.observer.on_erasure_failure()
 
     def _change_shopper(self, change_client: Callable[[], None]) -> None:
         """Remove the feed's personalization now, and from any install that precedes `change_client`."""
@@ -300,7 +331,7 @@ class Device:
         with self._install_lock:
             is_outdated = self._pending_shopper_change_count > 0
             self._feed.install_cache(cache.remove_personalization() if is_outdated else cache)
-        if cache.slate:
+        if cache.slate or cache.library.block_count:
             self._has_slate.set()
 
     def _handle_install(self, cache: Cache) -> None:
@@ -308,16 +339,20 @@ class Device:
         self._save_behaviour()
         self.on_sync()
 
-    def _save_behaviour(self, *, must_replace: bool = False) -> None:
+    def _save_behaviour(self) -> None:
         device_id = self.client.uploader.queue.device_id
-        save_behaviour(
+        is_replaced = save_behaviour(
             self.client.store,
             self._feed.behaviour,
             self._learning,
             device_id,
             self._random,
-            must_replace=must_replace,
+            must_replace=bool(self._pending_erasures),
         )
+        if is_replaced and self._pending_erasures:
+            with suppress(StorageError):  # The next call tries again.
+                self.client.save_state(dict.fromkeys(self._pending_erasures))
+                self._pending_erasures.clear()
 
     def save_image_spending(self) -> None:
         spending = self.images.spending

@@ -6,10 +6,23 @@ from random import Random
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
+from splitrank.protocol.framing import Message
 from splitrank.protocol.messages import GatewayAddress
 
 MAX_GATEWAY_COUNT = 16
 MAX_CATALOG_AGE_SECONDS = 30  # A gateway with an older catalog may be cut off from the store.
+AVOIDING_SYNC_COUNT = 16  # Not a duration, which could expire between any two sessions.
+STALE_GATEWAYS_KEY = "stale_gateways"
+
+
+class StaleGateways(Message, frozen=True):
+    entries: tuple[tuple[str, int], ...] = ()  # A URL and its remaining number of syncs, oldest first.
+
+    def record_sync(self, gateway_url: str, catalog_age_seconds: int) -> "StaleGateways":
+        entries = [(url, count - 1) for url, count in self.entries if count > 1 and url != gateway_url]
+        if catalog_age_seconds > MAX_CATALOG_AGE_SECONDS:
+            entries.append((gateway_url, AVOIDING_SYNC_COUNT))
+        return StaleGateways(tuple(entries))
 
 
 class Endpoint(NamedTuple):
@@ -37,7 +50,7 @@ class GatewayList:
     One of the app's comes third, because a network may reach none of the listed addresses.
     """
 
-    __slots__ = ("_configured", "_is_tls_required", "listed", "ordered")
+    __slots__ = ("_configured", "_is_tls_required", "listed", "ordered", "stale")
 
     def __init__(self, configured: Sequence[GatewayAddress | str], random_source: Random) -> None:
         if not configured or isinstance(configured, str):
@@ -48,6 +61,7 @@ class GatewayList:
         random_source.shuffle(self._configured)
         self.listed: tuple[GatewayAddress, ...] = ()
         self.ordered = tuple(self._configured)
+        self.stale = StaleGateways()  # `set_listed` puts them last.
 
     def set_listed(self, listed: Iterable[GatewayAddress], current: GatewayAddress | None = None) -> None:
         """Adopt a server's list. `current` stays first, unless the list dropped it or has a new first entry.
@@ -64,15 +78,13 @@ class GatewayList:
             current_url = None
         unlisted = [gateway for gateway in self._configured if gateway.url not in listed_urls]
         gateways = (*self.listed[:2], *unlisted[:1], *self.listed[2:], *unlisted[1:])
-        self.ordered = tuple(sorted(gateways, key=lambda gateway: gateway.url != current_url))
+        counts = dict(self.stale.entries)
+        self.ordered = tuple(
+            sorted(gateways, key=lambda each: (counts.get(each.url, 0), each.url != current_url))
+        )
 
     def reset_order(self) -> None:
         self.set_listed(self.listed)
-
-    def avoid(self, gateway: GatewayAddress, random_source: Random) -> None:
-        """If `gateway` is first, put a random other one first."""
-        if self.ordered[0].url == gateway.url:
-            self.ordered = self.rotate(random_source.randrange(1, max(len(self.ordered), 2)))
 
     def rotate(self, first_index: int) -> tuple[GatewayAddress, ...]:
         """Return `ordered`, starting at `first_index` modulo its length."""

@@ -45,7 +45,7 @@ class Installer:
         One failure may be transient, so blocks that are already held are given up only after a second.
         """
         cache = cache.limit_blocks(self._options.max_library_item_count // BLOCK_SIZE)
-        held_count = min(self.cache.state.block_count, cache.state.block_count)
+        held_count = min(max(self.cache.state.block_count, MIN_BLOCK_COUNT), cache.state.block_count)
         block_counts = {cache.state.block_count, held_count}
         if self._remaining_pause_count:
             block_counts |= {held_count * 7 // 8, held_count // 2, 0}
@@ -59,13 +59,22 @@ class Installer:
                 _logger.warning("cannot store a library of %d blocks: %s", block_count, error)
         return None
 
+    def activate_unsaved_cache(self, cache: Cache) -> None:
+        """Show the removals and prices of `cache`. Its version must be stored before it ranks."""
+        cache = cache.limit_blocks(max(self.cache.state.block_count, MIN_BLOCK_COUNT))
+        self.cache = cache.keep_previous_model(self.cache, self._options.max_feature_schema)
+
+    def save_cache(self, commit: Callable[[Changes], None]) -> None:
+        if self.cache.model_version:
+            run_steps(self._commit_cache(self.cache, commit))
+        else:
+            commit({})
+
     def remove_personalization(self, commit: Callable[[Changes], None]) -> None:
         """Take effect in memory first. If the commit fails, give up the stored items instead."""
         self.cache = self.cache.remove_personalization()
-        if self.cache.slate is None:
-            return
         try:
-            run_steps(self._commit_cache(self.cache, commit))
+            self.save_cache(commit)
         except StorageError:
             commit(dict.fromkeys(PERSONALIZED_KEYS))
 

@@ -66,6 +66,9 @@ class Observer:
     def on_token_refusal(self) -> None:
         """The token expired or its key was retired: fetch another and call `set_token`."""
 
+    def on_erasure_failure(self) -> None:
+        """A logout or a withdrawal of consent is in effect, but the storage still holds the erased data."""
+
 
 class _GuardedObserver:
     __slots__ = ("_observer",)

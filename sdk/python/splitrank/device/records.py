@@ -71,6 +71,14 @@ class RecordStore:
             except OSError as error:
                 raise StorageError(f"cannot write the device storage: {error}") from error
 
+    def mark_erasure(self, key: str) -> None:
+        """Store `key` from any thread, if the storage can do so without blocking."""
+        if isinstance(self._storage, SqliteStorage) and not self.is_revoked:
+            try:
+                self._storage.mark_erasure(key)
+            except StorageError as error:
+                _logger.warning("cannot create the marker file %r: %s", key, error)
+
     def try_commit(self, key: str, value: bytes | None) -> bool:
         try:
             self.commit({key: value})

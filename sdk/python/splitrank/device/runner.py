@@ -22,6 +22,7 @@ from splitrank.protocol.steps import Steps, run_steps
 
 TRAINING_TIMEOUT_SECONDS = 0.8 * QUIET_PERIOD_SECONDS  # The rest is for randomizing and the commit.
 _INSTALL_SECONDS_FACTOR = 4
+_MAX_INSTALL_STEP_SECONDS = 16  # Bounds the wait after an app was suspended during an install.
 _SLICE_SECONDS = 0.002
 _GIL_RELEASE_SECONDS = 0.00002
 
@@ -75,8 +76,9 @@ class ClientRunner:
     def _hide_install_duration(self, arrival_time: float) -> None:
         """The app's work lengthens an install, so a long one ends at the next of a few fixed durations."""
         scheduler, seconds = self._client.scheduler, QUIET_PERIOD_SECONDS * self._client.clock.time_scale
+        max_step_seconds = _MAX_INSTALL_STEP_SECONDS * self._client.clock.time_scale
         while arrival_time + seconds < self._client.clock.get_monotonic_time():
-            seconds *= _INSTALL_SECONDS_FACTOR
+            seconds = min(seconds * _INSTALL_SECONDS_FACTOR, seconds + max_step_seconds)
             scheduler.quiet_until = max(scheduler.quiet_until, arrival_time + seconds)
 
     def _cancel_tasks(self) -> None:

@@ -15,6 +15,10 @@ from splitrank.errors import SplitRankError
 # The one record that backups must leave out. A device that has other records but not this one was restored,
 # and treats its privacy budget as spent.
 BUDGET_KEY = "budget"
+# Empty records that precede the commits of an erasure. A device that loads one repeats that erasure.
+PENDING_LOGOUT_KEY = "pending_logout"
+PENDING_WITHDRAWAL_KEY = "pending_withdrawal"
+ERASURE_KEYS = (PENDING_LOGOUT_KEY, PENDING_WITHDRAWAL_KEY)
 
 _CORRUPTION_MARKER_KEY = "discarded"
 _CORRUPTION_ERROR_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
@@ -86,6 +90,7 @@ class SqliteStorage:
             for path in self._paths.values():
                 _lock_file(path, locks)
             records = {key: value for path in self._paths.values() for key, value in _load_file(path)}
+            records |= {key: b"" for key in ERASURE_KEYS if self._get_marker_path(key).exists()}
             self._release_locks = finalize(self, locks.pop_all().close)
         _lock_holders[os.getpid(), self.path] = self
         return records
@@ -97,9 +102,14 @@ class SqliteStorage:
             self._release_locks = None
             self.previews.close()
 
+    def mark_erasure(self, key: str) -> None:
+        """Store one of ERASURE_KEYS as an empty file, which needs no free block and waits for no commit."""
+        self._check_open()
+        with self._translate_errors():
+            self._get_marker_path(key).touch(mode=0o600)
+
     def commit(self, changes: Changes) -> None:
-        if self._release_locks is None or _lock_holders.get((os.getpid(), self.path)) is not self:
-            raise StorageError(f"the device storage {self.path} is closed, or was opened by another process")
+        self._check_open()
         with self._translate_errors(), closing(sqlite3.connect(self._paths["main"])) as connection:
             # A transaction over attached files is atomic with the default rollback journal, not with WAL.
             connection.execute("ATTACH DATABASE ? AS budget", (str(self._paths["budget"]),))
@@ -114,6 +124,16 @@ class SqliteStorage:
                         connection.execute(f"DELETE FROM {table} WHERE key = ?", (key,))
                     else:
                         connection.execute(f"REPLACE INTO {table} VALUES (?, ?)", (key, value))
+            for key in ERASURE_KEYS:
+                if key in changes and changes[key] is None:
+                    self._get_marker_path(key).unlink(missing_ok=True)
+
+    def _get_marker_path(self, key: str) -> Path:
+        return Path(f"{self.path}.{key}")
+
+    def _check_open(self) -> None:
+        if self._release_locks is None or _lock_holders.get((os.getpid(), self.path)) is not self:
+            raise StorageError(f"the device storage {self.path} is closed, or was opened by another process")
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -146,7 +166,8 @@ def _lock_file(path: Path, locks: ExitStack) -> None:
 
 
 def _load_file(path: Path) -> list[tuple[str, bytes]]:
-    """Return the records of one file. A corrupt file is renamed and replaced by one with a marker record."""
+    """Return the records of one file. A corrupt file is replaced by one with a marker record."""
+    Path(f"{path}.corrupt").unlink(missing_ok=True)  # Releases up to 0.3.0 kept this copy of the history.
     path.touch(mode=0o600)
     try:
         with closing(sqlite3.connect(path)) as connection:
@@ -161,8 +182,8 @@ def _load_file(path: Path) -> list[tuple[str, bytes]]:
     except sqlite3.DatabaseError as error:
         if error.sqlite_errorcode & 0xFF not in _CORRUPTION_ERROR_CODES:
             raise
-    _logger.warning("device storage %s is corrupt; moved it to %s.corrupt", path, path)
-    path.replace(f"{path}.corrupt")
+    _logger.warning("device storage %s is corrupt; replacing it", path)
+    path.unlink()
     path.touch(mode=0o600)
     with closing(sqlite3.connect(path)) as connection, connection:
         connection.execute(_CREATE_TABLE.format("main"))

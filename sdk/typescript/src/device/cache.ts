@@ -78,9 +78,17 @@ export function removePersonalization(cache: Cache): Cache {
   return {
     ...cache,
     cursor: { ...cache.cursor, orderedItemNumbers: NO_BYTES, groupScores: NO_BYTES, rules: undefined },
+    model: cache.model && { ...cache.model, candidateWeights: NO_BYTES }, // Only a cohort's devices get them.
     weights: cache.model && selectWeights(cache.model),
     slate: cache.slate && { references: [], scores: [], blocks: [] },
   };
+}
+
+/** Return the items of `cache` with the version of `previous`, because a version must be stored before it ranks. */
+export function keepPreviousModel(cache: Cache, previous: Cache): Cache {
+  const model = areBytesEqual(cache.featureSpace, previous.featureSpace) ? previous.model : undefined;
+  const cursor = { ...cache.cursor, modelVersion: previous.cursor.modelVersion };
+  return { ...cache, cursor, model, weights: model && selectWeights(model, cursor.rules?.frozenModel) };
 }
 
 const resizeBlocks = (blocks: Block[], slotCount: number) =>

@@ -97,6 +97,7 @@ export class ProtocolClient {
     this.scheduler.endSession();
     this.runner.resumeInstall?.(); // Timers may stop once the app is hidden.
     this.saveTickets();
+    void this.runner.enqueue(() => this.syncer.packs.saveSpending());
     return training;
   }
 
@@ -138,7 +139,8 @@ export class ProtocolClient {
     checkBoolean("hasConsent", hasConsent);
     // A withdrawal is always committed, because another tab's grant may not have been loaded yet.
     if (!hasConsent || !this.state.account.hasConsent) this.state.changeAccount({ hasConsent });
-    return this.saveAccount();
+    const saving = this.saveAccount();
+    return hasConsent ? saving : saving.then(() => this.requireSavedAccount());
   }
 
   setToken(tokenText: string): Promise<void> {
@@ -159,18 +161,31 @@ export class ProtocolClient {
     void this.saveAccount();
     await this.runner.enqueue(() => (erasing = state.saveHistory(this.isInSession)));
     await erasing;
-    if (!state.isAccountSaved) await state.store.runExclusive(() => state.update(() => ({})));
+    await this.requireSavedAccount();
   }
 
   close(): Promise<void> {
     if (this.runner.isClosed) return this.runner.enqueue(async () => {});
     this.runner.isClosed = true;
     this.poll();
+    this.runner.previewDownloader.abortDownload();
     return this.runner.enqueue(async () => {
-      this.state.close();
       this.runner.transport.closeIdleConnection();
-      await this.runner.saveHistory();
+      try {
+        await this.runner.saveHistory();
+        if (!this.state.isAccountSaved) await this.state.update(() => ({}));
+        await this.state.saveImageSpending();
+        await this.syncer.packs.saveSpending();
+      } finally {
+        this.state.close();
+      }
     });
+  }
+
+  /** Reject unless the account is stored, after one more attempt. */
+  private async requireSavedAccount(): Promise<void> {
+    const { state } = this;
+    if (!state.isAccountSaved) await state.store.runExclusive(() => state.update(() => ({})));
   }
 
   private adoptIdentity(): void {

@@ -1,7 +1,26 @@
 /** Where to send: the device's ordered list of gateways. */
 
+import { type Parsed, defineList, defineRecord, encodeFrame, text, uint32 } from "../protocol/framing.js";
+import { readRecord } from "./records.js";
+import type { Records } from "./storage.js";
+
 const MAX_GATEWAY_COUNT = 16;
-export const MAX_CATALOG_AGE_SECONDS = 30; // A gateway with an older catalog may be cut off from the store.
+const MAX_CATALOG_AGE_SECONDS = 30; // A gateway with an older catalog may be cut off from the store.
+const AVOIDING_SYNC_COUNT = 16; // Not a duration, which could expire between any two sessions.
+
+const StaleGateways = defineList(defineRecord({ url: text, remainingSyncCount: uint32 }));
+
+export const readStaleGateways = (records: Records) =>
+  readRecord(records, "staleGateways", StaleGateways) ?? [];
+
+/** Return the changes that record a sync at `url`. */
+export function encodeStaleGateways(records: Records, url: string, catalogAgeSeconds: number): Records {
+  const previous = readStaleGateways(records);
+  const stale = previous.filter((each) => --each.remainingSyncCount > 0 && each.url !== url);
+  if (catalogAgeSeconds > MAX_CATALOG_AGE_SECONDS)
+    stale.push({ url, remainingSyncCount: AVOIDING_SYNC_COUNT });
+  return previous.length + stale.length > 0 ? { staleGateways: encodeFrame(StaleGateways, stale) } : {};
+}
 
 export interface GatewayAddress {
   url: string;
@@ -21,6 +40,7 @@ export function parseEndpoint(url: string): { isTls: boolean; host: string; port
  */
 export class GatewayList {
   ordered: string[];
+  stale: Parsed<typeof StaleGateways> = []; // `setListed` puts them last, in this order.
   private readonly configured: string[];
   private listed: string[] = [];
 
@@ -44,18 +64,18 @@ export class GatewayList {
     if (isDropped || (previous.length > 0 && previous[0] !== listed[0])) current = "";
     const unlisted = this.configured.filter((url) => !listed.includes(url));
     const all = [...listed.slice(0, 2), ...unlisted.slice(0, 1), ...listed.slice(2), ...unlisted.slice(1)];
-    this.ordered = [...all.filter((url) => url === current), ...all.filter((url) => url !== current)];
+    const stale = this.stale.map(({ url }) => url).filter((url) => all.includes(url));
+    const others = all.filter((url) => !stale.includes(url));
+    this.ordered = [
+      ...others.filter((url) => url === current),
+      ...others.filter((url) => url !== current),
+      ...stale,
+    ];
   }
 
   isUsable(url: string): boolean {
     const endpoint = parseEndpoint(url);
     return !!endpoint && (endpoint.isTls || !this.configured.every((each) => parseEndpoint(each)!.isTls));
-  }
-
-  /** If `url` is first, put a random other one first. */
-  avoid(url?: string): void {
-    if (this.ordered[0] === url)
-      this.ordered = this.rotate(1 + Math.floor(Math.random() * (this.ordered.length - 1)));
   }
 
   /** Return `ordered`, starting at `firstIndex` modulo its length. */

@@ -1,8 +1,9 @@
 /** The storage for browsers, which all tabs of an origin share. */
 
+import { NO_BYTES } from "../protocol/framing.js";
 import { HISTORY_KEY, type Records, type SharedStorage } from "./storage.js";
 
-const DATABASE_VERSION = 2;
+const DATABASE_VERSION = 3; // Raising it closes the storage in tabs with an older SDK.
 const RECORDS = "records";
 const COMMITS = "commits"; // The keys that each conditional commit wrote, by its sequence number.
 const RECORDS_PER_READ = 32; // The browser deserializes each result in a task of its own.
@@ -18,12 +19,25 @@ export function awaitRequest<T>(request: IDBRequest<T>): Promise<T> {
   });
 }
 
+/** A record whose file the browser has lost reads as undefined, and does not abort the transaction. */
+function awaitReadable<T>(request: IDBRequest<T>): Promise<T | undefined> {
+  request.addEventListener("error", (event) => event.preventDefault());
+  return awaitRequest(request).catch((error) => {
+    if (error?.name !== "NotReadableError") throw error;
+    return undefined;
+  });
+}
+
+const readValues = (store: IDBObjectStore, keys: IDBValidKey[]): Promise<Uint8Array[]> =>
+  Promise.all(keys.map(async (key) => (await awaitReadable(store.get(key))) ?? NO_BYTES));
+
 /**
  * It needs HTTPS or localhost. A conditional commit adds the next sequence number, which fails if another tab has
  * taken it. That needs no callback and no exclusive lock, so a closing tab can commit and a frozen one blocks no other.
  */
 export class IndexedDbStorage implements SharedStorage {
   onChange?: () => void;
+  getRecords?: () => Records;
   private database?: IDBDatabase;
   private channel?: BroadcastChannel;
   private releaseLock?: () => void;
@@ -87,8 +101,14 @@ export class IndexedDbStorage implements SharedStorage {
 
   private async openDatabase() {
     const opening = indexedDB.open(this.name, DATABASE_VERSION);
-    opening.onupgradeneeded = ({ oldVersion }) =>
-      [RECORDS, COMMITS].slice(oldVersion).forEach((name) => opening.result.createObjectStore(name));
+    opening.onupgradeneeded = ({ oldVersion }) => {
+      const [store] = [RECORDS, COMMITS]
+        .slice(oldVersion)
+        .map((name) => opening.result.createObjectStore(name));
+      // The browser evicted the database of an open device, whose later commits write only what changes.
+      if (this.database && oldVersion === 0)
+        for (const [key, value] of Object.entries(this.getRecords?.() ?? {})) store.put(value.slice(), key);
+    };
     const database = await new Promise<IDBDatabase>((resolve, reject) => {
       const message = `the storage "${this.name}" is open in a tab with an older SDK; close that tab`;
       opening.onblocked = () => setTimeout(() => reject(new Error(message)), UPGRADE_TIMEOUT_MS);
@@ -123,7 +143,9 @@ export class IndexedDbStorage implements SharedStorage {
     const reads = [];
     const batchSize = this.holdsPreviews ? PREVIEW_PACKS_PER_READ : RECORDS_PER_READ;
     for (let index = 0; index < keys.length; index += batchSize) {
-      const read = awaitRequest(store.getAll(IDBKeyRange.lowerBound(keys[index]), batchSize));
+      const read = awaitReadable(store.getAll(IDBKeyRange.lowerBound(keys[index]), batchSize)).then(
+        (values) => values ?? readValues(store, keys.slice(index, index + batchSize)),
+      );
       reads.push(this.holdsPreviews ? await read : read); // Concurrent results are handled ahead of timers.
     }
     const values = (await Promise.all(reads)).flat();
@@ -137,12 +159,13 @@ export class IndexedDbStorage implements SharedStorage {
       transaction.objectStore(COMMITS).getAll(IDBKeyRange.lowerBound(this.sequence, true)),
     );
     const keys = [...new Set([HISTORY_KEY, ...commits.flat()])];
-    const readRecord = (key: string) => awaitRequest(transaction.objectStore(RECORDS).get(key));
-    const values: (Uint8Array | undefined)[] = [];
+    const values: Uint8Array[] = [];
     for (let index = 0; index < keys.length; index += REQUESTS_PER_TASK)
-      values.push(...(await Promise.all(keys.slice(index, index + REQUESTS_PER_TASK).map(readRecord))));
+      values.push(
+        ...(await readValues(transaction.objectStore(RECORDS), keys.slice(index, index + REQUESTS_PER_TASK))),
+      );
     this.sequence += commits.length;
-    return Object.fromEntries(keys.map((key, index) => [key, values[index]]).filter(([, value]) => value));
+    return Object.fromEntries(keys.map((key, index) => [key, values[index]]));
   }
 
   private writeRecords(database: IDBDatabase, changes: Records, sequence?: number) {

@@ -32,10 +32,9 @@ export class Installer {
    */
   async installCache<T>(cache: Cache, heldCount: number, commit: (cache: Cache) => Promise<T>): Promise<T> {
     const fullCount = Math.min(cache.cursor.blockCount, this.countFittingBlocks(cache));
+    const keptCount = Math.min(Math.max(heldCount, MIN_BLOCK_COUNT), fullCount);
     const fractions = this.remainingPauseCount > 0 ? [1, 7 / 8, 1 / 2, 0] : [1];
-    const counts = [
-      ...new Set([fullCount, ...fractions.map((each) => Math.floor(each * Math.min(heldCount, fullCount)))]),
-    ];
+    const counts = [...new Set([fullCount, ...fractions.map((each) => Math.floor(each * keptCount))])];
     for (;;) {
       try {
         const result = await commit(limitBlocks(cache, counts.shift()!));

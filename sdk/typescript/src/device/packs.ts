@@ -37,6 +37,7 @@ export class PackDownloader {
   private contents: Uint8Array[] = []; // Of the leading packs, verified.
   private chunks: Uint8Array[] = []; // Of the next pack.
   private spending;
+  private hasDownloaded = false;
 
   constructor(
     private readonly runner: Runner,
@@ -95,6 +96,14 @@ export class PackDownloader {
     return { packSpending: encodeFrame(PackSpending, this.spending) };
   }
 
+  /** An install stores the spending too, but the app may close before one follows the download. */
+  async saveSpending(): Promise<void> {
+    const { state } = this.runner;
+    const changes = this.encodeSpending();
+    const isSaved = areBytesEqual(changes.packSpending, state.store.records.packSpending ?? NO_BYTES);
+    if (this.hasDownloaded && !isSaved) await state.update(() => ({ changes }));
+  }
+
   startDownload(attempt: Attempt): Promise<void> {
     const { runner, chunks } = this;
     const { scheduler, gateways } = runner;
@@ -108,6 +117,7 @@ export class PackDownloader {
     const onChunk = (status: number, chunk: Uint8Array) => {
       if (status === 200 && byteCount === 0) chunks.length = 0; // A cache may ignore the range.
       byteCount += chunk.length;
+      this.hasDownloaded = true;
       this.getSpending()[runner.isMetered ? "metered" : "unmetered"] += chunk.length;
       if (status === 200 || status === 206) chunks.push(chunk);
       const isTooLong = byteCount > (status === 206 ? size - offset : Math.max(size, MAX_ERROR_PAGE_BYTES));
@@ -131,6 +141,7 @@ export class PackDownloader {
       if (usesCdn) this.cdnFailureCount = 0;
       scheduler.recordSuccess(attempt);
       scheduler.request(this.canDownload ? "pack" : "sync");
+      if (this.canDownload) await this.saveSpending();
     });
   }
 

@@ -10,6 +10,7 @@ const MAX_PAUSE_MS = 100;
 export class PreviewDownloader {
   private readonly loading: Promise<void>;
   private isDownloading = false;
+  private controller?: AbortController;
 
   constructor(private readonly runner: Runner) {
     const { previews } = runner.state.images;
@@ -33,16 +34,21 @@ export class PreviewDownloader {
         const changes = await images
           .addPreviewFile(file, network, () => this.downloadFile(file.url))
           .finally(() => void runner.enqueue(() => runner.state.saveImageSpending()));
+        if (runner.isClosed) break;
         runner.emit({ type: "previews" });
         await images.previews.saveRecords(changes).catch((error) => runner.emit({ type: "error", error }));
         // An immediate request would tell the image host whether this thread was busy with an event.
         await sleep(MAX_PAUSE_MS * Math.random());
       }
     } catch (error) {
-      runner.emit({ type: "error", error });
+      if (!runner.isClosed) runner.emit({ type: "error", error });
     } finally {
       this.isDownloading = false;
     }
+  }
+
+  abortDownload(): void {
+    this.controller?.abort();
   }
 
   private downloadFile(pathOrUrl: string): Promise<Uint8Array> {
@@ -50,7 +56,7 @@ export class PreviewDownloader {
     const url = pathOrUrl.startsWith("/") ? gatewayUrl + pathOrUrl : pathOrUrl;
     const isAllowed = url.startsWith("https:") || (url.startsWith("http:") && gatewayUrl.startsWith("http:"));
     check(isAllowed, `previews need HTTPS, as the gateways have, got ${url}`);
-    const controller = new AbortController();
+    const controller = (this.controller = new AbortController());
     const timer = setTimeout(() => controller.abort(), TIMEOUT_MS);
     return this.runner.transport.download(url, controller.signal).finally(() => clearTimeout(timer));
   }

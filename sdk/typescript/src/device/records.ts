@@ -19,6 +19,7 @@ export class RecordStore {
   private lastTask: Promise<unknown> = Promise.resolve();
 
   private constructor(readonly storage: DeviceStorage) {
+    storage.getRecords = () => this.records;
     if (!("commitIfCurrent" in storage)) return;
     this.shared = storage as SharedStorage;
     // After a failure here, the next conditional commit loads the changes.

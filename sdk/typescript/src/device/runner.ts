@@ -8,7 +8,7 @@ import {
   splitTickets,
 } from "../protocol/datagrams.js";
 import { DatagramAttempt, type GatewayRequest, type GatewayResponse, USE_HTTPS_STATUS } from "./exchange.js";
-import { GatewayList, MAX_CATALOG_AGE_SECONDS } from "./gateways.js";
+import { GatewayList, readStaleGateways } from "./gateways.js";
 import { SYNC_PATH, UPLOADS_PATH } from "../protocol/messages.js";
 import { decodeBase64 } from "../protocol/token-format.js";
 import { decodeRefusal } from "../protocol/refusals.js";
@@ -33,6 +33,7 @@ import { PreviewDownloader } from "./preview-downloader.js";
 const STORAGE_RETRY_SECONDS = 16;
 const MIN_INSTALL_SECONDS = 0.5;
 const INSTALL_SECONDS_FACTOR = 4;
+const MAX_INSTALL_STEP_SECONDS = 32; // Bounds the wait after an app was suspended during an install.
 
 interface ResponseHandlers {
   onSuccess(body: Uint8Array, gatewayUrl: string): Promise<void>;
@@ -43,7 +44,7 @@ export class Runner {
   readonly scheduler: Scheduler;
   readonly gateways: GatewayList;
   readonly transport: Transport;
-  private readonly previewDownloader: PreviewDownloader;
+  readonly previewDownloader: PreviewDownloader;
   isMetered = true;
   isClosed = false;
   pendingTaskCount = 0;
@@ -66,6 +67,7 @@ export class Runner {
     this.scheduler = new Scheduler(SYSTEM_CLOCK, () => Math.random(), state.networks);
     this.previewDownloader = new PreviewDownloader(this);
     this.gateways = new GatewayList(options.gateways);
+    this.gateways.stale = readStaleGateways(state.store.records);
     this.gateways.setListed(state.cache.cursor.gateways.map(({ url }) => url));
   }
 
@@ -84,7 +86,9 @@ export class Runner {
   /** Run `task` after all earlier ones on the storage, so that no two interleave. Nothing is sent meanwhile. */
   async enqueue(task: () => Promise<unknown>): Promise<void> {
     this.pendingTaskCount++;
-    await this.state.store.runExclusive(task).catch((error) => this.emit({ type: "error", error }));
+    await this.state.store
+      .runExclusive(async () => this.state.isClosed || task())
+      .catch((error) => this.emit({ type: "error", error }));
     this.pendingTaskCount--;
     this.onChange();
   }
@@ -118,11 +122,11 @@ export class Runner {
   recordInstall(arrivalTime: number, attempt?: Attempt, gatewayUrl?: string): void {
     const { gateways } = this;
     const { cursor } = this.state.cache;
+    gateways.stale = readStaleGateways(this.state.store.records);
     gateways.setListed(
       cursor.gateways.map(({ url }) => url),
       gatewayUrl,
     );
-    if (cursor.catalogAgeSeconds > MAX_CATALOG_AGE_SECONDS) gateways.avoid(gatewayUrl);
     this.scheduler.recordSyncSuccess(attempt, arrivalTime, cursor.nextSyncMs / 1000, cursor.retry);
     this.state.images.recordInstall();
     this.emit({ type: "install", modelVersion: cursor.modelVersion });
@@ -217,7 +221,8 @@ export class Runner {
   private hideInstallDuration(arrivalTime: number): void {
     const { scheduler } = this;
     let seconds = MIN_INSTALL_SECONDS;
-    while (arrivalTime + seconds < getMonotonicTime()) seconds *= INSTALL_SECONDS_FACTOR;
+    while (arrivalTime + seconds < getMonotonicTime())
+      seconds = Math.min(seconds * INSTALL_SECONDS_FACTOR, seconds + MAX_INSTALL_STEP_SECONDS);
     if (seconds > MIN_INSTALL_SECONDS || scheduler.getDueTime() < arrivalTime + seconds)
       scheduler.quietUntil = Math.max(scheduler.quietUntil, arrivalTime + seconds);
   }

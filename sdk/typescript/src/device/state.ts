@@ -31,7 +31,7 @@ import { TicketStore, TicketsRecord } from "./tickets.js";
 import { SYSTEM_CLOCK, type Steps, getUnixTime, runInLongSlices, runSteps } from "./clock.js";
 import { UploadQueue } from "./uploads.js";
 
-const STORAGE_FORMAT = 2;
+const STORAGE_FORMAT = 3; // It has the records of format 2, some of which release 0.2.0 would misread.
 
 const Account = defineRecord({
   deviceId: bytes,
@@ -63,6 +63,7 @@ export class DeviceState {
   readonly networks: NetworkHistory;
   queue: UploadQueue;
   budget: Budget;
+  isClosed = false;
   /** Called after another device's commit to the same storage has been adopted. */
   onChange?: (changes: Records, isReset: boolean) => void;
   private storedAccount: Account;
@@ -145,6 +146,7 @@ export class DeviceState {
     const result = await this.store.update(this.adoptCommit, () => {
       const update = prepare();
       if (!update) return undefined;
+      this.checkOpen();
       const { account, unsavedAccount, unsavedLogout } = this;
       const isCacheUnsaved = unsavedLogout && !update.pool && this.cache.slate;
       const changes = {
@@ -172,6 +174,7 @@ export class DeviceState {
   }
 
   async saveHistory(isInSession: boolean): Promise<void> {
+    this.checkOpen();
     const [behaviour, markSaved] = this.feed.exportBehaviour(isInSession);
     await this.store.overwrite(this.adoptCommit, { [HISTORY_KEY]: encodeBehaviour(behaviour) });
     markSaved();
@@ -186,10 +189,16 @@ export class DeviceState {
   }
 
   close(): void {
+    this.isClosed = true;
     this.store.subscribers.delete(this.adoptCommit);
   }
 
-  private installPool(pool: Pool): void {
+  /** A closed device no longer sees other commits, so its own would restore an outdated account, queue and budget. */
+  private checkOpen(): void {
+    if (this.isClosed) throw new Error("the device is closed; call Device.open again");
+  }
+
+  installPool(pool: Pool): void {
     if (this.unsavedLogout && pool.cache.slate)
       pool = runSteps(createPool(removePersonalization(pool.cache), getUnixTime(), pool));
     this.feed.installPool(pool);
@@ -198,7 +207,8 @@ export class DeviceState {
   private applyAccount(): void {
     const { deviceId, historyId, trainingId } = this.account;
     this.tickets.setDeviceId(deviceId);
-    if (!areBytesEqual(deviceId, this.queue.deviceId)) this.queue = { deviceId, queued: [], receipts: [] };
+    if (!areBytesEqual(deviceId, this.queue.deviceId))
+      this.queue = { ...this.queue, deviceId, queued: [], receipts: [] };
     if (trainingId !== this.storedAccount.trainingId) this.queue = { ...this.queue, queued: [] };
     if (historyId !== this.feed.behaviour.historyId) this.feed.reset(historyId);
   }

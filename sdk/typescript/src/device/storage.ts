@@ -14,6 +14,8 @@ export interface DeviceStorage {
   commit(changes: Records): Promise<void>;
   /** Return a second storage, for previews. Without one they are kept only in memory. */
   getPreviewStorage?(): DeviceStorage;
+  /** Set by the SDK. It returns the committed records, for a storage that has lost them while it was open. */
+  getRecords?: () => Records;
 }
 
 /** A storage that other tabs or processes write too. */

@@ -1,7 +1,8 @@
-/** One sync: its request, and installing its response. Every change is committed before it takes effect. */
+/** One sync: its request, and installing its response. A version is committed before it takes effect. */
 
 import { encodeCacheChanges } from "./cache-records.js";
-import { type Cache, applySyncResponse, getReportedFeatureSpace } from "./cache.js";
+import { type Cache, applySyncResponse, getReportedFeatureSpace, keepPreviousModel } from "./cache.js";
+import { encodeStaleGateways } from "./gateways.js";
 import { Installer } from "./installer.js";
 import { MAX_RECEIPTS_PER_SYNC, OUTCOME_STATUSES, SyncRequest } from "../protocol/messages.js";
 import type { Settings } from "./options.js";
@@ -14,6 +15,7 @@ import type { Runner } from "./runner.js";
 import type { Attempt } from "./scheduler.js";
 import { areBytesEqual, check } from "../protocol/framing.js";
 import type { DeviceState } from "./state.js";
+import type { Records } from "./storage.js";
 import { decodeSyncBody } from "../protocol/sync-body.js";
 import { getMonotonicTime, getUnixTime } from "./clock.js";
 import type { UploadQueue } from "./uploads.js";
@@ -43,9 +45,15 @@ export class Syncer {
     [this.acceptsCompact, this.packs.cdnFailureCount] = [true, 0];
   }
 
+  /** In storage format 2, a tab of release 0.2.0 may have skipped catalog changes that the cursor includes. */
+  private get mustReplaceLibrary(): boolean {
+    const { shared, records } = this.state.store;
+    return shared !== undefined && !records.libraryReplaced;
+  }
+
   sendSync(attempt: Attempt): Promise<void> {
     const { state } = this;
-    const { cache, account } = state;
+    const { cache } = state;
     const pending = state.queue.receipts.slice(0, MAX_RECEIPTS_PER_SYNC);
     const featureSpace = getReportedFeatureSpace(cache);
     const receipts = pending.map(({ receipt }) => receipt);
@@ -62,6 +70,7 @@ export class Syncer {
             catalogRevision: cache.cursor.catalogRevision - cache.cursor.detailLag,
           }),
       ...capabilities,
+      ...(this.mustReplaceLibrary && { libraryId: undefined, continuation: undefined }),
       rulesDigest: cache.cursor.rules?.digest,
       rulesRevision: cache.cursor.rules?.revision,
       slateCounter: cache.slateCounter,
@@ -70,14 +79,15 @@ export class Syncer {
       receipts,
     });
     // False if another tab has installed a response since this request, or the shopper has changed.
-    const isCurrent = () => state.cache === cache && areBytesEqual(state.account.deviceId, account.deviceId);
+    const isCurrent = () =>
+      state.cache === cache && this.runner.scheduler.isOpen(attempt) && !this.runner.isClosed;
     return this.runner.sendRequest(attempt, body, {
       onSuccess: async (response, gatewayUrl) => {
         const { runner } = this;
         const arrivalTime = getMonotonicTime();
         const update =
           isCurrent() &&
-          (await this.installResponse(response, downloaded, maxBlockCount, pending, isCurrent));
+          (await this.installResponse(response, gatewayUrl, downloaded, maxBlockCount, pending, isCurrent));
         if (!update || !runner.scheduler.isOpen(attempt)) return runner.scheduler.cancel("sync");
         runner.recordInstall(arrivalTime, attempt, gatewayUrl);
         runner.requestUploads();
@@ -103,6 +113,7 @@ export class Syncer {
 
   private async installResponse(
     body: Uint8Array,
+    gatewayUrl: string,
     packs: Uint8Array[],
     maxBlockCount: number,
     pending: UploadQueue["receipts"],
@@ -122,9 +133,11 @@ export class Syncer {
       .filter(({ status }) => status !== "pending");
     const commit = async (cache: Cache) => {
       const pool = await run(createPool(cache, getUnixTime(), this.state.feed.pool));
-      const changes = {
+      const changes: Records = {
         ...(await run(encodeCacheChanges(state.store.records, cache))),
         ...this.packs.encodeSpending(),
+        ...encodeStaleGateways(state.store.records, gatewayUrl, response.catalogAgeSeconds),
+        ...(this.mustReplaceLibrary && { libraryReplaced: Uint8Array.of(1) }),
       };
       if (pool.orders !== state.feed.pool.orders) changes.orders = encodeOrders(pool.orders, cache.blocks);
       return state.update(() => {
@@ -136,6 +149,16 @@ export class Syncer {
       });
     };
     const cache = await run(applySyncResponse(state.cache, decoded, getUnixTime(), maxBlockCount));
-    return this.installer.installCache(cache, state.cache.cursor.blockCount, commit);
+    return this.installer.installCache(cache, state.cache.cursor.blockCount, commit).catch(async (error) => {
+      // Removals and prices must reach the screen. The next commit of a cache stores them.
+      const pool = await run(
+        createPool(keepPreviousModel(cache, state.cache), getUnixTime(), state.feed.pool),
+      );
+      if (isCurrent()) {
+        state.installPool(pool);
+        this.runner.emit({ type: "install", modelVersion: state.cache.cursor.modelVersion });
+      }
+      throw error;
+    });
   }
 }

@@ -1,0 +1,8 @@
+# A logout during the first install kept the slate
+
+An independent model-run test of the TypeScript SDK found it. Without a slate, a logout left the cache object unchanged,
+so the install still counted as current.
+
+Fix: An install commits only while its attempt is open.
+
+Test: the scenario that found it passes on real processes. The repository has no regression test for it yet.

@@ -1,0 +1,8 @@
+# Short runs exceeded the metered budget
+
+An independent model-run test of the TypeScript SDK found it. Spending was stored only with the install that follows a
+download.
+
+Fix: It is also stored between packs, at a session's end and in `close()`.
+
+Test: the scenario that found it passes on real processes. The repository has no regression test for it yet.

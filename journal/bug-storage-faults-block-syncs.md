@@ -1,0 +1,9 @@
+# A storage fault kept recalled items on screen
+
+An independent model-run test of the SDKs found it. A response took effect only after its commit. After an eviction only
+changed records were written, and one unreadable record failed the whole load.
+
+Fix: After a failed commit, items take effect in memory under the stored version. An evicted database is refilled, and
+an unreadable record counts as empty.
+
+Test: `test_removal_reaches_the_screen_although_no_commit_succeeds`.

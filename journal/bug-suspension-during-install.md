@@ -1,0 +1,8 @@
+# A suspension during an install silenced the device
+
+An independent model-run test of the TypeScript SDK found it. After 34 s of suspension, the next sync took 94 s: the
+install's duration was rounded up by factors of 4 without a limit.
+
+Fix: Each step is at most 32 s (16 s in Python).
+
+Test: the scenario that found it passes on real processes. The repository has no regression test for it yet.
