@@ -2,19 +2,27 @@ import asyncio
 import dataclasses
 import io
 import os
+import struct
+import subprocess
+import sys
 from random import Random
 
 import pytest
 from aiohttp import web
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 from PIL import Image
 
+from fixtures.cluster import create_items
 from fixtures.image_host import LOOPBACK_LIMITS, draw_photo, serve_images
+from splitrank.admin.operator import open_operator
+from splitrank.cluster.launcher import LocalCluster
 from splitrank.errors import SplitRankError
-from splitrank.previews.encoding import MAX_PREVIEW_BYTES, encode_preview
+from splitrank.previews.encoding import MAX_PREVIEW_BYTES, ImageError, encode_preview
 from splitrank.previews.limits import DEFAULT_LIMITS
 from splitrank.previews.packs import arrange_packs, build_previews
+from splitrank.previews.publishing import publish_previews
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.previews import compute_image_key, decode_index, decode_pack, encode_pack
 
@@ -43,6 +51,41 @@ def test_preview_is_upright_on_white_and_small_even_for_noise():
     assert convert_image(Image.new("RGB", (400, 200)), "JPEG", exif=exif).size == (48, 96)
     assert min(convert_image(Image.new("RGBA", (50, 50)), "PNG").getpixel((9, 9))) > 250
     assert convert_image(Image.frombytes("RGB", (96, 96), Random(0).randbytes(3 * 96**2)), "PNG").width < 96
+
+
+def test_mistyped_exif_field_does_not_affect_the_preview():
+    entries = struct.pack("<HHII", 0x0112, 3, 1, 6) + struct.pack("<HHI4s", 0x011A, 2, 3, b"72")
+    exif = b"Exif\0\0II*\0" + struct.pack("<IH", 8, 2) + entries + bytes(4)
+    assert convert_image(Image.new("RGB", (400, 200)), "JPEG", exif=exif).size == (48, 96)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("image_format", ["JPEG", "PNG", "WEBP", "GIF", "AVIF"])
+def test_corrupt_image_gives_a_preview_or_an_image_error(image_format):
+    rng, exif, error_count = Random(0), Image.Exif(), 0
+    exif.update({0x0112: 6, 0x011A: 72.0, 0x010F: "Camera"})
+    Image.frombytes("RGB", (16, 8), rng.randbytes(384)).save(output := io.BytesIO(), image_format, exif=exif)
+    for _ in range(300):
+        content = bytearray(output.getvalue())
+        content[rng.randrange(len(content))] = rng.randrange(256)
+        try:
+            assert len(encode_preview(bytes(content), 10**5)) <= MAX_PREVIEW_BYTES
+        except ImageError:
+            error_count += 1
+    assert 0 < error_count < 300
+
+
+@pytest.mark.slow
+def test_concurrent_large_images_take_the_memory_of_one(tmp_path):
+    Image.new("RGB", (4000, 4000)).save(path := tmp_path / "large.png")
+    program = """if True:
+        import concurrent.futures, pathlib, re, sys
+        from splitrank.previews.encoding import encode_preview
+        with concurrent.futures.ThreadPoolExecutor(8) as executor:
+            list(executor.map(encode_preview, [pathlib.Path(sys.argv[1]).read_bytes()] * 8, [10**8] * 8))
+        print(re.search(r"VmHWM:\\s*(\\d+)", pathlib.Path("/proc/self/status").read_text())[1])
+    """
+    assert int(subprocess.check_output([sys.executable, "-c", program, path])) < 600_000  # In KiB.
 
 
 @given(st.dictionaries(st.integers(0, 2**32 - 1), st.binary()), st.integers(1, 50))
@@ -100,6 +143,40 @@ async def test_an_interrupted_build_resumes_from_its_last_checkpoint(tmp_path, m
         await asyncio.wait([task])
         report = await build_previews(urls, tmp_path, limits)
     assert (report.preview_count, report.downloaded_count) == (30, 10)
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+async def test_published_files_outlive_the_next_build(tmp_path, monkeypatch, is_interrupted):
+    monkeypatch.setattr("splitrank.previews.packs._CHECKPOINT_INTERVAL", 10)
+    directory = tmp_path / "previews"
+    options = {"output_directory": directory, "base_url": "https://img.example", "limits": LOOPBACK_LIMITS}
+    async with (
+        serve_images() as host,
+        open_operator(LocalCluster.create(tmp_path / "cluster").config) as operator,
+    ):
+        items = [replace(item, image=f"{host.url}/photos/{item.item_id}") for item in create_items(60)]
+        await operator.import_catalog(items[:20])
+        report = await publish_previews(operator, **options)
+        published_names = {report.index_name, *read_pack_names(directory, report)}
+        for path in directory.iterdir():
+            os.utime(path, (0, 0))
+        await operator.import_catalog(items)
+        task = asyncio.create_task(
+            publish_previews(
+                operator,
+                **options,
+                report_fraction=lambda done: is_interrupted and done > 0.6 and task.cancel(),
+            )
+        )
+        await asyncio.wait([task])
+    assert task.cancelled() if is_interrupted else task.result().preview_count == 60
+    assert published_names <= {path.name for path in directory.iterdir()}
+
+
+async def test_damaged_checkpoint_is_built_again(tmp_path):
+    (tmp_path / "latest.json").write_bytes(b"{")
+    async with serve_images() as host:
+        assert (await build_previews([f"{host.url}/photos/1"], tmp_path, LOOPBACK_LIMITS)).preview_count == 1
 
 
 async def test_each_limit_fails_only_its_image(tmp_path):

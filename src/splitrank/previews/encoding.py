@@ -1,8 +1,10 @@
 """Turning a photo into a preview."""
 
+import contextlib
 import io
+import threading
 
-from PIL import Image, ImageOps
+from PIL import ExifTags, Image, ImageOps
 
 from splitrank.errors import SplitRankError
 
@@ -10,10 +12,26 @@ MAX_PREVIEW_BYTES = 600
 # Pixels on the longer side, and WebP quality. The first that fits MAX_PREVIEW_BYTES is used.
 _ENCODINGS = ((96, 30), (96, 12), (80, 10), (64, 10), (48, 10), (32, 10), (16, 10))
 _FORMATS = ("JPEG", "PNG", "WEBP", "GIF", "AVIF")
+# A larger image is decoded while no other large one is, because each pixel takes up to 12 bytes.
+_MAX_CONCURRENT_PIXEL_COUNT = 2_000_000
+
+_large_image_lock = threading.Lock()
 
 
 class ImageError(SplitRankError):
     """An image cannot have a preview. The message is the same for all images with this cause."""
+
+
+def _shrink_image(image: Image.Image, side: int) -> Image.Image:
+    """Return an upright thumbnail on white, and free the pixels of `image`."""
+    with contextlib.closing(image):
+        thumbnail = image.convert("RGBA")
+        orientation = image.getexif().get(ExifTags.Base.Orientation)
+    thumbnail.thumbnail((side, side))
+    upright = Image.alpha_composite(Image.new("RGBA", thumbnail.size, "white"), thumbnail).convert("RGB")
+    # `exif_transpose` rewrites every EXIF field of its argument, and fails on one that has a wrong type.
+    upright.getexif()[ExifTags.Base.Orientation] = orientation
+    return ImageOps.exif_transpose(upright)
 
 
 def _read_thumbnail(content: bytes, max_pixel_count: int, side: int) -> Image.Image:
@@ -22,13 +40,13 @@ def _read_thumbnail(content: bytes, max_pixel_count: int, side: int) -> Image.Im
             if image.width * image.height > max_pixel_count:
                 raise Image.DecompressionBombError
             image.draft("RGB", (2 * side, 2 * side))  # A JPEG is then decoded at up to an eighth of its size.
-            thumbnail = ImageOps.exif_transpose(image).convert("RGBA")
+            is_large = image.width * image.height > _MAX_CONCURRENT_PIXEL_COUNT
+            with _large_image_lock if is_large else contextlib.nullcontext():
+                return _shrink_image(image, side)
     except Image.DecompressionBombError:
         raise ImageError(f"more than {max_pixel_count} pixels") from None
-    except (OSError, ValueError, SyntaxError):
+    except Exception:  # Pillow's decoders raise many types for corrupt input.
         raise ImageError(f"not an intact image in one of {', '.join(_FORMATS)}") from None
-    thumbnail.thumbnail((side, side))
-    return Image.alpha_composite(Image.new("RGBA", thumbnail.size, "white"), thumbnail).convert("RGB")
 
 
 def encode_preview(content: bytes, max_pixel_count: int) -> bytes:

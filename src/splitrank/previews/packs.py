@@ -1,6 +1,8 @@
 """The directory of preview packs. Every device downloads each new pack, so a build keeps what it can."""
 
 import asyncio
+import contextlib
+import os
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
@@ -15,6 +17,7 @@ from splitrank.previews.downloads import fetch_previews
 from splitrank.previews.limits import ImageLimits
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.displays import decode_display
+from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.previews import (
     PACK_LENGTH,
     PreviewIndex,
@@ -57,11 +60,16 @@ def _compute_name(content: bytes, suffix: str) -> str:
     return compute_digest(content)[:8].hex() + suffix
 
 
+def _list_pack_paths(index_path: Path) -> list[Path]:
+    try:
+        return [index_path.with_name(name) for name, _ in decode_index(index_path.read_bytes()).packs]
+    except (FileNotFoundError, ProtocolError):
+        return []
+
+
 def _read_packs(directory: Path) -> list[_Previews]:
     """A pack that is missing or damaged is built again."""
-    if not (index_path := directory / _LATEST_INDEX_NAME).exists():
-        return []
-    paths = [directory / name for name, _ in decode_index(index_path.read_bytes()).packs]
+    paths = _list_pack_paths(directory / _LATEST_INDEX_NAME)
     contents = {path.name: path.read_bytes() for path in paths if path.exists()}
     return [decode_pack(each) for name, each in contents.items() if _compute_name(each, ".pack") == name]
 
@@ -82,8 +90,12 @@ def arrange_packs(previews: Mapping[int, bytes], old_packs: Sequence[_Previews])
     return sorted(packs, key=lambda pack: np.quantile([ranks[key] for key in pack if key in ranks], 0.25))
 
 
-def _write_files(directory: Path, packs: Sequence[bytes]) -> str:
-    """Return the name of the index."""
+def _write_files(directory: Path, packs: Sequence[bytes], published_index_name: str) -> str:
+    """Return the name of the index. The files of the published one count as used, whatever their age."""
+    if published_index_name:
+        for path in (index_path := directory / published_index_name, *_list_pack_paths(index_path)):
+            with contextlib.suppress(FileNotFoundError):
+                os.utime(path)
     files = {_compute_name(pack, ".pack"): pack for pack in packs}
     index = msgspec.json.encode(PreviewIndex(1, [(name, len(pack)) for name, pack in files.items()]))
     files |= {(index_name := _compute_name(index, ".json")): index, _LATEST_INDEX_NAME: index}
@@ -107,6 +119,7 @@ async def build_previews(
     report_fraction: Callable[[float], None] = lambda _: None,
     *,
     is_refresh: bool = False,
+    published_index_name: str = "",
 ) -> PreviewReport:
     """Download the images that `directory` has no preview of or, with `is_refresh`, all of them."""
     directory.mkdir(parents=True, exist_ok=True)
@@ -135,14 +148,14 @@ async def build_previews(
         known_previews[keys[url]] = result
         downloaded_count += 1
         if downloaded_count % _CHECKPOINT_INTERVAL == 0:
-            _write_files(directory, encode_packs())
+            _write_files(directory, encode_packs(), published_index_name)
 
     await fetch_previews(missing_urls, limits, record_result)
     if not (packs := encode_packs()):
         causes = "; ".join(f"{cause}, as for {each[0]!r}" for cause, each in failed_urls.items())
         raise SplitRankError(f"no preview was built: {causes or 'no item has an image'}")
     return PreviewReport(
-        index_name=await asyncio.to_thread(_write_files, directory, packs),
+        index_name=await asyncio.to_thread(_write_files, directory, packs, published_index_name),
         image_count=len(urls),
         preview_count=len(known_previews.keys() & keys.values()),
         downloaded_count=downloaded_count,

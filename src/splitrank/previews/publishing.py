@@ -31,8 +31,14 @@ async def publish_previews(
         )
     _, view = await operator.catalog.load_view()
     directory = output_directory or operator.config.preview_directory
+    published_url = (await operator.feed.read_settings()).preview_index_url
     report = await build_previews(
-        list_image_urls(view), directory, limits, report_fraction, is_refresh=is_refresh
+        list_image_urls(view),
+        directory,
+        limits,
+        report_fraction,
+        is_refresh=is_refresh,
+        published_index_name=published_url.rpartition("/")[2],
     )
     await operator.feed.set_preview_index(f"{(base_url or PREVIEWS_PATH).rstrip('/')}/{report.index_name}")
     return report
