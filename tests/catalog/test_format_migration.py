@@ -40,7 +40,7 @@ async def test_catalog_of_0_2_0_keeps_its_format_until_it_needs_the_next(tmp_pat
             await catalog.writer.apply_changes([ItemPatch("item-2", values)], [])
         else:
             await catalog.writer.set_recalls(["item-2"], is_recalled=True)
-        assert (await catalog.store.get_value(HEAD_KEY))[0] == 5
+        assert (await catalog.store.get_value(HEAD_KEY))[0] == (5 if values else 6)
         served = await catalog.get_served_items(region="DE")
     expected = {"item-1": "11.00"} | {f"item-{index}": "9.00" for index in range(3, 12)}
     assert {item_id: item.offer.price for item_id, item in served.items()} == expected

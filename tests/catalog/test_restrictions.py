@@ -1,19 +1,23 @@
 """Recalls and expiration dates."""
 
+import random
 import time
 from functools import partial
 
+import msgspec
 import pytest
 
 from fixtures.catalog import IndexClient, create_item, create_items, open_catalog, pause_build
 from fixtures.clocks import override_clock
 from fixtures.cluster import run_cluster
 from fixtures.waiting import wait_until
+from splitrank.catalog.head import HEAD_KEY, encode_head, read_head
 from splitrank.catalog.item import Offer
 from splitrank.catalog.maintenance import GarbageCollector
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.catalog.writer import CatalogWriter
+from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key, send_heartbeat
 
 
 async def test_recall_outlasts_every_write_until_it_is_lifted(tmp_path):
@@ -50,6 +54,83 @@ async def test_recall_of_a_sku_hides_its_product_until_all_of_its_recalls_are_li
         for sku, expected_ids in [("large-0", {"item-1"}), ("small-0", {"item-0", "item-1"})]:
             await catalog.writer.set_recalls([sku], is_recalled=False)
             assert (await catalog.get_served_items()).keys() == expected_ids
+
+
+@pytest.mark.parametrize("seed", range(6))
+async def test_recalls_match_a_model_through_random_writes(tmp_path, seed):
+    rng, item_ids, skus = random.Random(seed), ["item-1", "item-2", "item-3"], ["sku-1", "sku-2", "sku-3"]
+    stored_skus, products_by_name = {}, {}
+    async with open_catalog(tmp_path, create_items(1)) as catalog:
+        writer = catalog.writer
+        for _ in range(40):
+            written = {each: tuple(rng.sample(skus, rng.randrange(2))) for each in rng.sample(item_ids, 2)}
+            items = [create_item(int(key[-1]), skus=value) for key, value in written.items()]
+            name = rng.choice([*skus, *skus, "item-1"])
+            match rng.randrange(6):
+                case 0:
+                    await writer.import_items([create_item(0), *items])
+                    stored_skus = written
+                case 1:
+                    await writer.apply_changes(items, [])
+                    stored_skus |= written
+                case 2:
+                    await writer.apply_changes([], [*written, *map(str, range(rng.choice([0, 200])))])
+                    stored_skus = {key: value for key, value in stored_skus.items() if key not in written}
+                case 3:
+                    await writer.set_recalls([name], is_recalled=True)
+                    products_by_name.setdefault(name, {name})
+                case 4:
+                    await writer.set_recalls([name], is_recalled=False)
+                    products_by_name.pop(name, None)
+                case 5:
+                    await writer.compact()
+                    writer = CatalogWriter(catalog.store, tmp_path / "other")
+            for name, products in products_by_name.items():
+                products.update(key for key, value in stored_skus.items() if name in value)
+            expected_ids = {"item-0", *stored_skus}.difference(*products_by_name.values())
+            assert (await catalog.get_served_items()).keys() == expected_ids
+            assert await writer.list_recalls() == sorted(products_by_name)
+
+
+async def test_product_of_a_large_import_stays_recalled_without_its_sku(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.catalog.prepared.SMALL_DELTA_BYTES", 0)
+    async with open_catalog(tmp_path, create_items(1)) as catalog:
+        await catalog.writer.set_recalls(["white"], is_recalled=True)
+        for skus in [("white",), ()]:
+            await catalog.writer.import_items([create_item(0), create_item(1, skus=skus)])
+            assert (await catalog.get_served_items()).keys() == {"item-0"}
+
+
+async def test_item_id_takes_precedence_over_the_sku_of_another_product(tmp_path):
+    items = [create_item(0, skus=("item-1",)), create_item(1, skus=("white",)), create_item(2)]
+    async with open_catalog(tmp_path, items) as catalog:
+        result = await catalog.writer.set_recalls(["item-1"], is_recalled=True)
+        assert (result.recalled_item_ids, result.exempt_item_ids) == (["item-1"], ["item-0"])
+        # The recalled product becomes a variant of a new one.
+        await catalog.writer.import_items([items[0], items[2], create_item(3, skus=("item-1",))])
+        assert (await catalog.get_served_items()).keys() == {"item-0", "item-2"}
+
+
+async def test_recall_in_the_previous_format_gets_its_product_after_the_upgrade(tmp_path):
+    items = [create_item(0), create_item(1, skus=("white",))]
+    async with open_catalog(tmp_path, items) as catalog:
+        store, writer = catalog.store, catalog.writer
+        head = msgspec.structs.replace(await read_head(store), format_version=5)
+        heartbeat = msgspec.msgpack.encode(Heartbeat(0.0, True, protocol_version=3))
+        await store.commit(
+            expected={}, puts={HEAD_KEY: encode_head(head), get_heartbeat_key("old"): heartbeat}
+        )
+        await writer.set_recalls(["white"], is_recalled=True)
+        await writer.import_items([*items, create_item(2)])
+        head = await read_head(store)
+        assert (head.format_version, msgspec.msgpack.decode(head.recalls.content)) == (5, ["white"])
+        await send_heartbeat(store, "old", is_ready=True)
+        for _ in range(2):
+            await writer.import_items(create_items(2))
+            await writer.compact()
+            assert (await catalog.get_served_items()).keys() == {"item-0"}
+        await writer.set_recalls(["white"], is_recalled=False)
+        assert (await catalog.get_served_items()).keys() == {"item-0", "item-1"}
 
 
 @pytest.mark.parametrize("prefix", ["item", "sku"])

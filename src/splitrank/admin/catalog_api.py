@@ -11,7 +11,7 @@ from msgspec import UNSET, UnsetType
 from splitrank.access.authorization import check_authorization
 from splitrank.admin.operator import Operator
 from splitrank.admin.routes import MAX_BODY_BYTES, RouteTable, Scope, decode_body
-from splitrank.catalog.differences import ChangeResult
+from splitrank.catalog.differences import ChangeResult, RecallResult
 from splitrank.catalog.item import CatalogBusyError
 from splitrank.catalog.orders import RelationCounts
 from splitrank.catalog.patches import ItemPatch, describe_item
@@ -142,12 +142,12 @@ def create_catalog_routes(operator: Operator) -> RouteTable:
         return Recalls(await operator.catalog.list_recalls())
 
     @routes.add("POST", "/v1/catalog/recalls")
-    async def recall_items(body: Recalls) -> ChangeResult:
+    async def recall_items(body: Recalls) -> RecallResult:
         """Hide items in every region, through all later imports and changes, until the recall is lifted."""
         return await operator.set_recalls(body.item_ids, is_recalled=True)
 
     @routes.add("DELETE", "/v1/catalog/recalls")
-    async def lift_recalls(item_id: list[str]) -> ChangeResult:
+    async def lift_recalls(item_id: list[str]) -> RecallResult:
         """Show recalled items again."""
         return await operator.set_recalls(item_id, is_recalled=False)
 

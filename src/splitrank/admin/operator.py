@@ -17,7 +17,7 @@ from splitrank.admin.preloading import wait_for_preloading
 from splitrank.admin.status import ClusterStatus, StatusReader
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.blobs import get_cache_directory
-from splitrank.catalog.differences import ChangeResult
+from splitrank.catalog.differences import ChangeResult, RecallResult
 from splitrank.catalog.head import read_served_space, read_space_condition
 from splitrank.catalog.held_out import Source, build_validation_set, refresh_validation_set
 from splitrank.catalog.item import CatalogItem
@@ -121,7 +121,7 @@ class Operator:
         await self.change_log.record_item_change(stores.control, detail)
         return result
 
-    async def set_recalls(self, item_ids: Sequence[str], *, is_recalled: bool) -> ChangeResult:
+    async def set_recalls(self, item_ids: Sequence[str], *, is_recalled: bool) -> RecallResult:
         action = "catalog recall" if is_recalled else "catalog lift-recall"
         async with self.run_command(action, _join_names(item_ids)) as (_, catalog, _):
             return await catalog.set_recalls(item_ids, is_recalled=is_recalled)

@@ -11,7 +11,6 @@ from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.candidates.packs import PackStore
 from splitrank.candidates.slates import CatalogCounts
 from splitrank.candidates.steps import compute_steps
-from splitrank.catalog.blobs import BlobStore
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.environment import get_monotonic_time, get_unix_time
@@ -41,7 +40,7 @@ class CatalogReplica(KeyFollower):
         self._has_head = False
         # A token bucket: a few changes are adopted at once, and a stream of them once in an interval.
         self._next_adoption_time = 0.0
-        self._builder = RevisionBuilder(BlobStore(store, cache_directory))
+        self._builder = RevisionBuilder(store, cache_directory)
         self._adoption_interval = ADOPTION_INTERVAL_SECONDS / time_scale
         self._budget = EncodingBudget()
         self.packs = PackStore(self._budget)

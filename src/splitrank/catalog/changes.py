@@ -9,23 +9,25 @@ import numpy as np
 from msgspec.structs import replace
 
 from splitrank.catalog import indexing
-from splitrank.catalog.blobs import BlobReference, MissingBlobError
+from splitrank.catalog.blobs import MissingBlobError
 from splitrank.catalog.change_queue import ChangeQueue
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.differences import (
     Change,
     ChangeResult,
     Differences,
+    RecallResult,
     count_listing_changes,
     create_change,
     resolve_batch,
 )
-from splitrank.catalog.head import FORMAT_VERSION, CatalogHead
+from splitrank.catalog.head import CatalogHead
 from splitrank.catalog.item import CatalogBusyError, CatalogError
 from splitrank.catalog.journal import Journal
 from splitrank.catalog.patches import Upsert
 from splitrank.catalog.prepared import prepare_delta
 from splitrank.catalog.rebuilds import RebuildBase, Rebuilder, is_rebuilt
+from splitrank.catalog.recalls import ItemFinder
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.segments import Segment
 from splitrank.catalog.source import SourceEntry, find_entries, find_skus, select_entries
@@ -97,42 +99,43 @@ class ChangeWriter:
 
     async def list_recalls(self) -> list[str]:
         _, head = await self._committer.require_head()
-        return sorted(await self._builder.load_recalls(head))
+        return sorted((await self._builder.load_recalls(head)).by_name)
 
-    async def set_recalls(self, item_ids: Iterable[str], *, is_recalled: bool) -> ChangeResult:
+    async def set_recalls(self, item_ids: Iterable[str], *, is_recalled: bool) -> RecallResult:
         """Start or lift recalls, by item identifier or SKU. They also apply to items that are added later."""
         names = dict.fromkeys(map(clean_item_id, item_ids))
-        skus: dict[str, frozenset[str]] = {}
-        scanned_blobs: list[BlobReference] = []
-        outcomes: list[_Outcome] = []
-
-        async def scan_source(head: CatalogHead) -> None:
-            blobs = [blob for blob in head.source if blob not in scanned_blobs]
-            for table in await self._builder.load_tables(blobs):
-                skus.update(await asyncio.to_thread(find_skus, table.read_entries(), frozenset(names)))
-            scanned_blobs.extend(blobs)
+        builder, finder = self._builder, ItemFinder(names)
+        results: list[RecallResult] = []
 
         async def change_recalls(head: CatalogHead) -> CatalogHead:
-            old_ids = await self._builder.load_recalls(head)
-            new_ids = (old_ids.union if is_recalled else old_ids.difference)(names)
-            if len(new_ids) > MAX_RECALL_COUNT:
-                raise CatalogError(f"a catalog has at most {MAX_RECALL_COUNT} recalls, got {len(new_ids)}")
-            if new_ids != old_ids:
-                blob = await self._builder.blobs.put_blob(msgspec.msgpack.encode(sorted(new_ids)))
-                head = replace(head, format_version=FORMAT_VERSION, recalls=blob)
-            await scan_source(head)
-            head, outcomes[:] = await self._append_changes(head, [Change((), (), names | skus)])
+            old, entries = await builder.load_recalls(head), await builder.find_items(head, finder)
+            new = old.add_names(names, entries) if is_recalled else old.remove_names(names)
+            if (count := len(new.by_name)) > MAX_RECALL_COUNT:
+                raise CatalogError(f"a catalog has at most {MAX_RECALL_COUNT} recalls, got {count}")
+            if new.by_name != old.by_name:
+                head = await builder.save_recalls(head, new)
+            matched_ids = old.match_items(names, entries)
+            refreshed_ids = dict.fromkeys(each for matches in matched_ids.values() for each in matches)
+            head, (outcome,) = await self._append_changes(head, [Change((), (), refreshed_ids)])
+            assert isinstance(outcome, Differences)
+            tables = await builder.load_tables(head.source)
+            stored = await asyncio.to_thread(find_entries, tables, refreshed_ids)
+            hidden_ids = {key for key, entry in stored.items() if entry.item and entry.item.is_recalled}
+            result = replace(
+                outcome.create_result(head.revision),
+                unknown_item_ids=[name for name in names if stored.keys().isdisjoint(matched_ids[name])],
+                recalled_item_ids=[each for each in refreshed_ids if each in hidden_ids],
+            )
+            exempt_ids = sorted(stored.keys() - hidden_ids) if is_recalled else []
+            results[:] = [RecallResult(**msgspec.structs.asdict(result), exempt_item_ids=exempt_ids)]
             return head
 
         await self._rebuilder.migrate()
         with suppress(MissingBlobError):  # Other writers then wait only for the scan of later blobs.
-            await scan_source((await self._committer.require_head())[1])
+            await builder.find_items((await self._committer.require_head())[1], finder)
         with allow_reserved_space():
-            head = await self._committer.update_head(change_recalls)
-        assert isinstance(outcomes[0], Differences)
-        known_skus = frozenset[str]().union(*skus.values())
-        unknown_ids = [name for name in outcomes[0].unknown_item_ids if name not in known_skus]
-        return replace(outcomes[0].create_result(head.revision), unknown_item_ids=unknown_ids)
+            await self._committer.update_head(change_recalls)
+        return results[0]
 
     async def _append_changes(
         self, head: CatalogHead, changes: Sequence[Change]

@@ -22,7 +22,11 @@ class ChangeResult(msgspec.Struct, frozen=True, kw_only=True):
     removed_count: int
     unchanged_count: int
     unknown_item_ids: list[str]  # Removals and partial upserts that were skipped.
-    recalled_item_ids: list[str]  # Upserted items that stay hidden until their recall is lifted.
+    recalled_item_ids: list[str]  # The request's items that stay hidden until their recall is lifted.
+
+
+class RecallResult(ChangeResult, frozen=True, kw_only=True):
+    exempt_item_ids: list[str]  # Products that stay visible, because their SKU is a recalled `item_id`.
 
 
 @dataclass(frozen=True, slots=True)

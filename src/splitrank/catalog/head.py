@@ -16,12 +16,13 @@ HEAD_KEY = "catalog/head"
 SPACES_KEY = "catalog/spaces"  # Changes with the head's list of feature spaces; absent until then.
 COMMIT_LEASE_KEY = "catalog/leases/commit"
 REBUILD_LEASE_KEY = "catalog/leases/snapshot"  # Taken before the commit lease, and held much longer.
-FORMAT_VERSION = 5  # Covers the head and every blob that it refers to.
-# A subset of FORMAT_VERSION. A head keeps it until it needs more, so that changes reach the nodes of the
+FORMAT_VERSION = 6  # Covers the head and every blob that it refers to.
+# Subsets of FORMAT_VERSION. A head keeps one until it needs more, so that changes reach the nodes of the
 # previous release during a rolling upgrade.
+RELEASE_0_3_FORMAT_VERSION = 5
 _COMPATIBLE_FORMAT_VERSION = 4
 # The first release that reads each later format.
-_PROTOCOL_VERSION_BY_FORMAT = {5: ProtocolVersion.RELEASE_0_3}
+_PROTOCOL_VERSION_BY_FORMAT = {5: ProtocolVersion.RELEASE_0_3, 6: ProtocolVersion.RELEASE_0_4}
 EPOCH_SHIFT = 21  # An epoch is at most 2**31, and a revision must fit the protocol's 53 bits.
 _MIGRATED_FORMAT_VERSION = 3  # Its head decodes as one without an index, which the next writer builds.
 
@@ -53,7 +54,7 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
     index: tuple[BlobReference, ...] = ()  # Segments, likewise.
     spaces: tuple[Space, ...]  # Newest first. Every one is at `revision`.
     served_feature_spaces: tuple[bytes, ...] = ()  # The served space, then the one served before it.
-    recalls: BlobReference | None = None  # The recalled identifiers, including those that the catalog lacks.
+    recalls: BlobReference | None = None  # See recalls.py.
     imports: tuple[RunningImport, ...] = ()
     journal: tuple[BlobReference, ...] = ()  # The changes since the oldest of `imports`; see journal.py.
     journal_length: int = 0  # In records.
@@ -70,12 +71,16 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
         return [*self.source, *self.index, *space_blobs, *self.journal, *filter(None, [self.recalls])]
 
 
+def raise_format(head: CatalogHead, format_version: int) -> CatalogHead:
+    return msgspec.structs.replace(head, format_version=max(head.format_version, format_version))
+
+
 def encode_head(head: CatalogHead) -> bytes:
     return bytes([head.format_version]) + msgspec.msgpack.encode(head)
 
 
 def decode_head(encoded: bytes) -> CatalogHead:
-    if encoded[0] not in (FORMAT_VERSION, _COMPATIBLE_FORMAT_VERSION, _MIGRATED_FORMAT_VERSION):
+    if not _MIGRATED_FORMAT_VERSION <= encoded[0] <= FORMAT_VERSION:
         raise CatalogError(
             f"the stored catalog has format {encoded[0]}, but this release reads format {FORMAT_VERSION}; "
             "run the same SplitRank release on every node"

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.differences import Change
-from splitrank.catalog.head import FORMAT_VERSION, CatalogHead, RunningImport
+from splitrank.catalog.head import RELEASE_0_3_FORMAT_VERSION, CatalogHead, RunningImport, raise_format
 from splitrank.catalog.item import CatalogBusyError, CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch, Upsert
 from splitrank.catalog.revisions import RevisionBuilder
@@ -113,8 +113,7 @@ class Journal:
             head.journal, content, lambda blobs: msgspec.msgpack.encode(_list_records(blobs))
         )
         return replace(
-            head,
-            format_version=FORMAT_VERSION,
+            raise_format(head, RELEASE_0_3_FORMAT_VERSION),
             journal=journal,
             journal_length=head.journal_length + len(changes),
         )

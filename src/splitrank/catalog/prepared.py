@@ -71,6 +71,8 @@ class PreparedDelta:
             return merge_segments([self.segment, *corrections])
 
         if self.source_blob:
+            unchanged = (entry for item_id, entry in self.entries.items() if item_id not in conflicts)
+            head = await self.builder.bind_recalls(head, unchanged)
             head = replace(
                 upgrade_format(head, self.entries.values()), source=(*head.source, self.source_blob)
             )

@@ -2,19 +2,29 @@
 
 import asyncio
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from pathlib import Path
 from typing import Any, TypeVar
 
-import msgspec
 from msgspec.structs import replace
 
 from splitrank.catalog.blobs import BlobReference, BlobStore
 from splitrank.catalog.encoder import ItemEncoder, deserialize_encoder
-from splitrank.catalog.head import FORMAT_VERSION, CatalogHead
+from splitrank.catalog.head import FORMAT_VERSION, RELEASE_0_3_FORMAT_VERSION, CatalogHead, raise_format
 from splitrank.catalog.plans import complete_delta
+from splitrank.catalog.recalls import (
+    ItemFinder,
+    Recall,
+    Recalls,
+    decode_recalls,
+    encode_recall_names,
+    encode_recalls,
+)
 from splitrank.catalog.rules import ChangeRules, has_descriptions
 from splitrank.catalog.segments import Segment, decode_segment, encode_segment, merge_segments
 from splitrank.catalog.source import SourceEntry, SourceTable, decode_source, encode_source, merge_sources
 from splitrank.catalog.view import RETIREMENTS, CatalogView
+from splitrank.store.compatibility import ProtocolVersion, list_outdated_nodes
+from splitrank.store.interface import Store
 
 Chain = tuple[BlobReference, ...]  # A snapshot, then deltas from oldest to newest.
 
@@ -36,12 +46,12 @@ def merge_index_blobs(blobs: _Blobs) -> bytes:
 
 
 def upgrade_format(head: CatalogHead, entries: Iterable[SourceEntry]) -> CatalogHead:
-    """Return `head` with the current format if `entries` have a field that the previous one lacks."""
+    """Return `head` with at least format 5 if `entries` have a field that format 4 lacks."""
     items = (entry.item for entry in entries if entry.item)
-    is_outdated = head.format_version < FORMAT_VERSION and any(
+    is_outdated = head.format_version < RELEASE_0_3_FORMAT_VERSION and any(
         item.skus or item.list_expiration_dates() for item in items
     )
-    return replace(head, format_version=FORMAT_VERSION) if is_outdated else head
+    return raise_format(head, RELEASE_0_3_FORMAT_VERSION) if is_outdated else head
 
 
 def find_merge_start(sizes: Sequence[int], max_size: float = float("inf")) -> int:
@@ -55,8 +65,9 @@ def find_merge_start(sizes: Sequence[int], max_size: float = float("inf")) -> in
 class RevisionBuilder:
     """Keeps the blobs that it last decoded, so that a small change reads only what is new."""
 
-    def __init__(self, blobs: BlobStore) -> None:
-        self.blobs = blobs
+    def __init__(self, store: Store, cache_directory: Path) -> None:
+        self._store = store
+        self.blobs = BlobStore(store, cache_directory)
         self._decoded: dict[BlobReference, Any] = {}
 
     def release_unused_blobs(self, head: CatalogHead) -> None:
@@ -86,15 +97,45 @@ class RevisionBuilder:
     async def load_entries(self, references: Sequence[BlobReference]) -> dict[str, SourceEntry]:
         return await asyncio.to_thread(merge_sources, await self.load_tables(references))
 
-    async def load_recalls(self, head: CatalogHead) -> frozenset[str]:
-        decoder = msgspec.msgpack.Decoder(frozenset[str])
-        return await self._load_blob(head.recalls, decoder.decode) if head.recalls else frozenset()
+    async def find_items(self, head: CatalogHead, finder: ItemFinder) -> dict[str, SourceEntry]:
+        return await finder.find_entries(
+            dict(zip(head.source, await self.load_tables(head.source), strict=True))
+        )
+
+    async def load_recalls(self, head: CatalogHead) -> Recalls:
+        stored = await self._load_blob(head.recalls, decode_recalls) if head.recalls else Recalls({})
+        if isinstance(stored, Recalls):
+            return stored
+        entries = await self.find_items(head, stored)
+        return Recalls(dict.fromkeys(sorted(stored.names), Recall())).bind_items(entries.values())
+
+    async def _can_store_products(self, head: CatalogHead) -> bool:
+        return head.format_version >= FORMAT_VERSION or not await list_outdated_nodes(
+            self._store, ProtocolVersion.RELEASE_0_4
+        )
+
+    async def save_recalls(self, head: CatalogHead, recalls: Recalls) -> CatalogHead:
+        """While a node runs an earlier release, store only the names, so that no recall is refused."""
+        if await self._can_store_products(head):
+            format_version, content = FORMAT_VERSION, encode_recalls(recalls)
+        else:
+            format_version, content = RELEASE_0_3_FORMAT_VERSION, encode_recall_names(recalls)
+        return replace(raise_format(head, format_version), recalls=await self.blobs.put_blob(content))
+
+    async def bind_recalls(self, head: CatalogHead, entries: Iterable[SourceEntry]) -> CatalogHead:
+        """Store the products of the recalled SKUs. Call it before `entries` are appended to `head.source`."""
+        if not (head.recalls and await self._can_store_products(head)):
+            return head
+        recalled = [entry for entry in entries if entry.item and entry.item.is_recalled]
+        recalls = (await self.load_recalls(head)).bind_items(recalled)
+        is_stored = recalls is await self._load_blob(head.recalls, decode_recalls)
+        return head if is_stored else await self.save_recalls(head, recalls)
 
     async def load_rules(self, head: CatalogHead) -> ChangeRules:
         (snapshot,) = await self.load_tables(head.source[:1])
         return ChangeRules(
             requires_description=has_descriptions(entry.item for entry in snapshot.read_entries()),
-            recalled_item_ids=await self.load_recalls(head),
+            recalls=await self.load_recalls(head),
         )
 
     async def load_later_entries(
@@ -118,6 +159,7 @@ class RevisionBuilder:
             complete_delta, view, segment, revision, head.item_count, allows_retirement
         )
         if entries:
+            head = await self.bind_recalls(head, entries)
             content = await asyncio.to_thread(encode_source, entries)
             head = replace(
                 upgrade_format(head, entries),

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, Upsert, apply_patch, complete_patch
+from splitrank.catalog.recalls import Recalls
 from splitrank.environment import get_unix_time
 
 _DESCRIPTION_SAMPLE_SIZE = 256
@@ -29,8 +30,13 @@ def has_descriptions(items: Iterable[CatalogItem | None]) -> bool:
 class ChangeRules:
     # Without it, a price or stock feed would turn each removed or unpublished product into a blank tile.
     requires_description: bool
-    recalled_item_ids: frozenset[str] = frozenset()  # Each also applies to the items that have it as a SKU.
+    recalls: Recalls = field(default_factory=lambda: Recalls({}))
     unix_time: float = field(default_factory=get_unix_time)
+
+    @property
+    def recalled_item_ids(self) -> frozenset[str]:
+        """The recalls' names, which may be SKUs, and their products."""
+        return self.recalls.item_ids
 
     def apply_upsert(self, stored: CatalogItem | None, upsert: Upsert) -> CatalogItem | None:
         """Return the item after `upsert`, or None for a new one that lacks a required description."""
@@ -50,7 +56,7 @@ class ChangeRules:
 
     def restrict_item(self, item: CatalogItem) -> CatalogItem:
         """Return `item` with its current recall and expiration."""
-        is_recalled = not self.recalled_item_ids.isdisjoint((item.item_id, *item.skus))
+        is_recalled = self.recalls.hides_item(item)
         dates = item.list_expiration_dates()
         passed_date = max((date for date in dates if date <= self.unix_time), default=0) if dates else 0
         if is_recalled == item.is_recalled and passed_date == item.passed_expiration_date:

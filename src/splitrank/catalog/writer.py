@@ -6,7 +6,6 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from splitrank.catalog.blobs import BlobStore
 from splitrank.catalog.changes import ChangeWriter
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.differences import (
@@ -39,7 +38,7 @@ class CatalogWriter:
 
     def __init__(self, store: Store, cache_directory: Path) -> None:
         self._store = store
-        self._builder = builder = RevisionBuilder(BlobStore(store, cache_directory))
+        self._builder = builder = RevisionBuilder(store, cache_directory)
         self._committer = committer = Committer(store, builder)
         journal = Journal(builder, committer)
 

@@ -245,6 +245,13 @@ def recall_items(item_ids: list[str], config: ConfigOption = DEFAULT_CONFIG_PATH
     """
     result = run_operator(config, lambda operator: operator.set_recalls(item_ids, is_recalled=True))
     console.print(f"Recalled {_describe_ids(item_ids)} (revision {result.revision}).")
+    if product_ids := [each for each in result.recalled_item_ids if each not in item_ids]:
+        console.print(f"Hidden for a recalled SKU: {_describe_ids(product_ids)}")
+    if result.exempt_item_ids:
+        console.print(
+            "Not hidden, because the SKU that matches is also another product's item_id: "
+            f"{_describe_ids(result.exempt_item_ids)}. To hide such a product, recall its own item_id."
+        )
     if result.unknown_item_ids:
         console.print(f"Not in the catalog, and hidden if added: {_describe_ids(result.unknown_item_ids)}")
 
@@ -257,6 +264,8 @@ def lift_recalls(item_ids: list[str], config: ConfigOption = DEFAULT_CONFIG_PATH
     """
     result = run_operator(config, lambda operator: operator.set_recalls(item_ids, is_recalled=False))
     console.print(f"Lifted the recall of {result.updated_count} stored items (revision {result.revision}).")
+    if result.recalled_item_ids:
+        console.print(f"Still hidden by another recall: {_describe_ids(result.recalled_item_ids)}")
     if result.unknown_item_ids:
         console.print(f"Not in the catalog, and shown if added: {_describe_ids(result.unknown_item_ids)}")
 
