@@ -33,16 +33,16 @@ def test_device_of_any_age_ends_each_sync_with_exactly_the_current_items(seed, m
 
 
 @pytest.mark.slow
-def test_repricing_and_stockouts_of_any_size_resend_no_item():
+def test_repricing_and_stockouts_behind_the_first_slots_resend_no_item():
     catalog, client = LocalCatalog(create_items(3000)), IndexClient()
     client.sync(catalog.get_index())
     for count, values in [
         (120, {"price": "1.00"}),
         (3000, {"sale_price": "0.50"}),
-        (2500, {"available": False}),
-        (2500, {"available": True}),
+        (2000, {"available": False}),
+        (2000, {"available": True}),
     ]:
-        catalog.apply_changes([ItemPatch(f"item-{index}", values) for index in range(count)])
+        catalog.apply_changes([ItemPatch(f"item-{index}", values) for index in range(3000 - count, 3000)])
         body = client.sync(catalog.get_index())
         assert body.response.kept_block_count == 12
         assert [(table.row_count, table.attributes) for table in body.updates] == [(count, None)]
@@ -123,7 +123,7 @@ def test_slots_change_only_by_the_allowed_swaps_unless_the_ranking_is_replaced()
     # Every rank moves a little, 40 items rise into the library's range, and one of them to the top.
     catalog.apply_changes(
         [replace(item, sales_rank=item.sales_rank * 9 // 8) for item in items[:-40]]
-        + [replace(item, sales_rank=3 if item is items[-1] else 1500) for item in items[-40:]]
+        + [replace(item, sales_rank=3 if item is items[-1] else 2500) for item in items[-40:]]
     )
     catalog.plan_libraries(swap_count=10)
     assert [table.row_count for table in client.sync(catalog.get_index()).updates] == [11]
@@ -190,7 +190,7 @@ def test_displaced_item_leaves_its_slot_although_the_successor_was_removed_befor
 def test_only_a_lasting_stockout_costs_an_item_its_slot():
     catalog = LocalCatalog(create_items(6000), slot_count=3072)
     plan, earlier_revision = catalog.view.get_plan("")[0], catalog.revision
-    catalog.apply_changes([ItemPatch(f"item-{index}", {"available": False}) for index in range(2000, 3000)])
+    catalog.apply_changes([ItemPatch(f"item-{index}", {"available": False}) for index in range(2700, 3000)])
     swap_counts = []
     for stock_revision in (earlier_revision, catalog.revision):
         catalog.plan_libraries(10, stock_revision)

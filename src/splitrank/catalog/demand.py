@@ -120,3 +120,9 @@ def order_library(records: ItemArray, is_in_sequence: MaskArray) -> IndexArray:
     rounds = 1 + np.minimum(rounds, max(fitting_count, 2))
     rounds[:TOP_ITEM_COUNT] = rounds[early_indexes[: FIRST_SLOT_COUNT - TOP_ITEM_COUNT]] = 0
     return np.asarray(order[np.argsort(rounds.astype(np.uint8), kind="stable")])
+
+
+def count_required_items(categories: NDArray[np.unsignedinteger]) -> int:
+    """Return how many leading items of a library's order are best sellers or in a category's rounds."""
+    is_in_round = count_earlier_occurrences(categories[:_MAX_ROUND_END_SLOT]) < CATEGORY_ITEM_COUNT
+    return max(int(np.flatnonzero(is_in_round).max(initial=0)) + 1, BEST_SELLER_COUNT)

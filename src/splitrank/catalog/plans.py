@@ -3,10 +3,12 @@
 Every device of the region downloads each reassigned slot, so a plan changes as little as it can.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.catalog.demand import FIRST_SLOT_COUNT, TOP_ITEM_COUNT, order_library
+from splitrank.catalog.demand import FIRST_SLOT_COUNT, TOP_ITEM_COUNT, count_required_items, order_library
 from splitrank.catalog.indexing import finish_segment
 from splitrank.catalog.pages import PAGE_SIZE, SLATE_SIZE, plan_pages
 from splitrank.catalog.related_items import estimate_related_counts, find_sequence_items, relate_items
@@ -18,6 +20,7 @@ from splitrank.catalog.view import (
     LOST_RELATIVES,
     OVERRIDE_DTYPE,
     PLANS,
+    PRIORS,
     RELATED,
     RELATED_DTYPE,
     RETIREMENTS,
@@ -27,7 +30,7 @@ from splitrank.catalog.view import (
     Availability,
     CatalogView,
 )
-from splitrank.model.arrays import IndexArray
+from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.items import NO_ITEM_NUMBER, ItemArray
 from splitrank.protocol.messages import BLOCK_SIZE
@@ -43,12 +46,23 @@ _ROW_BYTES = 24  # Besides the display fields and related slots.
 _OUT_OF_STOCK_PENALTY = 16  # Popularity; such an item keeps its slot unless it is near the cutoff.
 _ADMISSION_FRACTION = 0.8  # Hysteresis: an item displaces another only from this far up the ideal order.
 _MAX_OVERSIZE_FACTOR = 1.5
+# Of all slots, and of the first ones, while an available item could take the slot of an unavailable one.
+_MAX_UNAVAILABLE_FRACTION = 1 / 8
 # In items times plans. Maintenance plans what a commit leaves out.
 _FREE_PLANNING_COST = 5000
 _PLANNING_COST_PER_CHANGE = 200
 _MAX_PLANNING_COST = 250_000  # Other changes wait for the commit.
 _STOCK_DTYPE = np.dtype(OVERRIDE_DTYPE.descr + REVISION_DTYPE.descr)
 _LENGTH_DTYPE = np.dtype([("length", "<u4")])
+
+
+class _Candidates(NamedTuple):
+    """The items that may have a slot, in the ideal order."""
+
+    item_numbers: NDArray[np.unsignedinteger]
+    is_available: MaskArray
+    capacity: int  # In slots.
+    required_count: int  # Of the leading ones, which get a slot at once.
 
 
 def _needs_own_plan(view: CatalogView, region: str) -> bool:
@@ -103,7 +117,7 @@ def plan_libraries(
     *,
     allows_retirement: bool = True,
 ) -> Segment:
-    """Fill each plan's free slots, admit the top best sellers, and replace at most `swap_count` more items.
+    """Fill each plan's free slots, admit the required items, and replace at most `swap_count` more.
 
     `slot_count` replaces the limit of MAX_LIBRARY_BYTES. Only an item that has been out of stock since
     `stock_revision` ranks lower for it: most return within hours, and would then be sent again.
@@ -121,12 +135,11 @@ def plan_libraries(
     has_moved_relative, has_lost_relative = np.zeros((2, len(item_numbers)), np.bool_)
     for region in regions:
         old_plan, old_revisions = view.get_plan(region)
-        order = _order_candidates(view, region, records, old_plan, stock_revision)
-        fitting_count = max(int(np.cumsum(sizes[order]).searchsorted(MAX_LIBRARY_BYTES)), _MIN_SLOT_COUNT)
-        capacity = min(slot_count or fitting_count, MAX_SLOT_COUNT)
-        plan = _assign_slots(old_plan, item_numbers[order], capacity, swap_count)
+        candidates = _select_candidates(view, region, records, sizes, old_plan, stock_revision, slot_count)
+        prior_revisions = view.get_chain(PRIORS).get_rows(old_plan, REVISION_DTYPE)["revision"]
+        plan = _assign_slots(old_plan, prior_revisions > old_revisions, candidates, swap_count)
         if plan is None:
-            plan, kept_slots = item_numbers[order[:capacity]], np.zeros(0, np.intp)
+            plan, kept_slots = candidates.item_numbers[: candidates.capacity], np.zeros(0, np.intp)
         elif len(kept_slots := np.flatnonzero(plan[: len(old_plan)] == old_plan)) < len(plan):
             indexes = np.flatnonzero(np.isin(item_numbers, plan))
             for flags, numbers in ((has_moved_relative, plan), (has_lost_relative, old_plan)):
@@ -157,26 +170,58 @@ def plan_libraries(
     return assign_revision(segment | pages, revision)
 
 
-def _order_candidates(
-    view: CatalogView, region: str, records: ItemArray, old_plan: NDArray[np.uint32], stock_revision: int
-) -> IndexArray:
-    """Return the indexes of all `records` that may have a slot, in the ideal order."""
-    availabilities = view.get_availabilities(region, records["item_number"])
-    is_retained = (availabilities == Availability.OUT_OF_STOCK) & np.isin(records["item_number"], old_plan)
-    indexes = np.flatnonzero(is_retained | (availabilities == Availability.AVAILABLE))
-    candidates = records.take(indexes)
-    penalties = np.minimum(candidates["popularity"], _OUT_OF_STOCK_PENALTY)
-    rows = view.get_regional_rows(AVAILABILITIES, region, records["item_number"][is_retained], _STOCK_DTYPE)
-    is_retained[is_retained.copy()] = rows["revision"] <= stock_revision
-    candidates["popularity"] -= penalties * is_retained[indexes]
-    return indexes[order_library(candidates, find_sequence_items(view, candidates["item_number"]))]
+def _select_candidates(
+    view: CatalogView,
+    region: str,
+    records: ItemArray,
+    sizes: NDArray[np.floating],
+    old_plan: NDArray[np.uint32],
+    stock_revision: int,
+    slot_count: int | None,
+) -> _Candidates:
+    """Return the available items, and a limited number of the unavailable ones that `old_plan` holds."""
+    item_numbers = records["item_number"]
+
+    def order_items(indexes: IndexArray, penalties: NDArray[np.uint8] | None = None) -> IndexArray:
+        selected = records.take(indexes)
+        if penalties is not None:
+            selected["popularity"] -= penalties[indexes]
+        return indexes[order_library(selected, find_sequence_items(view, selected["item_number"]))]
+
+    def count_slots(order: IndexArray) -> int:
+        fitting_count = max(int(np.cumsum(sizes[order]).searchsorted(MAX_LIBRARY_BYTES)), _MIN_SLOT_COUNT)
+        return min(slot_count or fitting_count, MAX_SLOT_COUNT)
+
+    availabilities = view.get_availabilities(region, item_numbers)
+    is_available = availabilities == Availability.AVAILABLE
+    is_retained = (availabilities == Availability.OUT_OF_STOCK) & np.isin(item_numbers, old_plan)
+    order = order_items(np.flatnonzero(is_available))
+    required_count = count_required_items(records["category"][order])
+    if is_retained.any():
+        rows = view.get_regional_rows(AVAILABILITIES, region, item_numbers[is_retained], _STOCK_DTYPE)
+        penalties = np.minimum(records["popularity"], _OUT_OF_STOCK_PENALTY) * is_retained
+        penalties[is_retained] *= rows["revision"] <= stock_revision
+        mixed_order = order_items(np.flatnonzero(is_available | is_retained), penalties)
+        capacity, ranks = count_slots(order), np.flatnonzero(is_retained[mixed_order])
+        if len(order) <= capacity:  # Only the slots that no available item needs are retained.
+            order = np.concatenate([order, mixed_order[ranks]])
+            order = order[: max(count_slots(order), len(old_plan))]
+        else:
+            ranks = ranks[: int(_MAX_UNAVAILABLE_FRACTION * capacity)]
+            indexes = np.maximum(ranks - np.arange(len(ranks)), min(required_count, capacity))
+            order = np.insert(order, indexes, mixed_order[ranks])
+    return _Candidates(item_numbers[order], is_available[order], count_slots(order), required_count)
 
 
 def _assign_slots(
-    old_plan: NDArray[np.uint32], ideal_order: NDArray[np.unsignedinteger], capacity: int, swap_count: int
+    old_plan: NDArray[np.uint32], is_reranked: MaskArray, candidates: _Candidates, swap_count: int
 ) -> NDArray[np.unsignedinteger] | None:
-    """Return the new plan, or None if it would be so far from `ideal_order` that a refill is better."""
-    capacity, free_rank = min(capacity, len(ideal_order)), len(ideal_order)
+    """Return the new plan, or None if it would be so far from the ideal order that a refill is better.
+
+    `is_reranked` marks the slots whose item's popularity has changed since their assignment.
+    """
+    ideal_order = candidates.item_numbers
+    capacity, free_rank = min(candidates.capacity, len(ideal_order)), len(ideal_order)
     if not len(old_plan) or len(old_plan) > _MAX_OVERSIZE_FACTOR * capacity + FIRST_SLOT_COUNT:
         return None
     is_held = np.isin(ideal_order, old_plan)
@@ -187,15 +232,26 @@ def _assign_slots(
     missing_ranks = np.flatnonzero(~is_held)
     free_count = min(int(np.sum(ranks == free_rank)), len(missing_ranks))
     admitted_count = int(np.sum(missing_ranks < _ADMISSION_FRACTION * capacity))
-    top_count = int(np.sum(missing_ranks < TOP_ITEM_COUNT))
-    count = max(free_count, min(admitted_count, max(free_count + swap_count, top_count)))
+    required_count = int(np.sum(missing_ranks < candidates.required_count))
+    # An unavailable item beyond the cutoff is displaced without hysteresis.
+    lapsed_count = int(np.sum((is_held & ~candidates.is_available)[capacity:]))
+    swapped_count = min(free_count + swap_count, max(admitted_count, free_count + lapsed_count))
+    count = max(free_count, min(swapped_count, len(missing_ranks)), min(admitted_count, required_count))
     ranks[np.sort(np.argsort(-ranks, kind="stable")[:count])] = missing_ranks[:count]
 
-    late_slots = 2 * FIRST_SLOT_COUNT + np.flatnonzero(ranks[2 * FIRST_SLOT_COUNT :] < TOP_ITEM_COUNT)
-    if len(late_slots) > TOP_ITEM_COUNT // 2 or admitted_count - count > capacity // 2:
-        return None
-    early_slots = np.argsort(-ranks[:FIRST_SLOT_COUNT])[: len(late_slots)]
+    is_available = np.append(candidates.is_available, False)[ranks]
+    is_late = is_available & (ranks < TOP_ITEM_COUNT)
+    is_late[: 2 * FIRST_SLOT_COUNT] = False
     plan = np.pad(old_plan, (0, len(ranks) - len(old_plan)))
     plan[ranks < free_rank] = ideal_order[ranks[ranks < free_rank]]
+    risen_count = np.sum(~np.isin(plan[is_late], old_plan[~is_reranked]))  # The others are late for stock.
+    if risen_count > TOP_ITEM_COUNT // 2 or admitted_count - swapped_count > capacity // 2:
+        return None
+    # A device may hold only the first slots, so the best available items replace their excess of others.
+    excess_count = np.sum(~is_available[:FIRST_SLOT_COUNT]) - _MAX_UNAVAILABLE_FRACTION * FIRST_SLOT_COUNT
+    late_slots = FIRST_SLOT_COUNT + np.flatnonzero(is_available[FIRST_SLOT_COUNT:])
+    late_slots = late_slots[np.lexsort((ranks[late_slots], ~is_late[late_slots]))]
+    late_slots = late_slots[: max(int(is_late.sum()), int(excess_count))]
+    early_slots = np.lexsort((-ranks[:FIRST_SLOT_COUNT], is_available[:FIRST_SLOT_COUNT]))[: len(late_slots)]
     plan[early_slots], plan[late_slots] = plan[late_slots], plan[early_slots]
     return plan
