@@ -402,3 +402,30 @@ def test_swaps_and_new_pages_leave_the_checkpoint_as_it_is(catalog):
         catalog.plan_libraries()
         catalog.apply_model(create_model(catalog.feature_space, weights + index / 10))
         assert next(iter(list_checkpoints(catalog.view))) == 1
+
+
+@pytest.mark.parametrize("region", ["QUÉBEC", "日本", "A/B %-?", "😀"])
+def test_region_of_any_name_gets_its_packs(catalog, region):
+    catalog.apply_changes([ItemPatch("item-0", {"offers": {region: {"price": "9.00"}}})])
+    client = CompactClient(region=region)
+    path = client.sync_catalog(catalog, max_bytes=4 << 20).packs[0].path
+    assert all(client.packs) and catalog.read_pack(path.replace(region.encode().hex(), "c3")) is None
+    client.catch_up(catalog)
+    assert len(client.get_items()) == 7000
+
+
+@pytest.mark.parametrize(
+    ("max_pack_bytes", "download_count", "lists_packs"),
+    [(0, None, True), (1000, None, True), (4 << 20, 0, True), (4 << 20, None, False)],
+    ids=["no budget", "small budget", "failing downloads", "no capacity"],
+)
+def test_details_arrive_as_rows_if_no_pack_does(catalog, client, max_pack_bytes, download_count, lists_packs):
+    catalog.pack_lister.early_requests_per_second, catalog.pack_lister.lists_packs = 0, lists_packs
+    client.max_pack_bytes = max_pack_bytes
+    change_items(catalog, 7000, draw_image)
+    added_items = [create_item(8000 + index, sales_rank=index + 1) for index in range(800)]
+    catalog.apply_changes(added_items, [f"item-{index}" for index in range(800)])
+    for _ in range(40):
+        if not client.sync_catalog(catalog, download_count=download_count).detail_lag:
+            break
+    check_equals_new_library(catalog, client)

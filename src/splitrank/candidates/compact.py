@@ -207,13 +207,24 @@ class LibraryUpdate:
                 self._position = position
         return content, block_count
 
+    @property
+    def _has_missed_pack(self) -> bool:
+        """Whether the previous response listed a pack that the device has not downloaded."""
+        return bool(self._sent.pack_block_count and not self._applied_count)
+
+    def _estimate_backlog(self, checkpoint_revision: int) -> int:
+        """Return the bytes of the details that the device lacks up to the checkpoint."""
+        counts = self._library.detail_counts
+        change_count = counts.count_changes(self.detail_revision) - counts.count_changes(checkpoint_revision)
+        return change_count * DETAIL_UNIT_BYTES
+
     def _select_pack_kind(self, checkpoint_revision: int) -> PackKind | None:
         """Return the kind of the packs that the device needs next."""
-        if (detail_revision := self.detail_revision) < checkpoint_revision:
-            counts = self._library.detail_counts
-            change_count = counts.count_changes(detail_revision) - counts.count_changes(checkpoint_revision)
-            if change_count > _MAX_BACKLOG_BYTES // DETAIL_UNIT_BYTES:
-                return PackKind.DETAILS
+        if (
+            self.detail_revision < checkpoint_revision
+            and self._estimate_backlog(checkpoint_revision) > _MAX_BACKLOG_BYTES
+        ):
+            return PackKind.DETAILS
         if self.vector_count >= self._max_count:
             return None
         return PackKind.VECTORS if self.vector_count < self.block_count else PackKind.BLOCKS
@@ -246,6 +257,7 @@ class LibraryUpdate:
             continuation = Continuation(0, 0, 0, self.shown_count, hidden_lag, due_kind)
             interval_ms = _HIDDEN_INTERVAL_MS
         else:
+            awaits_pack = lister.is_overloaded
             if (
                 pack_kind
                 and self._request.max_pack_bytes
@@ -258,9 +270,12 @@ class LibraryUpdate:
                     fields, continuation, interval_ms = self._list_packs(
                         lister, pack_kind, is_urgent, max_bytes
                     )
+                    awaits_pack = continuation is not None and not self._has_missed_pack
+                else:
+                    awaits_pack = self._estimate_backlog(checkpoint_revision) <= self._request.max_pack_bytes
             if self._position >> INDEX_BITS > library.detail_counts.revisions[-1]:
                 self._position = revision + 1 << INDEX_BITS
-            elif pack_kind != PackKind.DETAILS:
+            elif not (pack_kind == PackKind.DETAILS and awaits_pack):
                 log = library.get_detail_log(self._position, self.block_count)
                 max_bytes = (
                     max_bytes - len(fields)

@@ -48,7 +48,7 @@ _DETAIL_ROW_WEIGHT = 8
 _MAX_PENDING_COUNT = 64
 _MAX_TIME_FRACTION = 0.1  # Of a core, for each queue of encodings.
 _NAME_PATTERN = re.compile(
-    r"([123])-([0-9]{1,16})-((?:[0-9a-f]{2}){1,16})-([0-9]{1,16})-([0-9]{1,3})-((?:[2-7][0-9a-f]){0,16})"
+    r"([123])-([0-9]{1,16})-((?:[0-9a-f]{2}){1,16})-([0-9]{1,16})-([0-9]{1,3})-((?:[0-9a-f]{2}){0,16})"
 )
 
 
@@ -91,7 +91,7 @@ def parse_pack_name(name: str) -> PackKey | None:
         PackKind.VECTORS: 0,
         PackKind.DETAILS: round_start(min(start, revision), revision),
     }[PackKind(kind)]
-    region = bytes.fromhex(match[6]).decode()
+    region = bytes.fromhex(match[6]).decode(errors="replace")  # Invalid UTF-8 then changes the name.
     key = PackKey(kind, revision, bytes.fromhex(match[3]), expected_start, block_count, region)
     return key if key.format_name() == name else None
 
