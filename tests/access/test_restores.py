@@ -112,6 +112,36 @@ async def test_no_credential_acts_from_the_loss_until_its_confirmation(operator,
     assert await list_accepted_names(operator, secrets) == ["kept"]
 
 
+async def test_copy_that_returns_after_a_restore_brings_only_suspended_credentials(operator, files, tmp_path):
+    await create_backup(operator, tmp_path / "backup", ignore_progress)
+    secrets = {
+        name: (await operator.create_credential(name, [Scope.METRICS])).secret for name in ("kept", "leaked")
+    }
+    offline_copy = (files.access_directory / "credentials").read_bytes()
+    await operator.revoke_credential("leaked")
+    await erase_stores(operator.stores)
+    shutil.rmtree(files.access_directory)
+    await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    secrets["new"] = (await operator.create_credential("new", [Scope.METRICS])).secret
+    for expected_names in (["new"], ["kept", "new"]):
+        (files.access_directory / "credentials").write_bytes(offline_copy)
+        await operator.get_access_records(operator.stores).reconcile_copies()
+        assert await list_accepted_names(operator, secrets) == expected_names
+        await operator.confirm_credentials(["kept"])
+
+
+async def test_credential_that_may_be_revoked_only_monitors_an_empty_cluster(operator, files):
+    await operator.revoke_credential("admin")
+    await erase_stores(operator.stores)
+    operator.config.credentials_marker_path.unlink()
+    shutil.rmtree(files.access_directory)
+    await operator.feed.set_campaign("sale", item_ids=["item-1"])
+    async with serve_api(operator) as client:
+        for path in ("credentials", "campaigns", "experiments", "changes", "catalog/items?item_id=item-1"):
+            assert (await client.get(f"/v1/{path}")).status == 503, path
+        assert (await client.get("/metrics")).ok
+
+
 async def test_recovery_that_may_have_lost_a_revocation_suspends_the_credentials(operator, files):
     secrets = {"admin": files.admin_credential.read_text()}
     await operator.stores.control.commit(

@@ -11,7 +11,8 @@ from fixtures.clocks import override_clock
 from fixtures.cluster import run_cluster
 from fixtures.waiting import wait_until
 from splitrank.access import revocations
-from splitrank.access.records import AccessRecords
+from splitrank.access.formats import DEVICE_DTYPE
+from splitrank.access.records import AccessRecords, read_stored_record
 from splitrank.access.revocations import RevocationFollower, record_erasures, revoke_devices
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.revoked_devices import RevokedDevices
@@ -43,6 +44,41 @@ async def test_revocations_expire_are_never_shortened_and_are_bounded(tmp_path, 
             await revoke_devices(records, [excess], 1)
             await follower.refresh()
         assert follower.device_ids == {permanent, excess}
+
+
+@pytest.mark.parametrize("step_days", [2, 40, 4000])
+async def test_forward_clock_step_ends_no_revocation_or_erasure(tmp_path, step_days):
+    early_id, *later_ids = (bytes([index] + 15 * [0]) for index in range(6))
+    async with SqliteStore(tmp_path / "store") as store:
+        records, follower = AccessRecords(store, SecretFiles(tmp_path)), RevocationFollower(store)
+        view = RevokedDevices(log := ShardLog(Stores((store,)), 0), 1)
+        await revoke_devices(records, [early_id], 1)
+        await record_erasures(records, [early_id], 30)
+        await follower.refresh()
+        stepped_time = time.time() + step_days * 86400
+        with override_clock(get_unix_time=lambda: stepped_time):
+            for device_id in later_ids:
+                await revoke_devices(records, [device_id], 1)
+                await record_erasures(records, [device_id], 30)
+            await follower.refresh()
+            follower.drop_expired_devices()
+            await log.replace_barrier()
+            await view.follow_barrier()
+        follower.drop_expired_devices()
+        assert follower.device_ids == await revocations.list_erased_devices(records) == {early_id, *later_ids}
+        assert await view.find_rows(create_table([create_upload(device_id=early_id)])) == [0]
+
+
+async def test_expired_rows_are_deleted_after_later_changes(tmp_path):
+    async with SqliteStore(tmp_path / "store") as store:
+        records, start_time = AccessRecords(store, SecretFiles(tmp_path)), time.time()
+        for day in range(40):
+            with override_clock(get_unix_time=lambda day=day: start_time + day * 86400):
+                await record_erasures(records, [bytes([day] + 15 * [0])], 0.5)
+        content = (await read_stored_record(store, "erased-0")).content
+    assert np.frombuffer(content, DEVICE_DTYPE)["device_id"].tolist() == [
+        bytes([day] + 15 * [0]) for day in range(32, 40)
+    ]
 
 
 async def test_a_million_erasures_reach_the_aggregators_and_no_gateway_worker(tmp_path):

@@ -7,7 +7,15 @@ from collections.abc import Callable, Collection
 import msgspec
 from msgspec.structs import replace
 
-from splitrank.access.formats import CREDENTIALS_NAME, Credential, CredentialEntry, Scope, decode_credentials
+from splitrank.access.formats import (
+    CREDENTIALS_NAME,
+    Credential,
+    CredentialEntry,
+    Scope,
+    create_suspension_entry,
+    decode_credentials,
+    get_content_format,
+)
 from splitrank.access.records import AccessFollower, AccessRecord, AccessRecords, load_copy, merge_records
 from splitrank.environment import generate_secret, get_unix_time
 from splitrank.errors import SplitRankError
@@ -62,27 +70,20 @@ async def create_credential(records: AccessRecords, name: str, scopes: Collectio
 
 
 async def _update_entries(
-    records: AccessRecords,
-    names: Collection[str] | None,
-    update_entry: Callable[[CredentialEntry], CredentialEntry],
-    *merged_records: AccessRecord,
+    records: AccessRecords, names: Collection[str], update_entry: Callable[[CredentialEntry], CredentialEntry]
 ) -> None:
-    """Update the unrevoked credentials with `names`, or with None all of them."""
+    """Update the unrevoked credentials with `names`."""
 
     def update_content(content: bytes, revision: int) -> bytes:
-        if unknown_names := set(names or ()) - {each.name for each in _list_unrevoked(content)}:
+        if unknown_names := set(names) - {each.name for each in _list_unrevoked(content)}:
             raise UnknownCredentialError(f"no credential has the name {min(unknown_names)[:100]!r}")
         entries = decode_credentials(content)
         for index, entry in enumerate(entries):
-            if not entry.is_revoked and (names is None or entry.credential.name in names):
+            if not entry.is_revoked and entry.credential.name in names:
                 entries[index] = replace(update_entry(entry), revision=revision)
         return msgspec.msgpack.encode(entries)
 
-    await records.update_record(CREDENTIALS_NAME, update_content, *merged_records)
-
-
-def _set_suspension(entry: CredentialEntry, *, is_suspended: bool) -> CredentialEntry:
-    return replace(entry, credential=replace(entry.credential, is_suspended=is_suspended))
+    await records.update_record(CREDENTIALS_NAME, update_content)
 
 
 async def revoke_credential(records: AccessRecords, name: str) -> None:
@@ -96,14 +97,19 @@ async def confirm_credentials(records: AccessRecords, names: Collection[str]) ->
             f"the backup and the new store each had a credential {repeated_names[0]!r}; revoke it, "
             "and create it again"
         )
-    await _update_entries(records, names, lambda entry: _set_suspension(entry, is_suspended=False))
+    await _update_entries(
+        records, names, lambda entry: replace(entry, credential=replace(entry.credential, is_suspended=False))
+    )
 
 
 async def suspend_credentials(records: AccessRecords, *merged_records: AccessRecord) -> None:
     """Suspend every credential. Those of `merged_records` are added in the same commit."""
-    await _update_entries(
-        records, None, lambda entry: _set_suspension(entry, is_suspended=True), *merged_records
-    )
+
+    def update_content(content: bytes, revision: int) -> bytes:
+        entries = [*decode_credentials(content), create_suspension_entry(revision)]
+        return get_content_format(CREDENTIALS_NAME).merge_contents([msgspec.msgpack.encode(entries)])
+
+    await records.update_record(CREDENTIALS_NAME, update_content, *merged_records)
 
 
 class CredentialVerifier(AccessFollower):

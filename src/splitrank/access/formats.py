@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from splitrank.environment import get_unix_time
@@ -20,6 +21,7 @@ REVOKED_PREFIX = "devices-"
 ERASED_PREFIX = "erased-"
 ADMIN_NAME = "admin"  # The credential whose secret is each store node's `admin-credential` file.
 _MAX_REVOKED_CREDENTIAL_COUNT = 4096
+_SUSPENSION_DIGEST = b"suspension"  # Shorter than the digest of any secret.
 
 
 class Scope(StrEnum):
@@ -47,6 +49,11 @@ class CredentialEntry(msgspec.Struct, frozen=True):
 _ADMIN_ENTRY = CredentialEntry(Credential(ADMIN_NAME, tuple(Scope)), None)
 
 
+def create_suspension_entry(revision: int) -> CredentialEntry:
+    """It suspends every earlier entry that a copy brings later. Release 0.3.0 takes it for a revoked one."""
+    return CredentialEntry(Credential("", ()), _SUSPENSION_DIGEST, is_revoked=True, revision=revision)
+
+
 def decode_credentials(content: bytes) -> list[CredentialEntry]:
     return msgspec.msgpack.decode(content, type=list[CredentialEntry]) if content else [_ADMIN_ENTRY]
 
@@ -57,7 +64,21 @@ def _merge_credentials(contents: Sequence[bytes]) -> bytes:
 
     entries = sorted((entry for each in contents for entry in decode_credentials(each)), key=get_precedence)
     entries = sorted({entry.digest: entry for entry in entries}.values(), key=get_precedence)
-    revoked = [entry for entry in entries if entry.is_revoked and entry.digest]
+    suspension_revision = max(
+        (entry.revision for entry in entries if entry.digest == _SUSPENSION_DIGEST), default=0
+    )
+    entries = [
+        entry
+        if entry.is_revoked or entry.revision >= suspension_revision
+        else replace(
+            entry, credential=replace(entry.credential, is_suspended=True), revision=suspension_revision
+        )
+        for entry in entries
+    ]
+    entries.sort(key=get_precedence)
+    revoked = [
+        entry for entry in entries if entry.is_revoked and entry.digest not in (None, _SUSPENSION_DIGEST)
+    ]
     dropped = set(revoked[:-_MAX_REVOKED_CREDENTIAL_COUNT])
     return msgspec.msgpack.encode([entry for entry in entries if entry not in dropped])
 
@@ -65,7 +86,7 @@ def _merge_credentials(contents: Sequence[bytes]) -> bytes:
 def _migrate_credentials(content: bytes) -> bytes:
     entries = list(msgspec.msgpack.decode(content, type=dict[str, CredentialEntry]).values())
     if all(entry.digest for entry in entries):
-        entries.append(msgspec.structs.replace(_ADMIN_ENTRY, is_revoked=True))
+        entries.append(replace(_ADMIN_ENTRY, is_revoked=True))
     return msgspec.msgpack.encode(entries)
 
 
@@ -80,20 +101,22 @@ def _merge_gateways(contents: Sequence[bytes]) -> bytes:
 
 
 _FORMAT_1_FIELDS = [("device_id", "V16"), ("expires_at", "<u4"), ("is_erased", "?")]
-# A row is in force if `listed_at` exceeds `reinstated_at`, both revisions. It is dropped at `expires_at`.
+# A row is in force if `listed_at` exceeds `reinstated_at`, both revisions, until `expires_at`.
 DEVICE_DTYPE = np.dtype([*_FORMAT_1_FIELDS, ("listed_at", "<u8"), ("reinstated_at", "<u8")])
 
 MAX_REVOKED_BUCKET_LENGTH = 2048
 # The merge of two full buckets must fit in one commit.
 MAX_ERASED_BUCKET_LENGTH = int(0.48 * MAX_COMMIT_BYTES / DEVICE_DTYPE.itemsize)
+_CONFIRMING_CHANGE_COUNT = 8
 
 DeviceRows = NDArray[np.void]
 
 
-def decode_listed_devices(content: bytes) -> DeviceRows:
+def decode_listed_devices(content: bytes, *, includes_expired: bool = False) -> DeviceRows:
     """Return the rows that are in force."""
     rows = np.frombuffer(content, DEVICE_DTYPE)
-    return rows[(rows["listed_at"] > rows["reinstated_at"]) & (rows["expires_at"] > get_unix_time())]
+    is_current = includes_expired | (rows["expires_at"] > get_unix_time())
+    return rows[(rows["listed_at"] > rows["reinstated_at"]) & is_current]
 
 
 def merge_devices(contents: Sequence[bytes]) -> bytes:
@@ -114,14 +137,24 @@ def merge_devices(contents: Sequence[bytes]) -> bytes:
     is_in_force = rows["listed_at"] > merged["reinstated_at"][indices]
     set_maximum("is_erased", is_in_force)
     set_maximum("expires_at", is_in_force | is_reinstated[indices])  # A reinstatement outlasts what it ends.
-    return merged[merged["expires_at"] > get_unix_time()].tobytes()
+    return merged[merged["expires_at"] > _get_confirmed_time(merged)].tobytes()
 
 
-def drop_reinstated_devices(content: bytes, max_row_count: int) -> bytes:
-    """Drop the oldest reinstatements until `max_row_count` rows remain, or only rows that are in force."""
+def _get_confirmed_time(rows: DeviceRows) -> float:
+    """Return a Unix time that several changes of `rows` attest, so that a wrong clock alone drops no row."""
+    revisions = np.unique(np.maximum(rows["listed_at"], rows["reinstated_at"]))
+    if len(revisions) < _CONFIRMING_CHANGE_COUNT:
+        return 0.0
+    return min(int(revisions[-_CONFIRMING_CHANGE_COUNT]) / 1e6, get_unix_time())
+
+
+def drop_ended_devices(content: bytes, max_row_count: int) -> bytes:
+    """Drop rows that are not in force until `max_row_count` remain: expired ones, then old reinstatements."""
     rows = np.frombuffer(content, DEVICE_DTYPE)
-    (ended_indices,) = (rows["listed_at"] <= rows["reinstated_at"]).nonzero()
-    order = rows["reinstated_at"][ended_indices].argsort(kind="stable")
+    is_expired = rows["expires_at"] <= get_unix_time()
+    (ended_indices,) = (is_expired | (rows["listed_at"] <= rows["reinstated_at"])).nonzero()
+    end_order = np.where(is_expired, rows["expires_at"], rows["reinstated_at"])  # Seconds precede revisions.
+    order = end_order[ended_indices].argsort(kind="stable")
     return np.delete(rows, ended_indices[order[: max(len(rows) - max_row_count, 0)]]).tobytes()
 
 
@@ -149,5 +182,5 @@ def get_content_format(record_name: str) -> ContentFormat:
         MAX_ERASED_BUCKET_LENGTH if record_name.startswith(ERASED_PREFIX) else MAX_REVOKED_BUCKET_LENGTH
     )
     return ContentFormat(
-        lambda contents: drop_reinstated_devices(merge_devices(contents), max_row_count), _migrate_devices
+        lambda contents: drop_ended_devices(merge_devices(contents), max_row_count), _migrate_devices
     )

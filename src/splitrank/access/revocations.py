@@ -18,7 +18,7 @@ from splitrank.access.formats import (
     MAX_REVOKED_BUCKET_LENGTH,
     REVOKED_PREFIX,
     decode_listed_devices,
-    drop_reinstated_devices,
+    drop_ended_devices,
     merge_devices,
 )
 from splitrank.access.records import (
@@ -79,8 +79,8 @@ async def _update_list(
         changes["device_id"] = np.frombuffer(b"".join(bucket_ids), "V16")
         changes["expires_at"], changes["is_erased"] = expires_at, device_list is _ERASED_LIST
         changes[revision_field] = revision
-        max_row_count = max(max_length, len(content) // DEVICE_DTYPE.itemsize)
-        content = drop_reinstated_devices(merge_devices([content, changes.tobytes()]), max_row_count)
+        max_row_count = max(max_length, len(decode_listed_devices(content)))
+        content = drop_ended_devices(merge_devices([content, changes.tobytes()]), max_row_count)
         if len(content) > max_row_count * DEVICE_DTYPE.itemsize:
             raise SplitRankError(
                 f"the list of {device_list.description} devices is full, at about "
@@ -129,6 +129,7 @@ class RevocationFollower(AccessFollower):
         super().__init__(store, (REVOKED_PREFIX,), self._load_bucket)
         self.device_ids: set[bytes] = set()  # Updated in place.
         self._buckets: dict[str, tuple[AccessRecord, int]] = {}  # Each with its next expiry.
+        self._checked_at = get_unix_time()
 
     def _load_bucket(self, name: str, record: AccessRecord) -> None:
         if name in self._buckets:
@@ -137,9 +138,12 @@ class RevocationFollower(AccessFollower):
             record = merge_records(name, previous, record)
         rows = decode_listed_devices(record.content)
         self.device_ids.update(rows["device_id"].tolist())
+        self._checked_at = max(self._checked_at, get_unix_time())
         self._buckets[name] = record, int(rows["expires_at"].min(initial=_NO_EXPIRY))
 
     def drop_expired_devices(self) -> None:
+        """After the clock has been set back, this also restores the revocations that had seemed expired."""
+        previous_time, self._checked_at = self._checked_at, get_unix_time()
         for name, (record, expiry_time) in list(self._buckets.items()):
-            if expiry_time <= get_unix_time():
+            if expiry_time <= self._checked_at or self._checked_at < previous_time:
                 self._load_bucket(name, record)

@@ -148,7 +148,7 @@ async def _require_current_credentials(operator: Operator, verifier: CredentialV
     if not (marker_path := operator.config.credentials_marker_path).exists():
         if not await operator.get_latest_version():
             raise StoreUnavailableError(
-                "credentials can only read before `splitrank catalog import` or `splitrank store restore`"
+                "credentials can only monitor before `splitrank catalog import` or `splitrank store restore`"
             )
         await verifier.refresh()  # A restore suspends the credentials before it publishes its version.
         with contextlib.suppress(OSError):  # On a full disk, each request repeats these reads.
@@ -181,12 +181,12 @@ def create_application(
             Authorization(lambda: verifier.find_credential(secret) is not None, verifier.refresh)
         )
         try:
-            if request.method not in (hdrs.METH_GET, hdrs.METH_HEAD):
+            if scope not in (None, Scope.METRICS):
                 await _require_current_credentials(operator, verifier)
                 check_authorization()
-                return await handler(request)
             result = await handler(request)
-            check_authorization()
+            if request.method in (hdrs.METH_GET, hdrs.METH_HEAD):
+                check_authorization()
             return result
         except RevokedCredentialError:
             return _request_credential(request)

@@ -25,7 +25,7 @@ class RevokedDevices:
         self._sorted_columns: tuple[NDArray[np.uint64], NDArray[np.uint32]] | None = None
 
     def _load_bucket(self, name: str, record: AccessRecord) -> None:
-        rows = decode_listed_devices(record.content)
+        rows = decode_listed_devices(record.content, includes_expired=True)  # The clock may be set back.
         shards = [compute_shard(device_id, self._shard_count) for device_id in rows["device_id"].tolist()]
         rows = rows[np.equal(shards, self._log.shard)]
         keys = np.frombuffer(rows["device_id"].tobytes(), "<u8")[1::2]

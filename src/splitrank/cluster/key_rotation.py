@@ -20,10 +20,13 @@ def _get_next_key_id(token_keys: TokenKeys) -> int:
 
 
 def add_key(token_keys: TokenKeys) -> TokenKeys:
-    """Add the next key, unless it exists, without issuing under it."""
+    """Add the next key without issuing under it. It replaces a key that was added but not activated.
+
+    That key has no tokens, and may have leaked together with the active one.
+    """
     if len(token_keys.keys) >= _KEY_ID_COUNT - 1:
         raise SplitRankError(f"{len(token_keys.keys)} keys are in use; run `splitrank keys retire` first")
-    keys = {_get_next_key_id(token_keys): get_random().randbytes(32), **token_keys.keys}
+    keys = {**token_keys.keys, _get_next_key_id(token_keys): get_random().randbytes(32)}
     return TokenKeys(token_keys.active_key_id, keys)
 
 
