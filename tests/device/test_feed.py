@@ -1,14 +1,29 @@
 from dataclasses import replace
+from random import Random
 from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from fixtures.scripted_gateway import FIRST_INLINE_NUMBER, START_TIME, VirtualPhone, create_items
-from splitrank.device import feed
-from splitrank.model.weights import WEIGHT_COUNT
+from splitrank.device import MemoryStorage, feed
+from splitrank.device.behaviour import (
+    BEHAVIOUR_RECORD_SIZE,
+    Behaviour,
+    ExcludedItem,
+    ImpressionCount,
+    Reservation,
+    save_behaviour,
+)
+from splitrank.device.records import RecordStore
+from splitrank.device.trainers import LearningState
+from splitrank.model.history import EVENT_DTYPE, MAX_INTEREST_COUNT, MAX_SKIP_COUNT, History
+from splitrank.model.training_log import MAX_LOG_LENGTH, TrainingLog
+from splitrank.model.weights import WEIGHT_COUNT, create_initial_weights, encode_weights
+from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.items import compute_bucket
 from splitrank.protocol.messages import SYNC_PATH
+from splitrank.protocol.rules import MAX_RULE_COUNT, CampaignRule, FeedRules, RuleAction
 from splitrank.protocol.sync_body import decode_sync_body
 
 LIBRARY_ITEM_COUNT = 512
@@ -284,3 +299,95 @@ def test_offline_restart_keeps_the_pair_and_the_history(phone):
 def test_invalid_dwell_is_refused(phone, dwell_ms):
     with pytest.raises(ValueError, match="dwell_ms"):
         phone.device.record_dwell(phone.device.get_next_tiles(1)[0], dwell_ms)
+
+
+def create_rule(campaign_id, action, numbers, **fields):
+    item_numbers = np.array(numbers, "<u4").tobytes()
+    return CampaignRule(
+        campaign_id=campaign_id, action=action, item_numbers=item_numbers, label="Ad", **fields
+    )
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_three_of_12_tiles_follow_a_dwell_with_campaigns_product_pages_and_restarts(seed):
+    random, phone = Random(seed), VirtualPhone()
+    promoted_numbers = [number for number in range(LIBRARY_ITEM_COUNT) if number // 10 % 15 >= 10]
+    positions = tuple(sorted(random.sample(range(5, 17), random.randrange(5))))
+    rules = [create_rule(1, RuleAction.PIN, promoted_numbers[:4], positions=positions)] + [
+        create_rule(
+            2 + index, RuleAction.BOOST, promoted_numbers[4 + index :: 6], interval=random.randint(1, 5)
+        )
+        for index in range(random.randrange(7))
+    ]
+    phone.gateway.publish(weights=encode_weights(-create_initial_weights()))  # Interest lowers a score.
+    phone.gateway.response_overrides["rules"] = FeedRules(digest=b"ads", campaigns=tuple(rules))
+    phone.open_feed()
+    phone.device.get_next_tiles(4)
+    dwelled = phone.device._feed.create_tile(random.randrange(100))
+    phone.device.record_dwell(dwelled, 8000)
+    if seed % 3 == 0:
+        phone.device.set_related_items([f"item-{number}" for number in promoted_numbers[-4:]])
+    if is_restarted := seed % 4 == 0:
+        phone.device.end_session()
+        phone.restart()
+        phone.open_feed()
+    batch_size = random.choice([1, 4, 12])
+    tiles = [tile for _ in range(12 // batch_size) for tile in phone.device.get_next_tiles(batch_size)]
+    assert sum(tile.category == dwelled.category for tile in tiles) >= 3
+    assert is_restarted or all(tiles[position - 5].label for position in positions)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_dwell_brings_its_category_after_many_short_sessions(phone, is_restarted):
+    (dwelled,) = previous = phone.device.get_next_tiles(1)
+    for _ in range(16):
+        phone.device.record_dwell(dwelled, 8000)
+        phone.device.end_session()
+        if is_restarted:
+            phone.restart()
+        phone.open_feed()
+        tiles = [tile for _ in range(3) for tile in phone.device.get_next_tiles(4)]
+        assert sum(tile.category == dwelled.category for tile in tiles) >= 3
+        assert not {tile.item_id for tile in tiles} & {tile.item_id for tile in previous}
+        previous = tiles
+
+
+def replace_slot(phone, slot, *, item_number, identifier_number):
+    attributes = create_items(b"A" * 16, item_number, 1).attributes
+    item = create_items(b"A" * 16, identifier_number, 1)
+    phone.gateway.overlays.append(replace(item, slots=np.array([slot], np.uint16), attributes=attributes))
+    phone.sync_again()
+
+
+def test_item_that_is_added_again_with_a_new_number_does_not_repeat(phone):
+    phone.device.get_next_tiles(1000)
+    replace_slot(phone, 7, item_number=9000, identifier_number=7)
+    assert "item-7" not in {tile.item_id for tile in phone.device.get_next_tiles(1000)}
+
+
+@pytest.mark.parametrize("method_name", ["hide_item", "record_order", "record_view", "get_next_tiles"])
+def test_item_that_gets_the_number_of_an_excluded_one_is_shown(phone, method_name):
+    getattr(phone.device, method_name)(1000 if method_name == "get_next_tiles" else "item-7")
+    phone.gateway.response_overrides["library_id"] = b"restored"
+    replace_slot(phone, 7, item_number=7, identifier_number=9000)
+    replace_slot(phone, 8, item_number=8, identifier_number=7)
+    item_ids = {tile.item_id for tile in phone.device.get_next_tiles(1000)}
+    assert item_ids & {"item-7", "item-9000"} == {"item-9000"}
+
+
+def test_largest_behaviour_fits_its_record():
+    number, storage = 2**32 - 1, MemoryStorage()
+    events = np.zeros(MAX_LOG_LENGTH, EVENT_DTYPE)
+    excluded = ExcludedItem(compute_item_key("item"), number)
+    behaviour = Behaviour(
+        history=History(events[:MAX_INTEREST_COUNT], events[:MAX_SKIP_COUNT]),
+        feature_space=bytes(64),
+        hidden_items=(excluded,) * feed.MAX_HIDDEN_COUNT,
+        ordered_items=(excluded,) * feed.MAX_ORDERED_COUNT,
+        impressions=(ImpressionCount(number, 50_000, 100_000),) * MAX_RULE_COUNT,
+        reservation=Reservation(65535, 3, 12),
+        short_session_numbers=(number,) * feed.UNREPEATED_TILE_COUNT,
+    )
+    learning = LearningState(bytes(64), TrainingLog(events, np.zeros(len(events), np.uint8)))
+    save_behaviour(RecordStore(storage), behaviour, learning, bytes(16), Random(0), must_replace=False)
+    assert len(storage.records["history"]) == BEHAVIOUR_RECORD_SIZE

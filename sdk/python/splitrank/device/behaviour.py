@@ -41,6 +41,14 @@ class ImpressionCount(NamedTuple):
     tile_count: int
 
 
+class Reservation(NamedTuple):
+    """Of the next `window_count` tiles, `tile_count` must have `category`."""
+
+    category: int = 0
+    tile_count: int = 0
+    window_count: int = 0
+
+
 class Behaviour(NamedTuple):
     history: History = History()
     feature_space: bytes = b""  # The tag of the history's vectors.
@@ -48,6 +56,9 @@ class Behaviour(NamedTuple):
     hidden_items: tuple[ExcludedItem, ...] = ()  # Oldest first.
     ordered_items: tuple[ExcludedItem, ...] = ()
     impressions: tuple[ImpressionCount, ...] = ()  # For the campaigns' daily caps.
+    reservation: Reservation = Reservation()
+    # The latest session's item numbers, if it was so short that `display_bitmap` also has earlier sessions'.
+    short_session_numbers: tuple[UInt32, ...] = ()
 
 
 class _LearningRecord(Message, frozen=True):
@@ -68,6 +79,13 @@ class _BehaviourRecord(Message, frozen=True):
     ordered_items: tuple[ExcludedItem, ...] = ()
     impressions: tuple[ImpressionCount, ...] = ()
     learning: _LearningRecord | None = None
+
+
+class _SessionRecord(Message, frozen=True):
+    """A second frame. Releases up to 0.3.0 ignore it, and have padding in its place."""
+
+    reservation: Reservation = Reservation()
+    short_session_numbers: tuple[UInt32, ...] = ()
 
 
 def _limit_tag(feature_space: bytes) -> bytes:
@@ -97,10 +115,13 @@ def _apply_mask(nonce: bytes, content: bytes) -> bytes:
 def _decode_behaviour(
     records: Mapping[str, bytes], device_id: bytes
 ) -> tuple[Behaviour, LearningState] | None:
-    stored = records[BEHAVIOUR_KEY]
+    stored, session = records[BEHAVIOUR_KEY], _SessionRecord()
     if len(stored) == BEHAVIOUR_RECORD_SIZE:
         padded = _apply_mask(stored[:_NONCE_SIZE], stored[_NONCE_SIZE:])
-        record = decode_frame(padded[: read_frame(padded)[1]], _BehaviourRecord)
+        end = read_frame(padded)[1]
+        record = decode_frame(padded[:end], _BehaviourRecord)
+        if padded[end:].strip(b"\0"):
+            session = decode_frame(padded[end : read_frame(padded, end)[1]], _SessionRecord)
         stored_device_id = record.device_id
     else:
         record = decode_frame(stored, _BehaviourRecord)
@@ -121,6 +142,8 @@ def _decode_behaviour(
         record.hidden_items,
         record.ordered_items,
         record.impressions,
+        session.reservation,
+        session.short_session_numbers,
     )
     return behaviour, learning
 
@@ -155,8 +178,8 @@ def save_behaviour(
     """
     feature_space, history = _limit_tag(behaviour.feature_space), encode_history(behaviour.history)
     frame = encode_frame(
-        _BehaviourRecord(feature_space, history, device_id, *behaviour[2:], _encode_learning(learning))
-    )
+        _BehaviourRecord(feature_space, history, device_id, *behaviour[2:-2], _encode_learning(learning))
+    ) + encode_frame(_SessionRecord(behaviour.reservation, behaviour.short_session_numbers))
     nonce = random_source.randbytes(_NONCE_SIZE)
     padding = bytes(BEHAVIOUR_RECORD_SIZE - _NONCE_SIZE - len(frame))
     is_saved = store.try_commit(BEHAVIOUR_KEY, nonce + _apply_mask(nonce, frame + padding))

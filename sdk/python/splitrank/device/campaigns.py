@@ -27,6 +27,8 @@ class Placement(NamedTuple):
     tile_count: int
     rule: CampaignRule | None = None
     rows: IndexArray | None = None  # Those of `is_available`, if they are too few to need retrieval.
+    pin_positions: frozenset[int] = frozenset()  # Later ones. Empty for the placement of a pin.
+    is_usual: MaskArray | None = None  # For a boost, the rows of a tile that precedes it.
 
 
 def _count_impressions(impressions: Impressions, server_time: float) -> dict[int, int]:
@@ -65,7 +67,7 @@ class CampaignPlanner:
             return default
         counts, is_allowed = _count_impressions(impressions, server_time), is_available.copy()
         end_position = position + default.tile_count  # Of the tiles that no campaign places.
-        boosts = []
+        boosts, pin_positions = [], frozenset[int]()
         for rule, rows in self._rules:
             if not rule.start_time <= server_time < (rule.end_time or np.inf):
                 continue
@@ -84,20 +86,26 @@ class CampaignPlanner:
                         return _place_campaign(rule, pinned_rows[:1], len(is_available))
                     is_allowed[pinned_rows] = False  # They wait for their positions.
                     end_position = min(end_position, *positions)
+                    pin_positions = pin_positions.union(positions)
         is_preferred = (
             is_allowed if default.is_available is is_available else is_allowed & default.is_available
         )
+        is_usual = next(filter(has_true_element, (is_preferred, is_allowed)), is_available)
         for due_position, rule, rows in sorted(boosts, key=itemgetter(0)):
             if due_position >= end_position:
                 break
             for mask in (is_preferred, is_allowed):
                 if len(boosted_rows := rows[mask.take(rows)]):
                     if due_position <= position:
-                        return _place_campaign(rule, boosted_rows[:BOOST_CANDIDATE_COUNT], len(is_available))
+                        boost = _place_campaign(rule, boosted_rows[:BOOST_CANDIDATE_COUNT], len(is_available))
+                        return boost._replace(pin_positions=pin_positions, is_usual=is_usual)
                     end_position = due_position
                     break
-        mask = next(filter(has_true_element, (is_preferred, is_allowed)), is_available)
-        return Placement(mask, end_position - position)
+        return Placement(is_usual, end_position - position, pin_positions=pin_positions)
+
+    def has_placed(self, position: int) -> bool:
+        """Return whether a campaign's latest tile has `position`."""
+        return position in self._last_positions.values()
 
     def record_tile(
         self, rule: CampaignRule, position: int, impressions: Impressions, server_time: float

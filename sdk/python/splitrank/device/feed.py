@@ -2,7 +2,7 @@
 
 import threading
 from array import array
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.device.behaviour import DISPLAY_BITMAP_SIZE, Behaviour, ExcludedItem
+from splitrank.device.behaviour import DISPLAY_BITMAP_SIZE, Behaviour, ExcludedItem, Reservation
 from splitrank.device.cache import Cache
 from splitrank.device.campaigns import CampaignPlanner, Placement
 from splitrank.device.candidates import NO_CANDIDATES, CandidateSet, build_candidate_set
@@ -23,7 +23,7 @@ from splitrank.device.trainers import SessionExamples
 from splitrank.model.arrays import MaskArray, has_true_element
 from splitrank.model.examples import MAX_SESSION_EVENT_COUNT
 from splitrank.model.history import EventArray, EventKind, create_event
-from splitrank.model.ranking import DisplayState, RankedPool, Scorer, rank_rows
+from splitrank.model.ranking import MAX_RESERVED_TILE_GAP, DisplayState, RankedPool, Scorer, rank_rows
 from splitrank.model.retrieval import retrieve_rows
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.items import NO_ITEM_NUMBER
@@ -32,6 +32,7 @@ from splitrank.protocol.related_item import RelatedItem
 MAX_DISPLAYED_COUNT = 100_000  # A longer session may repeat its oldest tiles.
 UNREPEATED_TILE_COUNT = 40  # This many leading tiles of a session avoid those of the previous session.
 MAX_REPEAT_COUNT = 4  # Among those tiles, for a category of interest that has no others.
+RESERVATION_WINDOW_COUNT = 12  # The reserved tiles are among this many after their event.
 MAX_CARRIED_TILE_COUNT = 400  # Otherwise a series of short sessions would avoid ever more tiles.
 MAX_SELECTION_COUNT = 128  # Tiles from one ranking, whose time is quadratic in their number.
 MAX_HIDDEN_COUNT = 256
@@ -60,6 +61,7 @@ class Feed:
         self._viewed_items: deque[ExcludedItem] = deque(maxlen=MAX_VIEWED_COUNT)
         self._page = ProductPage()
         self._campaigns = CampaignPlanner()
+        self._verified_items: set[ExcludedItem] = set()  # Their numbers are right in the adopted library.
         self._clear_displayed()
 
     def install_cache(self, cache: Cache) -> None:
@@ -113,7 +115,7 @@ class Feed:
                 is_same_space = tile.feature_space == self._adopt_candidates().cache.feature_space
                 if not is_same_space:
                     event["item"]["vector"] = 0
-                if kind == EventKind.TAP and tile.item_number not in self._displayed:
+                if kind == EventKind.TAP and compute_item_key(tile.item_id) not in self._displayed_keys:
                     event["kind"] = EventKind.VIEW  # It did not compete with this session's tiles.
                     self._exclude_viewed(tile.item_id, tile.item_number)
                 self._add_event(event, is_example=is_same_space)
@@ -164,9 +166,13 @@ class Feed:
                 default = Placement(*self._limit_repeats(min(count - len(tiles), MAX_SELECTION_COUNT)))
                 context = len(self._displayed) + 1, self.behaviour.impressions, server_time
                 placement = self._campaigns.plan_placement(default, self._is_available, *context)
-                if scorer and not placement.rule and (tile := self._take_page_tile(placement, len(tiles))):
-                    tiles.append(tile)
-                    continue
+                if scorer:
+                    placement, is_reserved = self._apply_reservation(placement)
+                    if not (is_reserved or placement.rule) and (
+                        tile := self._take_page_tile(placement, len(tiles))
+                    ):
+                        tiles.append(tile)
+                        continue
                 ranking = self._rank_candidates(placement, scorer)
                 rows, rule = ranking.selected_rows, placement.rule
                 selected = self._create_tiles(ranking, len(tiles), rule.label if rule else "")
@@ -178,7 +184,7 @@ class Feed:
                     self.behaviour = self.behaviour._replace(impressions=impressions)
                 self._remove_rows(rows)
                 self._display_state = ranking.result.display_state
-                self._record_displayed([tile.item_number for tile in selected])
+                self._record_displayed(selected)
                 tiles += selected
                 rankings.append(ranking)
         for ranking in rankings:
@@ -232,6 +238,25 @@ class Feed:
             reset_count=self._reset_count,
         )
 
+    def _apply_reservation(self, placement: Placement) -> tuple[Placement, bool]:
+        """Keep enough positions for the reserved tiles. Return the placement, and whether it is of one.
+
+        Only a pin precedes a tile that cannot wait. One that is merely due interrupts a run of boosts.
+        """
+        category, tile_count, window_count = self.behaviour.reservation
+        is_boost, position = placement.is_usual is not None, len(self._displayed) + 1
+        if not (tile_count and window_count) or (placement.rule and not is_boost):
+            return placement, False
+        free_count = window_count - sum(each < position + window_count for each in placement.pin_positions)
+        is_due = category not in self._display_state.categories[-MAX_RESERVED_TILE_GAP:]
+        if free_count <= tile_count or (is_boost and is_due and self._campaigns.has_placed(position - 1)):
+            is_usual = placement.is_available if placement.is_usual is None else placement.is_usual
+            if has_true_element(is_reserved := is_usual & (self._adopted.pool.categories == category)):
+                return Placement(is_reserved, 1), True
+        elif free_count < tile_count * (MAX_RESERVED_TILE_GAP + 1):  # The usual spacing may be too wide.
+            return placement._replace(tile_count=min(placement.tile_count, free_count - tile_count)), False
+        return placement, False
+
     def _take_page_tile(self, placement: Placement, position: int) -> Tile | None:
         """Display the product page's next item, unless the device has a reason to leave it out."""
         library, anchors = self._adopted.pool.library, self.behaviour.history.anchors
@@ -245,21 +270,19 @@ class Feed:
                 )
             else:
                 tile = self._complete_tile(self._page.read_fields(item), position)
-                is_allowed = not (
-                    is_withheld(item, self._adopted.cache) or item.item_number in self._displayed
-                )
-            if is_allowed and compute_item_key(item.item_id) not in self._excluded_keys:
+                is_allowed = not is_withheld(item, self._adopted.cache)
+            if is_allowed and not self._is_excluded(compute_item_key(item.item_id)):
                 self._page.tile_count += 1
-                self._remove_rows(self._adopted.find_rows([tile.item_number]))
+                self._remove_rows(self._find_item_rows([tile.item_number], [tile.item["identifier_code"]]))
                 self._display_state = self._display_state.add_tile(int(tile.item["category"]))
-                self._record_displayed([tile.item_number])
+                self._record_displayed([tile])
                 return tile
         return None
 
     def _exclude_viewed(self, item_id: str, item_number: int) -> None:
         self._viewed_items.append(viewed := ExcludedItem(compute_item_key(item_id), item_number))
         self._excluded_keys.add(viewed.key)
-        self._remove_rows(self._adopted.find_rows([item_number]))
+        self._remove_excluded_rows([viewed])
 
     def _restart_examples(self, behaviour: Behaviour) -> None:
         self.behaviour = behaviour
@@ -268,7 +291,9 @@ class Feed:
     def _add_event(self, event: EventArray, *, is_example: bool) -> None:
         if is_example and len(self._examples.events) < MAX_SESSION_EVENT_COUNT:
             self._examples.events.append(event)
-        self._display_state = self._display_state.add_events(event)
+        if (state := self._display_state.add_events(event)) is not self._display_state:
+            reservation = Reservation(state.reserved_category, state.reserved_count, RESERVATION_WINDOW_COUNT)
+            self._display_state, self.behaviour = state, self.behaviour._replace(reservation=reservation)
         self.behaviour = self.behaviour._replace(history=self.behaviour.history.add_events(event))
 
     def _adopt_candidates(self) -> CandidateSet:
@@ -277,6 +302,8 @@ class Feed:
             if (feature_space := candidates.cache.feature_space) != self.behaviour.feature_space:
                 history = self.behaviour.history.drop_vectors()
                 self._restart_examples(self.behaviour._replace(history=history, feature_space=feature_space))
+            if candidates.cache.state.library_id != self._adopted.cache.state.library_id:
+                self._verified_items.clear()
             self._adopted = candidates
             self._campaigns.set_candidates(candidates)
             self._rebuild_masks()
@@ -284,8 +311,12 @@ class Feed:
 
     def _clear_displayed(self) -> None:
         self._displayed = array("I")
+        self._displayed_codes = array("I")  # The `identifier_code` of each of them.
+        self._displayed_keys: OrderedDict[bytes, None] = OrderedDict()
         self._campaigns.start_session()
-        self._display_state = DisplayState()
+        self._display_state = DisplayState((), *self.behaviour.reservation[:2])
+        self._previous_numbers = self.behaviour.short_session_numbers
+        self._repeat_count = 0
         self._previous_bitmap = self.behaviour.display_bitmap
         self._repeatable_numbers: list[int] = []
         self._rebuild_masks()
@@ -296,40 +327,79 @@ class Feed:
         self._recognized_keys: set[bytes] = set()
         self._is_unrepeated: MaskArray | None = None
         self._is_available = self._adopted.pool.is_listed
-        self._remove_rows(
-            self._adopted.find_rows(self._displayed + array("I", [each.item_number for each in excluded]))
+        self._remove_rows(self._find_item_rows(self._displayed, self._displayed_codes))
+        self._verified_items.intersection_update(excluded)
+        self._remove_excluded_rows(excluded)
+
+    def _find_item_rows(self, item_numbers: Sequence[int], codes: Sequence[int]) -> NDArray[np.int32]:
+        """Return the rows with both a number and its code. A restore can give a number to another item."""
+        rows = self._adopted.find_rows(item_numbers)
+        items = self._adopted.pool.get_items(rows)
+        expected = np.array(item_numbers, np.uint64) << 32 | np.array(codes, np.uint64)
+        return rows[
+            np.isin(items["item_number"].astype(np.uint64) << 32 | items["identifier_code"], expected)
+        ]
+
+    def _remove_excluded_rows(self, items: Sequence[ExcludedItem]) -> None:
+        """A number locates an item, and its key identifies it. `_find_excluded_rows` finds the others."""
+        rows = self._adopted.find_rows(
+            [each.item_number for each in items if each not in self._verified_items]
         )
+        for row, number in zip(
+            rows.tolist(), self._adopted.pool.get_items(rows)["item_number"].tolist(), strict=True
+        ):
+            key = compute_item_key(self._adopted.get_display(row).item_id)
+            self._verified_items.add(ExcludedItem(key, number))
+        numbers = [each.item_number for each in items if each in self._verified_items]
+        self._remove_rows(self._adopted.find_rows(numbers))
+
+    def _is_excluded(self, key: bytes) -> bool:
+        return key in self._excluded_keys or key in self._displayed_keys
 
     def _remove_rows(self, rows: list[int] | NDArray[np.int32]) -> None:
         self._is_available = self._is_available.copy()  # A Ranking refers to the previous mask.
         self._is_available[rows] = False
 
     def _find_excluded_rows(self, rows: Sequence[int], tiles: Sequence[Tile]) -> list[int]:
-        """Recognize the items that were hidden or ordered before the device held them."""
-        if not self._excluded_keys:
-            return []
-        excluded_rows = []
+        """Recognize the items that were hidden or ordered before the device held them, or were renumbered."""
+        excluded_rows, selected_keys = [], set()
         for row, tile in zip(rows, tiles, strict=True):
             if (key := compute_item_key(tile.item_id)) in self._recognized_keys:
                 # Only a hostile server repeats an item_id, to learn from the time for its copies who hid it.
                 is_copy = self._adopted.get_column("identifier_code") == tile.item["identifier_code"]
                 excluded_rows += np.flatnonzero(is_copy).tolist()
-            elif key in self._excluded_keys:
+            elif self._is_excluded(key) or key in selected_keys:
                 self._recognized_keys.add(key)
                 excluded_rows.append(row)
+            selected_keys.add(key)
         return excluded_rows
 
-    def _record_displayed(self, item_numbers: Sequence[int]) -> None:
+    def _record_displayed(self, tiles: Sequence[Tile]) -> None:
         """A session's tiles are added to the previous session's, and replace them once it has enough."""
         bitmap, previous_count = bytearray(self.behaviour.display_bitmap), len(self._displayed)
+        item_numbers: Sequence[int] = [tile.item_number for tile in tiles]
         self._displayed.extend(item_numbers)
-        del self._displayed[:-MAX_DISPLAYED_COUNT]
+        self._displayed_codes.extend(int(tile.item["identifier_code"]) for tile in tiles)
+        self._displayed_keys.update((compute_item_key(tile.item_id), None) for tile in tiles)
+        del self._displayed[:-MAX_DISPLAYED_COUNT], self._displayed_codes[:-MAX_DISPLAYED_COUNT]
+        while len(self._displayed_keys) > MAX_DISPLAYED_COUNT:
+            self._displayed_keys.popitem(last=False)
         is_full = not previous_count and int.from_bytes(bitmap).bit_count() > MAX_CARRIED_TILE_COUNT
         if is_full or previous_count < UNREPEATED_TILE_COUNT <= len(self._displayed):
             bitmap, item_numbers = bytearray(DISPLAY_BITMAP_SIZE), self._displayed
         for number in item_numbers:
             bitmap[(number >> 3) % DISPLAY_BITMAP_SIZE] |= 1 << (number & 7)
-        self.behaviour = self.behaviour._replace(display_bitmap=bytes(bitmap))
+        state, window_count = (
+            self._display_state,
+            max(self.behaviour.reservation.window_count - len(tiles), 0),
+        )
+        self.behaviour = self.behaviour._replace(
+            display_bitmap=bytes(bitmap),
+            reservation=Reservation(state.reserved_category, state.reserved_count, window_count),
+            short_session_numbers=tuple(self._displayed)
+            if len(self._displayed) < UNREPEATED_TILE_COUNT
+            else (),
+        )
 
     def _limit_repeats(self, count: int) -> tuple[MaskArray, int]:
         """Return the rows to choose from, and for how many of `count` tiles."""
@@ -346,15 +416,26 @@ class Feed:
         return self._is_available, count
 
     def _allow_reserved_repeats(self, is_unrepeated: MaskArray) -> None:
-        """Let the reserved tiles be repeats if their category has too few other items."""
+        """Let the reserved tiles be repeats if their category has too few other items.
+
+        Tiles of sessions before the previous one come first, and do not count toward MAX_REPEAT_COUNT.
+        """
         state, library = self._display_state, self._adopted.pool.library
-        if state.reserved_count and (free_count := MAX_REPEAT_COUNT - len(self._repeatable_numbers)):
-            slots = library.categories.get_slots(state.reserved_category)
-            slots = slots[self._is_available[slots]]
-            missing_count = max(state.reserved_count - int(is_unrepeated[slots].sum()), 0)
-            slots = slots[~is_unrepeated[slots]][: min(missing_count, free_count)]
-            is_unrepeated[slots] = True
-            self._repeatable_numbers += library.items["item_number"][slots].tolist()
+        if not state.reserved_count:
+            return
+        slots = library.categories.get_slots(state.reserved_category)
+        slots = slots[self._is_available[slots]]
+        if (missing_count := state.reserved_count - int(is_unrepeated[slots].sum())) > 0:
+            slots = slots[~is_unrepeated[slots]]
+            numbers = library.items["item_number"]
+            is_older = ~np.isin(numbers[slots], self._previous_numbers) & bool(self._previous_numbers)
+            older = slots[is_older][:missing_count]
+            repeats = slots[~is_older][
+                : min(missing_count - len(older), MAX_REPEAT_COUNT - self._repeat_count)
+            ]
+            self._repeat_count += len(repeats)
+            is_unrepeated[slots := np.concatenate([older, repeats])] = True
+            self._repeatable_numbers += numbers[slots].tolist()
 
     def _create_scorer(self) -> Scorer | None:
         """Return None if the tiles must be in server order."""
@@ -369,7 +450,7 @@ class Feed:
 
     def _rank_candidates(self, placement: Placement, scorer: Scorer | None) -> Ranking:
         cache, pool, behaviour = self._adopted.cache, self._adopted.pool, self.behaviour
-        is_available, count, _, rows = placement
+        is_available, count, rows = placement.is_available, placement.tile_count, placement.rows
         state, has_image = self._display_state, self._images.get_image_mask(self._adopted)
         if scorer is None:
             rows = pool.slate_rows[is_available[pool.slate_rows]][:count]

@@ -9,6 +9,7 @@ import {
   addEvents,
   listEvents,
 } from "../model/history.js";
+import type { Reservation } from "../model/ranking.js";
 import { Item } from "../protocol/items.js";
 import { MAX_RULE_COUNT } from "../protocol/messages.js";
 import { decodeFormat1History } from "./migration.js";
@@ -32,6 +33,7 @@ import {
 
 export const MAX_HIDDEN_COUNT = 256;
 export const MAX_ORDERED_COUNT = 16;
+export const UNREPEATED_TILE_COUNT = 40; // This many tiles of a session avoid those of the previous one.
 export const TILE_BITMAP_LENGTH = 65536 / 32;
 
 // Offsets in the record's 32-bit words. Words 0 and 1 are identifiers, and 3 and 4 are numbers of events.
@@ -42,7 +44,9 @@ const TILES_OFFSET = IMPRESSIONS_OFFSET + 3 * MAX_RULE_COUNT;
 const EVENTS_OFFSET = TILES_OFFSET + TILE_BITMAP_LENGTH;
 const MAX_EVENT_COUNT = MAX_INTEREST_COUNT + MAX_SKIP_COUNT;
 const LOG_OFFSET = EVENTS_OFFSET + MAX_EVENT_COUNT * EVENT_LENGTH;
-const WORD_COUNT = LOG_OFFSET + MAX_LOG_LENGTH * EVENT_LENGTH;
+const RESERVATION_OFFSET = LOG_OFFSET + MAX_LOG_LENGTH * EVENT_LENGTH; // A record of format 2 ends here.
+const SHORT_SESSION_OFFSET = RESERVATION_OFFSET + 3; // A count, and that many item numbers.
+const WORD_COUNT = SHORT_SESSION_OFFSET + UNREPEATED_TILE_COUNT;
 
 const BehaviourRecord = defineRecord({ featureSpace: text, seed: bytes, words: bytes });
 
@@ -56,6 +60,8 @@ export interface Behaviour {
   orderedItems: ReadonlySet<number>;
   impressions: ImpressionCount[]; // For the campaigns' daily caps.
   previousTiles: Int32Array; // A bitmap of the previous session's tiles, by item number modulo 65,536.
+  shortSessionNumbers: number[]; // That session's tiles, if `previousTiles` also has earlier sessions'.
+  reservation: Reservation;
   log: TrainingLog;
   trainingId: number; // Of the account under which `log` was recorded.
 }
@@ -68,6 +74,8 @@ export const NO_BEHAVIOUR: Behaviour = {
   orderedItems: new Set(),
   impressions: [],
   previousTiles: new Int32Array(TILE_BITMAP_LENGTH),
+  shortSessionNumbers: [],
+  reservation: [0, 0, 0],
   log: [],
   trainingId: 0,
 };
@@ -96,6 +104,8 @@ export function encodeBehaviour(behaviour: Behaviour): Uint8Array {
   words.set([...behaviour.orderedItems], ORDERED_OFFSET);
   words.set(behaviour.impressions.flat(), IMPRESSIONS_OFFSET);
   words.set(behaviour.previousTiles, TILES_OFFSET);
+  words.set(behaviour.reservation, RESERVATION_OFFSET);
+  words.set([behaviour.shortSessionNumbers.length, ...behaviour.shortSessionNumbers], SHORT_SESSION_OFFSET);
   events.forEach((event, index) => words.set(encodeEvent(event), EVENTS_OFFSET + index * EVENT_LENGTH));
   log.forEach((event, index) => words.set(event, LOG_OFFSET + index * EVENT_LENGTH));
   const seed = Uint8Array.from({ length: 4 }, () => 256 * Math.random());
@@ -118,7 +128,7 @@ const createHistory = (events: BehaviourEvent[]) =>
 /** Return undefined if `encoded` is corrupt. */
 export function decodeBehaviour(encoded: Uint8Array): Behaviour | undefined {
   const record = readOrSkip(() => decodeFrame(BehaviourRecord, encoded));
-  if (record?.words.length !== 4 * WORD_COUNT) {
+  if (!record || ![WORD_COUNT, RESERVATION_OFFSET].includes(record.words.length / 4)) {
     const old = readOrSkip(() => decodeFormat1History(encoded));
     return (
       old && {
@@ -128,7 +138,8 @@ export function decodeBehaviour(encoded: Uint8Array): Behaviour | undefined {
       }
     );
   }
-  const words = new Uint32Array(applyMask(new Uint8Array(record.words).buffer, record.seed));
+  const words = new Uint32Array(WORD_COUNT);
+  words.set(new Uint32Array(applyMask(new Uint8Array(record.words).buffer, record.seed)));
   const [historyId, trainingId, , eventCount, logLength] = words;
   const readEvents = (offset: number, length: number) =>
     Array.from({ length }, (_, index) =>
@@ -148,5 +159,9 @@ export function decodeBehaviour(encoded: Uint8Array): Behaviour | undefined {
     orderedItems: new Set(words.subarray(ORDERED_OFFSET, IMPRESSIONS_OFFSET).filter(Boolean)),
     impressions: impressions.filter(([, , tileCount]) => tileCount > 0),
     previousTiles: new Int32Array(words.buffer, 4 * TILES_OFFSET, TILE_BITMAP_LENGTH),
+    shortSessionNumbers: [
+      ...words.subarray(SHORT_SESSION_OFFSET + 1).subarray(0, words[SHORT_SESSION_OFFSET]),
+    ],
+    reservation: [...words.subarray(RESERVATION_OFFSET, SHORT_SESSION_OFFSET)] as Reservation,
   };
 }

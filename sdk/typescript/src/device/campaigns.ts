@@ -16,8 +16,10 @@ export interface WithheldRows {
 }
 
 /** One tile from `rows` for `campaign`, or else up to `tileCount` tiles from the first filter that has any. */
-export type Placement =
-  { campaign: Campaign; rows: Int32Array } | { tileCount: number; filters: RowFilter[] };
+export type Placement = ({ campaign: Campaign; rows: Int32Array } | { tileCount: number }) & {
+  filters: RowFilter[]; // Empty for a pin, which no other tile precedes.
+  pinPositions: Set<number>; // Later ones.
+};
 
 const getDay = (serverTime: number) => Math.floor(serverTime / DAY_SECONDS);
 
@@ -71,6 +73,7 @@ export function planPlacement(
   createFilters: (withheld: WithheldRows) => RowFilter[],
 ): Placement {
   const withheld = { buriedBits: 0, pinnedBits: 0, waitingRows: new Set<number>() };
+  const pinPositions = new Set<number>();
   let next: Campaign | undefined;
   let nextPosition = Infinity;
   for (const campaign of campaigns) {
@@ -79,7 +82,9 @@ export function planPlacement(
     const positions = campaign.positions.filter((each) => each >= position);
     const rows = filterRows(campaign.rows, isAvailable, positions.length);
     if (rows.length === 0) continue;
-    if (positions.includes(position)) return { campaign, rows: rows.subarray(0, 1) };
+    if (positions.includes(position))
+      return { campaign, rows: rows.subarray(0, 1), filters: [], pinPositions };
+    positions.forEach((each) => pinPositions.add(each));
     withheld.pinnedBits |= campaign.bit;
     rows.forEach((row) => withheld.waitingRows.add(row));
     nextPosition = Math.min(nextPosition, ...positions);
@@ -94,8 +99,8 @@ export function planPlacement(
     )
       [next, nextPosition] = [campaign, duePosition];
   }
-  if (!next || nextPosition > position) return { tileCount: nextPosition - position, filters };
+  if (!next || nextPosition > position) return { tileCount: nextPosition - position, filters, pinPositions };
   const { rows } = next;
   const filter = filters.find((each) => rows.some(each))!;
-  return { campaign: next, rows: filterRows(rows, filter, BOOST_CANDIDATE_COUNT) };
+  return { campaign: next, rows: filterRows(rows, filter, BOOST_CANDIDATE_COUNT), filters, pinPositions };
 }

@@ -1,8 +1,20 @@
 /** The event path: behaviour in, tiles out. It touches neither storage nor the network. */
 
-import { type Behaviour, NO_BEHAVIOUR, TILE_BITMAP_LENGTH, hashFeatureSpace } from "./behaviour.js";
+import {
+  type Behaviour,
+  NO_BEHAVIOUR,
+  TILE_BITMAP_LENGTH,
+  UNREPEATED_TILE_COUNT,
+  hashFeatureSpace,
+} from "./behaviour.js";
 import { EMPTY_CACHE } from "./cache.js";
-import { type WithheldRows, addImpression, listActiveCampaigns, planPlacement } from "./campaigns.js";
+import {
+  type Placement,
+  type WithheldRows,
+  addImpression,
+  listActiveCampaigns,
+  planPlacement,
+} from "./campaigns.js";
 import {
   type BehaviourEvent,
   EMPTY_HISTORY,
@@ -19,13 +31,12 @@ import { ProductPage, isWithheld } from "./product-page.js";
 import { type RowFilter, findRelatives, listServerOrder, retrieveRows } from "../model/retrieval.js";
 import { hashText, readOrSkip, text, uint32 } from "../protocol/framing.js";
 import { Scorer } from "../model/scoring.js";
-import { TileSelector } from "../model/ranking.js";
+import { MAX_RESERVED_TILE_GAP, TileSelector } from "../model/ranking.js";
 import type { DisplayFields } from "../protocol/displays.js";
 import { getUnixTime, runSteps } from "./clock.js";
 import { MAX_SESSION_EVENT_COUNT, type Session } from "../model/training.js";
 
 const MAX_DISPLAYED_COUNT = 20_000; // A longer session may repeat its oldest tiles.
-const UNREPEATED_TILE_COUNT = 40; // This many tiles of a session avoid those of the previous one.
 const MAX_REPEAT_COUNT = 4;
 const MAX_CARRIED_TILE_COUNT = 400; // Short sessions accumulate avoided tiles only up to this many.
 const MAX_TILES_PER_RANKING = 128;
@@ -79,7 +90,10 @@ export class Feed {
   private unsavedChanges: BehaviourChange[] = []; // To apply again to what another tab stores.
   private session: Omit<Session, "pool"> = { history: EMPTY_HISTORY, events: [] };
   private selector = new TileSelector();
-  private readonly displayed = new Set<number>();
+  private readonly displayed = new Set<number>(); // Hashes of identifiers, because an item's number can change.
+  private readonly mayBeDisplayed = new Uint8Array(HASH_MASK + 1);
+  private leadingNumbers: number[] = []; // Of the session's first UNREPEATED_TILE_COUNT tiles.
+  private repeatCount = 0;
   private readonly displayedBitmap = new Int32Array(TILE_BITMAP_LENGTH);
   private readonly viewedHashes = new Set<number>(); // Since the end of the previous session.
   private readonly repeatableNumbers = new Set<number>();
@@ -95,10 +109,7 @@ export class Feed {
     const saved = new Set(this.unsavedChanges);
     const markSaved = () =>
       void (this.unsavedChanges = this.unsavedChanges.filter((each) => !saved.has(each)));
-    return [
-      isInSession ? { ...this.behaviour, previousTiles: this.mergeTiles() } : this.behaviour,
-      markSaved,
-    ];
+    return [isInSession ? { ...this.behaviour, ...this.mergeTiles() } : this.behaviour, markSaved];
   }
 
   /** Continue from what an earlier run or another tab stored. */
@@ -108,6 +119,7 @@ export class Feed {
     this.behaviour = stored;
     this.setFeatureSpace(featureSpace);
     for (const change of this.unsavedChanges.splice(0)) this.changeBehaviour(change);
+    if (this.displayed.size === 0) this.selector.reservation = this.behaviour.reservation;
   }
 
   changeBehaviour(change: BehaviourChange): void {
@@ -135,6 +147,9 @@ export class Feed {
 
   startSession(): void {
     this.displayed.clear();
+    this.mayBeDisplayed.fill(0);
+    [this.leadingNumbers, this.repeatCount] = [[], 0];
+    this.selector.reservation = this.behaviour.reservation;
     this.lastPositions.clear();
     this.repeatableNumbers.clear();
     this.displayedBitmap.fill(0);
@@ -142,8 +157,8 @@ export class Feed {
   }
 
   endSession(): Session {
-    const previousTiles = this.mergeTiles();
-    this.changeBehaviour(() => ({ previousTiles }));
+    const tiles = this.mergeTiles();
+    this.changeBehaviour(() => tiles);
     this.selector.clearTiles();
     this.viewedHashes.clear();
     return this.takeSession();
@@ -159,7 +174,7 @@ export class Feed {
   recordEvent(tile: Tile, kind: BehaviourEvent["kind"], strength: number): void {
     const event = createEvent(parseTile(tile), kind, strength, tile.position);
     if (tile.historyId !== this.behaviour.historyId) return;
-    if (kind === "tap" && !this.displayed.has(event.item.itemNumber)) {
+    if (kind === "tap" && !this.displayed.has(hashText(tile.itemId))) {
       event.kind = "view"; // It did not compete with this session's tiles.
       this.excludeViewed(tile.itemId);
     }
@@ -190,12 +205,12 @@ export class Feed {
       while (contents.length < count) {
         const nextContents = this.selectNextTiles(count - contents.length, scorer);
         if (nextContents.length === 0) break;
-        for (const { item } of nextContents) this.recordDisplayed(item.itemNumber);
-        contents.push(...nextContents);
+        contents.push(...nextContents.filter((content) => this.recordDisplayed(content)));
       }
     } finally {
       scorer?.release();
     }
+    this.copyReservation();
     const { pool } = this;
     const { featureSpace, historyId } = this.behaviour;
     const shared = {
@@ -233,12 +248,15 @@ export class Feed {
       const [row, hash] = [findRow(pool, related.item_id), hashText(related.item_id)];
       const [anchor] = findAnchors(this.behaviour.history.interests);
       if (anchor && findRelatives(pool, anchor.item).relatedSlots.includes(row ?? -1)) continue; // The model ranks it.
-      const exclusions = [this.behaviour.hiddenItems, this.behaviour.orderedItems, this.viewedHashes];
+      const exclusions = [
+        this.behaviour.hiddenItems,
+        this.behaviour.orderedItems,
+        this.viewedHashes,
+        this.displayed,
+      ];
       const isAllowed =
         row === undefined
-          ? !isWithheld(related, pool.cache) &&
-            !this.displayed.has(related.item_number) &&
-            !exclusions.some((each) => each.has(hash))
+          ? !isWithheld(related, pool.cache) && !exclusions.some((each) => each.has(hash))
           : isAvailable(row);
       if (!isAllowed) continue;
       const content = row === undefined ? { ...page.readFields(related), label: "" } : this.readRow(row);
@@ -257,9 +275,22 @@ export class Feed {
 
   private readonly markHash = (hash: number) => void (this.mayBeExcluded[hash & HASH_MASK] = 1);
 
-  private recordDisplayed(itemNumber: number): void {
+  /** Return false for a duplicate: one ranking may have held an item under two numbers. */
+  private recordDisplayed({ itemId, item: { itemNumber } }: TileContent): boolean {
+    const hash = hashText(itemId);
+    if (this.displayed.has(hash)) return false;
+    this.mayBeDisplayed[hash & HASH_MASK] = 1;
+    if (this.leadingNumbers.length < UNREPEATED_TILE_COUNT) this.leadingNumbers.push(itemNumber);
     this.displayedBitmap[(itemNumber & 65535) >> 5] |= 1 << itemNumber;
-    addBounded(this.displayed, itemNumber, MAX_DISPLAYED_COUNT);
+    addBounded(this.displayed, hash, MAX_DISPLAYED_COUNT);
+    return true;
+  }
+
+  /** The reservation outlasts the session and the app's run. */
+  private copyReservation(): void {
+    const { reservation } = this.selector;
+    if (reservation.some((value, index) => value !== this.behaviour.reservation[index]))
+      this.changeBehaviour(() => ({ reservation }));
   }
 
   private readCurrentFields(row: number) {
@@ -276,13 +307,17 @@ export class Feed {
   }
 
   /** Return the tiles that the next session avoids. A short session adds to those of the one before. */
-  private mergeTiles(): Int32Array {
+  private mergeTiles(): Partial<Behaviour> {
+    if (this.displayed.size === 0) return {};
     const { previousTiles } = this.behaviour;
     let previousCount = 0;
     for (let word of previousTiles) for (; word !== 0; word &= word - 1) previousCount++;
     const maxCount = previousCount > MAX_CARRIED_TILE_COUNT ? 1 : UNREPEATED_TILE_COUNT;
     const mask = this.displayed.size < maxCount ? -1 : 0;
-    return this.displayedBitmap.map((word, index) => word | (previousTiles[index] & mask));
+    return {
+      previousTiles: this.displayedBitmap.map((word, index) => word | (previousTiles[index] & mask)),
+      shortSessionNumbers: mask ? [...this.leadingNumbers] : [],
+    };
   }
 
   private setFeatureSpace(featureSpace: string): boolean {
@@ -296,6 +331,7 @@ export class Feed {
     if (eventSpace === this.behaviour.featureSpace && this.session.events.length < MAX_SESSION_EVENT_COUNT)
       this.session.events.push(event);
     this.selector.addEvent(event);
+    this.copyReservation();
     this.changeBehaviour(({ history, featureSpace }) => ({
       history: addEvents(history, [eventSpace === featureSpace ? event : dropVector(event)]),
     }));
@@ -303,7 +339,7 @@ export class Feed {
 
   /** Rows are tested only as retrieval reaches them, so no work after an install depends on behaviour. */
   private createFilter(withheld?: WithheldRows, avoidedBitmap?: Int32Array): RowFilter {
-    const { displayed, displayedBitmap, repeatableNumbers, viewedHashes, mayBeExcluded } = this;
+    const { displayed, mayBeDisplayed, repeatableNumbers, viewedHashes, mayBeExcluded } = this;
     const {
       isListed,
       campaignBits,
@@ -323,10 +359,10 @@ export class Feed {
         return false;
       const number = itemNumber[row];
       const word = (number & 65535) >> 5;
-      if (displayedBitmap[word] & (1 << number) && displayed.has(number)) return false;
       if (avoidedBitmap && avoidedBitmap[word] & (1 << number) && !repeatableNumbers.has(number))
         return false;
       const hash = itemIdHash[row];
+      if (mayBeDisplayed[hash & HASH_MASK] && displayed.has(hash)) return false;
       return !(
         mayBeExcluded[hash & HASH_MASK] &&
         (viewedHashes.has(hash) || hiddenItems.has(hash) || orderedItems.has(hash))
@@ -334,7 +370,7 @@ export class Feed {
     };
   }
 
-  /** Allow a few of the previous session's tiles if the reserved category has too few other items. */
+  /** If the reserved category has too few other items, allow earlier sessions' tiles, and a few of the previous one's. */
   private allowReservedRepeats(): void {
     const { pool, repeatableNumbers, selector } = this;
     const [isAvailable, isUnrepeated] = [
@@ -346,11 +382,34 @@ export class Feed {
     for (let index = 0; missingCount > 0 && index < slots.length; index++)
       if (isUnrepeated(slots[index])) missingCount--;
     if (missingCount > 0) {
-      const repeats = slots.filter((slot) => isAvailable(slot) && !isUnrepeated(slot));
-      const allowedCount = Math.min(missingCount, MAX_REPEAT_COUNT - repeatableNumbers.size);
-      for (const slot of repeats.subarray(0, allowedCount))
-        repeatableNumbers.add(pool.columns.itemNumber[slot]);
+      const { shortSessionNumbers } = this.behaviour;
+      const isOlder = (number: number) =>
+        shortSessionNumbers.length > 0 && !shortSessionNumbers.includes(number);
+      const numbers = [...slots]
+        .filter((slot) => isAvailable(slot) && !isUnrepeated(slot))
+        .map((slot) => pool.columns.itemNumber[slot]);
+      const older = numbers.filter(isOlder).slice(0, missingCount);
+      const allowedCount = Math.min(missingCount - older.length, MAX_REPEAT_COUNT - this.repeatCount);
+      const repeats = numbers.filter((number) => !isOlder(number)).slice(0, allowedCount);
+      this.repeatCount += repeats.length;
+      for (const number of [...older, ...repeats]) repeatableNumbers.add(number);
     }
+  }
+
+  /**
+   * Return how many tiles may precede the next reserved one. Only a pin precedes a tile that cannot wait, and a tile
+   * that is merely due precedes a run of campaign tiles.
+   */
+  private countUnreservedTiles(placement: Placement, position: number): number {
+    const [, tileCount, windowCount] = this.selector.reservation;
+    if (tileCount === 0 || windowCount === 0 || placement.filters.length === 0) return Infinity;
+    const isInRun = "campaign" in placement && [...this.lastPositions.values()].includes(position - 1);
+    if (isInRun && this.selector.isReservedTileDue) return 0;
+    const pinCount = [...placement.pinPositions].filter((each) => each < position + windowCount).length;
+    const freeCount = windowCount - pinCount;
+    return freeCount < tileCount * (MAX_RESERVED_TILE_GAP + 1)
+      ? Math.max(freeCount - tileCount, 0)
+      : Infinity;
   }
 
   /** Return up to `count` tiles from one ranking. */
@@ -366,6 +425,16 @@ export class Feed {
     const placement = planPlacement(active, position, lastPositions, isAvailable, (withheld) =>
       bitmaps.map((bitmap) => this.createFilter(withheld, bitmap)),
     );
+    const unreservedCount = scorer ? this.countUnreservedTiles(placement, position) : Infinity;
+    if (unreservedCount === 0) {
+      const [filter, category] = [placement.filters[0], this.selector.reservedCategory];
+      const [row] = this.selectRows(
+        1,
+        (row) => pool.columns.category[row] === category && filter(row),
+        scorer,
+      );
+      if (row !== undefined) return [this.readRow(row)];
+    }
     if ("campaign" in placement) {
       const [{ campaign, rows }, { campaigns }] = [placement, pool];
       lastPositions.set(campaign.campaignId, position);
@@ -379,7 +448,12 @@ export class Feed {
     }
     const pageTile = scorer && this.takePageTile(placement.filters[0]);
     if (pageTile) return [pageTile];
-    const maxCount = Math.min(count, placement.tileCount, unrepeatedCount || MAX_TILES_PER_RANKING);
+    const maxCount = Math.min(
+      count,
+      placement.tileCount,
+      unreservedCount || Infinity,
+      unrepeatedCount || MAX_TILES_PER_RANKING,
+    );
     for (const filter of [...placement.filters, isAvailable]) {
       const rows = this.selectRows(maxCount, filter, scorer);
       if (rows.length > 0) return rows.map((row) => this.readRow(row));

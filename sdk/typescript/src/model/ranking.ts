@@ -8,7 +8,11 @@ export const PREVIEW_BONUS = 3;
 export const DIVERSITY_WINDOW = 8;
 export const DIVERSITY_PENALTY = 1 / 32;
 const RESERVED_TILE_COUNT = 3;
-const MAX_RESERVED_TILE_GAP = 3;
+export const MAX_RESERVED_TILE_GAP = 3;
+const RESERVATION_WINDOW_COUNT = 12; // The reserved tiles are among this many after their event.
+
+/** Of the next `windowCount` tiles, `tileCount` must have `category`. */
+export type Reservation = [category: number, tileCount: number, windowCount: number];
 
 const repeatCounts = new Uint8Array(1 << 16); // By category, and all zero between calls.
 
@@ -17,11 +21,27 @@ export class TileSelector {
   private categories: number[] = []; // Of the last DIVERSITY_WINDOW tiles, oldest first.
   reservedCategory = 0;
   reservedCount = 0;
+  private windowCount = 0;
+
+  get reservation(): Reservation {
+    return [this.reservedCategory, this.reservedCount, this.windowCount];
+  }
+
+  set reservation(reservation: Reservation) {
+    [this.reservedCategory, this.reservedCount, this.windowCount] = reservation;
+  }
+
+  get isReservedTileDue(): boolean {
+    return (
+      this.reservedCount > 0 && !this.categories.slice(-MAX_RESERVED_TILE_GAP).includes(this.reservedCategory)
+    );
+  }
 
   addEvent({ item, strength }: BehaviourEvent): void {
     if (strength < MIN_ANCHOR_STRENGTH || !item.category) return;
     this.reservedCategory = item.category;
     this.reservedCount = RESERVED_TILE_COUNT;
+    this.windowCount = RESERVATION_WINDOW_COUNT;
   }
 
   /** A reservation outlasts the session, because a tap that opens a product page ends it. */
@@ -31,16 +51,16 @@ export class TileSelector {
 
   addTile(category: number): void {
     if (category === this.reservedCategory && this.reservedCount > 0) this.reservedCount--;
+    if (this.windowCount > 0) this.windowCount--;
     this.categories = [...this.categories, category].slice(-DIVERSITY_WINDOW);
   }
 
   /** Return the indexes of up to `count` candidates in display order. It overwrites their `scores`. */
   selectTiles(scores: Float64Array, categories: ArrayLike<number>, count: number): number[] {
     return Array.from({ length: Math.min(count, scores.length) }, () => {
-      const isReserved =
-        this.reservedCount > 0 &&
-        !this.categories.slice(-MAX_RESERVED_TILE_GAP).includes(this.reservedCategory);
-      const reservedIndex = isReserved ? this.findBest(scores, categories, this.reservedCategory) : -1;
+      const reservedIndex = this.isReservedTileDue
+        ? this.findBest(scores, categories, this.reservedCategory)
+        : -1;
       const index = reservedIndex >= 0 ? reservedIndex : this.findBest(scores, categories, 0);
       scores[index] = -Infinity;
       this.addTile(categories[index]);
