@@ -12,6 +12,8 @@ from splitrank.catalog.item import CatalogError
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.segments import encode_segment
 from splitrank.cluster.launcher import LocalCluster
+from splitrank.tables.related_items import read_related_items
+from splitrank.tables.rows import TableOptions
 
 
 async def test_imported_relations_reach_a_device_and_replace_earlier_ones(tmp_path):
@@ -47,6 +49,15 @@ async def test_imported_relations_reach_a_device_and_replace_earlier_ones(tmp_pa
         assert await get_first_item() == ([7], 255)
         await writer.import_related_items(None)
         assert await get_first_item() == ([2], 255)
+
+
+async def test_rows_of_variants_are_merged_by_score(tmp_path):
+    (path := tmp_path / "related.csv").write_text("sku,related,score\nS,item-2,9\nS,item-3,1\nM,item-4,5\n")
+    async with open_catalog(tmp_path, [create_item(index, title="") for index in range(9)]) as catalog:
+        await catalog.writer.apply_changes([ItemPatch("item-1", {"skus": ("S", "M")})], [])
+        await catalog.writer.import_related_items(read_related_items(path, TableOptions()))
+        _, view = await catalog.writer.load_view()
+        assert view.get_related_items(np.uint32([1]))[0, :3].tolist() == [2, 4, 3]
 
 
 async def test_a_whole_log_after_a_sample_reorders_related_items_but_a_similar_log_does_not(tmp_path):

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from typer.testing import CliRunner
 
 from fixtures.datasets import get_dataset_path
-from splitrank.catalog.item import CatalogItem
+from splitrank.catalog.item import CatalogItem, Offer
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.cli.main import app
 from splitrank.device.behaviour import Behaviour
@@ -53,6 +53,18 @@ def create_dataset(sessions, items, *, item_count=None, purchases=(), users=None
 def create_random_dataset(seed, session_count, tap_count, item_count):
     items = np.random.default_rng(seed).integers(item_count, size=session_count * tap_count)
     return create_dataset(np.arange(session_count).repeat(tap_count), items, item_count=item_count)
+
+
+def test_regional_items_reach_the_replayed_devices(tmp_path):
+    items = [
+        CatalogItem("a", regions=("CA", "US")),
+        CatalogItem("b", available=False, offers=(Offer("DE", "9.00", "EUR", available=True),)),
+    ]
+    rows = (f"{session},{item_id}\n" for session in range(10) for item_id in "ab")
+    (path := tmp_path / "events.csv").write_text("session_id,item_id\n" + "".join(rows))
+    dataset = build_dataset(items, read_event_log(path, items))
+    assert Fleet(Server(dataset.items)).count_library_items() == 2
+    assert dataset.items[1].price == "9.00"
 
 
 def measure_peak_bytes(function):

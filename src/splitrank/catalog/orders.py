@@ -24,6 +24,7 @@ from splitrank.catalog.source import SourceEntry
 from splitrank.catalog.view import PRIORS, RELATED, RELATED_DTYPE, SUPPLIED, CatalogView
 from splitrank.model.arrays import IndexArray
 from splitrank.protocol.tables import MAX_RELATED_COUNT
+from splitrank.tables.related_items import RelatedTable
 
 Sequences = Iterable[tuple[Hashable, str]]  # A buyer or a session, and an item identifier, in time order.
 RelatedItems = Mapping[str, Sequence[str]]  # By item identifier, best first.
@@ -115,18 +116,19 @@ def index_related_items(
     related_items: RelatedItems, view: CatalogView, stored: Mapping[str, SourceEntry]
 ) -> tuple[Segment, RelationCounts]:
     """Replace the previous table. An item's row in it takes precedence over the derived one."""
-    related_items = {  # A cell may hold a list.
-        key: [each for text in others for each in ([text] if text in stored else _LIST_ELEMENT.findall(text))]
+    sort_keys = related_items.sort_keys if isinstance(related_items, RelatedTable) else {}
+    pairs = [  # A cell may hold a list.
+        (sort_keys[key][index] if sort_keys else (), key, other_id)
         for key, others in related_items.items()
-    }
-    item_ids = (item_id for key, others in related_items.items() for item_id in (key, *others))
-    numbers_by_id = _find_numbers(stored, item_ids)
-    rows: dict[int, dict[int, None]] = {}  # The rows of a product's variants are joined.
-    for item_id, others in related_items.items():
-        if (number := numbers_by_id[item_id]) is not None:
-            for other in map(numbers_by_id.get, others):
-                if other is not None and other != number:
-                    rows.setdefault(number, {})[other + 1] = None
+        for index, text in enumerate(others)
+        for other_id in ([text] if text in stored else _LIST_ELEMENT.findall(text))
+    ]
+    numbers_by_id = _find_numbers(stored, [*related_items, *(other_id for _, _, other_id in pairs)])
+    rows: dict[int, dict[int, None]] = {}  # The rows of a product's variants are merged, best first.
+    for _, item_id, other_id in sorted(pairs, key=lambda pair: pair[0]):
+        number, other = numbers_by_id[item_id], numbers_by_id[other_id]
+        if number is not None and other is not None and other != number:
+            rows.setdefault(number, {})[other + 1] = None
     padded_rows = [[*row, *[0] * MAX_RELATED_COUNT][:MAX_RELATED_COUNT] for row in rows.values()]
     table_rows = np.array([(True, row) for row in padded_rows], RELATED_DTYPE)
     table = replace_rows(view, RELATED + SUPPLIED, np.fromiter(rows, np.uint32), table_rows)

@@ -202,7 +202,9 @@ def report_experiment(
     report = create_report(
         experiment,
         read_revenues(orders, start_time, end_time, options, requires_times=bool(start or end)),
-        read_devices(devices, TableOptions(columns=device_columns, encoding=encoding)) if devices else None,
+        read_devices(devices, TableOptions(columns=device_columns, encoding=encoding), name)
+        if devices
+        else None,
         device_count,
         has_token_arms=run_operator(config, lambda operator: operator.feed.has_token_arms(experiment.name)),
     )

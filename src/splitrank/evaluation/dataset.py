@@ -1,10 +1,12 @@
 """The temporal split of an event log into training and test sessions."""
 
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from splitrank.catalog.item import CatalogItem
@@ -105,6 +107,19 @@ def _find_rows(log: EventLog, taps: IndexArray) -> IndexArray:
     return np.asarray(log.activity["event_count"].searchsorted(taps, "right") - 1)
 
 
+def _remove_regions(items: Sequence[CatalogItem]) -> Sequence[CatalogItem]:
+    """A log names no regions, so every ranker may offer each item that is on sale in some region."""
+    region_counts = Counter(offer.region for item in items for offer in item.offers if offer.price)
+
+    def remove_regions(item: CatalogItem) -> CatalogItem:
+        priced_offers = (offer for offer in item.offers if offer.price and not item.price)
+        if offer := max(priced_offers, key=lambda offer: region_counts[offer.region], default=None):
+            item = replace(item, price=offer.price, currency=offer.currency or item.currency)
+        return replace(item, regions=(), offers=(), available=item.is_listed)
+
+    return [remove_regions(item) if item.regions or item.offers else item for item in items]
+
+
 def build_dataset(items: Sequence[CatalogItem], log: EventLog, *, is_validation: bool = False) -> Dataset:
     """Split `log` so that no training event is later than the first test tap.
 
@@ -124,7 +139,7 @@ def build_dataset(items: Sequence[CatalogItem], log: EventLog, *, is_validation:
     purchases = np.flatnonzero(log.is_purchase[: test_starts[0]])
     first_rows = _find_rows(log, test_starts).tolist()
     return Dataset(
-        items=items,
+        items=_remove_regions(items),
         tapped_items=log.item_indexes[taps[kept]],
         session_starts=session_starts,
         training_session_count=training_session_count,

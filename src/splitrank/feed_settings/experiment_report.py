@@ -118,6 +118,12 @@ def create_report(
     """`devices` maps every device to its arm or to "". Without it, `device_count` may count them."""
     assign_arms = ArmAssigner(experiment).assign_arms
     warnings, revenues = list(orders.warnings), orders.by_device
+    if devices:  # A token's arm of another experiment leaves this one to the hash.
+        prefix = f"{experiment.name}/"
+        devices = {
+            device: "" if "/" in arm.removeprefix(prefix) else arm.removeprefix(prefix)
+            for device, arm in devices.items()
+        }
     if not any((devices or {}).values()):
         if has_token_arms:
             raise SplitRankError(
@@ -130,7 +136,7 @@ def create_report(
     def find_arm_index(device: str, arm_name: str) -> int:
         if not arm_name:
             return assign_arms(compute_name_code(device))
-        if (index := indexes_by_name.get(arm_name.removeprefix(f"{experiment.name}/"))) is None:
+        if (index := indexes_by_name.get(arm_name)) is None:
             raise SplitRankError(f"arm must be empty or in {list(indexes_by_name)}, got {arm_name[:60]!r}")
         return index
 

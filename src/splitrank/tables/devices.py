@@ -4,22 +4,28 @@ from pathlib import Path
 
 from splitrank.tables.columns import ColumnNames, Row
 from splitrank.tables.delimited import TableError
-from splitrank.tables.orders import DEVICE_NAMES
+from splitrank.tables.order_columns import DEVICE_NAMES, check_device_column
 from splitrank.tables.rows import TableOptions, clean_cell, open_fields, parse_user_id
+from splitrank.tables.stored_table import StoredTable
 
 DEVICE_COLUMNS: ColumnNames = {"device": DEVICE_NAMES, "arm": ("experiment_arm", "arm_name")}
 
 
-def read_devices(path: Path, options: TableOptions) -> dict[str, str]:
-    """Return each device's arm, which is empty unless the file names it."""
+def read_devices(path: Path, options: TableOptions, experiment_name: str = "") -> dict[str, str]:
+    """Return each device's arm, which is empty unless the file names one of `experiment_name`."""
     arms: dict[str, str] = {}
+    other_devices: dict[str, str] = {}  # Those with an arm of another experiment.
 
     def convert_row(_line_number: int, row: Row) -> tuple[str, str] | None:
         device, arm = parse_user_id("device", row[0]), clean_cell(row[1]).casefold()
+        if experiment_name and "/" in (arm := arm.removeprefix(f"{experiment_name}/")):
+            other_devices.update({device: ""} if device else {})
+            return None
         if arms.get(device, arm) != arm:
             raise TableError(f"device {device[:60]!r} is in two arms")
         return (device, arm) if device else None
 
     with open_fields(path, DEVICE_COLUMNS, [["device"]], options) as fields:
-        arms.update(fields.convert_rows(convert_row))
-    return arms
+        check_device_column(table := StoredTable(fields, options))
+        arms.update(table.convert_rows(convert_row))
+    return other_devices | arms

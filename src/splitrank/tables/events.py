@@ -15,8 +15,10 @@ from numpy.typing import NDArray
 
 from splitrank.tables.columns import ColumnNames, Row
 from splitrank.tables.delimited import TableError, normalize_name
-from splitrank.tables.orders import ITEM_ID_NAMES, PURCHASE_EVENTS
+from splitrank.tables.order_columns import ITEM_ID_NAMES, PURCHASE_EVENTS
 from splitrank.tables.rows import TableOptions, clean_cell, open_fields, parse_identifier, parse_user_id
+from splitrank.tables.stored_table import StoredTable
+from splitrank.tables.time_columns import is_time_column, select_time_column
 from splitrank.tables.timestamps import TimeParser
 
 SESSION_TIMEOUT_SECONDS = 1800
@@ -47,6 +49,7 @@ _COLUMNS: ColumnNames = {
     "dwell_ms": (),
 }
 _POINT_GROUPING, _COMMA_GROUPING = (re.compile(rf"(?<!\d{{4}})[{mark}\s](?=\d{{3}}\b)") for mark in ".,")
+_NO_TIME = re.compile(r"0([.,]0{1,9})?|-1|0000-00-00.{0,16}|NaT")
 _OTHER_EVENTS = {"cart", "addtocart", ""}
 _IMPRESSION_EVENTS = {"impression", "skip", "dwell"}
 
@@ -108,12 +111,17 @@ def read_events(path: Path, options: EventOptions, option_name: str = "--column"
     required_fields = [["item_id"], ["session_id", "user_id", "visitor_id"]]
     with open_fields(path, _COLUMNS, required_fields, options, option_name) as fields:
         has_sessions = "session_id" in fields.indexes
+        table = StoredTable(fields, options, option_name)
+        parser = TimeParser(select_time_column(table), options.timestamp_format)
+        for index in table.list_unused_indexes() if table.is_field_free("timestamp") else ():
+            if is_time_column(table.read_values(index)):
+                raise table.create_column_error(index, "timestamp", "the time of each event")
         values = array("i")
-        for row_values in fields.convert_rows(convert_row):
+        for row_values in table.convert_rows(convert_row):
             values.extend(row_values)
         columns = np.array(values, np.intp).reshape(-1, 7).T
         del timestamp_lines[""]
-        order, times = _order_events(columns[-1], timestamp_lines, options)
+        order, times = _order_events(columns[-1], timestamp_lines, parser)
     kinds, users, visitors, sessions, items, dwells, _ = columns[:, order]
     sessions = _split_by_visitor(sessions, visitors) if has_sessions else _split_by_timeout(sessions, times)
     return Events(
@@ -169,10 +177,14 @@ def _parse_dwell(text: str, separator: str) -> int:
 
 
 def _order_events(
-    lines: NDArray[np.intp], first_lines: dict[str, int], options: TableOptions
+    lines: NDArray[np.intp], first_lines: dict[str, int], parser: TimeParser
 ) -> tuple[NDArray[np.intp], NDArray[np.float64]]:
     """Return the order of the rows, and their times in it. A row without a time follows the preceding one."""
-    parser = TimeParser(options.time_zone, options.timestamp_format)
+    placeholders = set(filter(_NO_TIME.fullmatch, first_lines))
+    timed_lines = {text: line for text, line in first_lines.items() if text not in placeholders}
+    if parser.parse_ordinals(timed_lines) is None:  # Among times, and only there, 0 is a missing value.
+        lines = np.where(np.isin(lines, [first_lines[text] for text in placeholders]), 0, lines)
+        first_lines = timed_lines
     ordinals = parser.parse_ordinals(first_lines)
     distinct_times = np.array([-np.inf, *(ordinals or parser.parse_column(first_lines)).values()])
     lines = lines[np.maximum.accumulate(np.arange(len(lines)) * (lines > 0))]

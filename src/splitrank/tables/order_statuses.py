@@ -12,15 +12,23 @@ _VALID_STATUSES = (
     " payé payée encours expédié expédiée livré livrée terminé terminée"
     " pagado procesando enviado entregado completado"
 )
-_VOID_STATUSES = (
-    "cancelled canceled refunded fullyrefunded returned void voided failed paymentfailed paymenterror"
-    " declined denied rejected expired abandoned incomplete fraud chargeback reversed draft autodraft"
-    " checkoutdraft trash deleted test"
-    " storniert abgebrochen erstattet rückerstattet fehlgeschlagen retourniert entwurf"
-    " annulé annulée remboursé remboursée échoué échouée cancelado reembolsado fallido devuelto"
+_REVERSAL_STATUSES = (
+    "cancelled canceled refunded fullyrefunded returned void voided fraud chargeback reversed trash deleted"
+    " test storniert erstattet rückerstattet retourniert annulé annulée remboursé remboursée cancelado"
+    " reembolsado devuelto"
 )
+_FAILURE_STATUSES = (
+    "failed paymentfailed paymenterror declined denied rejected expired abandoned incomplete draft autodraft"
+    " checkoutdraft abgebrochen fehlgeschlagen entwurf échoué échouée fallido"
+)
+_UNPAID_STATUSES = (
+    "new open created placed ordered pending pendingpayment onhold holded awaitingpayment offen"
+)
+REVERSAL_STATUSES = frozenset(_REVERSAL_STATUSES.split())  # The order stood, and no longer does.
+FAILURE_STATUSES = frozenset(_FAILURE_STATUSES.split())  # An attempt to order or to pay did not succeed.
+UNPAID_STATUSES = frozenset(_UNPAID_STATUSES.split())
 VALIDITY_BY_STATUS = dict.fromkeys(["", *_VALID_STATUSES.split()], True) | dict.fromkeys(
-    _VOID_STATUSES.split(), False
+    REVERSAL_STATUSES | FAILURE_STATUSES, False
 )
 
 

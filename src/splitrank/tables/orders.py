@@ -1,267 +1,323 @@
-"""Order files, with one row for each order or for each of its items."""
+"""The purchases and the revenues of an order file."""
 
+import math
 import re
 import unicodedata
 from collections import Counter, defaultdict
-from collections.abc import Sequence
-from dataclasses import dataclass
-from functools import cache
+from collections.abc import Iterable, Mapping, Sequence
+from datetime import tzinfo
+from decimal import Decimal
 from pathlib import Path
 
 import msgspec
 
-from splitrank.tables.columns import ColumnNames, Row
-from splitrank.tables.currencies import CURRENCY_CODES, find_currencies
-from splitrank.tables.delimited import TableError, normalize_name
-from splitrank.tables.order_statuses import VALIDITY_BY_STATUS, normalize_status
+from splitrank.tables.currencies import find_currencies
+from splitrank.tables.delimited import TableError
+from splitrank.tables.order_columns import (
+    PURCHASE_COLUMNS,
+    REVENUE_COLUMNS,
+    assign_currency_column,
+    check_device_column,
+    check_void_columns,
+)
+from splitrank.tables.order_rows import OrderOptions, OrderRow, OrderRows, is_same_amount, read_order_rows
+from splitrank.tables.order_statuses import FAILURE_STATUSES
 from splitrank.tables.prices import parse_prices
-from splitrank.tables.rows import (
-    FieldTable,
-    TableOptions,
-    clean_cell,
-    open_fields,
-    parse_identifier,
-    parse_user_id,
+from splitrank.tables.rows import open_fields
+from splitrank.tables.stored_table import StoredTable
+from splitrank.tables.time_columns import (
+    check_zone_columns,
+    has_time_of_day,
+    is_time_column,
+    select_time_column,
 )
 from splitrank.tables.timestamps import TimeParser
 
-# fmt: off
-ITEM_ID_NAMES = ("product_id", "product_code", "item_code", "item_number", "item_no", "article_id",
-                 "article_number", "article_no", "stock_code", "sku", "product_sku", "handle", "asin",
-                 "artikelnummer", "artikel_nr")
-PURCHASE_EVENTS = ("purchase", "purchased", "buy", "order", "ordered", "transaction")
-DEVICE_NAMES = ("experiment_unit", "device_id", "installation_id", "customer_id", "user_id", "customer")
-_ORDER_ID_NAMES = ("order_number", "order_no", "order", "increment_id", "invoice", "invoice_no",
-                   "transaction_id")
-_VALIDITY_COLUMNS: ColumnNames = {
-    "event": ("event_type", "event_name"),
-    "quantity": ("qty", "lineitem_quantity"),
-    "status": ("order_status", "post_status", "order_state", "bestellstatus"),
-    "payment_status": ("financial_status", "payment_state", "zahlungsstatus"),
-    "fulfillment_status": ("fulfilment_status", "shipping_status", "shipment_state", "delivery_status"),
-    "cancelled_at": ("canceled_at", "cancelled", "canceled", "is_cancelled", "is_canceled"),  # Or a flag.
-    "is_test": ("test", "test_order"),
-}
-# Both have the buyer, the order, the fields of _VALIDITY_COLUMNS, and then their own.
-_PURCHASE_COLUMNS: ColumnNames = {
-    "user_id": ("customer_id", "buyer_id", "customer", "email", "customer_email", "billing_email"),
-    "order_id": (*_ORDER_ID_NAMES, "session_id"),
-    **_VALIDITY_COLUMNS,
-    "item_id": (*ITEM_ID_NAMES, "lineitem_sku", "variant_sku", "item_sku"),
-}
-_REVENUE_COLUMNS: ColumnNames = {
-    "device": DEVICE_NAMES,
-    "order_id": _ORDER_ID_NAMES,
-    **_VALIDITY_COLUMNS,
-    "revenue": ("total", "order_total", "total_price", "grand_total", "total_amount", "amount", "value"),
-    "refund": ("refunded_amount", "refund_amount", "amount_refunded", "total_refunded"),
-    "currency": ("currency_code", "order_currency", "order_currency_code", "währung"),
-    "timestamp": ("created_at", "date_created_gmt", "order_date", "ordered_at", "date_created", "event_time",
-                  "event_timestamp", "purchase_date", "invoice_date", "datetime", "date", "time", "datum"),
-}
-# fmt: on
-_QUANTITY = re.compile(r"'?[-+(\N{MINUS SIGN}]?[0-9][0-9.,' ]*\)?")
-_POSITIVE_QUANTITY = re.compile(r"['+0.,]*[1-9]")
-_UNSET_VALUE = re.compile(r"[-0:., ]*|false|f|no|n|nat|nein|falsch", re.IGNORECASE)
-_STATUS_NAME = re.compile(r"status|statut|estado|stato")
+__all__ = ["OrderOptions", "Revenues", "read_purchases", "read_revenues"]
+
 _DATE_NAME = re.compile(r"date|datum|time$|timestamp|created")
-_DATE_TEXT = re.compile(
-    r"\d[-./]\d\d?[-./]\d\d|\d:\d\d|^[A-Za-z]{3,9} \d\d?, \d{4}|^\d\d?\W[A-Za-z]{3,9}\W\d\d"
-    r"|^1[4-9]\d{8}(\d{3})*(\.\d+)?$|^20\d\d[01]\d[0-3]\d$"
+_ORDER_KEY_NAME = re.compile(
+    r"(order|invoice|receipt|transaction|purchase|checkout|cart|basket|sales?|document|entity|post"
+    r"|bestell(ung)?|rechnungs?|commande|pedido)?(id|uuid|no|nr|num|number|nummer|ref|reference|code|name|key)?"
 )
-
-
-@dataclass(frozen=True, kw_only=True)
-class OrderOptions(TableOptions):
-    valid_statuses: Sequence[str] = ()
-    void_statuses: Sequence[str] = ()
-    decimal_separator: str | None = None
+_DAY_SECONDS = 86400
 
 
 class Revenues(msgspec.Struct, frozen=True):
-    by_device: dict[str, float]  # Of each device with an order in the period.
+    by_device: dict[str, float]  # Of each device with an order in the period that was not fully refunded.
     warnings: list[str]
-
-
-class _OrderRow(msgspec.Struct, gc=False):
-    line_number: int
-    buyer: str  # Empty for a guest.
-    order_id: str
-    is_valid: bool | None  # None if the row has no status.
-    cells: Row
 
 
 def read_purchases(path: Path, options: OrderOptions) -> list[tuple[str, str]]:
     """Return the buyer and the item of each purchase. A guest's order stands for its buyer."""
-    with open_fields(path, _PURCHASE_COLUMNS, [["item_id"], ["user_id", "order_id"]], options) as fields:
-        rows, ignored_counts = _read_valid_rows(fields, options)
-        purchases = []
-        for row in rows:
-            if item_id := row.cells[0]:  # A fee or a tip has none.
-                buyer = row.buyer.casefold() if "@" in row.buyer else row.buyer
-                buyer = f"user {buyer}" if buyer else f"order {row.order_id or -row.line_number}"
-                purchases.append((buyer, item_id))
+    with open_fields(path, PURCHASE_COLUMNS, [["item_id"], ["user_id", "order_id"]], options) as fields:
+        rows = read_order_rows(table := StoredTable(fields, options), options)
+
+        def get_purchase(row: OrderRow) -> tuple[str, str]:
+            buyer = row.buyer.casefold() if "@" in row.buyer else row.buyer
+            buyer = f"user {buyer}" if buyer else f"order {row.order_id or -row.line_number}"
+            return buyer, row.item_id
+
+        totals = {row.order_id: row.revenue for row in rows.sales if row.order_id and row.revenue}
+        refunded_rows = [row for row in rows.sales if _is_fully_refunded(row)]
+        refunded_rows += [
+            row
+            for row in rows.refunds
+            if is_same_amount(amount := row.refund or row.revenue, totals.get(row.order_id, ""))
+            or not (amount or row.item_id)
+        ]
+        # An amount beside an item is that item's, unless the order has no other amount.
+        amount_counts = Counter(row.order_id for row in rows.sales if row.revenue)
+        refunded_orders = {
+            row.order_id for row in refunded_rows if not row.item_id or amount_counts[row.order_id] == 1
+        } - {""}
+        sales = [
+            row
+            for row in rows.sales
+            if row.item_id  # A fee or a tip has none.
+            and row.quantity
+            and row.order_id not in refunded_orders
+            and not _is_fully_refunded(row)
+        ]
+        _check_void_columns(table, rows, sales)
+        purchases = list(map(get_purchase, sales))
+        quantities: dict[tuple[str, str], float] = defaultdict(float)
+        for row, purchase in zip(sales, purchases, strict=True):
+            quantities[purchase] += row.quantity
+        for row in rows.refunds:
+            if not row.refund and row.order_id not in refunded_orders:  # A partial refund returns no item.
+                quantities[get_purchase(row)] -= row.quantity
+        purchases = [purchase for purchase in purchases if quantities[purchase] > 0]
         if not purchases:
-            raise TableError(
-                f"none of the {len(rows) + ignored_counts.total()} rows is a purchase of an item_id"
-            )
+            row_count = len(rows.sales) + len(rows.refunds) + rows.ignored_counts.total()
+            raise TableError(f"none of the {row_count} rows is a purchase of an item_id")
     return purchases
+
+
+def _is_fully_refunded(row: OrderRow) -> bool:
+    if row.revenue:
+        return bool(row.refund) and is_same_amount(row.refund, row.revenue)
+    return bool(row.refund) and "partiallyrefunded" not in row.statuses
+
+
+def _check_void_columns(table: StoredTable, rows: OrderRows, counted_rows: Sequence[OrderRow]) -> None:
+    order_ids = {row.order_id for row in counted_rows} - {""}
+    related_rows = [*counted_rows, *(row for row in rows.sales if row.order_id in order_ids)]
+    refunded_ids = {row.order_id for row in (*rows.refunds, *rows.sales) if row.is_refund or row.refund} - {
+        ""
+    }
+    refunded_lines = {row.line_number for row in related_rows if row.refund or row.order_id in refunded_ids}
+    if "device" not in table.indexes:  # A partial refund leaves a purchase.
+        refunded_lines |= {row.line_number for row in related_rows if "partiallyrefunded" in row.statuses}
+    lines = {row.line_number for row in related_rows}
+    check_void_columns(table, rows.status_indexes, rows.validities, lines, refunded_lines)
 
 
 def read_revenues(
     path: Path, start_time: float, end_time: float, options: OrderOptions, *, requires_times: bool = False
 ) -> Revenues:
-    """Sum the orders from Unix time `start_time` until `end_time`."""
+    """Sum the orders from Unix time `start_time` until `end_time`, less their refunds of any time."""
     required_fields = [["device"], ["revenue"]] + [["timestamp"]] * requires_times
-    with open_fields(path, _REVENUE_COLUMNS, required_fields, options) as fields:
-        for index, name, values in _sample_unused_columns(fields):
-            if "currency" not in options.columns and set(map(str.upper, values)) <= CURRENCY_CODES:
-                fields.indexes.setdefault("currency", index)
-            if _DATE_NAME.search(normalize_name(name)) or all(map(_DATE_TEXT.search, values)):
-                _require_field(fields, options, "timestamp", name, "the time of each order")
-            elif "refund" in name.lower() and not all(map(_UNSET_VALUE.fullmatch, values)):
-                _require_field(fields, options, "refund", name, "refunds")
-        rows, ignored_counts = _read_valid_rows(fields, options)
-        orders = [row for row in rows if row.buyer and row.cells[0]]
-        ignored_counts["have no device or no revenue"] = len(rows) - len(orders)
-        warnings = ["The orders have no timestamp column, so all of them count."]
-        if "timestamp" in fields.indexes:
-            parser = TimeParser(options.time_zone, options.timestamp_format)
-            times = parser.parse_column(_find_first_lines(orders, -1))
-            rows, orders = orders, [row for row in orders if start_time <= times[row.cells[-1]] < end_time]
-            ignored_counts["are outside the period"] = len(rows) - len(orders)
-            warnings = ["Times without a zone were read as UTC; pass the shop's --time-zone."]
-            warnings *= parser.latest_assumed_time > 0
-        if not orders:
+    with open_fields(path, REVENUE_COLUMNS, required_fields, options) as fields:
+        check_device_column(table := StoredTable(fields, options))
+        assign_currency_column(table)
+        time_zone = select_time_column(table)
+        for index in table.list_unused_indexes() if table.is_field_free("timestamp") else ():
+            values = table.read_values(index)
+            if is_time_column(values) or (values and _DATE_NAME.search(table.normalized_header[index])):
+                raise table.create_column_error(index, "timestamp", "the time of each order")
+        rows = read_order_rows(table, options)
+        ignored_counts = rows.ignored_counts
+        sales = [row for row in rows.sales if row.buyer and row.revenue]
+        ignored_counts["have no device or no revenue"] = len(rows.sales) - len(sales)
+        times: dict[str, float] = {}
+        orders, warnings = sales, ["The orders have no timestamp column, so all of them count."]
+        if "timestamp" in table.indexes:
+            times, warnings = _parse_times(table, time_zone, sales, rows.refunds)
+            orders = [row for row in sales if start_time <= times[row.timestamp] < end_time]
+            ignored_counts["are outside the period"] = len(sales) - len(orders)
+            _check_time_of_day(table, [times[row.timestamp] for row in sales], (start_time, end_time))
+        _check_void_columns(table, rows, orders)
+        _check_order_ids(table, orders, rows.void_sales)
+        revenues = _sum_revenues(table, rows, orders, times, options.decimal_separator)
+        if not revenues:
             raise TableError(f"no order counts; of the rows, {dict(+ignored_counts)}")
         warnings += [f"Ignored {count:,} rows that {reason}." for reason, count in (+ignored_counts).items()]
-        return Revenues(_sum_revenues(orders, options.decimal_separator), warnings)
+        return Revenues(revenues, warnings)
 
 
-def _sample_unused_columns(fields: FieldTable) -> list[tuple[int, str, set[str]]]:
-    """Return the index, the name and the first values of each column that has values and no field."""
-    return [
-        (index, name, values)
-        for index, name in enumerate(fields.table.header)
-        if index not in fields.indexes.values()
-        and (values := {clean_cell(row[index]) for row in fields.table.first_rows} - {""})
-    ]
-
-
-def _require_field(
-    fields: FieldTable, options: OrderOptions, field: str, column_name: str, description: str
-) -> None:
-    """Refuse to ignore a column that resembles `field`, unless the field has a column or an option."""
-    if field not in {*fields.indexes, *options.columns}:
-        raise TableError(
-            f"the column {column_name[:60]!r} may hold {description}; pass --column {field}=NAME,"
-            f" or --column {field}= to ignore it"
-        )
-
-
-def _read_valid_rows(fields: FieldTable, options: OrderOptions) -> tuple[list[_OrderRow], Counter[str]]:
-    """Return the rows of orders that stand, and the number of other rows by reason."""
-    validities = VALIDITY_BY_STATUS | dict.fromkeys(map(normalize_status, options.valid_statuses), True)
-    validities |= dict.fromkeys(map(normalize_status, options.void_statuses), False)
-    is_shopify = not {"financialstatus", "lineitemsku"}.isdisjoint(fields.table.normalized_header)
-    for index, name, values in _sample_unused_columns(fields):
-        named_fields = {*fields.indexes, *options.columns}
-        statuses = set(map(normalize_status, values))
-        is_status = (
-            statuses & {"cancelled", "canceled", "refunded", "completed", "paid"}
-            or (statuses <= validities.keys() and "failed" in statuses)
-            or (statuses & validities.keys() and _STATUS_NAME.search(normalize_name(name)))
-        )
-        if is_shopify and normalize_name(name) == "name" and "order_id" not in named_fields:
-            fields.indexes["order_id"] = index
-        elif is_status and named_fields.isdisjoint({"status", "payment_status"}):
-            fields.indexes["status"] = index
-    for _, name, values in _sample_unused_columns(fields) if "status" not in fields.indexes else ():
-        if "cancel" in name.lower() and not all(map(_UNSET_VALUE.fullmatch, values)):
-            _require_field(fields, options, "cancelled_at", name, "cancellations")
-    ignored_counts: Counter[str] = Counter()
-    own_fields = list(fields.column_names)[2 + len(_VALIDITY_COLUMNS) :]
-
-    @cache
-    def parse_status(text: str) -> bool:
-        if (is_valid := validities.get(normalize_status(text))) is None:
-            raise TableError(
-                f"status {text[:40]!r} is unknown; name it with --valid-status if such an order counts,"
-                " or else with --void-status"
-            )
-        return is_valid
-
-    @cache
-    def is_void(fulfillment_status: str, *flags: str) -> bool:
-        is_set = not all(map(_UNSET_VALUE.fullmatch, flags))
-        return is_set or validities.get(normalize_status(fulfillment_status)) is False
-
-    @cache
-    def is_purchase(event: str, quantity: str) -> bool:
-        """A return has a negative quantity."""
-        if not _QUANTITY.fullmatch(number := unicodedata.normalize("NFKC", quantity or "1")):
-            raise TableError(f"quantity must be a number, got {quantity[:40]!r}")
-        return bool(_POSITIVE_QUANTITY.match(number)) and normalize_name(event) in ("", *PURCHASE_EVENTS)
-
-    def convert_row(line_number: int, row: Row) -> _OrderRow | None:
-        buyer, order_id, event, quantity, status, payment_status, *cells = map(clean_cell, row)
-        fulfillment_status, cancelled_at, is_test, *cells = cells
-        if not is_purchase(event, quantity):
-            ignored_counts["are returns or other events"] += 1
-            return None
-        is_cancelled = is_void(fulfillment_status, cancelled_at, is_test)
-        is_valid = parse_status(status) and parse_status(payment_status) and not is_cancelled
-        return _OrderRow(
-            line_number,
-            parse_user_id("the buyer", buyer),
-            parse_identifier("order_id", order_id),
-            is_valid if status or payment_status or is_cancelled else None,
-            tuple(map(parse_identifier, own_fields, cells) if "item_id" in own_fields else cells),
-        )
-
-    rows = list(fields.convert_rows(convert_row))
-    # An export may have an order's buyer and status on one of its rows only.
-    buyers = {row.order_id: row.buyer for row in rows if row.order_id and row.buyer}
-    void_order_ids = {row.order_id for row in rows if row.order_id and row.is_valid is False}
-    valid_rows = [
-        row for row in rows if row.is_valid or (row.is_valid is None and row.order_id not in void_order_ids)
-    ]
-    for row in valid_rows:
-        row.buyer = row.buyer or buyers.get(row.order_id, "")
-    ignored_counts["are cancelled, failed or refunded"] = len(rows) - len(valid_rows)
-    return valid_rows, ignored_counts
-
-
-def _find_first_lines(rows: Sequence[_OrderRow], *cell_indexes: int) -> dict[str, int]:
+def _find_first_lines(rows: Iterable[OrderRow], *field_names: str) -> dict[str, int]:
     first_lines: dict[str, int] = {}
     for row in rows:
-        for index in cell_indexes:
-            first_lines.setdefault(row.cells[index], row.line_number)
+        for name in field_names:
+            first_lines.setdefault(getattr(row, name), row.line_number)
     return first_lines
 
 
-def _sum_revenues(orders: Sequence[_OrderRow], decimal_separator: str | None) -> dict[str, float]:
-    prices = parse_prices(_find_first_lines(orders, 0, 1), decimal_separator)
-    examples = {price.currencies: text for text, price in prices.items() if price.currencies}
-    for code in _find_first_lines(orders, 2).keys() - {""}:
-        examples[find_currencies(code) or frozenset([normalize_name(code)])] = code
-    # An export writes `CA$` beside `$` because they differ, although `$` alone could mean CAD.
-    notations = {prices[row.cells[0]].currencies for row in orders if not row.cells[2]} - {frozenset()}
-    if len(notations) > 1 or (examples and not frozenset.intersection(*examples)):
+def _parse_times(
+    table: StoredTable, time_zone: tzinfo | None, sales: list[OrderRow], refunds: list[OrderRow]
+) -> tuple[dict[str, float], list[str]]:
+    """Return the Unix time of each timestamp, and the warnings."""
+    parser = TimeParser(time_zone, table.options.timestamp_format)
+    timed_rows = [*sales, *(row for row in refunds if row.timestamp)]
+    times = parser.parse_column(_find_first_lines(timed_rows, "timestamp"))
+    if parser.latest_assumed_time <= 0:
+        return times, []
+    check_zone_columns(table)
+    return times, ["Times without a zone were read as UTC; pass the shop's --time-zone."]
+
+
+def _check_time_of_day(table: StoredTable, times: Sequence[float], period: tuple[float, float]) -> None:
+    """Refuse to place an order by its date on the period's first or last day, if the file may have times."""
+    if any(0 < bound - time < _DAY_SECONDS for time in set(times) for bound in period) and not (
+        "timestamp" in table.options.columns or has_time_of_day(table.read_values(table.indexes["timestamp"]))
+    ):
+        for index in table.list_unused_indexes():
+            if is_time_column(values := table.read_values(index)) and has_time_of_day(values):
+                raise table.create_column_error(index, "timestamp", "the time of day of each order")
+
+
+def _check_order_ids(table: StoredTable, orders: Sequence[OrderRow], void_sales: Sequence[OrderRow]) -> None:
+    """Refuse an order that has an amount in several rows, which may be its total or its items' shares."""
+    rows = [
+        *orders,
+        *(row for row in void_sales if row.revenue and not row.void_statuses <= FAILURE_STATUSES),
+    ]
+
+    def find_repetition(keys: Iterable[object]) -> OrderRow | None:
+        seen_keys = set()
+        for index, (row, key) in enumerate(zip(rows, keys, strict=True)):
+            if key and key in seen_keys:
+                return row
+            seen_keys.add(key if index < len(orders) else None)
+        return None
+
+    if row := find_repetition(row.order_id for row in rows):
         raise TableError(
-            f"the orders include {sorted(examples.values())[:5]}; convert revenue to one currency"
+            f"line {row.line_number}: order {row.order_id[:40]!r} has revenue in several rows; "
+            "keep one, or pass --column order_id= to add them up"
         )
-    revenues: dict[str, float] = defaultdict(float)
-    order_lines: dict[tuple[str, str], int] = {}
-    for row in orders:
-        if (
-            row.order_id
-            and order_lines.setdefault((row.buyer, row.order_id), row.line_number) != row.line_number
+    if not table.is_field_free("order_id"):
+        return
+    for index in table.list_unused_indexes():
+        if (name := table.normalized_header[index]) not in ("", "name", "code") and _ORDER_KEY_NAME.fullmatch(
+            name
         ):
-            raise TableError(
-                f"line {row.line_number}: order {row.order_id[:40]!r} has revenue in several rows; "
-                "keep one, or pass --column order_id= to add them up"
+            cells = table.read_cells_by_line(index)
+            keys = (
+                cells[row.line_number] and (cells[row.line_number], row.buyer, row.revenue) for row in rows
             )
-        revenue, refund = (float(prices[text].number or 0) for text in row.cells[:2])
-        revenues[row.buyer] += max(revenue - refund, 0)
+            if row := find_repetition(keys):
+                description = f"the order, whose total line {row.line_number} would then repeat"
+                raise table.create_column_error(index, "order_id", description)
+    name = table.header[table.indexes["revenue"]]
+    if re.search("order|grand", name, re.IGNORECASE) and (
+        row := find_repetition(row.item_id and (row.buyer, row.revenue, row.timestamp) for row in rows)
+    ):
+        raise TableError(
+            f"line {row.line_number}: the column {name[:60]!r} may repeat an order's total for each item;"
+            " keep one row of each order, or pass --column order_id= to add them up"
+        )
+
+
+def _check_currency(rows: Iterable[OrderRow]) -> None:
+    """An export writes `C$` beside `$` because they differ, although both could mean CAD."""
+    notations = {
+        (row.currency, re.sub(r"[-\d.,'\N{RIGHT SINGLE QUOTATION MARK}\s]|(?<=\d)E[-+]", "", amount))
+        for row in rows
+        for amount in (row.revenue, row.refund)
+        if amount
+    }
+    declared_names: set[str] = set()
+    cell_names: set[str] = set()
+    meanings = {}
+    for texts in notations:
+        code, symbol = (unicodedata.normalize("NFKC", text).upper().rstrip(".") for text in texts)
+        for text in filter(None, (code, symbol)):
+            meanings[text] = find_currencies(text) or frozenset([text] if text == code else [])
+        # A definite currency column decides. Otherwise the text itself names the currency.
+        if len(meanings.get(code, ())) == 1:
+            declared_names |= meanings[code]
+        elif text := symbol if symbol and symbol != "$" else code or symbol:
+            names = declared_names if code else cell_names
+            names.add(min(meanings[text]) if len(meanings[text]) == 1 else text)
+    names = declared_names | cell_names - ({"$", "¥", "KR"} if declared_names else set())
+    known_meanings = list(filter(None, meanings.values()))
+    if len(names) > 1 or (known_meanings and not frozenset.intersection(*known_meanings)):
+        raise TableError(f"the orders include {sorted(meanings)[:5]}; convert revenue to one currency")
+
+
+def _match_refunds(
+    table: StoredTable, rows: OrderRows, times: Mapping[str, float]
+) -> list[tuple[OrderRow, list[OrderRow]]]:
+    """Return each refund with the sales that it may reduce: its order, or else its buyer's earlier ones."""
+    if not rows.refunds:
+        return []
+    by_order: dict[str, list[OrderRow]] = {row.order_id: [] for row in (*rows.sales, *rows.void_sales)}
+    by_order.pop("", None)
+    by_buyer: dict[str, list[OrderRow]] = defaultdict(list)
+    for row in sorted(rows.sales, key=lambda row: (-times.get(row.timestamp, 0), -row.line_number)):
+        if row.buyer and row.revenue:
+            by_order.get(row.order_id, []).append(row)
+            by_buyer[row.buyer].append(row)
+    # A credit note has a number of its own. An analytics event, or a refund amount, names its order.
+    event_index = table.indexes.get("event")
+    names_orders = any(row.order_id in by_order for row in rows.refunds) or (
+        event_index is not None and table.normalized_header[event_index] == "eventname"
+    )
+    matches = []
+    for refund in rows.refunds:
+        is_credit_note = not refund.order_id or not names_orders
+        if refund.order_id in by_order or not is_credit_note:
+            sales = by_order.get(refund.order_id, [])
+        else:
+            refund_time = times.get(refund.timestamp, math.inf)
+            sales = [row for row in by_buyer[refund.buyer] if times.get(row.timestamp, 0) <= refund_time]
+            sales.sort(key=lambda row: not refund.item_id or row.item_id != refund.item_id)
+        matches.append((refund, sales))
+    return matches
+
+
+def _sum_revenues(
+    table: StoredTable,
+    rows: OrderRows,
+    orders: Sequence[OrderRow],
+    times: Mapping[str, float],
+    decimal_separator: str | None,
+) -> dict[str, float]:
+    order_lines = {row.line_number for row in orders}
+    matches = _match_refunds(table, rows, times)
+    matches = [each for each in matches if any(row.line_number in order_lines for row in each[1])]
+    rows.ignored_counts["refund no order that counts"] = len(rows.refunds) - len(matches)
+    sales = {row.line_number: row for row in (*orders, *(row for _, each in matches for row in each))}
+    priced_rows = [*sales.values(), *(refund for refund, _ in matches)]
+    prices = parse_prices(_find_first_lines(priced_rows, "revenue", "refund"), decimal_separator)
+    _check_currency(priced_rows)
+    amounts = {text: Decimal(price.number or 0) for text, price in prices.items()}
+    balances = {
+        line: max(amounts[row.revenue] - amounts[row.refund], Decimal()) for line, row in sales.items()
+    }
+    own_refunds = {line: amounts[row.refund] for line, row in sales.items()}
+    refunded_lines = {line for line, amount in own_refunds.items() if amount}
+    for refund, refunded_sales in matches:
+        amount = amounts[refund.refund or refund.revenue]
+        if not (refund.refund or refund.revenue):
+            if refund.item_id or refund.order_id != refunded_sales[0].order_id or not refund.order_id:
+                raise TableError(f"line {refund.line_number}: the refund has no amount")
+            amount = Decimal("inf")
+        for row in refunded_sales:
+            if row.order_id and row.order_id == refund.order_id:  # Its own refund may be the total of these.
+                overlap = min(amount, own_refunds[row.line_number])
+                own_refunds[row.line_number] -= overlap
+                amount -= overlap
+            reduction = min(amount, balances[row.line_number])
+            balances[row.line_number] -= reduction
+            amount -= reduction
+            refunded_lines |= {row.line_number} if reduction else set()
+    revenues: dict[str, float] = defaultdict(float)
+    for row in orders:
+        if balances[row.line_number] or row.line_number not in refunded_lines:
+            revenues[row.buyer] += float(balances[row.line_number])
+        else:
+            rows.ignored_counts["are cancelled, failed or refunded"] += 1
     return dict(revenues)

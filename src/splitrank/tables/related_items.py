@@ -1,12 +1,15 @@
 """The shop's own table of related items."""
 
 import math
+import re
+from collections.abc import Callable
 from pathlib import Path
 
 from splitrank.tables.columns import ColumnNames, Row
 from splitrank.tables.delimited import TableError
-from splitrank.tables.orders import ITEM_ID_NAMES
+from splitrank.tables.order_columns import ITEM_ID_NAMES
 from splitrank.tables.rows import TableOptions, clean_cell, open_fields, parse_identifier
+from splitrank.tables.stored_table import StoredTable
 
 _COLUMNS: ColumnNames = {
     "item_id": (*ITEM_ID_NAMES, "source"),
@@ -23,29 +26,55 @@ _COLUMNS: ColumnNames = {
 }
 
 
-def read_related_items(path: Path, options: TableOptions) -> dict[str, list[str]]:
+class RelatedTable(dict[str, list[str]]):
+    """Each identifier's related items. `sort_keys` has their ranks and scores, which join variants' lists."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.sort_keys: dict[str, list[tuple[float, ...]]] = {}
+
+
+def read_related_items(path: Path, options: TableOptions) -> RelatedTable:
     """Return each item's related items by ascending rank, then by descending score, then in file order."""
-    related_items: dict[str, list[str]] = {}
+    related_items = RelatedTable()
+
+    def convert_row(line_number: int, row: Row) -> tuple[tuple[float, ...], str, str] | None:
+        item_id, related_id, score, rank = map(str.strip, row)
+        if not clean_cell(related_id):
+            return None
+        if not item_id:
+            raise TableError("item_id is empty")
+        order = parse_rank(rank or "inf"), -parse_score(score or "-inf"), line_number
+        return order, parse_identifier("item_id", item_id), parse_identifier("related_item_id", related_id)
+
     with open_fields(path, _COLUMNS, [["item_id"], ["related_item_id"]], options) as fields:
-        for _, item_id, related_id in sorted(fields.convert_rows(_convert_row), key=lambda row: row[0]):
+        table = StoredTable(fields, options)
+        parse_rank, parse_score = (
+            _create_number_parser(table, field, fields.table.separator) for field in ("rank", "score")
+        )
+        for order, item_id, related_id in sorted(table.convert_rows(convert_row), key=lambda row: row[0]):
             related_items.setdefault(item_id, []).append(related_id)
+            related_items.sort_keys.setdefault(item_id, []).append(order)
     return related_items
 
 
-def _convert_row(_line_number: int, row: Row) -> tuple[tuple[float, float], str, str] | None:
-    item_id, related_id, score, rank = map(str.strip, row)
-    if not clean_cell(related_id):
-        return None
-    if not item_id:
-        raise TableError("item_id is empty")
-    order = _parse_number("rank", rank or "inf"), -_parse_number("score", score or "-inf")
-    return order, parse_identifier("item_id", item_id), parse_identifier("related_item_id", related_id)
+def _create_number_parser(table: StoredTable, field: str, separator: str) -> Callable[[str], float]:
+    """Decide from the whole column whether `1,200` has a thousands separator.
 
+    Spreadsheets separate cells with semicolons where they group digits with points.
+    """
+    values = table.read_values(table.indexes[field]) if field in table.indexes else set()
+    mark = "." if separator == ";" else ","
+    grouped_number = re.compile(rf"-?[1-9][0-9]{{0,2}}([{mark}][0-9]{{3}})+((?![{mark}])[.,][0-9]+)?%?")
+    is_grouped = all(grouped_number.fullmatch(value) for value in values if mark in value)
 
-def _parse_number(field_name: str, text: str) -> float:
-    try:
-        if not math.isnan(number := float(text.replace(",", ".").rstrip("%"))):
-            return number
-    except ValueError:
-        pass
-    raise TableError(f"{field_name} must be a number, got {text[:40]!r}")
+    def parse_number(text: str) -> float:
+        number_text = text.replace(mark, "") if is_grouped else text
+        try:
+            if not math.isnan(number := float(number_text.replace(",", ".").rstrip("%"))):
+                return number
+        except ValueError:
+            pass
+        raise TableError(f"{field} must be a number, got {text[:40]!r}")
+
+    return parse_number

@@ -1,7 +1,7 @@
 """Reading a file of orders, events or pairs as rows of named fields."""
 
 import re
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from datetime import tzinfo
@@ -13,6 +13,7 @@ from splitrank.tables.columns import ColumnNames, Row, find_columns, select_colu
 from splitrank.tables.delimited import DEFAULT_ENCODING, Table, TableError, normalize_name, open_table
 
 MAX_LINE_COUNT = 50_000_000
+IGNORED_FIELD = "ignore"  # In `TableOptions.columns`, it lists the columns that a reader must not ask about.
 _MISSING_VALUES = frozenset({"", "null", "none", "nan", "na", "n/a", "#n/a", "\\n", "-", "(not set)"})
 _NIL_UUID = "00000000-0000-0000-0000-000000000000"
 _GUEST_NAMES = frozenset({"0", "-1", "guest", "gast", "anonymous", "undefined", "unknown", _NIL_UUID})
@@ -35,16 +36,27 @@ class FieldTable:
     column_names: ColumnNames
     indexes: dict[str, int]  # The column of each field that the file has.
 
+    def read_rows(self) -> Iterator[tuple[int, list[str]]]:
+        for line_number, cells in self.table:
+            if line_number > MAX_LINE_COUNT:
+                raise TableError(f"line {line_number}: a file has at most {MAX_LINE_COUNT} lines")
+            yield line_number, cells
+
     def convert_rows(self, convert_row: Callable[[int, Row], _Value | None]) -> Iterator[_Value]:
-        """Yield the results of `convert_row` other than None. An error names its line."""
-        for line_number, row in select_columns(self.table, self.column_names, self.indexes, {}):
-            try:
-                if line_number > MAX_LINE_COUNT:
-                    raise TableError(f"a file has at most {MAX_LINE_COUNT} lines")
-                if (value := convert_row(line_number, row)) is not None:
-                    yield value
-            except TableError as error:
-                raise TableError(f"line {line_number}: {error}") from None
+        rows = select_columns(self.read_rows(), self.column_names, self.indexes, {})
+        return convert_numbered_rows(rows, convert_row)
+
+
+def convert_numbered_rows(
+    rows: Iterable[tuple[int, Row]], convert_row: Callable[[int, Row], _Value | None]
+) -> Iterator[_Value]:
+    """Yield the results of `convert_row` other than None. An error names its line."""
+    for line_number, row in rows:
+        try:
+            if (value := convert_row(line_number, row)) is not None:
+                yield value
+        except TableError as error:
+            raise TableError(f"line {line_number}: {error}") from None
 
 
 @contextmanager
@@ -72,7 +84,8 @@ def open_fields(
             header_description=f"a column for {description} (name it with {option_name} FIELD=NAME)",
             encoding=options.encoding,
         ) as table:
-            indexes = find_columns(table, column_names, options.columns, option_name=option_name)
+            overrides = {field: name for field, name in options.columns.items() if field != IGNORED_FIELD}
+            indexes = find_columns(table, column_names, overrides, option_name=option_name)
             yield FieldTable(table, column_names, indexes)
     except TableError as error:
         raise TableError(f"{path}: {error}") from error

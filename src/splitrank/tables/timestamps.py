@@ -14,6 +14,7 @@ from splitrank.tables.delimited import TableError
 _MAX_DATE_CHARACTERS = 96
 _NO_DATE = re.compile(r"|-|n/a|null|none|0|0000-00-00.*", re.IGNORECASE)
 _NUMBER = re.compile(r"[0-9]{1,32}(?:[.,][0-9]+)?")
+_UNIX_TIME_OR_DATE = re.compile(r"1[0-9]{9}([0-9]{3}){0,3}([.,][0-9]+)?|20[0-9]{2}[01][0-9][0-3][0-9]")
 _DAY_AND_MONTH = re.compile(r"([0-9]{1,2})([-./])([0-9]{1,2})\2[0-9]{2}")
 _TIME_OF_DAY = re.compile(r":|[0-9]T[0-9]|[0-9] ?[AP]M|^[0-9]{9}|^[0-9]{5}[.,]", re.IGNORECASE)
 # dateutil would invert the sign of `GMT+0900`, as POSIX does. JavaScript appends the zone's name.
@@ -73,7 +74,10 @@ class TimeParser:
             return None
         numbers = {text: float(text.replace(",", ".")) for text in first_lines}
         first_unit, last_unit = (_find_unit(extreme(numbers.values(), default=0)) for extreme in (min, max))
-        return None if first_unit and first_unit == last_unit else numbers
+        # Among mostly Unix times or dates such as 20261127, any other number is an error.
+        time_count = sum(1 for text in numbers if _UNIX_TIME_OR_DATE.fullmatch(text))
+        is_timed = (first_unit and first_unit == last_unit) or 2 * time_count > len(numbers)
+        return None if is_timed else numbers
 
     def _convert_to_unix_time(self, moment: datetime) -> float:
         if moment.tzinfo:

@@ -1,0 +1,189 @@
+"""The columns of an order file, and the refusal to ignore one that bears on the result."""
+
+import re
+from collections.abc import Sequence
+
+from splitrank.tables.columns import ColumnNames
+from splitrank.tables.currencies import find_currencies
+from splitrank.tables.delimited import TableError, normalize_name
+from splitrank.tables.order_statuses import FAILURE_STATUSES, REVERSAL_STATUSES, normalize_status
+from splitrank.tables.stored_table import StoredTable
+
+# fmt: off
+ITEM_ID_NAMES = ("product_id", "product_code", "item_code", "item_number", "item_no", "article_id",
+                 "article_number", "article_no", "stock_code", "sku", "product_sku", "handle", "asin",
+                 "artikelnummer", "artikel_nr")
+PURCHASE_EVENTS = ("purchase", "purchased", "buy", "order", "ordered", "transaction")
+SALE_EVENTS = frozenset({"", *PURCHASE_EVENTS, "sale", "charge", "shoporder"})
+REFUND_EVENTS = frozenset({"refund", "refunded", "return", "returned", "partialrefund", "orderrefunded",
+                           "shoporderrefund", "creditnote", "creditmemo", "chargeback", "cancel",
+                           "cancellation", "cancelled", "canceled", "ordercancelled", "ordercanceled",
+                           "void", "storno", "gutschrift", "retoure"})
+DEVICE_NAMES = ("experiment_unit", "device_id", "installation_id", "customer_id", "user_id", "customer")
+_ORDER_ID_NAMES = ("order_number", "order_no", "order", "increment_id", "invoice", "invoice_no",
+                   "transaction_id")
+_SHARED_COLUMNS: ColumnNames = {
+    "event": ("event_type", "event_name"),
+    "quantity": ("qty", "lineitem_quantity"),
+    "status": ("order_status", "post_status", "order_state", "bestellstatus"),
+    "payment_status": ("financial_status", "payment_state", "zahlungsstatus"),
+    "fulfillment_status": ("fulfilment_status", "shipping_status", "shipment_state", "delivery_status"),
+    "cancelled_at": ("canceled_at", "cancelled", "canceled", "is_cancelled", "is_canceled"),  # Or a flag.
+    "is_test": ("test", "test_order"),
+    "item_id": (*ITEM_ID_NAMES, "lineitem_sku", "variant_sku", "item_sku"),
+    "revenue": ("total", "order_total", "total_price", "grand_total", "total_amount", "amount", "value"),
+    "refund": ("refunded_amount", "refund_amount", "amount_refunded", "total_refunded"),
+    "parent_order_id": ("parent_id", "original_order_id", "refunded_order_id"),  # Of a refund's row.
+}
+# Both have the buyer, the order, and then the fields of _SHARED_COLUMNS.
+PURCHASE_COLUMNS: ColumnNames = {
+    "user_id": ("customer_id", "buyer_id", "customer", "email", "customer_email", "billing_email"),
+    "order_id": (*_ORDER_ID_NAMES, "session_id"),
+    **_SHARED_COLUMNS,
+}
+REVENUE_COLUMNS: ColumnNames = {
+    "device": DEVICE_NAMES,
+    "order_id": _ORDER_ID_NAMES,
+    **_SHARED_COLUMNS,
+    "currency": ("currency_code", "order_currency", "order_currency_code", "währung"),
+    "timestamp": ("created_at", "date_created_gmt", "order_date", "ordered_at", "date_created", "event_time",
+                  "event_timestamp", "purchase_date", "invoice_date", "datetime", "date", "time", "datum"),
+}
+_DEVICE_TYPES = frozenset({"mobile", "desktop", "tablet", "smartphone", "ios", "android", "web"})
+# fmt: on
+UNSET_VALUE = re.compile(r"[-0:., ]*|\D{0,4}0[-0., ]*\D{0,4}|false|f|no|n|nat|nein|falsch", re.IGNORECASE)
+_NEGATED_VALUE = re.compile(r"(no|not|non)[-_ ].*", re.IGNORECASE)
+_STATUS_NAME = re.compile(r"status|statut|estado|stato|state$|stage$")
+_ORDER_STATUS_NAMES = ("state", "stage", "orderstage", "statut", "estado", "stato")
+_REVERSAL_NAME = re.compile(
+    r"(cancel+|refund|return|void|chargeback|storn|erstatt|retour|delet|rembours|annul)"
+    r"(?!ing|able|.*(url|link|policy|address|window|period|deadline|until|eligible|allowed))"
+)
+_TEST_NAME = re.compile(r"(is)?(test|sandbox)(order|mode|payment|transaction)?")
+_REVERSAL_TEXT = re.compile(r"(?<!partially)(?<!not)(?<!no)(cancel|refund|return(?!ing)|void)(?!l?able)")
+_CURRENCY_NAME = re.compile(r"(currency|währung|devise|moneda|valuta)(code|symbol)?$")
+_MAX_STATUS_CHARACTERS = 24
+
+
+def assign_status_columns(table: StoredTable, validities: dict[str, bool]) -> dict[str, list[int]]:
+    """Assign columns that their values identify. Return the further columns of each validity field."""
+    is_shopify = not {"financialstatus", "lineitemsku"}.isdisjoint(table.normalized_header)
+    extra_indexes = {
+        field: table.list_alias_indexes(field)
+        for field in ("status", "payment_status", "fulfillment_status", "cancelled_at", "is_test")
+    }
+    alias_indexes = {index for indexes in extra_indexes.values() for index in indexes}
+    for index in table.list_unused_indexes():
+        name = table.normalized_header[index]
+        if is_shopify and name == "name" and table.is_field_free("order_id"):
+            table.indexes["order_id"] = index
+        if index in alias_indexes or _REVERSAL_NAME.search(name) or "status" in table.options.columns:
+            continue
+        values = table.read_values(index)
+        is_first = table.is_field_free("status") and table.is_field_free("payment_status")
+        if name.endswith(("type", "kind")) and table.is_field_free("event"):
+            events = set(map(normalize_name, values))
+            if events <= SALE_EVENTS | REFUND_EVENTS and events & REFUND_EVENTS:
+                table.indexes["event"] = index
+                continue
+        if _STATUS_NAME.search(name):
+            statuses = set(map(normalize_status, values))
+            # `state` may be a part of the address, in which OK is Oklahoma.
+            is_status = bool(statuses & validities.keys() - {"", "ok"})
+        else:
+            is_status = all(normalize_status(value) in validities for value in values) and not {
+                *("cancelled", "canceled", "refunded", "completed", "paid", "failed")
+            }.isdisjoint(map(normalize_status, values))
+        # A column such as `email_status` need not describe the order, so a void value in it is refused.
+        if is_status and (name in _ORDER_STATUS_NAMES or (is_first and not _STATUS_NAME.search(name))):
+            if is_first:
+                table.indexes["status"] = index
+            else:
+                extra_indexes["status"].append(index)
+        elif is_status and is_first and re.match("order|payment|transaction|current|charge", name):
+            table.indexes["status"] = index
+    return extra_indexes
+
+
+def check_void_columns(
+    table: StoredTable,
+    used_indexes: Sequence[int],
+    validities: dict[str, bool],
+    line_numbers: set[int],
+    refunded_line_numbers: set[int],
+) -> None:
+    """Refuse an unused column that may void or refund one of `line_numbers`, whose orders count."""
+    void_statuses = {status for status, is_valid in validities.items() if not is_valid}
+    for index in table.list_unused_indexes():
+        if index in used_indexes:
+            continue
+        name, values, lines = table.normalized_header[index], table.read_values(index), line_numbers
+        if _REVERSAL_NAME.search(name) or _TEST_NAME.fullmatch(name):
+            values = {
+                each for each in values if not (UNSET_VALUE.fullmatch(each) or _NEGATED_VALUE.fullmatch(each))
+            }
+            lines = lines - refunded_line_numbers  # Their refund is known, and this column describes it.
+            is_amount = "cancel" not in name and all(
+                re.fullmatch(r"\D{0,4}[\d., ]+\D{0,4}", v) for v in values
+            )
+            fields = ["refund" if is_amount else "cancelled_at"]
+            if _STATUS_NAME.search(name) and set(map(normalize_status, values)) <= REVERSAL_STATUSES:
+                fields.insert(0, "fulfillment_status")
+            ignoring_field = "refund" if "refund" in name else "cancelled_at"
+        else:
+            if _STATUS_NAME.search(name) or all(normalize_status(each) in validities for each in values):
+                values = {
+                    each
+                    for each in values
+                    if (status := normalize_status(each)) in void_statuses
+                    or (status not in validities and _REVERSAL_TEXT.search(status))
+                }
+            else:
+                words = REFUND_EVENTS | void_statuses - FAILURE_STATUSES - {"test", "trash"}
+                values = {
+                    each
+                    for each in values
+                    if len(each) <= _MAX_STATUS_CHARACTERS
+                    and each[-1].isalpha()
+                    and normalize_status(each) in words
+                }
+            is_event = not set(map(normalize_status, values)) <= void_statuses and not _STATUS_NAME.search(
+                name
+            )
+            fields = ["event"] if is_event else ["status", "fulfillment_status", "payment_status"]
+            ignoring_field = "status"
+        if table.options.columns.get(ignoring_field) == "" or not values:
+            continue
+        if cell := table.find_cell(index, lines, values):
+            description = f"cancellations or refunds (line {cell[0]} has {cell[1][:40]!r})"
+            raise table.create_column_error(
+                index, next(filter(table.is_field_free, fields), None), description
+            )
+
+
+def assign_currency_column(table: StoredTable) -> None:
+    for index in table.list_unused_indexes() if table.is_field_free("currency") else ():
+        values = table.read_values(index)
+        # FR and RS are also countries.
+        codes = [each for each in values if find_currencies(each) and (len(each) > 2 or not each.isalpha())]
+        if 2 * len(codes) > len(values) or (values and _CURRENCY_NAME.search(table.normalized_header[index])):
+            table.indexes["currency"] = index
+            return
+
+
+def check_device_column(table: StoredTable) -> None:
+    """Refuse a recognized `device` column that does not hold what the arms are hashed from."""
+    if "device" in table.options.columns:
+        return
+    index = table.indexes["device"]
+    if types := _DEVICE_TYPES.intersection(map(str.casefold, table.read_values(index))):
+        raise TableError(
+            f"the column {table.header[index]!r} holds types of device, such as {min(types)!r};"
+            " name the column of identifiers with --column device=NAME"
+        )
+    for unit_index in table.list_unused_indexes():
+        if table.normalized_header[unit_index] == "experimentunit" and any(
+            unit.strip() not in ("", device.strip())
+            for unit, device in zip(table.read_cells(unit_index), table.read_cells(index), strict=True)
+        ):
+            raise table.create_column_error(unit_index, "device", "the identifiers that assign the arms")

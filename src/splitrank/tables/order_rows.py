@@ -1,0 +1,166 @@
+"""The sales and the refunds of an order file, which has one row for each order or for each of its items."""
+
+import re
+import unicodedata
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cache, lru_cache
+
+import msgspec
+
+from splitrank.tables.columns import Row
+from splitrank.tables.delimited import TableError, normalize_name
+from splitrank.tables.order_columns import REFUND_EVENTS, SALE_EVENTS, UNSET_VALUE, assign_status_columns
+from splitrank.tables.order_statuses import (
+    FAILURE_STATUSES,
+    UNPAID_STATUSES,
+    VALIDITY_BY_STATUS,
+    normalize_status,
+)
+from splitrank.tables.rows import TableOptions, clean_cell, parse_identifier, parse_user_id
+from splitrank.tables.stored_table import StoredTable
+
+_QUANTITY = re.compile(r"'?([-+(\N{MINUS SIGN}]?)([0-9][0-9.,' ]*)\)?")
+_NEGATIVE_AMOUNT = re.compile(r"'?([^0-9]*?)[-\N{MINUS SIGN}](.*[0-9].*)|\((.*[0-9].*)\)|(.*[0-9])-")
+
+
+@dataclass(frozen=True, kw_only=True)
+class OrderOptions(TableOptions):
+    valid_statuses: Sequence[str] = ()
+    void_statuses: Sequence[str] = ()
+    decimal_separator: str | None = None
+
+
+class OrderRow(msgspec.Struct, gc=False):
+    line_number: int
+    buyer: str  # Empty for a guest.
+    order_id: str  # In a refund, that of the refunded order if the file names it.
+    item_id: str
+    quantity: float  # Without its sign, like the amounts.
+    revenue: str
+    refund: str
+    statuses: frozenset[str]  # Empty if the row has none.
+    void_statuses: frozenset[str]
+    is_refund: bool
+    currency: str = ""
+    timestamp: str = ""
+
+
+@dataclass(frozen=True)
+class OrderRows:
+    sales: list[OrderRow]  # Those that stand.
+    void_sales: list[OrderRow]
+    refunds: list[OrderRow]
+    ignored_counts: Counter[str]  # By reason.
+    validities: dict[str, bool]
+    status_indexes: list[int]  # Columns without a field that were read.
+
+
+def _split_sign(amount: str) -> tuple[bool, str]:
+    """Return whether `amount` is below zero, and its text without the sign."""
+    if match := _NEGATIVE_AMOUNT.fullmatch(amount):
+        amount = "".join(match.groups(""))
+    return bool(match) and not UNSET_VALUE.fullmatch(amount), amount
+
+
+@lru_cache(1024)
+def _parse_quantity(text: str) -> float:
+    if not (match := _QUANTITY.fullmatch(unicodedata.normalize("NFKC", text or "1"))):
+        raise TableError(f"quantity must be a number, got {text[:40]!r}")
+    whole, _, fraction = re.sub(r"[' ]|,(?=\d{3}\b)", "", match[2]).replace(",", ".").partition(".")
+    return float(f"{whole}.{fraction.replace('.', '')}") * (1 if match[1] in "+" else -1)
+
+
+def is_same_amount(first: str, second: str) -> bool:
+    """Compare two amounts of one file, such as 9.5 and $9.50, without knowing its decimal separator."""
+    first, second = (
+        re.sub(r"[.,]00?$|(?<=[.,]\d)0$", "", re.sub(r"[^\d.,]", "", x)) for x in (first, second)
+    )
+    return first == second
+
+
+def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
+    validities = VALIDITY_BY_STATUS | dict.fromkeys(map(normalize_status, options.valid_statuses), True)
+    validities |= dict.fromkeys(map(normalize_status, options.void_statuses), False)
+    extra_indexes = assign_status_columns(table, validities)
+    status_indexes = [index for indexes in extra_indexes.values() for index in indexes]
+    status_fields = [*extra_indexes, *(field for field, indexes in extra_indexes.items() for _ in indexes)]
+    column_indexes = [*map(table.indexes.get, extra_indexes), *status_indexes]
+    ignored_counts: Counter[str] = Counter()
+
+    @cache
+    def parse_statuses(*cells: str) -> tuple[frozenset[str], frozenset[str]]:
+        statuses, void_statuses = set(), set()
+        for field, index, text in zip(status_fields, column_indexes, cells, strict=True):
+            status = normalize_status(text)
+            if field in ("cancelled_at", "is_test"):
+                void_statuses |= set() if UNSET_VALUE.fullmatch(text) else {"cancelled"}
+            elif validities.get(status) is False:
+                void_statuses.add(status)
+            elif field != "fulfillment_status" and text:
+                if status not in validities:
+                    raise TableError(
+                        f"status {text[:40]!r} in the column {table.header[index or 0][:60]!r} is unknown;"
+                        " name it with --valid-status if such an order counts, or else with --void-status"
+                    )
+                statuses.add(status)
+        return frozenset(statuses | void_statuses), frozenset(void_statuses)
+
+    normalize_event = cache(normalize_name)
+
+    def convert_row(line_number: int, row: Row) -> OrderRow | None:
+        buyer, order_id, event, quantity, *cells = map(clean_cell, row)
+        item_id, revenue, refund, parent_id, *own_cells = cells[5 : len(cells) - len(status_indexes)]
+        signed_quantity, event = _parse_quantity(quantity), normalize_event(event)
+        if event not in SALE_EVENTS and event not in REFUND_EVENTS:
+            ignored_counts["are other events"] += 1
+            return None
+        (is_negative, revenue), (_, refund) = _split_sign(revenue), _split_sign(refund)
+        refund = "" if UNSET_VALUE.fullmatch(refund) else refund
+        is_refund = event in REFUND_EVENTS or signed_quantity < 0 or is_negative
+        is_refund |= bool(refund and "revenue" in table.indexes and UNSET_VALUE.fullmatch(revenue))
+        return OrderRow(
+            line_number,
+            parse_user_id("the buyer", buyer),
+            parse_identifier("order_id", parent_id if is_refund and parent_id.strip("0") else order_id),
+            item_id if "device" in table.indexes else parse_identifier("item_id", item_id),
+            abs(signed_quantity),
+            revenue,
+            refund,
+            *parse_statuses(*cells[:5], *cells[len(cells) - len(status_indexes) :]),
+            is_refund,
+            *own_cells,
+        )
+
+    rows = list(table.convert_rows(convert_row, status_indexes))
+    # An export may have an order's buyer and status on one of its rows only.
+    buyers = {row.order_id: row.buyer for row in rows if row.order_id and row.buyer}
+    void_rows: dict[str, list[OrderRow]] = defaultdict(list)
+    for row in rows:
+        row.buyer = row.buyer or buyers.get(row.order_id, "")
+        if row.order_id and row.void_statuses and not row.is_refund:
+            void_rows[row.order_id].append(row)
+    result = OrderRows([], [], [], ignored_counts, validities, status_indexes)
+    for row in rows:
+        if row.is_refund and row.void_statuses.isdisjoint(FAILURE_STATUSES):
+            result.refunds.append(row)
+        elif row.void_statuses or any(_is_voided_by(row, each) for each in void_rows.get(row.order_id, ())):
+            ignored_counts["are cancelled, failed or refunded"] += 1
+            result.void_sales.extend([row] * (not row.is_refund))
+        else:
+            result.sales.append(row)
+    return result
+
+
+def _is_voided_by(row: OrderRow, void_row: OrderRow) -> bool:
+    """Return whether `void_row` voids `row`, which has the same order and no void status."""
+    if row.buyer != void_row.buyer:
+        return False
+    if not row.statuses:
+        return True
+    if void_row.item_id and row.item_id and void_row.item_id != row.item_id:
+        return False
+    if void_row.void_statuses <= FAILURE_STATUSES:  # Another attempt to pay may have succeeded.
+        return row.statuses <= UNPAID_STATUSES
+    return not (void_row.revenue and row.revenue) or is_same_amount(void_row.revenue, row.revenue)

@@ -1,0 +1,180 @@
+"""Every row and every column of an order file or a log is either used or refused."""
+
+import math
+from zoneinfo import ZoneInfo
+
+import pytest
+from hypothesis import given, settings, strategies
+
+from splitrank.tables.delimited import TableError
+from splitrank.tables.devices import read_devices
+from splitrank.tables.events import EventOptions, read_events
+from splitrank.tables.orders import OrderOptions, read_purchases, read_revenues
+from splitrank.tables.related_items import read_related_items
+
+START_TIME = 1_800_000_000  # 2027-01-15 08:00 UTC
+
+
+@pytest.fixture(scope="module")
+def write_file(tmp_path_factory):
+    path = tmp_path_factory.mktemp("tables") / "file.csv"
+
+    def write_text(text):
+        path.write_text(text)
+        return path
+
+    return write_text
+
+
+def sum_orders(path, **options):
+    return read_revenues(path, START_TIME, math.inf, OrderOptions(**options)).by_device
+
+
+@settings(max_examples=60, derandomize=True)
+@given(
+    row_count=strategies.integers(1, 1100),
+    case=strategies.sampled_from(
+        [
+            ("state", "complete", "canceled"),
+            ("refund_total", "0.00", "500.00"),
+            ("cancel_reason", "", "customer"),
+            ("return_status", "", "returned"),
+            ("refund_status", "", "completed"),
+            ("type", "sale", "refund"),
+            ("note", "call first", "Cancelled"),
+            ("is_refunded", "false", "true"),
+            ("deleted_at", "", "2027-02-01"),
+            ("review_status", "approved", "Cancelled by staff"),
+        ]
+    ),
+    has_status=strategies.booleans(),
+)
+def test_void_order_in_any_row_is_excluded_or_names_its_column(write_file, row_count, case, has_status):
+    column, usual_value, void_value = case
+    header, status = (",status", ",paid") if has_status else ("", "")
+    rows = "".join(f"{number},a,x,1,{usual_value}{status}\n" for number in range(1, row_count + 1))
+    path = write_file(
+        f"order_id,customer_id,sku,total,{column}{header}\n{rows}x,b,y,500,{void_value}{status}\n"
+    )
+    options = OrderOptions(columns={"timestamp": ""})
+    for read_buyers in (
+        lambda: set(read_revenues(path, 0, math.inf, options).by_device),
+        lambda: {buyer.removeprefix("user ") for buyer, _ in read_purchases(path, OrderOptions())},
+    ):
+        try:
+            outcome = read_buyers()
+        except TableError as error:
+            outcome = str(error)
+        assert outcome == {"a"} or repr(column) in outcome
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "order_id,device,revenue,refund\n1,a,100,\n1,a,,40\n",
+        "order_id,device,revenue,refund\n1,a,100,40\n1,,,40\n",
+        "order_id,device,revenue,status\n1,a,100,paid\n1,a,-40,refunded\n1,a,-5,failed\n",
+        "event_name,user_id,transaction_id,value\npurchase,a,1,100\nrefund,a,1,40\nrefund,a,older,9\n",
+        "event_name,user_id,transaction_id,value\npurchase,a,1,60\npurchase,b,2,7\nrefund,b,2,\n",
+        "invoice_no,customer_id,quantity,amount\n1,a,5,100.00\nC3,a,-2,-40.00\n",
+        "order_id,parent_id,customer_id,total\n1,0,a,$100\n2,1,0,($40)\n",
+        "device,total,date\na,9,2027-01-01\na,-9,2027-01-20\na,100,2027-01-21\na,-40,2027-01-22\n",
+        "order_id,device,total,status\n1,a,60,paid\n2,b,7,paid\n2,b,7.00,refunded\n",
+        "order_id,device,total,status\n1,a,60,failed\n1,a,60,paid\n2,b,7,pending\n2,b,7,failed\n",
+        "order_id,device,total,quantity\n1,a,60,0\n1,a,,2\n",
+        "device,total,refund\na,60,0\nb,7,7\n",
+        "device,total,status,order_status\na,60,active,completed\nb,7,active,cancelled\n",
+        "device,total,payment_state,state\na,60,paid,complete\nb,7,paid,canceled\n",
+        "device,total,state,returning_customer,return_reason\na,30,OK,yes,\na,30,CA,yes,not returned\n",
+        "device,total,date,time\na,60,2027-01-15,09:00\nb,7,2027-01-15,07:00\n",
+        "device,total,order_date,ordered_at\na,60,2027-01-15,2027-01-15 09:00\n",
+        "device,total,currency\na,$20,USD\na,20,US$\na,$20,\n",
+        "id,device,total\n1,a,30\n2,a,30\n",
+    ],
+)
+def test_order_files_give_the_net_revenue(write_file, text):
+    assert sum_orders(write_file(text)) == {"a": 60}
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("device,revenue\na,$1\nb,NT$30\n", "one currency"),
+        ("device,revenue\na,C$1\nb,S$30\n", "one currency"),
+        ("device,revenue,currency\na,1,$\nb,2,CA$\n", "one currency"),
+        ("device,revenue,currency\na,1,USD\nb,NT$2,\n", "one currency"),
+        ("device,revenue,paid_in\n" + "a,1,\n" * 200 + "a,1,USD\nb,2,JPY\n", "one currency"),
+        ("device,revenue,placed\n" + "a,1,\n" * 200 + "b,2,2020-01-01\n", "'placed'"),
+        ("id,customer_id,total\n2,a,100\n2,a,100\n", "'id'"),
+        ("customer_id,order_total,sku\na,100,x\na,100,y\n", "'order_total'"),
+        ("transaction_id,user_id,value\n1,a,5\n1,b,5\n", "several rows"),
+        ("order_id,device,total,status\n1,a,100,paid\n1,a,40,refunded\n", "several rows"),
+        ("device,customer_id,total\nmobile,a,5\n", "types of device"),
+        ("device,experiment_unit,total\nphone-1,a,5\n", "'experiment_unit'"),
+        ("device,total,date,placed\na,1,2027-01-15,2027-01-15 09:00\n", "'placed'"),
+        ("device,total,date,timezone\na,1,2027-01-16 09:00,PST\n", "'timezone'"),
+    ],
+)
+def test_column_that_bears_on_the_result_is_refused(write_file, text, cause):
+    with pytest.raises(TableError, match=cause):
+        sum_orders(write_file(text))
+
+
+def test_ignored_columns_are_not_refused(write_file):
+    path = write_file("device,total,email_status,cancel_token\na,60,failed,x\n")
+    with pytest.raises(TableError, match=r"'email_status'.*ignore="):
+        sum_orders(path)
+    assert sum_orders(path, columns={"ignore": "email_status,cancel_token"}) == {"a": 60}
+
+
+def test_time_zone_does_not_shift_a_utc_column(write_file):
+    path = write_file("device,total,date_created_gmt\na,60,2027-01-15 09:00\nb,7,2027-01-15 07:00\n")
+    assert sum_orders(path, time_zone=ZoneInfo("America/Los_Angeles")) == {"a": 60}
+    assert not any("zone" in each for each in read_revenues(path, 0, math.inf, OrderOptions()).warnings)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "user_id,sku,quantity\na,x,5\na,x,-2\na,y,1\na,y,-1\n",
+        "user_id,order_id,sku,status\na,1,x,paid\na,1,y,paid\na,1,y,returned\n",
+        "user_id,order_id,sku,event\na,1,x,purchase\na,2,y,purchase\na,2,,refund\n",
+        "user_id,order_id,sku,total,refund\na,1,x,9,2\na,2,y,9,9.00\na,2,z,,\n",
+    ],
+)
+def test_returned_item_is_no_purchase(write_file, text):
+    assert read_purchases(write_file(text), OrderOptions()) == [("user a", "x")]
+
+
+def test_arm_of_another_experiment_is_ignored(write_file):
+    path = write_file("device,arm\na,other/test\na,checkout/control\nb,other/test\n")
+    assert read_devices(path, OrderOptions(), "checkout") == {"a": "control", "b": ""}
+
+
+@pytest.mark.parametrize(
+    ("columns", "cells"),
+    [
+        ("timestamp", ["1800000000", "0", "1800009000"]),
+        ("timestamp", ["1800000000", "1800000001000", "1800009000"]),
+        ("date", ["20270115", "20270115", "20270116"]),
+        ("date,time", ["2027-01-15,09:00", "2027-01-15,09:01", "2027-01-15,11:00"]),
+    ],
+)
+def test_event_log_keeps_its_times(write_file, columns, cells):
+    path = write_file(f"user_id,item_id,{columns}\n" + "".join(f"a,x,{each}\n" for each in cells))
+    assert read_events(path, EventOptions()).sessions.tolist() == [0, 0, 1]
+
+
+def test_event_log_with_an_unrecognized_time_column_is_refused(write_file):
+    path = write_file(
+        "user_id,item_id,ip,occurred_at\n" + "a,x,10.1.12.3,\n" * 200 + "a,y,,2027-01-15T09:00\n"
+    )
+    with pytest.raises(TableError, match="'occurred_at'"):
+        read_events(path, EventOptions())
+
+
+@pytest.mark.parametrize(
+    "text", ['item_id,related,weight\na,b,950\na,c,"1,200"\n', "item_id;related;weight\na;b;950\na;c;1.200\n"]
+)
+def test_score_may_have_a_thousands_separator(write_file, text):
+    assert read_related_items(write_file(text), OrderOptions()) == {"a": ["c", "b"]}
