@@ -14,14 +14,17 @@ def _round_weights(encoded):
 
 
 def _count_reports(manifests, manifest):
-    """Return the comparisons and the wins of the parent's trial, from the tallies up to `manifest`."""
+    """Return the comparisons and the wins of the parent's trial, from the tallies up to `manifest`.
+
+    A tally below the `min_base_version` of its manifest is stale, and is not counted.
+    """
     trial_version = manifests[manifest.parent_version].training_state.validation.trial_version
     tallies = [
         tally
         for version, each in manifests.items()
         if 0 < trial_version < version <= manifest.model.version
         for tally in each.tallies
-        if tally[0] >= trial_version
+        if tally[0] >= max(trial_version, each.min_base_version)
     ]
     return sum(tally[2] for tally in tallies), sum(tally[3] for tally in tallies)
 
