@@ -1,6 +1,6 @@
 # A rotation activated a leaked token key
 
-- **Found by** an independent model-run review, as an unconfirmed lead.
+- **Found by** an independent model-run review, and confirmed on real processes by a model-run test of the operator's procedures.
 - **Symptom.** If the key file leaked between `keys add` and `keys activate`, a whole new rotation ended on a leaked key.
 - **Cause.** `keys add` kept a key that was already staged.
 - **Fix.** It replaces that key, which has no tokens.

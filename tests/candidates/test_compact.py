@@ -264,6 +264,16 @@ def test_gateways_at_other_revisions_serve_a_pack_until_its_retention_ends(catal
     assert is_served == [True, False]
 
 
+def test_pack_outlives_many_later_checkpoints_within_its_retention(catalog):
+    store, client, revisions = PackStore(EncodingBudget()), CompactClient(), set()
+    path = client.sync_catalog(catalog, max_bytes=4 << 20).packs[0].path
+    while len(revisions) < 20:
+        store.adopt_view(b"", catalog.view)
+        revisions.add(store.revision)
+        change_items(catalog, 1100, draw_image)
+    assert store.read_pack(path) == client.packs[0]
+
+
 def compact_view(catalog):
     return CatalogView([compact_segments(catalog.view.segments, [catalog.feature_space])])
 

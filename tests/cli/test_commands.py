@@ -15,6 +15,7 @@ import pytest
 import typer.main
 
 from splitrank.cli.main import app
+from splitrank.cluster.launcher import LocalCluster
 from splitrank.cluster.ports import reserve_port_block
 from splitrank.config.node import load_node_config
 from splitrank.device import BackgroundRunner, Device, MemoryStorage
@@ -190,6 +191,13 @@ def test_missing_etcd_is_named(tmp_path, base_port):
 def test_bad_input_gets_one_line_and_writes_nothing(tmp_path, arguments, cause):
     assert_one_line_error(run_command(tmp_path, *arguments), cause)
     assert not any(tmp_path.iterdir())
+
+
+def test_argument_that_is_not_utf_8_gets_one_line(tmp_path):
+    config_path = LocalCluster.create(tmp_path).nodes[0].config_path
+    assert_one_line_error(
+        run_command(tmp_path, "device", "revoke", "a\udcff", "--config", config_path), "UTF-8"
+    )
 
 
 def test_cluster_init_writes_private_files_once(tmp_path):

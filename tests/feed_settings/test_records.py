@@ -28,7 +28,7 @@ async def test_every_stored_campaign_can_be_decoded(tmp_path):
             assert list(msgspec.msgpack.decode(content, type=FeedSettings).campaigns) == ["sale"]
 
 
-def test_invalid_stored_campaign_leaves_the_other_settings_readable():
+async def test_invalid_stored_campaign_leaves_the_other_settings_readable_and_can_be_deleted(tmp_path):
     valid, invalid = (Campaign(item_ids=("a",), end=datetime(2100, 1, 1, tzinfo=UTC)) for _ in range(2))
     invalid.item_ids = ("",)
     settings = FeedSettings(
@@ -37,3 +37,8 @@ def test_invalid_stored_campaign_leaves_the_other_settings_readable():
     encoded = b"\1" + zlib.compress(msgspec.msgpack.encode(settings))
     del settings.campaigns["b"]
     assert decode_settings(encoded) == settings
+    async with open_operator(LocalCluster.create(tmp_path).config) as operator:
+        await operator.stores.control.commit(expected={}, puts={SETTINGS_KEY: encoded})
+        await operator.feed.delete_campaign("b")
+        content = zlib.decompress((await operator.stores.control.get_value(SETTINGS_KEY))[1:])
+    assert list(msgspec.msgpack.decode(content, type=FeedSettings).campaigns) == ["a"]

@@ -1,28 +1,6 @@
-"""The repeated check of an admin request's credential, for code that is about to commit on its behalf."""
+"""The check of an admin request's credential against the store."""
 
-from collections.abc import Awaitable, Callable
-from contextvars import ContextVar
-from typing import NamedTuple
-
-from splitrank.errors import SplitRankError
-
-
-class RevokedCredentialError(SplitRankError):
-    """The credential of the current request was revoked or suspended after the request began."""
-
-
-class Authorization(NamedTuple):
-    is_valid: Callable[[], bool]
-    refresh_credentials: Callable[[], Awaitable[object]]
-
-
-current_authorization: ContextVar[Authorization | None] = ContextVar("current_authorization", default=None)
-
-
-def check_authorization() -> None:
-    """Raise RevokedCredentialError according to this process's memory. Commands have no credential."""
-    if (authorization := current_authorization.get()) and not authorization.is_valid():
-        raise RevokedCredentialError("the credential was revoked during this request")
+from splitrank.runtime.authorization import check_authorization, current_authorization
 
 
 async def confirm_authorization() -> None:

@@ -18,6 +18,7 @@ from splitrank.access.authorization import confirm_authorization
 from splitrank.access.formats import Scope
 from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
+from splitrank.runtime.authorization import clear_authorization
 from splitrank.store.interface import Store, StoreUnavailableError
 
 MAX_ENTRY_COUNT = 10_000  # Of the largest rings.
@@ -173,9 +174,10 @@ class ChangeLog:
     async def _write_entry(self, store: Store, ring: _Ring, entry: LogEntry, key: str = "") -> str:
         """`key` is that of the command's "started" entry, which `entry` replaces."""
         try:
-            if entry.outcome != "failed":
-                return await _append_entry(store, ring, entry, key)
-            await store.commit(expected={}, puts={key: msgspec.msgpack.encode(entry)})
+            with clear_authorization():
+                if entry.outcome != "failed":
+                    return await _append_entry(store, ring, entry, key)
+                await store.commit(expected={}, puts={key: msgspec.msgpack.encode(entry)})
         except SplitRankError as error:
             if entry.outcome == "done":
                 if self._is_buffering and isinstance(error, StoreUnavailableError):
@@ -192,9 +194,8 @@ class ChangeLog:
         while self._unwritten:
             store, ring, entry, key = self._unwritten[0]
             try:
-                if entry not in await _read_ring(
-                    store, ring, MAX_ENTRY_COUNT
-                ):  # A timeout may hide a commit.
+                # A timeout may hide a commit.
+                if entry not in await _read_ring(store, ring, MAX_ENTRY_COUNT):
                     await _append_entry(store, ring, entry, key)
             except StoreUnavailableError:
                 return

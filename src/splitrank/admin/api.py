@@ -10,12 +10,6 @@ from aiohttp import BasicAuth, hdrs, web
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
-from splitrank.access.authorization import (
-    Authorization,
-    RevokedCredentialError,
-    check_authorization,
-    current_authorization,
-)
 from splitrank.access.change_log import current_actor, current_scope
 from splitrank.access.credentials import CredentialVerifier, UnknownCredentialError
 from splitrank.admin.access_api import create_credential_routes, create_device_routes
@@ -29,9 +23,17 @@ from splitrank.admin.routes import MAX_BODY_BYTES, ErrorBody, Route, RouteTable,
 from splitrank.admin.status import ClusterStatus
 from splitrank.catalog.item import CatalogBusyError
 from splitrank.errors import SplitRankError
+from splitrank.runtime.authorization import (
+    Authorization,
+    RevokedCredentialError,
+    check_authorization,
+    current_authorization,
+)
+from splitrank.runtime.request_timeouts import HEAD_TIMEOUT_SECONDS
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.store.fencing import FencedError
+from splitrank.store.follower import DECODING_ERRORS
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.quota import StoreFullError
 
@@ -158,7 +160,7 @@ async def _require_current_credentials(operator: Operator, verifier: CredentialV
 async def _wait_for_current_credentials(operator: Operator, verifier: CredentialVerifier) -> None:
     """This lets the node issue tokens even if its first request comes during an outage of the store."""
     while True:
-        with contextlib.suppress(SplitRankError):
+        with contextlib.suppress(SplitRankError, *DECODING_ERRORS):
             return await _require_current_credentials(operator, verifier)
         await asyncio.sleep(_VERSION_POLL_INTERVAL_SECONDS)
 
@@ -212,7 +214,8 @@ async def run_admin_listener(operator: Operator, routes: list[Route]) -> None:
     config = operator.config
     secret_files = SecretFiles(config.secrets_directory)
     verifier = CredentialVerifier(operator.stores.control, secret_files)
-    with contextlib.suppress(TimeoutError, SplitRankError):  # The node's copy may lack a revocation.
+    with contextlib.suppress(TimeoutError, SplitRankError, *DECODING_ERRORS):
+        # The node's copy may lack a revocation.
         await asyncio.wait_for(verifier.refresh(), _FIRST_POLL_TIMEOUT_SECONDS)
     tls_context = None
     if config.is_admin_tls_enabled:
@@ -221,7 +224,9 @@ async def run_admin_listener(operator: Operator, routes: list[Route]) -> None:
     if config.is_gateway_node:
         routes = [route for route in routes if route.path == "/metrics"]
     application = create_application(operator, routes, verifier)
-    runner = web.AppRunner(application, access_log=None, shutdown_timeout=2.0)
+    runner = web.AppRunner(
+        application, access_log=None, shutdown_timeout=2.0, keepalive_timeout=HEAD_TIMEOUT_SECONDS
+    )
     await runner.setup()
     try:
         await web.TCPSite(

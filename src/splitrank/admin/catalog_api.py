@@ -8,7 +8,6 @@ import msgspec
 from aiohttp import web
 from msgspec import UNSET, UnsetType
 
-from splitrank.access.authorization import check_authorization
 from splitrank.admin.operator import Operator
 from splitrank.admin.routes import MAX_BODY_BYTES, RouteTable, Scope, decode_body
 from splitrank.catalog.differences import ChangeResult, RecallResult
@@ -18,6 +17,7 @@ from splitrank.catalog.patches import ItemPatch, describe_item
 from splitrank.catalog.product_pages import describe_related_items
 from splitrank.catalog.validation import validate_patch
 from splitrank.protocol.related_item import RelatedItem
+from splitrank.runtime.authorization import check_authorization
 from splitrank.runtime.request_timeouts import limit_body_time
 
 MAX_PENDING_REQUEST_COUNT = 1000

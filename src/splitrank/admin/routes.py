@@ -8,9 +8,9 @@ from typing import Any, TypeVar
 import msgspec
 from aiohttp import web
 
-from splitrank.access.authorization import check_authorization
 from splitrank.access.credentials import Scope as Scope
 from splitrank.errors import SplitRankError
+from splitrank.runtime.authorization import check_authorization
 from splitrank.runtime.request_timeouts import limit_body_time
 
 MAX_BODY_BYTES = 8 << 20

@@ -4,11 +4,12 @@ import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import nullcontext
-from contextvars import Context
+from contextvars import Context, copy_context
 from typing import NamedTuple
 
 from splitrank.catalog.differences import Change, ChangeResult
 from splitrank.catalog.item import CatalogBusyError, CatalogError
+from splitrank.runtime.authorization import RevokedCredentialError, check_authorization
 from splitrank.store.interface import Store
 from splitrank.store.quota import StoreFullError, allow_reserved_space, forbid_waiting, retry_when_full
 
@@ -22,6 +23,14 @@ CommitChanges = Callable[[Sequence[Change]], Awaitable[Sequence[ChangeResult | E
 class _Request(NamedTuple):
     change: Change
     result: asyncio.Future[ChangeResult]
+    context: Context
+
+    def refuse_if_revoked(self) -> None:
+        try:
+            self.context.run(check_authorization)
+        except RevokedCredentialError as error:
+            if not self.result.done():
+                self.result.set_exception(error)
 
 
 class ChangeQueue:
@@ -53,7 +62,7 @@ class ChangeQueue:
             self._item_count -= change.item_count
 
     def _enqueue_change(self, change: Change) -> asyncio.Future[ChangeResult]:
-        self._requests.append(_Request(change, asyncio.get_running_loop().create_future()))
+        self._requests.append(_Request(change, asyncio.get_running_loop().create_future(), copy_context()))
         if self._task is None or self._task.done():
             self._task = asyncio.create_task(self._drain_queue(), context=Context())
         return self._requests[-1].result
@@ -64,7 +73,8 @@ class ChangeQueue:
             while self._requests and item_count < _MAX_BATCH_ITEM_COUNT:
                 batch.append(self._requests.popleft())
                 item_count += batch[-1].change.item_count
-            await self._commit_batch([request for request in batch if not request.result.cancelled()])
+                batch[-1].refuse_if_revoked()
+            await self._commit_batch([request for request in batch if not request.result.done()])
 
     async def _commit_batch(self, batch: Sequence[_Request]) -> None:
         upserts = [request for request in batch if request.change.upserts]
@@ -82,7 +92,7 @@ class ChangeQueue:
                     await self._commit_batch(part)
                 return
             results = [error] * len(batch)
-        for (_, future), result in zip(batch, results, strict=True):
+        for (_, future, _), result in zip(batch, results, strict=True):
             if future.cancelled():
                 continue
             if isinstance(result, Exception):

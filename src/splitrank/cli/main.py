@@ -59,3 +59,8 @@ def main() -> None:
     except (SplitRankError, OSError) as error:
         error_console.print(f"error: {error}")
         sys.exit(1)
+    except UnicodeEncodeError as error:
+        if error.encoding != "utf-8":
+            raise
+        error_console.print(f"error: text arguments must be UTF-8, got {error.object[:100]!a}")
+        sys.exit(1)

@@ -30,6 +30,7 @@ from splitrank.runtime.files import write_atomically
 from splitrank.runtime.progress import record_progress
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.fencing import FencedError, fence_store
+from splitrank.store.follower import DECODING_ERRORS
 from splitrank.store.interface import CorruptRecordError, StoreFormatError, StoreUnavailableError
 from splitrank.store.stores import Stores
 from splitrank.versions.follower import VersionFollower
@@ -38,6 +39,7 @@ from splitrank.versions.quality import read_quality_signal
 
 _REPORT_INTERVAL_SECONDS = 2.0
 _MAINTENANCE_INTERVAL_SECONDS = 15.0
+_RESTART_DELAY_SECONDS = 5.0
 
 STORE_AVAILABLE = Gauge(
     "splitrank_store_available", "1 if the node's last heartbeat was committed.", multiprocess_mode="livemin"
@@ -117,7 +119,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
         try:
             with contextlib.suppress(FencedError):
                 await AccessRecords(await fence_store(stores.control), files).reconcile_and_wait()
-        except OSError as error:
+        except (OSError, ValueError) as error:  # The latter if a merged record exceeds a commit.
             logger.error("cannot update %s: %s", files.access_directory, error)
             await asyncio.sleep(_MAINTENANCE_INTERVAL_SECONDS)
 
@@ -132,12 +134,18 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
         if alert:
             logger.error("quality has fallen; run `splitrank rollback %d`", alert.rollback_version)
 
-    async def run_service(service: Awaitable[None]) -> None:
-        try:
-            await service
-        except Exception:
-            await report_format_error()
-            raise
+    async def run_service(start_service: Callable[[], Awaitable[None]]) -> None:
+        """A record that cannot be decoded interrupts only the services that read it."""
+        while True:
+            try:
+                return await start_service()
+            except* DECODING_ERRORS:
+                logger.exception("a stored record cannot be decoded")
+                await report_format_error()
+                await asyncio.sleep(_RESTART_DELAY_SECONDS)
+            except* Exception:
+                await report_format_error()
+                raise
 
     async with (
         contextlib.AsyncExitStack() as stack,
@@ -147,21 +155,23 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
         stack.push_async_callback(report_client.close)
         if not config.is_gateway_node:
             for service in (
-                run_publisher(config, stores),
-                run_recovery(operator),
-                _repeat_action(lambda: rotate_ticket_seeds(stores.control), _MAINTENANCE_INTERVAL_SECONDS),
-                _repeat_action(watch_quality, _MAINTENANCE_INTERVAL_SECONDS),
-                _repeat_action(reconcile_access_records, HEARTBEAT_INTERVAL_SECONDS),
-                _repeat_action(maintain_stores, _MAINTENANCE_INTERVAL_SECONDS),
+                lambda: run_publisher(config, stores),
+                lambda: run_recovery(operator),
+                lambda: _repeat_action(
+                    lambda: rotate_ticket_seeds(stores.control), _MAINTENANCE_INTERVAL_SECONDS
+                ),
+                lambda: _repeat_action(watch_quality, _MAINTENANCE_INTERVAL_SECONDS),
+                lambda: _repeat_action(reconcile_access_records, HEARTBEAT_INTERVAL_SECONDS),
+                lambda: _repeat_action(maintain_stores, _MAINTENANCE_INTERVAL_SECONDS),
             ):
                 group.create_task(run_service(service))
         for service in (
-            versions.run(),
-            run_catalog_maintenance(config, stores, lambda: versions.latest),
-            run_admin_listener(operator, create_routes(operator, registry, overviews)),
-            _repeat_action(announce_node, HEARTBEAT_INTERVAL_SECONDS),
-            _repeat_action(inspector.inspect_members, _REPORT_INTERVAL_SECONDS),
-            _repeat_action(share_report, _REPORT_INTERVAL_SECONDS),
-            _repeat_action(report_format_error, _MAINTENANCE_INTERVAL_SECONDS),
+            versions.run,
+            lambda: run_catalog_maintenance(config, stores, lambda: versions.latest),
+            lambda: run_admin_listener(operator, create_routes(operator, registry, overviews)),
+            lambda: _repeat_action(announce_node, HEARTBEAT_INTERVAL_SECONDS),
+            lambda: _repeat_action(inspector.inspect_members, _REPORT_INTERVAL_SECONDS),
+            lambda: _repeat_action(share_report, _REPORT_INTERVAL_SECONDS),
+            lambda: _repeat_action(report_format_error, _MAINTENANCE_INTERVAL_SECONDS),
         ):
             group.create_task(run_service(service))

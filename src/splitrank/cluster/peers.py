@@ -9,7 +9,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from splitrank.config.node import NodeAddress, NodeConfig
-from splitrank.runtime.request_timeouts import limit_body_time
+from splitrank.runtime.request_timeouts import HEAD_TIMEOUT_SECONDS, limit_body_time
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
 
@@ -40,7 +40,9 @@ async def read_body_first(request: web.Request, handler: Handler) -> web.StreamR
 async def serve_peers(config: NodeConfig, routes: Iterable[web.RouteDef]) -> AsyncIterator[None]:
     application = web.Application(middlewares=[_require_certificate, read_body_first])
     application.add_routes(routes)
-    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
+    runner = web.AppRunner(
+        application, access_log=None, shutdown_timeout=0.1, keepalive_timeout=HEAD_TIMEOUT_SECONDS
+    )
     await runner.setup()
     try:
         context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=True)

@@ -56,21 +56,22 @@ def _report_invalid_campaign(name: str, cause: str) -> None:
     logger.error("ignoring the invalid campaign %r (%s); set it again if it is needed", name, cause)
 
 
-def _decode_without_invalid_campaigns(content: bytes) -> FeedSettings:
-    fields = msgspec.msgpack.decode(content, type=dict[str, Any])
+def _decode_without_invalid_campaigns(content: bytes) -> tuple[FeedSettings, list[str]]:
+    fields, invalid_names = msgspec.msgpack.decode(content, type=dict[str, Any]), []
     for name, campaign in list(fields.get("campaigns", {}).items()):
         try:
             msgspec.convert(campaign, Campaign)
         except msgspec.ValidationError as error:
             _report_invalid_campaign(name, str(error))
+            invalid_names.append(name)
             del fields["campaigns"][name]
-    return msgspec.convert(fields, FeedSettings)
+    return msgspec.convert(fields, FeedSettings), invalid_names
 
 
-def decode_settings(encoded: bytes | None) -> FeedSettings:
-    """Omit invalid campaigns, which release 0.3.0 could store. The next change deletes them."""
+def _decode_valid_settings(encoded: bytes | None) -> tuple[FeedSettings, list[str]]:
+    """Return the settings, and the names of the invalid campaigns that they omit."""
     if not encoded:
-        return FeedSettings()
+        return FeedSettings(), []
     if encoded[0] != FORMAT_VERSION:
         raise StoreFormatError(
             f"the stored experiments and campaigns have format {encoded[0]}, but this release reads format "
@@ -78,9 +79,14 @@ def decode_settings(encoded: bytes | None) -> FeedSettings:
         )
     content = zlib.decompress(encoded[1:])
     try:
-        return msgspec.msgpack.decode(content, type=FeedSettings)
+        return msgspec.msgpack.decode(content, type=FeedSettings), []
     except msgspec.ValidationError:
         return _decode_without_invalid_campaigns(content)
+
+
+def decode_settings(encoded: bytes | None) -> FeedSettings:
+    """Omit invalid campaigns, which release 0.3.0 could store. The next change deletes them."""
+    return _decode_valid_settings(encoded)[0]
 
 
 async def read_settings(store: Store) -> FeedSettings:
@@ -205,9 +211,12 @@ class SettingsEditor:
         return campaign
 
     async def delete_campaign(self, name: str) -> None:
+        _, invalid_names = _decode_valid_settings(await self._store.get_value(SETTINGS_KEY))
+
         def remove_campaign(settings: FeedSettings) -> None:
-            require_name(settings.campaigns, name, "campaign")
-            del settings.campaigns[name]
+            if name not in invalid_names:
+                require_name(settings.campaigns, name, "campaign")
+            settings.campaigns.pop(name, None)
 
         await self._update_settings("campaign delete", name, remove_campaign)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import math
 
 import msgspec
@@ -12,6 +13,7 @@ from splitrank.membership.probes import GatewayHealth, NodeState
 from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY
 from splitrank.membership.topology import TOPOLOGY_KEY, get_topology
 from splitrank.store.compatibility import HEARTBEAT_PREFIX, MAX_NODE_COUNT, ProtocolVersion
+from splitrank.store.follower import DECODING_ERRORS
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError, get_prefix_range
 
 HEARTBEAT_INTERVAL_SECONDS = 1.0
@@ -26,6 +28,8 @@ _REWEIGHTING_INTERVAL_SECONDS = 5.0  # Each change of `live_nodes` makes a gatew
 # One range read returns the switches and all heartbeats.
 _PREFIX = "membership/"
 CONTROLS_KEY = _PREFIX + "controls"
+
+logger = logging.getLogger(__name__)
 
 
 class Controls(msgspec.Struct, frozen=True):
@@ -198,9 +202,16 @@ class MembershipFollower:
         self.has_polled = True
 
     async def run(self) -> None:
+        last_error = ""
         while True:
-            with contextlib.suppress(StoreUnavailableError, CorruptRecordError):
-                await self.poll_store()
+            try:
+                with contextlib.suppress(StoreUnavailableError, CorruptRecordError):
+                    await self.poll_store()
+                    last_error = ""
+            except DECODING_ERRORS as error:
+                if str(error) != last_error:
+                    logger.error("keeping the last view of the nodes and switches: %s", error)
+                last_error = str(error)
             await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
 
     def _record_loss(self, node_name: str) -> None:

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 from aiohttp import web
 
 BODY_TIMEOUT_SECONDS = 60.0
+HEAD_TIMEOUT_SECONDS = 75.0  # From the accept or the last response. aiohttp calls it `keepalive_timeout`.
 
 
 @contextlib.asynccontextmanager

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 
 from splitrank.environment import get_random
 from splitrank.errors import SplitRankError
+from splitrank.runtime.authorization import check_authorization
 from splitrank.store.interface import MAX_COMMIT_OPERATIONS, Store, StoreUnavailableError, get_prefix_range
 from splitrank.store.stores import Stores
 
@@ -53,6 +54,7 @@ class FencedStore(Store):
         puts: Mapping[str, bytes],
         deleted_ranges: Sequence[tuple[str, str]] = (),
     ) -> bool:
+        check_authorization()  # A revocation fences the commands of its credential.
         expected = {**expected, INCARNATION_KEY: self.incarnation}
         if await self._store.commit(expected=expected, puts=puts, deleted_ranges=deleted_ranges):
             return True

@@ -11,9 +11,12 @@ from prometheus_client import Counter
 
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
-from splitrank.store.interface import StoreReader
+from splitrank.protocol.framing import ProtocolError
+from splitrank.store.interface import StoreFormatError, StoreReader
 
 CONFIRMATION_INTERVAL_SECONDS = 5.0
+DECODING_ERRORS = (msgspec.DecodeError, zlib.error, ProtocolError, StoreFormatError)  # Of a stored record.
+_FOLLOWING_ERRORS = (SplitRankError, *DECODING_ERRORS)
 _RETRY_DELAY_SECONDS = 0.25
 
 _FAILURES = Counter("splitrank_follow_failures", "Failed attempts to read or adopt a followed key.", ["key"])
@@ -74,7 +77,7 @@ class KeyFollower(ABC):
                 adopted_value, has_adopted, self._is_failing = value, True, False
                 self.confirmed_at = max(self.confirmed_at, read_time)
                 await self._wait_until_read_due()
-            except (SplitRankError, msgspec.DecodeError, zlib.error) as error:
+            except _FOLLOWING_ERRORS as error:
                 _FAILURES.labels(self._key).inc()
                 if not self._is_failing:
                     logger.warning("cannot follow %s: %s", self._key, error)

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
 from splitrank.environment import get_monotonic_time, get_random
+from splitrank.runtime.authorization import clear_authorization
 from splitrank.store.fencing import FencedError
 from splitrank.store.interface import Store, StoreUnavailableError
 
@@ -43,7 +44,7 @@ async def hold_lease(store: Store, key: str) -> AsyncIterator[asyncio.Task[None]
     async def replace_value(new_value: bytes) -> bool:
         value = await store.get_value(key)
         is_held = value is not None and value.startswith(holder)
-        with suppress(FencedError):
+        with suppress(FencedError), clear_authorization():
             return is_held and await store.commit(expected={key: value}, puts={key: new_value})
         return False
 
