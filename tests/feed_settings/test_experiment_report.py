@@ -4,6 +4,7 @@ import subprocess
 import sys
 from random import Random
 
+import numpy as np
 import pytest
 
 from benchmarks.experiments import simulate_reports
@@ -12,7 +13,7 @@ from fixtures.feed_settings import create_experiment
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.errors import SplitRankError
-from splitrank.feed_settings.experiment_report import create_report
+from splitrank.feed_settings.experiment_report import create_report, estimate_metric
 from splitrank.feed_settings.experiments import ArmAssigner
 from splitrank.protocol.digests import compute_name_code
 from splitrank.tables.orders import Revenues
@@ -31,6 +32,16 @@ def test_equal_arms_differ_significantly_in_at_most_5_percent_of_reports(fractio
 @pytest.mark.parametrize(("gain", "order_gain"), [(0.3, 0), (0, 1)])
 def test_interval_of_a_small_arm_covers_the_true_lift(gain, order_gain):
     assert simulate_reports(1000, 0.1, 1, gain, order_gain)["lift_coverage"] > 0.94
+
+
+@pytest.mark.parametrize("rate", [0.1, 0.7])
+def test_rate_of_an_uncounted_arm_is_covered_by_its_interval(rate):
+    generator, fractions, covered_count = np.random.default_rng(0), np.array([0.8, 0.2]), 0
+    for _ in range(1000):
+        indexes = generator.choice(2, generator.binomial(2000, rate), p=fractions)
+        estimate = estimate_metric(indexes, np.ones(len(indexes)), fractions, 2000, False)[1].per_device
+        covered_count += estimate.lower_bound <= rate <= estimate.upper_bound
+    assert 930 < covered_count < 970
 
 
 def test_report_finds_a_planted_gain_and_a_sample_ratio_mismatch():

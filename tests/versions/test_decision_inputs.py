@@ -3,16 +3,29 @@
 import pytest
 from msgspec.structs import replace
 
-from fixtures.aggregation import DAY_SECONDS, create_cohort_ids, create_comparison, erase_stores
+from fixtures.aggregation import (
+    DAY_SECONDS,
+    create_cohort_ids,
+    create_comparison,
+    create_upload,
+    erase_stores,
+)
 from fixtures.validation import ITEMS, NEXT_ITEM_DELTA, create_directed_uploads, create_sequences
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.operator import Operator
+from splitrank.aggregation.heads import read_heads
+from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog import committer
 from splitrank.catalog.held_out import build_validation_set
+from splitrank.membership.heartbeats import update_controls
 from splitrank.model.weights import create_starting_weights
+from splitrank.store.interface import get_prefix_range
 from splitrank.versions import releases
 from splitrank.versions.audit import audit_version
-from splitrank.versions.validation_records import save_validation_set
+from splitrank.versions.folding import fold_logs
+from splitrank.versions.lineage import commit_version, read_parent
+from splitrank.versions.publisher import publish_if_due
+from splitrank.versions.validation_records import load_validator, save_validation_set
 from splitrank.versions.validation_set import ValidationSet
 
 pytestmark = pytest.mark.slow
@@ -66,7 +79,6 @@ async def test_every_revision_of_an_import_gives_the_final_validation_set(start_
 
 async def test_fit_does_not_replace_weights_that_were_published_during_it(start_harness, monkeypatch):
     _, operator = await start_shop(start_harness)
-    read_parent = releases.read_parent
 
     async def read_parent_and_publish(*arguments):
         parent = await read_parent(*arguments)
@@ -132,3 +144,90 @@ async def test_monitoring_outlasts_a_round_without_reports(start_harness, win_co
     await submit_comparisons(harness, model, 300, win_count)
     assert bool((await harness.publish()).model.reference_weights) == has_alert
     assert bool((await operator.get_status()).quality.alert) == has_alert
+
+
+async def test_validation_set_has_the_sequences_of_every_region(start_harness):
+    regions = (("US",), ("DE",), ("JP",))
+    items = [replace(item, regions=regions[index // 200]) for index, item in enumerate(ITEMS)]
+    harness, operator = await start_shop(start_harness, items)
+    assert (await operator.import_views(VIEWS)).fitted_version == 2
+    head, view = await operator.catalog.load_view()
+    sessions = list(build_validation_set(view, head.feature_spaces[0]).create_sessions())
+    assert len(sessions) > 0.85 * len(VIEWS) / 2 / 5
+    for session in sessions:
+        assert set(session.events["item"]["item_number"]) <= set(session.pool.library.items["item_number"])
+    assert await load_validator(
+        harness.stores.control, (await harness.publish()).training.validation.set_name
+    )
+
+
+@pytest.mark.parametrize("change", ["validation_set", "pause"])
+async def test_fold_is_not_committed_after_its_inputs_changed(start_harness, change):
+    harness, _ = await start_shop(start_harness)
+    settings, store = harness.config.aggregation, harness.stores.control
+    parent = await read_parent(settings, store)
+    draft = await fold_logs(settings, harness.stores, parent, await read_heads(harness.stores, parent.record))
+    if change == "pause":
+        await update_controls(store, is_training_enabled=False)
+    else:
+        await save_validation_set(store, None, b"", 1)
+    assert await commit_version(settings, store, draft, parent.record) is None
+    assert (await harness.publish()).model.version == 2
+
+
+@pytest.mark.parametrize("ending", ["wins", "override"])
+async def test_alert_outlasts_the_window_of_its_reports(start_harness, monkeypatch, ending):
+    for module in ("admin.status", "versions.folding"):
+        monkeypatch.setattr(f"splitrank.{module}.QUALITY_WINDOW", 4)
+    harness, operator = await start_shop(start_harness)
+    await submit_comparisons(harness, await harness.publish_override(), 300, 30)
+    for _ in range(3):
+        model = await end_round(harness)
+        assert (await operator.get_status()).quality.alert.rollback_version == 1
+    if ending == "wins":
+        await submit_comparisons(harness, model, 300, 250)
+    else:
+        await harness.publish_override()
+    for _ in range(6):
+        await harness.publish()
+        assert not (await operator.get_status()).quality.alert
+
+
+async def test_restore_keeps_the_devices_behind_earlier_reports(start_harness, tmp_path):
+    harness, operator = await start_shop(start_harness)
+    model = await harness.publish_override()
+    await harness.submit_all([create_comparison(2, each, False) for each in create_cohort_ids(model, 25) * 4])
+    await harness.publish()
+    await create_backup(operator, tmp_path / "backup", lambda *_: None)
+    await erase_stores(harness.stores)
+    await restore_backup(operator, tmp_path / "backup", 100_000, lambda *_: None)
+    assert await harness.stores.control.get_range(*get_prefix_range("versions/reports/"), 1)
+    signal = (await operator.get_status()).quality
+    assert (signal.report_count, signal.alert) == (25, None)
+
+
+async def test_few_devices_raise_no_alert_in_a_large_fold(start_harness):
+    harness, operator = await start_shop(start_harness)
+    model = await harness.publish_override()
+    await submit_comparisons(harness, model, 600, 300)
+    manifest = await harness.publish()
+    await submit_comparisons(harness, model, 600, 300)
+    await harness.submit_all(
+        [create_comparison(3, each, False) for each in create_cohort_ids(manifest.model, 620)[600:] * 4]
+    )
+    await harness.publish()
+    assert not (await operator.get_status()).quality.alert
+
+
+async def test_idle_cluster_publishes_once_to_release_a_daily_quota(start_harness):
+    harness = await start_harness()
+    store = harness.stores.control
+    for seconds in (0, 0.85 * DAY_SECONDS):
+        await harness.advance_cluster_time(seconds)
+        await harness.submit(create_upload())
+        await harness.publish()
+    await harness.advance_cluster_time(0.2 * DAY_SECONDS)
+    for days in (1.05, 1.5):
+        await publish_if_due(harness.config.aggregation, harness.stores, days * DAY_SECONDS)
+        record = await read_latest_record(store)
+        assert (record.version, record.aged_version) == (4, 2)

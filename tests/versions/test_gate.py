@@ -119,6 +119,16 @@ def test_comparisons_overrule_only_orders_and_few_views(source, sequence_count, 
     assert np.array_equal(gate.weights, (FIRST_WEIGHTS + candidate) / 2) == is_overruled
 
 
+def test_trial_does_not_replace_better_weights_that_were_validated_during_it():
+    validator, better_weights = create_validator("views", 500), FIRST_WEIGHTS + NEXT_ITEM_DELTA
+    gate = finish_round(open_gate(1, FIRST_WEIGHTS), FIRST_WEIGHTS - NEXT_ITEM_DELTA, validator)
+    gate = advance_gate(gate, 3, better_weights, [BaseTally(2, 0, 1000, 600)], validator, ends_round=False)
+    assert gate.validation.validated_version == 3
+    assert np.array_equal(
+        advance_gate(gate, 4, better_weights, (), validator, ends_round=True).weights, gate.weights
+    )
+
+
 @pytest.mark.parametrize("has_trial", [False, True])
 def test_orders_decide_only_without_a_trial(has_trial):
     gate = open_gate(1, FIRST_WEIGHTS)._replace(candidate=2 * FIRST_WEIGHTS if has_trial else None)

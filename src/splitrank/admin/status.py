@@ -25,7 +25,7 @@ from splitrank.store.interface import Store, StoreUnavailableError
 from splitrank.store.quota import UPLOAD_QUOTA_SHARE
 from splitrank.store.stores import Stores
 from splitrank.versions.manifests import read_last_manifests
-from splitrank.versions.quality import read_packed_reports
+from splitrank.versions.quality import read_packed_reports, read_stored_alert
 from splitrank.versions.quality_trend import QualityTrend, compute_quality_trend
 
 _RECENT_VERSION_COUNT = 12
@@ -214,6 +214,7 @@ class StatusReader:
     async def _read_records(self) -> ClusterStatus:
         manifests = await read_recent_manifests(self._stores.control, QUALITY_WINDOW)
         packed_reports = await read_packed_reports(self._stores.control, manifests)
+        stored_alert = await read_stored_alert(self._stores.control)
         summary = await self._catalog.get_summary()
         experiments = (await read_settings(self._stores.control)).list_running_experiments()
         (nodes, controls), shards, usage_fractions = await asyncio.gather(  # Each may wait for a timeout.
@@ -238,6 +239,8 @@ class StatusReader:
             store_usage_fractions=usage_fractions,
             recent_versions=[summarize_version(manifest) for manifest in manifests[-_RECENT_VERSION_COUNT:]],
             experiments=[experiment.get_summary() for experiment in experiments],
-            quality=assess_quality(manifests, packed_reports) if manifests else None,
-            quality_trend=compute_quality_trend(manifests, packed_reports) if manifests else None,
+            quality=assess_quality(manifests, packed_reports, stored_alert) if manifests else None,
+            quality_trend=compute_quality_trend(manifests, packed_reports, stored_alert)
+            if manifests
+            else None,
         )

@@ -16,15 +16,17 @@ from splitrank.model.arrays import MaskArray, count_earlier_occurrences
 from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT
 from splitrank.protocol.items import NO_ITEM_NUMBER
 from splitrank.protocol.tables import NO_SLOT
+from splitrank.store.compatibility import ProtocolVersion, list_outdated_nodes
 from splitrank.store.interface import Store
 from splitrank.versions.validation_records import read_validation_head, save_validation_set
-from splitrank.versions.validation_set import ValidationSet
+from splitrank.versions.validation_set import RegionalValidationSet, ValidationSet
 
 Source = Literal["views", "orders"]  # The first that has sequences validates.
 
 HELD_OUT_FRACTION = 0.2
 MIN_SEQUENCE_COUNT = 100  # Fewer could not show a gain.
 MAX_SEQUENCE_COUNT = 4000
+_MAX_LIBRARY_COUNT = 4  # Each takes up to 2 MB in each of the retained sets.
 _REFRESH_INTERVAL_SECONDS = 86400.0
 _MAX_SEQUENCE_LENGTH = 1 + MAX_RETRIEVAL_LIST_COUNT
 
@@ -59,35 +61,61 @@ def invalidate_validation_set(view: CatalogView) -> Segment:
     return {HELD_OUT: create_table(SINGLE_KEY, None)} if view.get_max_revision(HELD_OUT) else {}
 
 
-def _read_sequences(view: CatalogView, source: Source, feature_space: bytes) -> tuple[str, tuple[bytes, ...]]:
-    """Return the region in which the most sequences still have two items, and the records of those."""
-    item_numbers = np.frombuffer(view.get_chain(HELD_OUT + source).get_contents(SINGLE_KEY)[0], "<u4")
+def _assign_regions(
+    view: CatalogView, item_numbers: NDArray[np.uint32], max_library_count: int
+) -> dict[str, MaskArray]:
+    """Return the sequences of each region, which are those of which it shows the most items, at least two."""
 
-    def find_visible_items(region: str) -> MaskArray:
-        return view.get_availabilities(region, item_numbers).reshape(-1, _MAX_SEQUENCE_LENGTH) > 0
+    def score_sequences(region: str) -> NDArray[np.int16]:
+        """The number of items in stock breaks ties."""
+        availabilities = view.get_availabilities(region, item_numbers).reshape(-1, _MAX_SEQUENCE_LENGTH)
+        counts = (availabilities > 0).sum(axis=1)
+        scores = (availabilities == Availability.AVAILABLE).sum(axis=1) + (_MAX_SEQUENCE_LENGTH + 1) * counts
+        return np.where(counts > 1, scores, 0).astype(np.int16)
 
-    def count_sequences(region: str) -> tuple[int, int]:
-        """The number of their items that are in stock breaks ties."""
-        is_available = view.get_availabilities(region, item_numbers) == Availability.AVAILABLE
-        return int((find_visible_items(region).sum(axis=1) > 1).sum()), int(is_available.sum())
+    regions = [DEFAULT_REGION, *sorted(view.list_used_regions() | view.planned_regions - {DEFAULT_REGION})]
+    scores = {region: score_sequences(region) for region in regions if len(view.get_plan(region)[0])}
+    masks: dict[str, MaskArray] = {}
+    best_scores = np.zeros(len(item_numbers) // _MAX_SEQUENCE_LENGTH, np.int16)
+    while len(masks) < min(max_library_count, len(scores)):
+        region = max(scores, key=lambda each: int((scores[each] - best_scores).clip(0).sum()))
+        if not (is_better := scores[region] > best_scores).any():
+            break
+        masks = {each: mask & ~is_better for each, mask in masks.items()} | {region: is_better}
+        best_scores = np.maximum(best_scores, scores[region])
+    return masks
 
-    region = max([DEFAULT_REGION, *sorted(view.planned_regions)], key=count_sequences)
-    masks = find_visible_items(region)
-    records = view.get_records(item_numbers, feature_space, region).reshape(masks.shape)
-    return region, tuple(
-        each[mask].tobytes() for each, mask in zip(records, masks, strict=True) if mask.sum() > 1
-    )
+
+def _copy_library(view: CatalogView, region: str, feature_space: bytes) -> tuple[bytes, bytes]:
+    plan = view.get_plan(region)[0]
+    related, order = view.get_related_items(plan), plan.argsort()
+    slots = order.take(plan.searchsorted(related, sorter=order), mode="clip")
+    related_slots = np.where(plan[slots] == related, slots, NO_SLOT).astype("<u2")
+    return view.get_records(plan, feature_space, region).tobytes(), related_slots.tobytes()
 
 
-def build_validation_set(view: CatalogView, feature_space: bytes) -> ValidationSet | None:
+def build_validation_set(
+    view: CatalogView, feature_space: bytes, max_library_count: int = _MAX_LIBRARY_COUNT
+) -> ValidationSet | None:
     for source in get_args(Source):
-        region, sequences = _read_sequences(view, source, feature_space)
-        if len(sequences) >= MIN_SEQUENCE_COUNT and len(plan := view.get_plan(region)[0]):
-            related, order = view.get_related_items(plan), plan.argsort()
-            slots = order.take(plan.searchsorted(related, sorter=order), mode="clip")
-            related_slots = np.where(plan[slots] == related, slots, NO_SLOT).astype("<u2")
-            items = view.get_records(plan, feature_space)
-            return ValidationSet(source, feature_space, items.tobytes(), related_slots.tobytes(), sequences)
+        item_numbers = np.frombuffer(view.get_chain(HELD_OUT + source).get_contents(SINGLE_KEY)[0], "<u4")
+        masks = _assign_regions(view, item_numbers, max_library_count) if len(item_numbers) else {}
+        rows: list[tuple[int, int, bytes]] = []
+        for library_index, (region, mask) in enumerate(masks.items()):
+            is_visible = view.get_availabilities(region, item_numbers).reshape(len(mask), -1) > 0
+            records = view.get_records(item_numbers, feature_space, region).reshape(is_visible.shape)
+            rows += [
+                (index, library_index, records[index][is_visible[index]].tobytes())
+                for index in np.flatnonzero(mask).tolist()
+            ]
+        if len(rows) >= MIN_SEQUENCE_COUNT:
+            _, library_indexes, sequences = zip(*sorted(rows), strict=True)
+            first, *others = (_copy_library(view, region, feature_space) for region in masks)
+            if not others:
+                return ValidationSet(source, feature_space, *first, sequences)
+            return RegionalValidationSet(
+                source, feature_space, *first, sequences, tuple(others), bytes(library_indexes)
+            )
     return None
 
 
@@ -100,5 +128,8 @@ async def refresh_validation_set(
     head = await read_validation_head(store)
     is_due = abs(get_unix_time() - head.created_at) * time_scale > _REFRESH_INTERVAL_SECONDS
     if is_due or head.feature_space != feature_space or revision >= head.held_out_revision:
-        validation_set = await asyncio.to_thread(build_validation_set, view, feature_space)
+        library_count = (
+            1 if await list_outdated_nodes(store, ProtocolVersion.RELEASE_0_4) else _MAX_LIBRARY_COUNT
+        )
+        validation_set = await asyncio.to_thread(build_validation_set, view, feature_space, library_count)
         await save_validation_set(store, validation_set, feature_space, revision + 1, head.number)

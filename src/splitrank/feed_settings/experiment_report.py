@@ -94,9 +94,12 @@ def estimate_metric(
         if device_count and (count := device_count * sizes[index] / sizes.sum()):
             # The mean varies like a rate of equal orders of this size. An arm may lack the rare large orders.
             scale = max(square / (total or 1), squares.sum() / (totals.sum() or 1))
-            share = total / count / (scale or 1)
+            # An arm's size varies too unless it was counted, so every device is then a trial.
+            trial_count = count if is_counted else device_count
+            share = total / trial_count / (scale or 1)
+            factor = scale * max(share, 1) * trial_count / count
             per_device = Estimate(
-                *(scale * max(share, 1) * _estimate_share(min(share, 1), count, SIGNIFICANCE_LEVEL)).tolist()
+                *(factor * _estimate_share(min(share, 1), trial_count, SIGNIFICANCE_LEVEL)).tolist()
             )
         lift = _compare_arm(moments[:, pair], sizes[pair], is_counted, comparison_level) if index else None
         results.append(

@@ -106,12 +106,15 @@ async def _check_gate(store: Store, manifest: Manifest, parent: Manifest, traini
 async def _check_gate_of_any_release(
     store: Store, manifest: Manifest, parent: Manifest, training: FoldResult
 ) -> bool:
-    """Release 0.3.0 let stale comparisons vote, and dropped the reference with a feature space."""
+    """Release 0.3.0 let stale comparisons vote and a trial replace newer weights, and dropped references."""
     if await _check_gate(store, manifest, parent, training):
         return True
     if manifest.kind is VersionKind.FEATURE_SPACE:
         parent = replace(parent, model=replace(parent.model, reference_weights=b""))
     else:
+        if manifest.training.validation.validated_version == manifest.model.version:
+            validation = replace(parent.training.validation, validated_version=0)
+            parent = replace(parent, training_state=replace(parent.training, validation=validation))
         trial_version, floor = parent.training.validation.trial_version, parent.min_base_version
         tallies = (each for each in manifest.tallies if each.base_version >= trial_version)
         manifest = replace(

@@ -1,7 +1,6 @@
 """Fitting the first weights to a shop's held-out views or orders, before any device has trained."""
 
 import numpy as np
-from msgspec.structs import replace
 
 from splitrank.model.examples import ExampleBatch, Examples, build_examples
 from splitrank.model.training import compute_derivatives, compute_log_likelihood
@@ -26,9 +25,7 @@ def fit_weights(validation_set: ValidationSet, served_weights: Weights) -> Weigh
     """Return weights fitted to half of the sequences, if they beat `served_weights` on the other half."""
     if validation_set.source == "orders" and len(validation_set.sequences) < _MIN_BUYER_COUNT:
         return None
-    training_set, test_set = (
-        replace(validation_set, sequences=validation_set.sequences[start::2]) for start in (0, 1)
-    )
+    training_set, test_set = (validation_set.select_sequences(slice(start, None, 2)) for start in (0, 1))
     weights = _maximize_posterior(training_set)
     gain = Validator(test_set).measure_gain(weights, served_weights)
     return weights if gain.mean > _MIN_GAIN_IN_STANDARD_ERRORS * gain.standard_error else None

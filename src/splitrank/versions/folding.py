@@ -16,8 +16,8 @@ from splitrank.aggregation.sums import Totals, sum_log_range
 from splitrank.aggregation.version_records import RecordCache
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.errors import SplitRankError
-from splitrank.membership.heartbeats import read_controls
-from splitrank.model.quality_signal import QUALITY_WINDOW, assess_quality
+from splitrank.membership.heartbeats import CONTROLS_KEY, read_controls
+from splitrank.model.quality_signal import QUALITY_WINDOW, QualitySignal, assess_quality
 from splitrank.model.shapes import DEFAULT_SHAPE, convert_delta_sum, decode_manifest_weights, has_item_reports
 from splitrank.model.update_rule import DeltaSum, FoldResult, create_update_rule, fold_deltas
 from splitrank.privacy.randomizer import compute_delta_scale
@@ -27,8 +27,8 @@ from splitrank.store.stores import Stores
 from splitrank.versions.gated_manifests import apply_fold, cancel_trial, decode_training_weights
 from splitrank.versions.lineage import Draft, Version, create_manifest
 from splitrank.versions.manifests import read_last_manifests
-from splitrank.versions.quality import list_reports, read_packed_reports
-from splitrank.versions.validation_records import load_validator, read_validation_head
+from splitrank.versions.quality import encode_alert, list_reports, read_packed_reports, read_stored_alert
+from splitrank.versions.validation_records import ValidationHead, load_validator, read_head_and_condition
 from splitrank.versions.validation_set import Validator
 
 _MIN_CLEARING_REPORT_COUNT = 100  # An alert takes at least 76.
@@ -54,9 +54,10 @@ async def fold_totals(totals: Totals, parent: Manifest, rule: UpdateRule, record
     )
 
 
-async def _read_validator(store: Store, parent: Manifest) -> tuple[Validator | None, bool]:
+async def _read_validator(
+    store: Store, head: ValidationHead, parent: Manifest
+) -> tuple[Validator | None, bool]:
     """Return the validator for the successor of `parent`, and whether the gate may decide."""
-    head = await read_validation_head(store)
     if parent.shape != DEFAULT_SHAPE or not head.set_name:
         return None, parent.shape == DEFAULT_SHAPE
     if head.feature_space != parent.model.feature_space:
@@ -65,16 +66,17 @@ async def _read_validator(store: Store, parent: Manifest) -> tuple[Validator | N
     return validator, validator is not None
 
 
-async def _is_monitoring_complete(store: Store, draft: Draft) -> bool:
-    """Return whether the reports through `draft`, which still has the reference, clear the served weights."""
+async def _assess_draft(store: Store, draft: Draft) -> tuple[QualitySignal, bool]:
+    """Return the signal of `draft`, which still has the reference, and whether it ends the monitoring."""
     window = await read_last_manifests(store, draft.manifest.parent_version, QUALITY_WINDOW - 1)
     packed_reports = await read_packed_reports(store, window) + draft.packed_reports
-    signal = assess_quality([*window, draft.manifest], packed_reports)
+    signal = assess_quality([*window, draft.manifest], packed_reports, await read_stored_alert(store))
     # A fleet may be too small to send enough reports within the window.
-    is_window_full = len(window) == QUALITY_WINDOW - 1 and bool(window[0].model.reference_weights)
-    return signal.evidence == 0 and signal.report_count >= (
-        1 if is_window_full else _MIN_CLEARING_REPORT_COUNT
+    is_window_full = len(window) == QUALITY_WINDOW - 1 and all(
+        each.model.reference_weights and each.kind is not VersionKind.OVERRIDE for each in window
     )
+    min_report_count = 1 if is_window_full else _MIN_CLEARING_REPORT_COUNT
+    return signal, signal.evidence == 0 and signal.report_count >= min_report_count
 
 
 async def fold_logs(
@@ -103,18 +105,31 @@ async def fold_logs(
         settings, parent.manifest, VersionKind.FOLD, parent.manifest.model.feature_space, result.weights
     )
     manifest = replace(manifest, log_ends=tuple(log_ends), tallies=totals.list_tallies())
+    validation_head, conditions = await read_head_and_condition(stores.control)
+    conditions[CONTROLS_KEY] = await stores.control.get_value(CONTROLS_KEY)
     is_paused = not (await read_controls(stores.control)).is_training_enabled
     is_restore = any(head and head.epoch > parent.record.epoch for head in heads)
     validator, can_decide = (
-        (None, False) if is_restore else await _read_validator(stores.control, parent.manifest)
+        (None, False)
+        if is_restore
+        else await _read_validator(stores.control, validation_head, parent.manifest)
     )
     round_start = await records.require_record(parent.manifest.training.validation.round_version)
     round_seconds = parent.record.cluster_time - round_start.cluster_time
     ends_round = can_decide and not is_paused and round_seconds >= settings.comparison_round_seconds
-    draft = Draft(manifest, tuple(upload_counts), await list_reports(stores, parent.manifest, manifest))
-    if ends_round and parent.manifest.model.reference_weights:
+    draft = Draft(
+        manifest,
+        tuple(upload_counts),
+        await list_reports(stores, parent.manifest, manifest),
+        {} if is_restore else conditions,
+    )
+    has_reports = any(tally.comparison_count for tally in manifest.tallies)
+    if (ends_round or has_reports) and parent.manifest.model.reference_weights:
         monitored = apply_fold(manifest, parent.manifest, result, None, ends_round=False)
-        ends_round = await _is_monitoring_complete(stores.control, draft._replace(manifest=monitored))
+        signal, is_cleared = await _assess_draft(stores.control, draft._replace(manifest=monitored))
+        ends_round &= is_cleared
+        if has_reports:
+            draft = draft._replace(encoded_alert=encode_alert(signal, manifest.parent_version))
     manifest = await asyncio.to_thread(
         apply_fold, manifest, parent.manifest, result, validator, ends_round=ends_round
     )

@@ -50,6 +50,16 @@ def _create_candidate(weights: Weights, training_weights: Weights) -> Weights:
     return round_weights(candidate)
 
 
+def _is_superseded(gate: Gate, candidate: Weights, validator: Validator | None) -> bool:
+    """Return whether the set has accepted better weights than `candidate`, unseen by earlier votes."""
+    if gate.validation.validated_version <= gate.validation.trial_version:
+        return False
+    # The candidate follows a decisive set in all weights that it observes.
+    return not validator or (
+        not validator.is_decisive and validator.measure_gain(candidate, gate.weights).mean < 0
+    )
+
+
 def advance_gate(
     parent: Gate,
     version: int,
@@ -80,10 +90,11 @@ def advance_gate(
         # An attacker turns an even vote into a win, so the attackers add at most their number to the lead.
         lead = net_win_count - ATTACKER_FRACTION * validation.report_count
         if candidate is not None and lead > _Z_SCORE * math.sqrt(validation.report_count):
-            weights, validation = (
-                candidate,
-                replace(validation, validated_version=version, accepted_by="comparisons"),
-            )
+            if _is_superseded(parent, candidate, validator):
+                candidate = None
+            else:
+                weights = candidate
+                validation = replace(validation, validated_version=version, accepted_by="comparisons")
         if candidate is None or weights is candidate:
             candidate = _create_candidate(weights, training_weights)
             validation = replace(validation, trial_version=version)

@@ -35,7 +35,7 @@ from splitrank.versions.clock import CLOCK_KEY, ClusterTime
 from splitrank.versions.gate import open_gate
 from splitrank.versions.gated_manifests import create_cohort_seed
 from splitrank.versions.manifests import get_manifest_key, require_manifest
-from splitrank.versions.quality import get_reports_key, list_expired_ranges
+from splitrank.versions.quality import ALERT_KEY, get_reports_key, list_expired_ranges
 
 # Returns a commit condition that holds only while the catalog has a feature space; None if it lacks it.
 SpaceConditionReader = Callable[[Store, bytes], Awaitable[Mapping[str, bytes | None] | None]]
@@ -54,6 +54,8 @@ class Draft(NamedTuple):
     manifest: Manifest
     upload_counts: tuple[int, ...]
     packed_reports: bytes = b""
+    conditions: Mapping[str, bytes | None] = {}  # The stored values that the draft was decided on.
+    encoded_alert: bytes | None = None  # None keeps the stored one.
 
 
 async def read_parent(settings: AggregationConfig, store: Store) -> Version:
@@ -151,6 +153,18 @@ async def _advance_floors(record: VersionRecord, aged_before: float, records: Re
     )
 
 
+async def has_aged_uploads(
+    settings: AggregationConfig, store: Store, record: VersionRecord, cluster_time: float
+) -> bool:
+    """Return whether a successor of `record` would release uploads from their devices' daily quotas."""
+    if record.aged_log_ends == record.log_ends:
+        return False
+    aged_before = cluster_time - settings.staleness_limit_seconds
+    return (
+        await _advance_floors(record, aged_before, RecordCache(store))
+    ).aged_log_ends != record.aged_log_ends
+
+
 def _create_record(
     manifest: Manifest, parent: VersionRecord | None, upload_counts: tuple[int, ...], cluster_time: float
 ) -> VersionRecord:
@@ -191,9 +205,10 @@ async def commit_version(
     parent: VersionRecord | None,
     read_space_condition: SpaceConditionReader | None = None,
 ) -> Manifest | None:
-    """Return what was published, or None if `parent` is superseded. This is a version's only commit point.
+    """Return what was published, or None if `parent` or a condition is superseded.
 
-    The catalog never drops the latest version's feature space. Any other needs `read_space_condition`.
+    This is a version's only commit point. The catalog never drops the latest version's feature space. Any
+    other needs `read_space_condition`.
     """
     manifest = draft.manifest
     version, feature_space = manifest.model.version, manifest.model.feature_space
@@ -206,6 +221,9 @@ async def commit_version(
         latest = None if latest_value is None else decode_versioned(latest_value, VersionRecord)
         if latest != (None if is_restore else parent):
             return None
+        for key, value in draft.conditions.items():
+            if await store.get_value(key) != value:
+                return None
         space_condition = await read_space_condition(store, feature_space) if read_space_condition else {}
         if space_condition is None:
             raise VersionError(
@@ -225,13 +243,17 @@ async def commit_version(
         }
         if draft.packed_reports:
             puts[get_reports_key(version)] = draft.packed_reports
+        if draft.encoded_alert is not None or manifest.kind is VersionKind.OVERRIDE:
+            puts[ALERT_KEY] = draft.encoded_alert or b""
         expected = {LATEST_KEY: latest_value, CLOCK_KEY: clock_value, get_manifest_key(version): None}
-        deleted_ranges = list_expired_ranges(version)
+        deleted_ranges = await list_expired_ranges(store, manifest)
         if is_restore:
             puts |= await read_staged_writes(store)
             deleted_ranges.append(get_prefix_range(RESTORING_KEY))
         if await store.commit(
-            expected={**expected, **space_condition}, puts=puts, deleted_ranges=deleted_ranges
+            expected={**expected, **space_condition, **draft.conditions},
+            puts=puts,
+            deleted_ranges=deleted_ranges,
         ):
             metrics.count_publication(manifest)
             logger.info("published version %d (%s)", version, manifest.kind)

@@ -18,6 +18,7 @@ from splitrank.versions.lineage import (
     Draft,
     commit_version,
     create_reshaped_manifest,
+    has_aged_uploads,
     read_parent,
     require_manifest_readers,
 )
@@ -53,7 +54,14 @@ async def publish_if_due(settings: AggregationConfig, stores: Stores, cluster_ti
     if required_count is None:
         return True
     heads = await read_heads(stores, parent.record)
-    if count_pending_uploads(heads, parent.record) >= required_count:
+    pending_count = count_pending_uploads(heads, parent.record)
+    if (
+        not pending_count
+        and cluster_time - parent.record.cluster_time >= settings.max_publish_interval_seconds
+        and await has_aged_uploads(settings, stores.control, parent.record, cluster_time)
+    ):
+        required_count = 0
+    if pending_count >= required_count:
         with metrics.FOLD_SECONDS.time():
             draft = await fold_logs(settings, stores, parent, heads)
         if draft.manifest.tallies or not required_count:

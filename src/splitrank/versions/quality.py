@@ -5,26 +5,30 @@ They are kept apart from the manifests, which are public, and only for the signa
 
 from collections.abc import Collection, Sequence
 
+import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.uploads import compute_device_keys, convert_device_ids
 from splitrank.aggregation.version_records import MAX_VERSION
 from splitrank.environment import get_random
 from splitrank.model.quality_signal import (
+    MAX_LISTED_DELTA_COUNT,
     QUALITY_WINDOW,
     REPORT_DTYPE,
     QualitySignal,
+    StoredAlert,
     assess_quality,
 )
 from splitrank.protocol.messages import UploadKind
 from splitrank.protocol.versions import Manifest
 from splitrank.store.interface import Store
 from splitrank.store.stores import Stores
+from splitrank.versions.manifests import require_manifest
 
-# A larger version is not listed. The per-device quota already keeps a few devices to a small share of it.
+ALERT_KEY = "versions/alert"  # A StoredAlert, or no bytes.
 _MAX_LISTED_REPORT_COUNT = 512
-_MAX_LISTED_UPLOAD_COUNT = 50_000
 _RETAINED_VERSION_COUNT = QUALITY_WINDOW + 8  # A reader may be a few versions behind.
 
 
@@ -32,17 +36,36 @@ def get_reports_key(version: int) -> str:
     return f"versions/reports/{version:010}"
 
 
-def list_expired_ranges(version: int) -> list[tuple[str, str]]:
-    """Return the key ranges that the publication of `version` deletes."""
-    first_version = version - _RETAINED_VERSION_COUNT + 1
+async def list_expired_ranges(store: Store, manifest: Manifest) -> list[tuple[str, str]]:
+    """Return the key ranges that the publication of `manifest` deletes. An epoch skips version numbers."""
+    last, count = manifest, _RETAINED_VERSION_COUNT
+    while last.epoch and (epoch_count := last.model.version - last.epoch + 1) < count:
+        first = last if epoch_count == 1 else await require_manifest(store, last.epoch)
+        last, count = await require_manifest(store, first.parent_version), count - epoch_count
+    first_version = last.model.version - count + 1
     return [(get_reports_key(0), get_reports_key(first_version))] if first_version > 1 else []
 
 
+def _select_repeated_reports(reports: NDArray[np.void]) -> NDArray[np.void]:
+    """Return the reports of the devices that sent the most, if they sent several, in their order."""
+    _, indexes, counts = np.unique(reports["device_key"], return_inverse=True, return_counts=True)
+    rows = np.lexsort((indexes, -counts[indexes]))[:_MAX_LISTED_REPORT_COUNT]
+    return reports[np.sort(rows[counts[indexes[rows]] > 1])]
+
+
 async def list_reports(stores: Stores, parent: Manifest, manifest: Manifest) -> bytes:
-    """Return the comparison reports in the log range of `manifest`, as rows of REPORT_DTYPE."""
+    """Return the comparison reports in the log range of `manifest`, as rows of REPORT_DTYPE.
+
+    Of a version with many, only those of devices that sent several are listed. A trial has none of these.
+    """
     report_count = sum(tally.comparison_count for tally in manifest.tallies)
     delta_count = sum(tally.delta_count for tally in manifest.tallies)
-    if not 0 < report_count <= _MAX_LISTED_REPORT_COUNT or delta_count > _MAX_LISTED_UPLOAD_COUNT:
+    is_large = report_count > _MAX_LISTED_REPORT_COUNT
+    if (
+        not report_count
+        or delta_count > MAX_LISTED_DELTA_COUNT
+        or (is_large and not parent.model.reference_weights)
+    ):
         return b""
     packed_reports = b""
     for shard, (after, through) in enumerate(zip(parent.log_ends, manifest.log_ends, strict=True)):
@@ -53,6 +76,8 @@ async def list_reports(stores: Stores, parent: Manifest, manifest: Manifest) -> 
             reports["base_version"] = comparisons.rows["base_version"]
             reports["is_win"] = [payload[0] for payload in comparisons.payloads]
             packed_reports += reports[reports["base_version"] >= parent.min_base_version].tobytes()
+    if is_large:
+        return _select_repeated_reports(np.frombuffer(packed_reports, REPORT_DTYPE)).tobytes()
     return packed_reports
 
 
@@ -82,6 +107,19 @@ async def read_packed_reports(store: Store, manifests: Sequence[Manifest]) -> by
     return b"".join(value for _, value in await store.get_range(start_key, end_key, len(manifests)))
 
 
+async def read_stored_alert(store: Store) -> StoredAlert | None:
+    value = await store.get_value(ALERT_KEY)
+    return msgspec.msgpack.decode(value, type=StoredAlert) if value else None
+
+
+def encode_alert(signal: QualitySignal, parent_version: int) -> bytes:
+    """Return the value of ALERT_KEY after the fold of `parent_version`'s successor, which has `signal`."""
+    stored_alert = signal.alert and StoredAlert(parent_version, signal.evidence, signal.alert)
+    return msgspec.msgpack.encode(stored_alert) if stored_alert else b""
+
+
 async def read_quality_signal(store: Store, manifests: Sequence[Manifest]) -> QualitySignal:
     """Return the signal of the last of `manifests`, which are the latest QUALITY_WINDOW."""
-    return assess_quality(manifests, await read_packed_reports(store, manifests))
+    return assess_quality(
+        manifests, await read_packed_reports(store, manifests), await read_stored_alert(store)
+    )

@@ -8,7 +8,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from splitrank.model.quality_signal import REPORT_DTYPE, assess_quality, count_reports
+from splitrank.model.quality_signal import REPORT_DTYPE, StoredAlert, assess_quality, count_reports
 from splitrank.protocol.versions import Manifest
 
 _Z_SCORE = 3.291  # 99.9%, because the result is looked at after every version.
@@ -52,7 +52,9 @@ def _pool_versions(counts: Sequence[tuple[int, int, int]], min_report_count: flo
     return pools
 
 
-def compute_quality_trend(manifests: Sequence[Manifest], packed_reports: bytes = b"") -> QualityTrend:
+def compute_quality_trend(
+    manifests: Sequence[Manifest], packed_reports: bytes = b"", stored_alert: StoredAlert | None = None
+) -> QualityTrend:
     """Takes the arguments of `assess_quality`. A device counts once for each reference version."""
     references = {manifest.model.version: manifest.model.reference_version for manifest in manifests}
     reports = np.frombuffer(packed_reports, REPORT_DTYPE)
@@ -67,7 +69,7 @@ def compute_quality_trend(manifests: Sequence[Manifest], packed_reports: bytes =
     current_versions = set(takewhile(references.get, reversed(references)))
     pools = _pool_versions([count for count in counts if count[0] in current_versions], _RECENT_REPORT_COUNT)
     recent = pools[0] if pools else None
-    if assess_quality(manifests, packed_reports).alert:
+    if assess_quality(manifests, packed_reports, stored_alert).alert:
         return QualityTrend("worse", recent, history)
     if recent is None or recent.report_count < _MIN_REPORT_COUNT:
         return QualityTrend("unknown", recent, history)

@@ -33,7 +33,7 @@ from splitrank.versions.lineage import (
 )
 from splitrank.versions.manifests import require_manifest
 from splitrank.versions.precedence import defer_publishers
-from splitrank.versions.validation_records import read_validation_head
+from splitrank.versions.validation_records import read_head_and_condition
 
 
 async def publish_initial_version(
@@ -123,7 +123,7 @@ async def publish_fitted_weights(
     async with defer_publishers(stores.control):
         while True:
             parent, record = await read_parent(settings, stores.control)
-            head = await read_validation_head(stores.control)
+            head, condition = await read_head_and_condition(stores.control)
             if (
                 any(record.upload_counts)
                 or parent.model.feature_space != feature_space
@@ -132,7 +132,7 @@ async def publish_fitted_weights(
             ):
                 return None
             manifest = create_manifest(settings, parent, VersionKind.OVERRIDE, feature_space, weights)
-            draft = Draft(manifest, record.upload_counts)
+            draft = Draft(manifest, record.upload_counts, conditions=condition)
             if published := await commit_version(settings, stores.control, draft, record):
                 return published
 

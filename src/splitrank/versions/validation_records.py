@@ -9,7 +9,7 @@ from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message
 from splitrank.store.interface import MAX_COMMIT_BYTES, Store
 from splitrank.store.quota import wait_for_space
-from splitrank.versions.validation_set import ValidationSet, Validator
+from splitrank.versions.validation_set import RegionalValidationSet, ValidationSet, Validator
 
 _HEAD_KEY = "validation/head"
 _SET_PREFIX = "validation/sets/"
@@ -27,14 +27,14 @@ class ValidationHead(Message, frozen=True):
     created_at: float = 0.0
 
 
-async def _read_head_and_condition(store: Store) -> tuple[ValidationHead, dict[str, bytes | None]]:
+async def read_head_and_condition(store: Store) -> tuple[ValidationHead, dict[str, bytes | None]]:
     """Return the head, and a commit condition that holds until it is replaced."""
     value = await store.get_value(_HEAD_KEY)
     return ValidationHead() if value is None else decode_versioned(value, ValidationHead), {_HEAD_KEY: value}
 
 
 async def read_validation_head(store: Store) -> ValidationHead:
-    return (await _read_head_and_condition(store))[0]
+    return (await read_head_and_condition(store))[0]
 
 
 async def save_validation_set(
@@ -45,7 +45,7 @@ async def save_validation_set(
     replaced_number: int | None = None,
 ) -> None:
     """Make `validation_set` the one for later versions, unless one was saved after `replaced_number`."""
-    head, condition = await _read_head_and_condition(store)
+    head, condition = await read_head_and_condition(store)
     if replaced_number not in (None, head.number):
         return
     number, name = head.number + 1, ""
@@ -66,7 +66,7 @@ async def save_validation_set(
 
 @lru_cache(1)
 def _build_validator(encoded: bytes, set_name: str) -> Validator:
-    return Validator(decode_versioned(encoded, ValidationSet), set_name)
+    return Validator(decode_versioned(encoded, RegionalValidationSet), set_name)
 
 
 async def load_validator(store: Store, set_name: str) -> Validator | None:

@@ -6,6 +6,7 @@ from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from splitrank.model.arrays import IndexArray
@@ -28,6 +29,12 @@ _SEQUENCES_PER_CHUNK = 128
 _MIN_FEATURE_VALUE = 1e-3  # Above the rounding error of a feature that is 0.
 
 
+def _create_pool(library_items: bytes, related_slots: bytes) -> Pool:
+    items, no_rows = np.frombuffer(library_items, ITEM_DTYPE), np.zeros(0, np.intp)
+    library = LibraryIndex(items, np.frombuffer(related_slots, "<u2").reshape(len(items), -1))
+    return Pool(library, items[:0], no_rows, no_rows, np.ones(len(items), np.bool_))
+
+
 class ValidationSet(Message, frozen=True):
     """A copy of one state of the catalog, so that a later audit can repeat a decision."""
 
@@ -37,16 +44,38 @@ class ValidationSet(Message, frozen=True):
     related_slots: bytes  # Equally many little-endian uint16 for each slot.
     sequences: tuple[bytes, ...]  # ITEM_DTYPE records in time order.
 
+    def select_sequences(self, selection: slice) -> "ValidationSet":
+        return replace(self, sequences=self.sequences[selection])
+
+    def _list_pools(self) -> list[Pool]:
+        """Return the pool of each sequence."""
+        return [_create_pool(self.library_items, self.related_slots)] * len(self.sequences)
+
     def create_sessions(self) -> Iterator[Session]:
-        items, no_rows = np.frombuffer(self.library_items, ITEM_DTYPE), np.zeros(0, np.intp)
-        library = LibraryIndex(items, np.frombuffer(self.related_slots, "<u2").reshape(len(items), -1))
-        pool = Pool(library, items[:0], no_rows, no_rows, np.ones(len(items), np.bool_))
-        for sequence in self.sequences:
+        for sequence, pool in zip(self.sequences, self._list_pools(), strict=True):
             events = np.zeros(len(sequence) // ITEM_DTYPE.itemsize, EVENT_DTYPE)
             events["item"] = np.frombuffer(sequence, ITEM_DTYPE)
             events["kind"], events["strength"] = EventKind.VIEW, 1
             events["server_score"] = events["item"]["popularity"]
             yield Session(history=History(), events=events, pool=pool)
+
+
+class RegionalValidationSet(ValidationSet, frozen=True):
+    """Each sequence is ranked in the library of its region. Release 0.3.0 cannot read these fields."""
+
+    other_libraries: tuple[tuple[bytes, bytes], ...] = ()  # Each has `library_items` and `related_slots`.
+    library_indexes: bytes = b""  # Of each sequence. 0 is the first library, and so is no bytes.
+
+    def select_sequences(self, selection: slice) -> ValidationSet:
+        return replace(
+            self, sequences=self.sequences[selection], library_indexes=self.library_indexes[selection]
+        )
+
+    def _list_pools(self) -> list[Pool]:
+        pools = [
+            _create_pool(*each) for each in ((self.library_items, self.related_slots), *self.other_libraries)
+        ]
+        return [pools[index] for index in self.library_indexes or bytes(len(self.sequences))]
 
 
 class Gain(NamedTuple):

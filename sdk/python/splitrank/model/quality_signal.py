@@ -1,6 +1,6 @@
 """The private quality signal: the cohort that compares weights, and the alert on an operator's weights.
 
-The alert is a pure function of the latest manifests, so every process reaches the same verdict.
+The alert is a pure function of the latest manifests and a StoredAlert, so every process agrees on it.
 Their `packed_reports` name the devices behind some of the tallied reports, as rows of REPORT_DTYPE from
 oldest to newest. Only a device's last report counts, so an alert needs reports from at least 76 devices.
 """
@@ -18,6 +18,7 @@ from splitrank.protocol.versions import Manifest, VersionKind
 QUALITY_WINDOW = 256  # The number of latest manifests to pass to the functions of this module.
 COMPARISON_FRACTION = 0.1  # For a version that has reference weights.
 REPORT_DTYPE = np.dtype([("device_key", "<u4"), ("base_version", "<u4"), ("is_win", "?")])
+MAX_LISTED_DELTA_COUNT = 50_000  # The devices behind the reports of a larger version are not listed.
 
 # Page's CUSUM test between these win rates. At the first, false alerts are over e**12 reports apart.
 _HEALTHY_WIN_RATE = 0.42
@@ -30,6 +31,14 @@ _LOSS_EVIDENCE = math.log((1 - _DEGRADED_WIN_RATE) / (1 - _HEALTHY_WIN_RATE))
 class QualityAlert(msgspec.Struct, frozen=True):
     first_degraded_version: int
     rollback_version: int
+
+
+class StoredAlert(msgspec.Struct, frozen=True):
+    """The alert at the latest fold that had reports, so that it outlasts their time in the window."""
+
+    parent_version: int  # Of that fold.
+    evidence: float  # As in QualitySignal.
+    alert: QualityAlert
 
 
 class QualitySignal(msgspec.Struct, frozen=True, kw_only=True):
@@ -55,11 +64,19 @@ def count_reports(
     """Return (version, report count, win count) of the versions that have `reference_version`."""
     report_counts: Counter[int] = Counter()
     win_counts: Counter[int] = Counter()
+    versions = {each.model.version for each in manifests if each.model.reference_version == reference_version}
     for manifest in manifests:
-        for tally in manifest.tallies:
-            if tally.base_version >= manifest.min_base_version:
-                report_counts[tally.base_version] += tally.comparison_count
-                win_counts[tally.base_version] += tally.comparison_win_count
+        tallies = [
+            tally
+            for tally in manifest.tallies
+            if tally.base_version >= manifest.min_base_version and tally.base_version in versions
+        ]
+        # Unlisted reports are pooled, or a few devices could repeat theirs on a version that has no others.
+        is_pooled = tallies and sum(tally.delta_count for tally in manifest.tallies) > MAX_LISTED_DELTA_COUNT
+        largest = max(tallies, key=lambda tally: tally.comparison_count) if is_pooled else None
+        for tally in tallies:
+            report_counts[(largest or tally).base_version] += tally.comparison_count
+            win_counts[(largest or tally).base_version] += tally.comparison_win_count
     reports = np.frombuffer(packed_reports, REPORT_DTYPE)[::-1]
     superseded = np.delete(reports, np.unique(reports["device_key"], return_index=True)[1])
     report_counts.subtract(Counter(superseded["base_version"].tolist()))
@@ -71,7 +88,38 @@ def count_reports(
     ]
 
 
-def assess_quality(manifests: Sequence[Manifest], packed_reports: bytes = b"") -> QualitySignal:
+def _add_evidence(evidence: float, report_count: int, win_count: int) -> float:
+    return max(0.0, evidence + win_count * _WIN_EVIDENCE + (report_count - win_count) * _LOSS_EVIDENCE)
+
+
+def _continue_alert(stored: StoredAlert, manifests: Sequence[Manifest]) -> float:
+    """Return the evidence of `stored` with the later reports, or 0 if it is about other weights."""
+    latest = manifests[-1].model
+    later = [each for each in manifests if each.parent_version > stored.parent_version]
+    if (
+        not latest.reference_weights
+        or latest.reference_version != stored.alert.rollback_version
+        or latest.version <= stored.parent_version
+        or any(each.kind is VersionKind.OVERRIDE for each in later)
+    ):
+        return 0.0
+    floor = stored.alert.first_degraded_version
+    tallies = [
+        tally
+        for manifest in later
+        for tally in manifest.tallies
+        if tally.base_version >= max(manifest.min_base_version, floor)
+    ]
+    return _add_evidence(
+        stored.evidence * _ALERT_THRESHOLD,
+        sum(tally.comparison_count for tally in tallies),
+        sum(tally.comparison_win_count for tally in tallies),
+    )
+
+
+def assess_quality(
+    manifests: Sequence[Manifest], packed_reports: bytes = b"", stored_alert: StoredAlert | None = None
+) -> QualitySignal:
     """Return the signal of the last of `manifests`, which are in increasing order and not empty."""
     reference_version = manifests[-1].model.reference_version
     # An override inherits its parent's reference, but not the evidence against the weights that it replaces.
@@ -86,9 +134,11 @@ def assess_quality(manifests: Sequence[Manifest], packed_reports: bytes = b"") -
     for version, report_count, win_count in reports if manifests[-1].model.reference_weights else ():
         if evidence == 0:
             first_degraded_version = version
-        evidence = max(
-            0.0, evidence + win_count * _WIN_EVIDENCE + (report_count - win_count) * _LOSS_EVIDENCE
-        )
+        evidence = _add_evidence(evidence, report_count, win_count)
+    if stored_alert and evidence < _ALERT_THRESHOLD <= (
+        continued := _continue_alert(stored_alert, manifests)
+    ):
+        evidence, first_degraded_version = continued, stored_alert.alert.first_degraded_version
     return QualitySignal(
         reference_version=reference_version,
         report_count=sum(report_count for _, report_count, _ in reports),
