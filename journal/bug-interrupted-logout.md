@@ -6,4 +6,5 @@ because a logout was three transactions. The copy of a corrupt file kept the his
 Fix: A marker, which in SQLite is an empty file, stays until all parts are stored, and the next start repeats the
 erasure. It costs two more commits. Corrupt files are deleted.
 
-Test: `test_logout_is_finished_at_the_next_start_after_any_of_its_commits`.
+Test: `test_logout.py`, and the seeded `test_interruptions.py`. The latter showed that a first version of the fix lost the logout if
+only the marker's commit failed, so every commit now carries an unsaved marker. A start without consent is a withdrawal too.

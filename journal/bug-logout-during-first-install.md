@@ -5,4 +5,4 @@ so the install still counted as current.
 
 Fix: An install commits only while its attempt is open.
 
-Test: the scenario that found it passes on real processes. The repository has no regression test for it yet.
+Test: "a logout during the first install leaves no slate" in `faults.test.ts`.

@@ -6,4 +6,5 @@ changed records were written, and one unreadable record failed the whole load.
 Fix: After a failed commit, items take effect in memory under the stored version. An evicted database is refilled, and
 an unreadable record counts as empty.
 
-Test: `test_removal_reaches_the_screen_although_no_commit_succeeds`.
+Test: `test_removal_reaches_the_screen_although_no_commit_succeeds`, `faults.test.ts`, and "photos yield their space" in
+`tile-list.test.ts`: `PhotoCache` deletes a quarter of its photos after each error of a full storage.

@@ -5,4 +5,4 @@ install's duration was rounded up by factors of 4 without a limit.
 
 Fix: Each step is at most 32 s (16 s in Python).
 
-Test: the scenario that found it passes on real processes. The repository has no regression test for it yet.
+Test: `test_suspension_during_an_install_delays_requests_by_at_most_16_seconds` and `faults.test.ts`.

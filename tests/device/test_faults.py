@@ -371,3 +371,21 @@ def test_removal_reaches_the_screen_although_no_commit_succeeds():
     phone.gateway.set_availability([tile.item_number], 0)
     phone.sync_again()
     assert (phone.device.refresh_tile(tile), phone.device.model_version) == (None, 1)
+
+
+def test_stale_gateway_is_left_although_no_commit_succeeds():
+    phone = VirtualPhone(QuotaStorage(1 << 30))
+    phone.open_feed()
+    stale_url = phone.device.client.gateways.ordered[0].url
+    phone.storage.quota_bytes = 0
+    phone.gateway.response_overrides = {"catalog_age_seconds": 31}
+    phone.sync_again()
+    assert phone.device.client.gateways.ordered[-1].url == stale_url
+
+
+def test_one_failed_commit_in_the_first_install_leaves_a_library():
+    phone = VirtualPhone(FaultyStorage(error=StorageError))
+    phone.storage.failing_index = phone.storage.commit_count
+    phone.open_feed()
+    phone.run_for(30)
+    assert phone.device.client.cache.library.block_count > 0

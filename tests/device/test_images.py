@@ -2,6 +2,7 @@ import pytest
 
 from fixtures.scripted_gateway import VirtualPhone
 from splitrank.device import ImagePolicy
+from splitrank.protocol.rules import FeedRules
 
 DAY_SECONDS = 86400
 
@@ -117,3 +118,10 @@ def test_photo_from_an_earlier_slate_does_not_raise_its_item():
     phone = create_phone()
     phone.device.set_cached_images({next(tile.image for tile in tiles[::-1] if tile.is_in_library): 1})
     assert [tile.item_id for tile in phone.device.get_next_tiles(200)] == [tile.item_id for tile in tiles]
+
+
+def test_photos_do_not_wait_for_previews_that_no_runner_downloads():
+    phone = VirtualPhone()
+    phone.gateway.response_overrides["rules"] = FeedRules(digest=b"a", preview_index_url="/previews/index")
+    phone.open_feed()
+    assert phone.device.get_prefetch_urls(is_metered=True)

@@ -5,8 +5,11 @@ import itertools
 import pytest
 
 from fixtures.scripted_gateway import FIRST_INLINE_NUMBER, QuotaStorage, VirtualPhone, create_token
+from splitrank.device import PrivacyLimits, SqliteStorage
 from splitrank.device.exchange import Response
-from splitrank.protocol.messages import SYNC_PATH
+from splitrank.device.storage import PENDING_LOGOUT_KEY
+from splitrank.model.weights import create_initial_weights
+from splitrank.protocol.messages import SYNC_PATH, UploadKind
 from splitrank.protocol.rules import ArmAssignment, CampaignRule, FeedRules, RuleAction
 from splitrank.protocol.steps import run_steps
 
@@ -150,3 +153,67 @@ def test_logout_is_finished_at_the_next_start_after_any_of_its_commits(commit_co
     assert not any(find_personalization(phone).values())
     assert len(phone.observer.rankings[-1].history.interests) == 0
     assert phone.device.client.uploader.queue.queued == ()
+
+
+@pytest.mark.parametrize("is_disabled_by_arm", [False, True])
+def test_reset_ends_the_reranking_switch_of_an_arm_but_not_of_the_operator(is_disabled_by_arm):
+    phone = log_in()
+    phone.gateway.response_overrides |= {
+        "is_reranking_enabled": False,
+        "is_reranking_disabled_by_arm": is_disabled_by_arm,
+    }
+    phone.sync_again()
+    phone.restart()
+    assert not phone.device.get_next_tiles(1)[0].is_reranked
+    phone.device.reset()
+    assert phone.device.get_next_tiles(1)[0].is_reranked == is_disabled_by_arm
+
+
+def test_account_switch_leads_to_no_unrequested_or_second_comparison():
+    phone = VirtualPhone(privacy_limits=PrivacyLimits(daily_epsilon=16))
+    candidate_weights = create_initial_weights().astype("<f2").tobytes()
+    phone.gateway.publish(candidate_weights=candidate_weights, cohort_seed=b"first")
+    phone.run_session()
+    phone.device.set_token(create_token(2))
+    assert not phone.device.client.cache.model.candidate_weights
+    phone.device.set_token(create_token(1))
+    phone.gateway.publish(candidate_weights=candidate_weights, cohort_seed=b"first")
+    phone.run_session()
+    assert [upload.kind for upload, _ in phone.observer.trained] == [UploadKind.COMPARISON, UploadKind.DELTA]
+
+
+def test_start_without_consent_erases_the_stored_training_log():
+    phone = VirtualPhone()
+    phone.run_session()
+    phone.restart(has_consent=False)
+    phone.restart()
+    assert len(phone.device._learning.log.events) == 0
+
+
+def test_second_logout_keeps_its_marker_while_the_first_is_finished(tmp_path):
+    phone, tasks = log_in(SqliteStorage(tmp_path / "feed.db")), []
+    phone.device.dispatch = tasks.append
+    phone.device.reset()
+    phone.device.reset()
+    tasks[0]()
+    assert PENDING_LOGOUT_KEY in phone.storage.load()
+    tasks[1]()
+    assert PENDING_LOGOUT_KEY not in phone.storage.load()
+
+
+def test_corrupt_file_leaves_no_copy_of_the_history(tmp_path):
+    (tmp_path / "feed.db").write_bytes(b"history" * 1000)
+    (tmp_path / "feed.db.corrupt").write_bytes(b"history")
+    SqliteStorage(tmp_path / "feed.db").load()
+    assert not any(b"history" in path.read_bytes() for path in tmp_path.iterdir())
+
+
+def test_tile_loses_the_label_of_a_withdrawn_campaign():
+    phone = log_in()
+    phone.device.end_session()
+    phone.open_feed()
+    (tile,) = phone.device.get_next_tiles(1)
+    assert phone.device.refresh_tile(tile).label == "VIP"
+    phone.gateway.response_overrides["rules"] = FeedRules(digest=b"none", revision=1)
+    phone.sync_again()
+    assert phone.device.refresh_tile(tile).label == ""

@@ -6,7 +6,7 @@ import ssl
 
 import pytest
 
-from fixtures.scripted_gateway import GATEWAYS, VirtualPhone
+from fixtures.scripted_gateway import GATEWAYS, VirtualPhone, create_refusal
 from fixtures.waiting import wait_until
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.config.node import NodeAddress
@@ -18,6 +18,7 @@ from splitrank.device.transport import Transport, TransportError, create_tls_con
 from splitrank.gateway.https.tls import create_gateway_tls_context
 from splitrank.protocol.datagrams import Ticket, format_tickets
 from splitrank.protocol.messages import MAX_RESPONSE_BYTES, SYNC_PATH, GatewayAddress, SyncRequest
+from splitrank.protocol.refusals import RefusalCode
 from splitrank.runtime.secrets import SecretFiles
 
 BODY = bytes(range(256)) * 200
@@ -265,3 +266,17 @@ async def test_first_of_two_responses_is_installed_although_it_takes_longer():
         phone.device.start_session()
         await wait_until(lambda: phone.observer.installed_versions)
     assert phone.observer.installed_versions[0] == 1
+
+
+@pytest.mark.parametrize(
+    ("code", "expected_count"),
+    [(RefusalCode.RETRY_ELSEWHERE, 2), (RefusalCode.UNAVAILABLE, 2), (RefusalCode.RATE_LIMITED, 1)],
+)
+async def test_connection_to_a_node_that_cannot_serve_is_not_reused(start_server, code, expected_count):
+    server, transport = await start_server(), Transport()
+    status, body = create_refusal(code)
+    server.response = b"HTTP/1.1 %d Refused\r\nContent-Length: %d\r\n\r\n%b" % (status, len(body), body)
+    for _ in range(2):
+        await send_request(transport, server.address)
+    transport.close_idle_connection()
+    assert server.connection_count == expected_count

@@ -59,6 +59,8 @@ def test_campaigns_start_end_and_reach_their_caps_offline(shop, is_reranked):
         (100_001, {}),
     ]:
         assert run_session(phone) == expected
+    phone.device.reset()
+    assert phone.device.get_next_tiles(1)[0].is_reranked
 
 
 def test_boost_follows_the_shopper_and_buried_items_come_last(shop):

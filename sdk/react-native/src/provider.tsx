@@ -1,5 +1,13 @@
 import { type Device, type DeviceEvent, ProtocolError, type RelatedItem } from "@splitrank/device";
-import { type ReactNode, createContext, use, useEffect, useEffectEvent, useState } from "react";
+import {
+  type ReactNode,
+  createContext,
+  use,
+  useEffect,
+  useEffectEvent,
+  useLayoutEffect,
+  useState,
+} from "react";
 import { Runtime, type RuntimeOptions } from "./runtime";
 
 export type ProviderProps = RuntimeOptions & { children: ReactNode };
@@ -35,8 +43,12 @@ export function SplitRankProvider({ children, ...options }: ProviderProps) {
       void opening.then((opened) => opened?.close());
     };
   }, [failureCount]);
-  useEffect(() => void runtime?.device.setToken(token).catch(handleError), [runtime, token]);
-  useEffect(() => void runtime?.device.setConsent(hasConsent).catch(handleError), [runtime, hasConsent]);
+  // Props may change while the device opens. Layout effects apply them before a child's effect starts a session.
+  useLayoutEffect(() => void runtime?.device.setToken(token).catch(handleError), [runtime, token]);
+  useLayoutEffect(
+    () => void runtime?.device.setConsent(hasConsent).catch(handleError),
+    [runtime, hasConsent],
+  );
 
   return <RuntimeContext value={runtime}>{children}</RuntimeContext>;
 }

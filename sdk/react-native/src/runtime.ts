@@ -1,12 +1,6 @@
 /** The app's one device and its sessions. No call here follows a tap or a navigation, so no request does. */
 
-import {
-  Device,
-  type DeviceOptions,
-  PhotoCache,
-  type PhotoStore,
-  type VisibilityTracker,
-} from "@splitrank/device";
+import { Device, type DeviceOptions, PhotoCache, type PhotoStore, type ListTracker } from "@splitrank/device";
 import { AppState } from "react-native";
 import { platform } from "./platform";
 
@@ -27,7 +21,7 @@ export type RuntimeOptions = Omit<DeviceOptions, "storage">;
 
 /** A session lasts from the feed's first appearance until the app enters the background, on whichever screen. */
 export class Runtime {
-  readonly trackers = new Set<VisibilityTracker>();
+  readonly trackers = new Set<ListTracker>();
   private hasShownFeed = false;
   private readonly unwatchNetwork: () => void;
   private readonly subscription = AppState.addEventListener("change", () => this.updateSession());
@@ -52,6 +46,10 @@ export class Runtime {
     return new Runtime(device, photos);
   }
 
+  get isInBackground(): boolean {
+    return AppState.currentState === "background";
+  }
+
   enableSessions(): void {
     if (this.hasShownFeed) return;
     this.hasShownFeed = true;
@@ -66,8 +64,8 @@ export class Runtime {
 
   /** The state "inactive" continues the session, because a tap can cause it, as with a payment sheet on iOS. */
   private async updateSession(): Promise<void> {
-    if (AppState.currentState === "background") {
-      for (const tracker of this.trackers) tracker.endFocus();
+    for (const tracker of this.trackers) tracker.setPaused(this.isInBackground);
+    if (this.isInBackground) {
       await this.device.endSession();
       this.device.allowBackgroundUpload();
     } else if (this.hasShownFeed) {

@@ -62,11 +62,12 @@ export function useFeed({ columnCount = 2, isFocused = true }: FeedOptions = {})
 
   useEffect(() => {
     if (!runtime || !isFocused) return;
-    tracker.endFocus(); // Discards a dwell that began while the feed was covered.
+    tracker.setPaused(true); // Discards a dwell that began before the device was open.
+    tracker.setPaused(runtime.isInBackground);
     focusedRuntime.current = runtime;
     runtime.trackers.add(tracker);
     return () => {
-      tracker.endFocus();
+      tracker.setPaused(true);
       runtime.trackers.delete(tracker);
       focusedRuntime.current = undefined;
     };

@@ -7,6 +7,8 @@ import { answerRequest, createSlate } from "../../typescript/test/gateway.js";
 import { TOKEN } from "../../typescript/test/support.js";
 
 const server = new DatagramServer(() => createSlate({ keptBlockCount: 1, updates: [] }));
+// On a loaded machine, the default margin of 40 ms would start an early retry on a second socket.
+const retry = { initialBackoffMs: 30_000, maxBackoffMs: 30_000, hedgeDelayMs: 2000, hedgeBudgetPercent: 0 };
 const [sockets, listeners] = [new Map(), new Set<Function>()];
 const nativeModule = {
   addListener: (_, listener) => (listeners.add(listener), { remove: () => listeners.delete(listener) }),
@@ -35,7 +37,7 @@ async function syncTwice() {
     fetch: async (url, { body }) => ({
       status: 200,
       headers: new Map(Object.entries(TICKETS_HEADERS)),
-      arrayBuffer: async () => (httpRequestCount++, answerRequest(url, body, createSlate()).buffer),
+      arrayBuffer: async () => (httpRequestCount++, answerRequest(url, body, createSlate({ retry })).buffer),
     }),
   });
   for (let index = 0; index < 2; index++)

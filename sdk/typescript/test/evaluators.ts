@@ -190,7 +190,11 @@ export const evaluators: Record<string, (input: any) => object> = {
           records,
           runSteps(encodeCacheChanges(records, installResponse(runSteps(loadCache(records)), body))),
         );
-      const cache = { ...runSteps(loadCache(records)), clockOffset: unix_time - Date.now() / 1000 };
+      const cache = {
+        ...runSteps(loadCache(records)),
+        priceTime: Date.now() / 1000,
+        clockOffset: unix_time - Date.now() / 1000,
+      };
       const feed = new Feed(new ImagePlanner({} as never));
       feed.installPool(runSteps(createPool(cache, 0)));
       feed.importBehaviour(decodeBehaviour(behaviour)!);

@@ -1,6 +1,7 @@
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
+import { TileList } from "../src/index.js";
 import { BOOST, CampaignRule, FeedRules, PIN } from "../src/protocol/messages.js";
-import { createItems, createRange, createSlate, selectSlots } from "./gateway.js";
+import { createItems, createRange, createSlate, encodeLines, encodePlanes, selectSlots } from "./gateway.js";
 import { phone, runFor } from "./phone.js";
 
 const createRule = (campaignId: number, numbers: number[], fields: Partial<CampaignRule>) => ({
@@ -68,4 +69,66 @@ test("a session recognizes its tiles by identifier, whatever their numbers becom
   phone.slate = createSlate({ keptBlockCount: 1, updates: [createItem(7, 900, 7), createItem(8, 8, 901)] });
   await runFor(100);
   expect(phone.device.getNextTiles(10).map((tile) => tile.itemId)).toEqual(["901"]);
+});
+
+const createSale = (start: number, end: number) => {
+  const now = Math.floor(Date.now() / 1000);
+  const sale = {
+    ...selectSlots([7]),
+    salePrices: encodeLines(["1.00"]),
+    salePeriods: encodePlanes([4, [now + start]], [4, [now + end]]),
+  };
+  return createSlate({ unixTime: now, updates: [createItems(createRange(0, 256)), sale] });
+};
+const findSaleTile = () => phone.device.getNextTiles(256).find(({ itemId }) => itemId === "7")!;
+
+test("a list follows the start and the end of a sale within two seconds", async () => {
+  phone.slate = createSale(10, 20);
+  await startSession(false);
+  const list = new TileList(phone.device, () => {});
+  list.appendTiles(256);
+  const prices = [];
+  for (const seconds of [0, 10, 10]) {
+    await runFor(seconds);
+    prices.push(list.tiles.find(({ itemId }) => itemId === "7")!.price);
+  }
+  list.close();
+  expect(prices).toEqual(["20.00", "1.00", "20.00"]);
+});
+
+test("an ended sale does not return when the clock is set back", async () => {
+  phone.slate = createSale(-86400, 20);
+  await startSession(false);
+  const tile = findSaleTile();
+  vi.setSystemTime(Date.now() - 3 * 3600_000);
+  expect(phone.device.refreshTile(tile)!.price).toBe("1.00");
+  await runFor(30);
+  expect(phone.device.refreshTile(tile)!.price).toBe("20.00");
+});
+
+test("a response that is handled after a sleep does not prolong a sale", async () => {
+  phone.slate = createSale(-100, 100);
+  phone.answer = (...request) => (vi.setSystemTime(Date.now() + 3600_000), phone.serve(...request));
+  await startSession(false);
+  expect(findSaleTile().price).toBe("20.00");
+});
+
+test("a tile loses the label of a withdrawn campaign", async () => {
+  const campaigns = [createRule(1, [7], { action: PIN, positions: [1] })];
+  phone.slate = createSlate({ rules: { ...FeedRules.defaultValue, digest: Uint8Array.of(1), campaigns } });
+  await startSession(false);
+  const [tile] = phone.device.getNextTiles(1);
+  expect(phone.device.refreshTile(tile)!.label).toBe("Ad");
+  phone.slate = createSlate();
+  await runFor(100);
+  expect(phone.device.refreshTile(tile)!.label).toBe("");
+});
+
+test.each([false, true])("a reset ends the re-ranking switch if it is an arm's: %s", async (isByArm) => {
+  phone.slate = createSlate({ isRerankingEnabled: false, isRerankingDisabledByArm: isByArm });
+  await startSession(false);
+  await phone.restart();
+  expect(phone.device.getNextTiles(1)[0].isReranked).toBe(false);
+  await phone.device.reset();
+  expect(phone.device.getNextTiles(1)[0].isReranked).toBe(isByArm);
 });

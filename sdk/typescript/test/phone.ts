@@ -141,7 +141,10 @@ export let phone: Phone;
 /** Equal runs need equal start times, because the rounding of a delay depends on the time. */
 export function restartClock() {
   vi.useRealTimers();
-  vi.useFakeTimers({ now: 1.8e12, toFake: ["setTimeout", "clearTimeout", "performance", "Date"] });
+  vi.useFakeTimers({
+    now: 1.8e12,
+    toFake: ["setTimeout", "clearTimeout", "setInterval", "clearInterval", "performance", "Date"],
+  });
 }
 
 beforeEach(async () => {

@@ -163,3 +163,17 @@ test("the photos of a product page are readable, and stay out of the store", asy
   expect(await cache.readDataUrl("https://i.test/related")).toMatch(/^data:image\/png;base64,BwcH/);
   expect([stored.size, requests.length]).toEqual([0, 1]);
 });
+
+test("photos yield their space when a commit exceeds the quota", async () => {
+  const { stored } = await openPhotos(phone);
+  phone.device.startSession();
+  await runFor(30);
+  const [maxCount, commit] = [stored.size / 2, phone.storage.commit.bind(phone.storage)];
+  phone.storage.commit = async (changes) => {
+    if (stored.size > maxCount) throw new DOMException("", "QuotaExceededError");
+    await commit(changes);
+  };
+  phone.slate = createSlate({ model: { version: 2 } });
+  await runFor(200);
+  expect([maxCount > 0, phone.device.modelVersion]).toEqual([true, 2]);
+});

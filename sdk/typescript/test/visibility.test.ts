@@ -75,3 +75,13 @@ test("a dwell is bounded, and time while the feed is covered does not count", ()
   scrollTo("c", 0);
   expect(events).toEqual(["dwell a 15000", "skip b"]);
 });
+
+test("a paused list has no dwell, and a rest after the pause is one", () => {
+  const { events, tracker, scrollTo } = createList();
+  tracker.setPaused(true);
+  scrollTo("a", 10_000);
+  tracker.setPaused(false);
+  vi.advanceTimersByTime(2000);
+  scrollTo("b", 0);
+  expect(events).toEqual(["dwell a 2000"]);
+});

@@ -176,11 +176,12 @@ class VariantSelector:
             frozen_model=_create_frozen_model(frozen, feature_space) if frozen else None,
             preview_index_url=settings.preview_index_url,
         )
+        is_arm_reranked = all(arm.is_reranking_enabled for arm in arms.values())
         switch_fields = encode_fields(
             SyncResponse,
             is_training_enabled=controls.is_training_enabled and not frozen,
-            is_reranking_enabled=controls.is_reranking_enabled
-            and all(arm.is_reranking_enabled for arm in arms.values()),
+            is_reranking_enabled=controls.is_reranking_enabled and is_arm_reranked,
+            is_reranking_disabled_by_arm=controls.is_reranking_enabled and not is_arm_reranked,
         )
         excluded_sources = {source for arm in arms.values() for source in arm.excluded_sources}
         return FeedVariant(

@@ -45,6 +45,7 @@ class SyncState(Message, frozen=True, kw_only=True):
     continuation: Continuation = b""
     hidden_block_count: BlockCount = 0
     detail_lag: UInt53 = 0
+    is_reranking_disabled_by_arm: bool = False
 
 
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
@@ -108,7 +109,12 @@ class Cache:
 
     def remove_personalization(self) -> "Cache":
         """Return the cache without what followed from the token's orders, segment and experiment unit."""
-        state = msgspec.structs.replace(self.state, ordered_item_numbers=b"", rules=NO_RULES)
+        state = msgspec.structs.replace(
+            self.state,
+            ordered_item_numbers=b"",
+            rules=NO_RULES,
+            is_reranking_enabled=self.state.is_reranking_enabled or self.state.is_reranking_disabled_by_arm,
+        )
         weights = self.weights
         if weights is not None and self.state.rules.frozen_model:
             weights = get_usable_weights(self.model, self.feature_space, FEATURE_SCHEMA)
@@ -232,6 +238,7 @@ def apply_sync_response_in_steps(
         continuation=response.continuation,
         hidden_block_count=response.hidden_block_count,
         detail_lag=response.detail_lag,
+        is_reranking_disabled_by_arm=response.is_reranking_disabled_by_arm,
     )
     weights = get_usable_weights(rules.frozen_model or model, model.feature_space, max_feature_schema)
     return Cache(state=state, model=model, weights=weights, slate=slate).replace_library(library)

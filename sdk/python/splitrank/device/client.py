@@ -47,6 +47,7 @@ _LOGOUT_KEY = "logout"
 _MAX_RECEIPT_BYTES = 128
 _STORAGE_RETRY_SECONDS = 16.0
 _CDN_RETRY_SECONDS = 2.0
+_MAX_EXCHANGE_SECONDS = 30.0  # After a longer one, the response's time is closer to that of the request.
 _MAX_HIDING_SYNC_COUNT = 16  # Outside a session, no timer follows such a response, so the next sync does.
 
 _logger = logging.getLogger(__name__)
@@ -62,6 +63,7 @@ class _SentRequest(NamedTuple):
     upload_id: bytes = b""  # Of an upload.
     downloaded_packs: Sequence[bytes] = ()  # Those that a sync reported.
     pack: PackReference | None = None  # Of a download.
+    unix_time: float = 0.0  # At which a sync was sent.
 
 
 class ProtocolClient:
@@ -353,7 +355,12 @@ class ProtocolClient:
             return self._create_download(attempt)
         if attempt.request_type is RequestType.SYNC:
             receipts = self.uploader.queue.receipts[:MAX_RECEIPTS_PER_SYNC]
-            sent = _SentRequest(attempt, receipts, downloaded_packs=tuple(self.packs.contents))
+            sent = _SentRequest(
+                attempt,
+                receipts,
+                downloaded_packs=tuple(self.packs.contents),
+                unix_time=self.clock.get_unix_time(),
+            )
             path, body = SYNC_PATH, encode_message(self._create_sync_request(sent.receipts))
         else:
             queued = self.uploader.queue.queued[0]
@@ -456,26 +463,31 @@ class ProtocolClient:
         if len(message.outcomes) != len(sent.receipts):
             raise ProtocolError(f"expected {len(sent.receipts)} outcomes, got {len(message.outcomes)}")
         yield
+        unix_time = self.clock.get_unix_time()
+        was_suspended = unix_time - sent.unix_time > _MAX_EXCHANGE_SECONDS * self.clock.time_scale
         cache = yield from apply_sync_response_in_steps(
             self.cache,
             body,
-            self.clock.get_unix_time(),
+            sent.unix_time if was_suspended else unix_time,
             max_feature_schema=options.max_feature_schema,
             keeps_items=options.keeps_items,
         )
 
         gateways = message.gateways if message.gateways or not message.continuation else self.gateways.listed
-        stale = self.gateways.stale.record_sync(response.gateway.url, message.catalog_age_seconds)
+        previous_stale = self.gateways.stale
+        stale = previous_stale.record_sync(response.gateway.url, message.catalog_age_seconds)
 
         def commit_changes(changes: Changes) -> None:
             changes = {**changes, _GATEWAYS_KEY: encode_frame(_GatewaysRecord(gateways))}
-            if stale != self.gateways.stale:
+            if stale.entries or previous_stale.entries:
                 changes = {**changes, STALE_GATEWAYS_KEY: encode_frame(stale)}
             self.uploader.apply_sync(sent.receipts, message.outcomes, message.server_time, changes)
 
         try:
             yield from self._installer.install_cache(cache, commit_changes)
         except StorageError:
+            self.gateways.stale = stale
+            self.gateways.set_listed(gateways, response.gateway)
             self._installer.activate_unsaved_cache(cache)
             self._report_install()
             raise

@@ -28,6 +28,7 @@ from splitrank.device.storage import (
 )
 from splitrank.device.tiles import Tile
 from splitrank.device.trainers import LearningState, SessionExamples
+from splitrank.device.uploads import UPLOADS_KEY, UploadQueue
 from splitrank.model.history import EventKind, join_events
 from splitrank.model.training_log import TrainingLog
 from splitrank.privacy.budget import PrivacyBudget
@@ -72,6 +73,9 @@ class Device:
         self.on_sync: Callable[[], None] = lambda: None  # For the runner.
         self._random = options.secret_random_source
         self._pending_erasures: set[str] = set()  # Of ERASURE_KEYS: applied in memory, and not yet stored.
+        self._dispatched_erasures: list[
+            str
+        ] = []  # Not yet applied, so an earlier one must keep their marker.
         interrupted_erasures: list[str] = []
 
         def create_feed(store: RecordStore, records: Mapping[str, bytes]) -> None:
@@ -81,6 +85,11 @@ class Device:
             behaviour, self._learning = load_behaviour(
                 store, records, get_device_id(self._token), self._random
             )
+            queue = read_record(records, UPLOADS_KEY, UploadQueue)
+            # Any session with consent sets the log's tag, so this condition does not depend on behaviour.
+            if not has_consent and (self._learning.feature_space or (queue and queue.queued)):
+                store.mark_erasure(PENDING_WITHDRAWAL_KEY)
+                interrupted_erasures.append(PENDING_WITHDRAWAL_KEY)
             spending = read_record(records, IMAGE_SPENDING_KEY, ImageSpending) or ImageSpending()
             self._saved_spending = spending
             previews = PreviewCache(
@@ -106,12 +115,10 @@ class Device:
         self._pending_shopper_change_count = 0  # Not yet applied by the client's thread.
         self._install_cache(self.client.cache)
         self.client.on_install = self._handle_install
-        if not has_consent:
-            self._learning = self._learning._replace(log=TrainingLog())
         if PENDING_LOGOUT_KEY in interrupted_erasures:
             self.reset()
         if PENDING_WITHDRAWAL_KEY in interrupted_erasures:
-            self._erase_data(PENDING_WITHDRAWAL_KEY, self.client.discard_uploads)
+            self._start_erasure(PENDING_WITHDRAWAL_KEY, self.client.discard_uploads)()
 
     @property
     def model_version(self) -> int:
@@ -248,8 +255,7 @@ class Device:
                 self.dispatch(lambda: self._replace_learning(self._learning._replace(log=TrainingLog())))
             else:
                 self.client.has_consent = False  # Stops sends even while the client's thread is busy.
-                self.client.store.mark_erasure(PENDING_WITHDRAWAL_KEY)
-                self.dispatch(lambda: self._erase_data(PENDING_WITHDRAWAL_KEY, change_client))
+                self.dispatch(self._start_erasure(PENDING_WITHDRAWAL_KEY, change_client))
 
     def set_token(self, token: str) -> None:
         """A token of another device identity also has the effect of `reset`, and deletes the receipts."""
@@ -267,10 +273,10 @@ class Device:
 
         It erases the shopper's behaviour, queued uploads, and what the server chose for the shopper.
         """
-        self.client.store.mark_erasure(PENDING_LOGOUT_KEY)
+        erase_data = self._start_erasure(PENDING_LOGOUT_KEY, self.client.log_out)
         self._feed.reset_behaviour()
         self._is_logged_out = True
-        self._change_shopper(lambda: self._erase_data(PENDING_LOGOUT_KEY, self.client.log_out))
+        self._change_shopper(erase_data)
 
     def allow_background_upload(self) -> None:
         """Call it whenever the app enters the background. It saves the history, and sends queued uploads."""
@@ -304,12 +310,20 @@ class Device:
         self._learning = learning
         self._save_behaviour()
 
+    def _start_erasure(self, key: str, change_client: Callable[[], None]) -> Callable[[], None]:
+        """Store the marker from the app's thread, and return the work for the client's."""
+        self._dispatched_erasures.append(key)
+        self.client.store.mark_erasure(key)
+        return partial(self._erase_data, key, change_client)
+
     def _erase_data(self, key: str, change_client: Callable[[], None]) -> None:
         """The record `key` stays until every part of the erasure is stored, which makes it atomic."""
         self.client.store.mark_erasure(key)  # An earlier erasure may have finished since the app's call.
+        self.client.store.unsaved_markers.add(key)
         self.client.store.try_commit(key, b"")
         change_client()
         self._pending_erasures.add(key)
+        self._dispatched_erasures.remove(key)
         self._replace_learning(LearningState())
         if self._pending_erasures:
             self.observer.on_erasure_failure()
@@ -351,7 +365,7 @@ class Device:
         )
         if is_replaced and self._pending_erasures:
             with suppress(StorageError):  # The next call tries again.
-                self.client.save_state(dict.fromkeys(self._pending_erasures))
+                self.client.save_state(dict.fromkeys(self._pending_erasures - {*self._dispatched_erasures}))
                 self._pending_erasures.clear()
 
     def save_image_spending(self) -> None:

@@ -1,5 +1,6 @@
 """The event path: behaviour in, tiles out. It touches neither storage nor the network."""
 
+import math
 import threading
 from array import array
 from collections import OrderedDict, deque
@@ -28,6 +29,7 @@ from splitrank.model.retrieval import retrieve_rows
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.items import NO_ITEM_NUMBER
 from splitrank.protocol.related_item import RelatedItem
+from splitrank.protocol.rules import RuleAction
 
 MAX_DISPLAYED_COUNT = 100_000  # A longer session may repeat its oldest tiles.
 UNREPEATED_TILE_COUNT = 40  # This many leading tiles of a session avoid those of the previous session.
@@ -38,6 +40,7 @@ MAX_SELECTION_COUNT = 128  # Tiles from one ranking, whose time is quadratic in 
 MAX_HIDDEN_COUNT = 256
 MAX_ORDERED_COUNT = 16
 MAX_VIEWED_COUNT = 256
+MAX_CLOCK_DRIFT_SECONDS = 60
 MAX_UNCONFIRMED_SECONDS = 300  # For which a tile stays valid after the slate that carried its item.
 
 
@@ -56,6 +59,7 @@ class Feed:
         self._images = images
         self._observer = observer
         self._clock = clock
+        self._clock_origin = -math.inf  # The Unix time of monotonic time 0, as of the latest sync or start.
         self._examples = SessionExamples(behaviour.feature_space, behaviour.history)
         self._reset_count = 0
         self._viewed_items: deque[ExcludedItem] = deque(maxlen=MAX_VIEWED_COUNT)
@@ -66,7 +70,10 @@ class Feed:
 
     def install_cache(self, cache: Cache) -> None:
         """The work that depends on behaviour is left to the next call on the app's thread."""
-        candidates = build_candidate_set(cache, self._clock.get_unix_time(), self.candidates)
+        if cache.state.price_time != self.candidates.cache.state.price_time:
+            unix_time = max(self._clock.get_unix_time(), cache.state.price_time)
+            self._clock_origin = unix_time - self._clock.get_monotonic_time() / self._clock.time_scale
+        candidates = build_candidate_set(cache, self._get_sale_time(), self.candidates)
         self._images.set_candidates(candidates)
         self.candidates = candidates
 
@@ -158,9 +165,7 @@ class Feed:
         tiles: list[Tile] = []
         rankings = []
         with self._lock:
-            server_time = (
-                self._clock.get_unix_time() + self._adopt_candidates().cache.state.clock_offset_seconds
-            )
+            server_time = self._get_sale_time() + self._adopt_candidates().cache.state.clock_offset_seconds
             scorer = self._create_scorer()
             while len(tiles) < count and has_true_element(self._is_available):
                 default = Placement(*self._limit_repeats(min(count - len(tiles), MAX_SELECTION_COUNT)))
@@ -205,17 +210,44 @@ class Feed:
                 return None
             if (row := candidates.find_row(tile.item_id)) is None:
                 state, now = candidates.cache.state, self._clock.get_unix_time()
-                # The second difference is positive after the clock was set back.
-                age_seconds = max(state.price_time - tile.price_time, tile.price_time - now)
-                has_sale_ended = tile.sale_end_time is not None and tile.sale_end_time <= now
+                age_seconds = max(state.price_time - tile.price_time, abs(now - tile.price_time))
+                has_sale_ended = (
+                    tile.sale_end_time is not None and tile.sale_end_time <= self._get_sale_time()
+                )
                 is_expired = has_sale_ended or age_seconds > MAX_UNCONFIRMED_SECONDS
                 return None if (tile.is_in_library and not state.hidden_block_count) or is_expired else tile
             library, slot = candidates.locate_row(row)
             is_available = library.columns["availability"][slot] == 1
-            return replace(tile, **self._read_current_fields(row)) if is_available else None
+            if not is_available:
+                return None
+            return replace(
+                tile, **self._read_current_fields(row), label=tile.label and self._find_label(tile)
+            )
+
+    def _find_label(self, tile: Tile) -> str:
+        """Return the label of a running campaign with the item of `tile`, preferably its present one."""
+        server_time = self._get_sale_time() + self._adopted.cache.state.clock_offset_seconds
+        rows = self._adopted.find_rows([tile.item_number])
+        labels = [
+            rule.label
+            for rule, rule_rows in self._adopted.campaigns
+            if rule.action != RuleAction.BURY
+            and rule.start_time <= server_time < (rule.end_time or math.inf)
+            and np.isin(rows, rule_rows).any()
+        ]
+        return tile.label if tile.label in labels else next(iter(labels), "")
+
+    def _get_sale_time(self) -> float:
+        """Return the Unix time, without any setting back of the clock since the latest sync.
+
+        A clock that was set forward looks like a device that slept, during which monotonic time may stop.
+        """
+        unix_time = self._clock.get_unix_time()
+        min_time = self._clock_origin + self._clock.get_monotonic_time() / self._clock.time_scale
+        return min_time if min_time > unix_time + MAX_CLOCK_DRIFT_SECONDS else unix_time
 
     def _read_current_fields(self, row: int) -> dict[str, Any]:
-        fields = read_catalog_fields(self._adopted, row, self._clock.get_unix_time())
+        fields = read_catalog_fields(self._adopted, row, self._get_sale_time())
         fields["can_show_image"] = self._images.can_show_image(fields["image"])
         fields["preview"] = self._images.get_preview(fields["image"])
         fields["is_in_library"] = row < self._adopted.cache.library.slot_count

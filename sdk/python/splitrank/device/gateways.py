@@ -24,6 +24,9 @@ class StaleGateways(Message, frozen=True):
             entries.append((gateway_url, AVOIDING_SYNC_COUNT))
         return StaleGateways(tuple(entries))
 
+    def has_url(self, gateway_url: str) -> bool:
+        return any(url == gateway_url for url, _ in self.entries)
+
 
 class Endpoint(NamedTuple):
     is_tls: bool

@@ -8,7 +8,8 @@ from weakref import WeakValueDictionary
 from splitrank.device.storage import Changes, SqliteStorage, Storage, StorageError
 from splitrank.protocol.framing import Message, MessageT, ProtocolError, decode_frame, encode_frame
 
-STORAGE_FORMAT = 2  # Format 1 is migrated record by record.
+# Format 1 is migrated record by record. Format 3 adds fields, whose records an older release would discard.
+STORAGE_FORMAT = 3
 FORMAT_KEY = "format"
 REVOCATION_MESSAGE = "a newer Device has opened this storage, so this one no longer syncs, uploads or saves"
 
@@ -39,12 +40,13 @@ class RecordStore:
     Two writers would each spend a whole privacy budget, and could lower the stored version.
     """
 
-    __slots__ = ("__weakref__", "_lock", "_storage", "is_revoked")
+    __slots__ = ("__weakref__", "_lock", "_storage", "is_revoked", "unsaved_markers")
 
     def __init__(self, storage: Storage) -> None:
         self._storage = storage
         self._lock = threading.Lock()
         self.is_revoked = False
+        self.unsaved_markers: set[str] = set()  # Of ERASURE_KEYS. No commit succeeds without them.
 
     def load(self) -> Mapping[str, bytes]:
         identity = self._storage.path if isinstance(self._storage, SqliteStorage) else id(self._storage)
@@ -67,7 +69,8 @@ class RecordStore:
             if self.is_revoked:
                 raise StorageError(REVOCATION_MESSAGE)
             try:
-                self._storage.commit(changes)
+                self._storage.commit({**dict.fromkeys(self.unsaved_markers, b""), **changes})
+                self.unsaved_markers.clear()
             except OSError as error:
                 raise StorageError(f"cannot write the device storage: {error}") from error
 

@@ -147,6 +147,8 @@ class ClientRunner:
         try:
             if not await self._update_network(request):
                 return
+            if self._client.gateways.stale.has_url(request.gateways[0].url):
+                self._transport.close_idle_connection()  # A load balancer may then choose another node.
             response = await self._transport.send(request, lambda: self._client.handle_progress(request))
             async with self._response_lock:  # Responses take effect in the order of their arrival.
                 del self._tasks[request]
@@ -185,6 +187,7 @@ class BackgroundRunner:
         self._loop = asyncio.new_event_loop()
         self._stop_event, self._sync_event = asyncio.Event(), asyncio.Event()
         self._tls_context = tls_context
+        device.images.has_preview_downloader = True
         device.on_sync = self._sync_event.set
         self._thread = threading.Thread(
             target=self._run_thread, args=(Transport(tls_context),), name="splitrank", daemon=True

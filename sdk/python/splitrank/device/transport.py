@@ -16,8 +16,11 @@ from splitrank.errors import SplitRankError
 from splitrank.protocol.datagrams import TICKETS_HEADER, parse_tickets
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import SYNC_PATH, GatewayAddress
+from splitrank.protocol.refusals import RefusalCode
 
 _TICKETS_PATTERN = re.compile(rf"\r\n{TICKETS_HEADER}:[ \t]*([\w=-]+)".encode(), re.IGNORECASE)
+# Behind a load balancer, only a new connection reaches another node.
+_NODE_REFUSALS = (RefusalCode.RETRY_ELSEWHERE, RefusalCode.UNAVAILABLE)
 
 
 class TransportError(SplitRankError):
@@ -136,7 +139,14 @@ class Transport:
             cleanup.pop_all()
         self.close_idle_connection()
         self._idle, connection.on_progress, connection.on_chunk = connection, None, None
-        return Response(status, body, request.gateways[0], tickets)
+        response = Response(status, body, request.gateways[0], tickets)
+        if (
+            status != HTTPStatus.OK
+            and (refusal := response.parse_refusal())
+            and refusal.code in _NODE_REFUSALS
+        ):
+            self.close_idle_connection()
+        return response
 
     async def _exchange_datagrams(
         self, endpoint: Endpoint, attempt: DatagramAttempt, on_progress: Callable[[], None]

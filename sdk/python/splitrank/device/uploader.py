@@ -73,7 +73,7 @@ class Uploader:
     def set_device_id(self, device_id: bytes) -> None:
         """Drop the entries of another identity: a retry under this one would be counted again."""
         if device_id != self.queue.device_id:
-            self._discard(UploadQueue(device_id))
+            self._discard(UploadQueue(device_id, cohort_seed=self.queue.cohort_seed))
 
     def discard_queued(self) -> None:
         self._discard(replace(self.queue, queued=()))

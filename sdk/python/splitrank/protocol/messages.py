@@ -148,6 +148,7 @@ class SyncResponse(Message, frozen=True, kw_only=True):
     packs: Annotated[tuple[PackReference, ...], msgspec.Meta(max_length=MAX_PACK_COUNT)] = ()
     pack_url: str = ""
     half_weights: bytes = b""
+    is_reranking_disabled_by_arm: bool = False
 
 
 class UploadKind(IntEnum):

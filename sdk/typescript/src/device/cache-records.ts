@@ -1,6 +1,6 @@
 /** The stored form of the cache. The cursor's record holds a checksum of each record that belongs to it. */
 
-import { type Block, PART_NAMES, alignRecord, computeChecksum } from "./library.js";
+import { type Block, PART_NAMES, alignRecord, computeChecksum, computeFormat2Checksum } from "./library.js";
 import { type Cache, EMPTY_CACHE, limitBlocks, listHeldBlocks, selectWeights } from "./cache.js";
 import { Model, SyncResponse } from "../protocol/messages.js";
 import { FORMAT_1_KEYS, loadFormat1Cache } from "./migration.js";
@@ -91,7 +91,10 @@ function* loadBlocks(records: Records, prefix: string, blockChecksums: number[][
       const key = getBlockKey(prefix, blocks.length, part);
       const record = alignRecord(records[key] ?? NO_BYTES, part);
       if (record?.length) records[key] = record;
-      return record && getChecksum(record) === expected[part] ? record : undefined;
+      const isIntact =
+        record &&
+        (getChecksum(record) === expected[part] || computeFormat2Checksum(record) === expected[part]);
+      return isIntact ? record : undefined;
     });
     if (!block.every((record) => record !== undefined)) break;
     yield void blocks.push(block);

@@ -77,7 +77,13 @@ export function limitBlocks(cache: Cache, maxCount: number): Cache {
 export function removePersonalization(cache: Cache): Cache {
   return {
     ...cache,
-    cursor: { ...cache.cursor, orderedItemNumbers: NO_BYTES, groupScores: NO_BYTES, rules: undefined },
+    cursor: {
+      ...cache.cursor,
+      orderedItemNumbers: NO_BYTES,
+      groupScores: NO_BYTES,
+      rules: undefined,
+      isRerankingEnabled: cache.cursor.isRerankingEnabled || cache.cursor.isRerankingDisabledByArm,
+    },
     model: cache.model && { ...cache.model, candidateWeights: NO_BYTES }, // Only a cohort's devices get them.
     weights: cache.model && selectWeights(cache.model),
     slate: cache.slate && { references: [], scores: [], blocks: [] },

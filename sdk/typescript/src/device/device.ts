@@ -75,6 +75,11 @@ export class Device {
     return this.client.feed.resetCount;
   }
 
+  /** The Unix time in seconds that decides whether a sale is running. */
+  get serverTime(): number {
+    return this.client.feed.serverTime;
+  }
+
   /** The active version; 0 before the first sync. */
   get modelVersion(): number {
     return this.client.state.cache.cursor.modelVersion;
@@ -215,6 +220,13 @@ export class Device {
     const evictedUrls = this.client.state.images.recordImage(url, byteCount, true);
     notifyListeners(this.listeners, { type: "images", urls: [url, ...evictedUrls] });
     return evictedUrls;
+  }
+
+  /** Call it when the storage is full. It lowers the cache's limit until the next start, and returns URLs to delete. */
+  shrinkImageCache(): string[] {
+    const urls = this.client.state.images.shrinkCache();
+    notifyListeners(this.listeners, { type: "images", urls });
+    return urls;
   }
 
   recordFailedImage(url: string, byteCount = 0): void {

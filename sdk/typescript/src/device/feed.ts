@@ -25,15 +25,26 @@ import {
   listEvents,
 } from "../model/history.js";
 import type { ImagePlanner } from "./images.js";
+import { COLUMNS, readValues } from "./library.js";
 import { Item, SCALAR_NAMES, VECTOR_SIZE, getItem } from "../protocol/items.js";
-import { type Offer, type Pool, createPool, findRow, findSlots, getDisplay, getOffer } from "./candidates.js";
+import {
+  type Offer,
+  type Pool,
+  createPool,
+  findRow,
+  findSlots,
+  getDisplay,
+  getOffer,
+  isWithinPeriod,
+} from "./candidates.js";
+import { BURY } from "../protocol/messages.js";
 import { ProductPage, isWithheld } from "./product-page.js";
 import { type RowFilter, findRelatives, listServerOrder, retrieveRows } from "../model/retrieval.js";
 import { hashText, readOrSkip, text, uint32 } from "../protocol/framing.js";
 import { Scorer } from "../model/scoring.js";
 import { MAX_RESERVED_TILE_GAP, TileSelector } from "../model/ranking.js";
 import type { DisplayFields } from "../protocol/displays.js";
-import { getUnixTime, runSteps } from "./clock.js";
+import { getMonotonicTime, getUnixTime, runSteps } from "./clock.js";
 import { MAX_SESSION_EVENT_COUNT, type Session } from "../model/training.js";
 
 const MAX_DISPLAYED_COUNT = 20_000; // A longer session may repeat its oldest tiles.
@@ -43,6 +54,7 @@ const MAX_TILES_PER_RANKING = 128;
 const MAX_VIEWED_COUNT = 256;
 const HASH_MASK = 16383;
 const MAX_UNSAVED_COUNT = 1024;
+const MAX_CLOCK_DRIFT_SECONDS = 60;
 const MAX_UNCONFIRMED_SECONDS = 300; // For which a tile stays valid after the slate that carried its item.
 
 /** Plain data: a JSON copy of a tile is as good as the tile. */
@@ -54,6 +66,7 @@ export interface Tile extends DisplayFields, Offer {
   modelVersion: number;
   position: number; // Index in the result of `getNextTiles`.
   isInLibrary: boolean; // False if only a slate or a campaign carried the item.
+  saleStartTime?: number; // Of a future sale. Unix time on the server's clock, like `saleEndTime`.
   item: Item;
   featureSpace: string;
   historyId: number;
@@ -87,6 +100,7 @@ export class Feed {
   behaviour = NO_BEHAVIOUR; // Its feature space is that of the pool and of the session's events.
   page = new ProductPage();
   resetCount = 0; // Erasures of the history or of a slate. A tile with a lower value is an earlier shopper's.
+  private clockOrigin = -Infinity; // The Unix time of monotonic time 0, as of the latest sync or start.
   private unsavedChanges: BehaviourChange[] = []; // To apply again to what another tab stores.
   private session: Omit<Session, "pool"> = { history: EMPTY_HISTORY, events: [] };
   private selector = new TileSelector();
@@ -103,6 +117,15 @@ export class Feed {
   private readonly markedSets = new WeakSet<object>();
 
   constructor(private readonly images: ImagePlanner) {}
+
+  /**
+   * The server's Unix time, without any setting back of the clock since the latest sync. A clock that was set forward
+   * looks like a device that slept, during which monotonic time may stop.
+   */
+  get serverTime(): number {
+    const [unixTime, minTime] = [getUnixTime(), this.clockOrigin + getMonotonicTime()];
+    return (minTime > unixTime + MAX_CLOCK_DRIFT_SECONDS ? minTime : unixTime) + this.pool.cache.clockOffset;
+  }
 
   /** Return what to store, and a function to call once it is stored. */
   exportBehaviour(isInSession: boolean): [Behaviour, () => void] {
@@ -141,6 +164,8 @@ export class Feed {
 
   installPool(pool: Pool): void {
     if (this.pool.cache.slate?.references.length && !pool.cache.slate?.references.length) this.resetCount++;
+    if (pool.cache.priceTime !== this.pool.cache.priceTime)
+      this.clockOrigin = Math.max(getUnixTime(), pool.cache.priceTime) - getMonotonicTime();
     this.pool = pool;
     if (this.setFeatureSpace(hashFeatureSpace(pool.cache.featureSpace))) this.takeSession();
   }
@@ -229,12 +254,26 @@ export class Feed {
     if (tile.historyId !== this.behaviour.historyId || tile.resetCount < this.resetCount) return undefined;
     const row = findRow(pool, tile.itemId);
     if (row !== undefined)
-      return pool.columns.availability[row] === 1 ? { ...tile, ...this.readCurrentFields(row) } : undefined;
+      return pool.columns.availability[row] === 1
+        ? { ...tile, ...this.readCurrentFields(row), label: tile.label && this.findLabel(row, tile.label) }
+        : undefined;
     const hasLeftLibrary = tile.isInLibrary && pool.cache.cursor.hiddenBlockCount === 0;
-    const hasSaleEnded = (tile.saleEndTime ?? Infinity) <= getUnixTime() + pool.cache.clockOffset;
-    // The second difference is positive after the clock was set back.
-    const ageSeconds = Math.max(pool.cache.priceTime - tile.priceTime, tile.priceTime - getUnixTime());
+    const hasSaleEnded = (tile.saleEndTime ?? Infinity) <= this.serverTime;
+    const ageSeconds = Math.max(
+      pool.cache.priceTime - tile.priceTime,
+      Math.abs(getUnixTime() - tile.priceTime),
+    );
     return hasLeftLibrary || hasSaleEnded || ageSeconds > MAX_UNCONFIRMED_SECONDS ? undefined : tile;
+  }
+
+  /** Return the label of a running campaign with the item of `row`, preferably `label`. */
+  private findLabel(row: number, label: string): string {
+    const { itemNumber } = this.pool.columns;
+    const labels = this.pool.campaigns
+      .filter((each) => each.action !== BURY && isWithinPeriod(this.serverTime, each.startTime, each.endTime))
+      .filter(({ rows }) => rows.some((each) => itemNumber[each] === itemNumber[row]))
+      .map((each) => each.label);
+    return labels.includes(label) ? label : (labels[0] ?? "");
   }
 
   private readRow(row: number, label = ""): TileContent {
@@ -295,10 +334,16 @@ export class Feed {
 
   private readCurrentFields(row: number) {
     const display = getDisplay(this.pool, row);
+    const [start] = readValues(this.pool.blocks, COLUMNS.saleStart, row);
     const own = Object.assign(this.images.getPictureFields(display.image), {
       isInLibrary: row < this.pool.slotCount,
+      saleStartTime: start > this.serverTime ? start : undefined,
     });
-    return Object.assign(display, getOffer(this.pool, row, getUnixTime()), own);
+    return Object.assign(
+      display,
+      getOffer(this.pool, row, this.serverTime - this.pool.cache.clockOffset),
+      own,
+    );
   }
 
   private get weights(): number[] | undefined {
@@ -414,9 +459,8 @@ export class Feed {
 
   /** Return up to `count` tiles from one ranking. */
   private selectNextTiles(count: number, scorer?: Scorer): TileContent[] {
-    const { pool, lastPositions } = this;
+    const { pool, lastPositions, serverTime } = this;
     const position = this.displayed.size + 1;
-    const serverTime = getUnixTime() + pool.cache.clockOffset;
     const unrepeatedCount = Math.max(UNREPEATED_TILE_COUNT - this.displayed.size, 0);
     const isAvailable = this.createFilter();
     if (unrepeatedCount) this.allowReservedRepeats();

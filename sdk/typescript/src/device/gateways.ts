@@ -13,15 +13,6 @@ const StaleGateways = defineList(defineRecord({ url: text, remainingSyncCount: u
 export const readStaleGateways = (records: Records) =>
   readRecord(records, "staleGateways", StaleGateways) ?? [];
 
-/** Return the changes that record a sync at `url`. */
-export function encodeStaleGateways(records: Records, url: string, catalogAgeSeconds: number): Records {
-  const previous = readStaleGateways(records);
-  const stale = previous.filter((each) => --each.remainingSyncCount > 0 && each.url !== url);
-  if (catalogAgeSeconds > MAX_CATALOG_AGE_SECONDS)
-    stale.push({ url, remainingSyncCount: AVOIDING_SYNC_COUNT });
-  return previous.length + stale.length > 0 ? { staleGateways: encodeFrame(StaleGateways, stale) } : {};
-}
-
 export interface GatewayAddress {
   url: string;
 }
@@ -71,6 +62,17 @@ export class GatewayList {
       ...others.filter((url) => url !== current),
       ...stale,
     ];
+  }
+
+  /** Record a sync at `url`, whether or not it can be stored, and return the changes that store it. */
+  recordSync(url: string, catalogAgeSeconds: number): Records {
+    const previous = this.stale;
+    this.stale = previous.filter((each) => --each.remainingSyncCount > 0 && each.url !== url);
+    if (catalogAgeSeconds > MAX_CATALOG_AGE_SECONDS)
+      this.stale.push({ url, remainingSyncCount: AVOIDING_SYNC_COUNT });
+    return previous.length + this.stale.length > 0
+      ? { staleGateways: encodeFrame(StaleGateways, this.stale) }
+      : {};
   }
 
   isUsable(url: string): boolean {

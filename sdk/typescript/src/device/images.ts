@@ -41,7 +41,7 @@ export class ImagePlanner {
   private arePreviewsPostponed = false;
 
   constructor(
-    private readonly policy: ImagePolicy,
+    private policy: ImagePolicy,
     readonly previews = new PreviewCache(new MemoryStorage(), 0),
   ) {}
 
@@ -171,6 +171,13 @@ export class ImagePlanner {
     if (isCached) this.addImage(url, byteCount);
     else this.recordFailure(hashText(url));
     return isCached && this.cachedBytes > this.policy.cacheBytes ? this.evictImages() : [];
+  }
+
+  /** Return the URLs to evict, which are a quarter of the cached bytes. */
+  shrinkCache(): string[] {
+    if (this.cachedBytes > 0)
+      this.policy = { ...this.policy, cacheBytes: Math.floor(0.75 * this.cachedBytes) };
+    return this.evictImages();
   }
 
   /** A photo beyond the library's leading slots came from a slate, which may be an earlier shopper's. */

@@ -123,6 +123,14 @@ export function alignRecord(record: Uint8Array, part: number): Uint8Array | unde
 export function computeChecksum(record: Uint8Array): number {
   const words = new Int32Array(record.buffer, record.byteOffset, record.length / 4);
   let sum = words.length;
+  for (let index = sum; index > 0;) sum = (sum * 40503 + words[--index]) | 0;
+  return sum >>> 0;
+}
+
+/** It misses the zeroing of a run of equal words. */
+export function computeFormat2Checksum(record: Uint8Array): number {
+  const words = new Int32Array(record.buffer, record.byteOffset, record.length / 4);
+  let sum = words.length;
   for (let index = sum; index > 0;)
     sum = (sum * 40503 + (words[--index] ^ words[--index]) + (words[--index] ^ words[--index])) | 0;
   return sum >>> 0;

@@ -9,6 +9,7 @@ const CONCURRENT_DOWNLOAD_COUNT = 4;
 const TIMEOUT_MS = 20_000;
 const RETRY_DELAYS_MS = [1000, 2000, 4000];
 const MAX_PAUSE_MS = 100;
+const FULL_STORAGE_PATTERN = /QuotaExceeded|disk is full/; // From browsers and SQLite.
 const MAX_ARGUMENT_COUNT = 2 ** 14;
 
 export interface Photo {
@@ -51,6 +52,7 @@ export class PhotoCache {
     const cache = new PhotoCache(device, store, fetchResponse);
     device.setCachedImages(await store.listByteCounts());
     device.subscribe(({ type }) => (type === "install" || type === "previews") && cache.prefetchPhotos());
+    device.subscribe((event) => event.type === "error" && cache.freeSpace(event.error));
     await yieldThread(); // The app's first tiles get a task of their own.
     return cache;
   }
@@ -64,6 +66,12 @@ export class PhotoCache {
   /** Download the photos of all related items of a product page. They stay in memory until the next call. */
   loadPagePhotos(urls: readonly string[]): void {
     this.pagePhotos = new Map(urls.map((url) => [url, this.downloadPhoto(url)]));
+  }
+
+  /** Photos share their quota or disk with the records, which must be able to store recalls and prices. */
+  private async freeSpace(error: unknown): Promise<void> {
+    if (FULL_STORAGE_PATTERN.test(String(error)))
+      for (const url of this.device.shrinkImageCache()) await this.store.deletePhoto(url);
   }
 
   private async prefetchPhotos(): Promise<void> {
@@ -100,8 +108,9 @@ export class PhotoCache {
       totalByteCount += byteCount;
       if (isTransient) continue;
       if (!photo) break;
-      await store.writePhoto(url, photo).catch((error) => {
+      await store.writePhoto(url, photo).catch(async (error) => {
         device.recordFailedImage(url, totalByteCount);
+        await this.freeSpace(error);
         throw error;
       });
       for (const evictedUrl of device.recordCachedImage(url, byteCount)) await store.deletePhoto(evictedUrl);

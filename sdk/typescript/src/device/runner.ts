@@ -122,7 +122,7 @@ export class Runner {
   recordInstall(arrivalTime: number, attempt?: Attempt, gatewayUrl?: string): void {
     const { gateways } = this;
     const { cursor } = this.state.cache;
-    gateways.stale = readStaleGateways(this.state.store.records);
+    if (!attempt) gateways.stale = readStaleGateways(this.state.store.records);
     gateways.setListed(
       cursor.gateways.map(({ url }) => url),
       gatewayUrl,
@@ -163,6 +163,8 @@ export class Runner {
       return scheduler.requireHttps(attempt);
     const [gatewayUrl] = this.gateways.rotate(attempt.gatewayIndex);
     const [baseUrl, query] = [gatewayUrl.replace(/\/$/, ""), isDatagram ? "" : this.formatQuery(attempt)];
+    // A load balancer may choose another node for a new connection.
+    if (this.gateways.stale.some((each) => each.url === gatewayUrl)) transport.closeIdleConnection();
     const path = attempt.requestType === "sync" ? SYNC_PATH : UPLOADS_PATH;
     const url = baseUrl + path + query;
     // A WebSocket carries no query, and reports no progress, which a first slate or a retry may need.
@@ -241,6 +243,7 @@ export class Runner {
     const { code, retryAfterMs, isPermanent } = decodeRefusal(body, status);
     if (isPermanent && handlers.onPermanentRefusal) return handlers.onPermanentRefusal(code);
     this.emit({ type: "error", error: new Error(`refused with status ${status} ${code}`) });
+    if (code === "retry_elsewhere" || code === "unavailable") this.transport.closeIdleConnection();
     if (code !== "invalid_token")
       return this.scheduler.recordFailure(
         attempt,

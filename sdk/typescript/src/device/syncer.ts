@@ -2,7 +2,6 @@
 
 import { encodeCacheChanges } from "./cache-records.js";
 import { type Cache, applySyncResponse, getReportedFeatureSpace, keepPreviousModel } from "./cache.js";
-import { encodeStaleGateways } from "./gateways.js";
 import { Installer } from "./installer.js";
 import { MAX_RECEIPTS_PER_SYNC, OUTCOME_STATUSES, SyncRequest } from "../protocol/messages.js";
 import type { Settings } from "./options.js";
@@ -21,6 +20,7 @@ import { getMonotonicTime, getUnixTime } from "./clock.js";
 import type { UploadQueue } from "./uploads.js";
 import { FEATURE_SCHEMA } from "../model/weights.js";
 
+const MAX_EXCHANGE_SECONDS = 30; // After a longer one, the response's time is closer to that of the request.
 const MAX_HIDING_SYNC_COUNT = 16; // Outside a session, no timer follows such a response, so the next sync does.
 
 const hasUploadId = (entries: { uploadId: Uint8Array }[], uploadId: Uint8Array) =>
@@ -78,6 +78,7 @@ export class Syncer {
       featureSpace,
       receipts,
     });
+    const sendTime = getUnixTime();
     // False if another tab has installed a response since this request, or the shopper has changed.
     const isCurrent = () =>
       state.cache === cache && this.runner.scheduler.isOpen(attempt) && !this.runner.isClosed;
@@ -87,7 +88,15 @@ export class Syncer {
         const arrivalTime = getMonotonicTime();
         const update =
           isCurrent() &&
-          (await this.installResponse(response, gatewayUrl, downloaded, maxBlockCount, pending, isCurrent));
+          (await this.installResponse(
+            response,
+            gatewayUrl,
+            sendTime,
+            downloaded,
+            maxBlockCount,
+            pending,
+            isCurrent,
+          ));
         if (!update || !runner.scheduler.isOpen(attempt)) return runner.scheduler.cancel("sync");
         runner.recordInstall(arrivalTime, attempt, gatewayUrl);
         runner.requestUploads();
@@ -114,6 +123,7 @@ export class Syncer {
   private async installResponse(
     body: Uint8Array,
     gatewayUrl: string,
+    sendTime: number,
     packs: Uint8Array[],
     maxBlockCount: number,
     pending: UploadQueue["receipts"],
@@ -136,7 +146,7 @@ export class Syncer {
       const changes: Records = {
         ...(await run(encodeCacheChanges(state.store.records, cache))),
         ...this.packs.encodeSpending(),
-        ...encodeStaleGateways(state.store.records, gatewayUrl, response.catalogAgeSeconds),
+        ...gatewayChanges,
         ...(this.mustReplaceLibrary && { libraryReplaced: Uint8Array.of(1) }),
       };
       if (pool.orders !== state.feed.pool.orders) changes.orders = encodeOrders(pool.orders, cache.blocks);
@@ -148,7 +158,9 @@ export class Syncer {
           : undefined;
       });
     };
-    const cache = await run(applySyncResponse(state.cache, decoded, getUnixTime(), maxBlockCount));
+    const unixTime = getUnixTime() - sendTime > MAX_EXCHANGE_SECONDS ? sendTime : getUnixTime();
+    const cache = await run(applySyncResponse(state.cache, decoded, unixTime, maxBlockCount));
+    const gatewayChanges = this.runner.gateways.recordSync(gatewayUrl, response.catalogAgeSeconds);
     return this.installer.installCache(cache, state.cache.cursor.blockCount, commit).catch(async (error) => {
       // Removals and prices must reach the screen. The next commit of a cache stores them.
       const pool = await run(
@@ -156,6 +168,7 @@ export class Syncer {
       );
       if (isCurrent()) {
         state.installPool(pool);
+        this.runner.gateways.setListed(undefined, gatewayUrl);
         this.runner.emit({ type: "install", modelVersion: state.cache.cursor.modelVersion });
       }
       throw error;

@@ -4,7 +4,8 @@ import type { Device, SubscriberEvent } from "./device.js";
 import type { Tile } from "./feed.js";
 
 const MAX_REFRESH_DELAY_MS = 400;
-const SALE_CHECK_INTERVAL_MS = 60_000; // Sales start and end without a sync.
+const SALE_CHECK_INTERVAL_MS = 1000; // Sales start and end without a sync.
+const CHECKS_PER_FULL_REFRESH = 60; // Campaigns and unconfirmed prices expire too.
 const TILES_PER_TASK = 8;
 
 export interface ListedTile extends Tile {
@@ -17,10 +18,11 @@ export class TileList {
   tiles: readonly ListedTile[] = [];
   private readonly staleKeys = new Set<string>();
   private nextKey = 0;
+  private checkCount = 0;
   private lastCount = 0;
   private missingCount = 0;
   private refreshTimer?: ReturnType<typeof setTimeout>;
-  private readonly saleTimer = setInterval(() => this.scheduleRefresh(), SALE_CHECK_INTERVAL_MS);
+  private readonly saleTimer = setInterval(() => this.checkSales(), SALE_CHECK_INTERVAL_MS);
   private readonly unsubscribe: () => void;
 
   constructor(
@@ -57,6 +59,13 @@ export class TileList {
 
   private setTiles(tiles: readonly ListedTile[]): void {
     this.onChange((this.tiles = tiles));
+  }
+
+  private checkSales(): void {
+    const { serverTime } = this.device;
+    const hasChanged = (tile: Tile) => (tile.saleStartTime ?? tile.saleEndTime ?? Infinity) <= serverTime;
+    if (++this.checkCount % CHECKS_PER_FULL_REFRESH === 0) this.scheduleRefresh();
+    else if (this.tiles.some(hasChanged)) this.scheduleRefresh(hasChanged);
   }
 
   private handleEvent(event: SubscriberEvent): void {

@@ -103,6 +103,7 @@ export class ListTracker extends VisibilityTracker {
   private viewableTiles: Tile[] = [];
   private focusFraction = 0;
   private firstIndex = 0; // Of the viewable tiles. A horizontal list has no vertical offset.
+  private isPaused = false;
   private readonly columnCount: number;
 
   readonly listProps = {
@@ -130,7 +131,20 @@ export class ListTracker extends VisibilityTracker {
     this.columnCount = options.columnCount ?? 1;
   }
 
+  /** Pause it while the list is covered or the app is in the background. Afterwards, a new rest starts. */
+  setPaused(isPaused: boolean): void {
+    if (isPaused === this.isPaused) return;
+    this.isPaused = isPaused;
+    this.restartFocus();
+  }
+
+  override clear(): void {
+    super.clear();
+    this.viewableTiles = [];
+  }
+
   private restartFocus(): void {
+    if (this.isPaused) return this.endFocus();
     const { viewableTiles, columnCount } = this;
     const fraction = Math.max(
       this.focusFraction,

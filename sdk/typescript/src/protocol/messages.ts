@@ -180,6 +180,7 @@ export const SyncResponse = defineMessage("SyncResponse", {
   packs: [31, defineRepeated(defineNested(PackReference))],
   packUrl: [32, STRING],
   halfWeights: [33, BYTES],
+  isRerankingDisabledByArm: [34, BOOL],
 });
 export type SyncResponse = Decoded<typeof SyncResponse>;
 

@@ -1,0 +1,174 @@
+/** Closes, logouts, suspensions and storage faults. */
+
+import { expect, test, vi } from "vitest";
+import { computeChecksum } from "../src/device/library.js";
+import { UploadRequest } from "../src/protocol/messages.js";
+import { decodeMessage } from "../src/protocol/wire.js";
+import type { Records } from "../src/index.js";
+import { createRange, createSlate, encodePlanes, selectSlots } from "./gateway.js";
+import { phone, runFor } from "./phone.js";
+import { toHex } from "./support.js";
+
+const GATEWAYS = ["https://a.test", "https://b.test"].map((url) => ({
+  url,
+  firstSlatePort: 0,
+  backgroundPort: 0,
+}));
+
+/** `intercept` runs before each commit, and may throw. */
+function interceptCommits(intercept: (changes: Records) => unknown) {
+  const { storage } = phone;
+  storage.commit = async (changes) => {
+    await intercept(changes);
+    Object.assign(storage.records, changes);
+  };
+}
+
+const failCommit = () => Promise.reject(new Error("disk full"));
+
+test("a removal reaches the screen although no commit succeeds, but a version does not", async () => {
+  phone.device.startSession();
+  await runFor(2);
+  const [tile] = phone.device.getNextTiles(1);
+  interceptCommits(failCommit);
+  const removal = { ...selectSlots([+tile.itemId]), availabilities: encodePlanes([1, [0]]) };
+  phone.slate = createSlate({ model: { version: 2 }, keptBlockCount: 1, updates: [removal] });
+  await runFor(80);
+  expect([phone.device.refreshTile(tile), phone.device.modelVersion]).toEqual([undefined, 1]);
+});
+
+test("one failed commit in the first install leaves a feed", async () => {
+  let failureCount = 0;
+  interceptCommits(({ cursor }) => cursor && failureCount++ === 0 && failCommit());
+  await phone.runSession(30, 0);
+  expect(phone.device.getNextTiles(4)).toHaveLength(4);
+});
+
+test.each(["a restart", "failed commits"])("a stale gateway comes last after %s", async (fault) => {
+  await phone.runSession(2, 0);
+  phone.slate = createSlate({ gateways: GATEWAYS, catalogAgeSeconds: 31 });
+  if (fault === "failed commits") interceptCommits(failCommit);
+  phone.device.requestSync();
+  await runFor(5);
+  if (fault === "a restart") await phone.restart();
+  expect(phone.device["client"].runner.gateways.ordered).toEqual(["https://b.test", "https://a.test"]);
+});
+
+test.each([34, 600])(
+  "a suspension of %i s during an install delays a sync by at most 32 s",
+  async (seconds) => {
+    let isSuspended = false;
+    interceptCommits(({ cursor }) => {
+      if (!cursor || isSuspended) return;
+      isSuspended = true;
+      return new Promise((resolve) => setTimeout(resolve, 1000 * seconds));
+    });
+    phone.device.requestSync();
+    await runFor(seconds + 1);
+    phone.sent = [];
+    phone.device.requestSync();
+    await runFor(32);
+    expect(phone.sent).toHaveLength(1);
+  },
+);
+
+test("a logout during the first install leaves no slate", async () => {
+  const { runner } = phone.device["client"];
+  const { runInstallSteps } = runner;
+  let resetting: Promise<void> | undefined;
+  vi.spyOn(runner, "runInstallSteps").mockImplementation((steps) => {
+    resetting ??= phone.device.reset();
+    return runInstallSteps(steps);
+  });
+  phone.device.requestSync();
+  await runFor(1);
+  await resetting;
+  await phone.restart();
+  expect(phone.device["client"].state.cache.slate?.references ?? []).toEqual([]);
+});
+
+test("a checksum changes when a run of equal words is zeroed", () => {
+  const record = new Uint8Array(256).fill(1);
+  expect(computeChecksum(record.slice().fill(0, 64, 128))).not.toBe(computeChecksum(record));
+});
+
+test.each(createRange(0, 40))(
+  "consent, budget and queue hold with a fault at any commit, seed %i",
+  async (seed) => {
+    let state = 7919 * seed + 1;
+    const draw = (count: number) => Math.floor(((state = (state * 48271) % 2147483647) / 2147483647) * count);
+    const [queuedIds, sentIds, erasedIds] = [new Set<string>(), new Set<string>(), new Set<string>()];
+    const violations: string[] = [];
+    let [hasConsent, remainingFailureCount, isFaulty] = [true, 0, true];
+    const listQueuedIds = () =>
+      phone.device["client"].state.queue.queued.map(({ uploadId }) => toHex(uploadId));
+    const runningCalls: Promise<unknown>[] = [];
+    /** An erasure that the SDK rejects may be undone by a restart, so only a confirmed one lasts beyond this device. */
+    function erase(call: () => Promise<void>) {
+      const { device } = phone;
+      if (device["client"].runner.isClosed) return;
+      const ids = listQueuedIds();
+      ids.forEach((id) => (queuedIds.delete(id), erasedIds.add(id)));
+      runningCalls.push(call().catch(() => ids.forEach((id) => unconfirmedIds.add(id))));
+    }
+    const unconfirmedIds = new Set<string>();
+    const interruptions = [
+      () => erase(() => phone.device.reset()),
+      () => erase(() => phone.device.setConsent((hasConsent = false))),
+      () => runningCalls.push(phone.device.close()),
+      () => (remainingFailureCount = 1 + draw(6)),
+      () => new Promise((resolve) => setTimeout(resolve, 40_000)),
+    ];
+    interceptCommits(async () => {
+      if (isFaulty && draw(12) === 0) {
+        const index = draw(interruptions.length);
+        const result = interruptions[index]();
+        if (index === 4) await result;
+      }
+      if (isFaulty && remainingFailureCount-- > 0) await failCommit();
+    });
+    phone.answer = (url, body, signal) => {
+      if (url.endsWith("/uploads")) {
+        const id = toHex(decodeMessage(UploadRequest, body).uploadId);
+        if (!hasConsent || erasedIds.has(id)) violations.push(`${id} was sent after its erasure`);
+        sentIds.add(id);
+      }
+      return phone.serve(url, body, signal);
+    };
+    async function settle(call: Promise<unknown>) {
+      let isSettled = false;
+      void call.catch(() => {}).then(() => (isSettled = true));
+      while (!isSettled) await runFor(5);
+    }
+    async function restart() {
+      const previous = phone.device;
+      await settle(previous.close());
+      await settle(Promise.all(runningCalls));
+      listQueuedIds().forEach((id) => queuedIds.add(id));
+      unconfirmedIds.forEach((id) => erasedIds.delete(id));
+      await settle(phone.restart(hasConsent));
+      if (!hasConsent) await settle(previous.setConsent(true));
+      if (!hasConsent) expect(phone.device.getStatus().uploadBlocker).toBe("noConsent");
+    }
+
+    for (let step = 0; step < 10; step++) {
+      if (phone.device["client"].runner.isClosed || draw(4) === 0) await restart();
+      if (!hasConsent && draw(2)) await settle(phone.device.setConsent((hasConsent = true)));
+      await settle(phone.runSession(1 + draw(80)));
+      if (draw(3) === 0) await phone.uploadInBackground();
+    }
+    isFaulty = false;
+    await restart();
+    const version = 2;
+    phone.slate = createSlate({ model: { version } });
+    phone.device.requestSync();
+    await runFor(200);
+
+    expect(violations).toEqual([]);
+    expect(phone.countEvents("queued")).toBeLessThanOrEqual(2);
+    expect([...queuedIds].filter((id) => !sentIds.has(id))).toEqual([]);
+    expect([phone.device.modelVersion, phone.device.getStatus().queuedUploadCount]).toEqual([version, 0]);
+    expect(phone.device.getNextTiles(4)).toHaveLength(4);
+  },
+  30_000,
+);

@@ -1,0 +1,64 @@
+"""Suspensions and changes of the device's clock."""
+
+import pytest
+
+from fixtures.scripted_gateway import START_TIME, VirtualPhone
+from splitrank.device.runner import ClientRunner
+from splitrank.device.transport import Transport
+
+
+def get_sale_tile(phone, *, start, end):
+    phone.gateway.schedule_sale(7, "1.00", START_TIME + start, START_TIME + end)
+    phone.open_feed()
+    return next(tile for tile in phone.device.get_next_tiles(1000) if tile.item_id == "item-7")
+
+
+def test_ended_sale_does_not_return_when_the_clock_is_set_back():
+    phone = VirtualPhone()
+    tile = get_sale_tile(phone, start=-86400, end=100)
+    phone.go_offline()
+    phone.clock.unix_offset -= 3 * 3600
+    assert phone.device.refresh_tile(tile).sale_price == "1.00"
+    phone.run_for(200)
+    assert phone.device.refresh_tile(tile).sale_price == ""
+
+
+@pytest.mark.xfail(strict=True, reason="a clock that is set forward cannot be told from a device that slept")
+def test_sale_does_not_start_early_when_the_clock_is_set_forward():
+    phone = VirtualPhone()
+    tile = get_sale_tile(phone, start=3600, end=86400)
+    phone.clock.unix_offset += 3 * 3600
+    assert phone.device.refresh_tile(tile).sale_price == ""
+
+
+def test_response_that_is_handled_after_a_sleep_does_not_prolong_a_sale():
+    phone = VirtualPhone()
+
+    def answer_and_sleep(path, body):
+        answer = phone.gateway.answer(path, body)
+        phone.clock.unix_offset += 3600
+        return answer
+
+    phone.answer = answer_and_sleep
+    assert get_sale_tile(phone, start=-100, end=100).sale_price == ""
+
+
+def test_tile_whose_item_is_not_held_expires_offline():
+    phone = VirtualPhone()
+    phone.open_feed()
+    tile = next(each for each in phone.device.get_next_tiles(1000) if not each.is_in_library)
+    phone.sync_again()
+    phone.go_offline()
+    assert phone.device.refresh_tile(tile) is tile
+    phone.run_for(300)
+    assert phone.device.refresh_tile(tile) is None
+
+
+@pytest.mark.parametrize("suspended_seconds", [17, 300, 9000])
+async def test_suspension_during_an_install_delays_requests_by_at_most_16_seconds(suspended_seconds):
+    phone = VirtualPhone()
+    runner = ClientRunner(phone.device.client, Transport())
+    phone.clock.now += suspended_seconds
+    runner._hide_install_duration(0.0)
+    runner.close()
+    assert 0 <= phone.device.client.scheduler.quiet_until - phone.clock.now <= 16
