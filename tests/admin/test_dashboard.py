@@ -10,9 +10,11 @@ from random import Random
 import pytest
 from playwright.async_api import expect
 
+from fixtures.admin import fetch_status_code
 from fixtures.aggregation import create_cohort_ids, create_comparison
 from fixtures.browser import launch_chromium
 from fixtures.cluster import create_items, run_cluster
+from fixtures.waiting import wait_until
 from splitrank.access.credentials import Scope
 from splitrank.admin.operator import open_operator
 from splitrank.admin.reports import NodeReport, write_report
@@ -69,6 +71,7 @@ async def test_loss_of_the_quorum_and_suspension_of_the_serving_node(tmp_path):
         await asyncio.gather(*(node.kill() for node in cluster.nodes[1:]))
         await expect_states(page, "isolated", "unreachable", "unreachable")
         await expect_text(page, "#alerts", "node-1 gets no answer from the store")
+        await expect_text(page, "#alerts", "No other store node answers node-1")
         await assert_nothing_is_claimed(page)
         await asyncio.gather(*(node.start() for node in cluster.nodes[1:]))
         await expect_states(page, "ready", "ready", "ready")
@@ -78,6 +81,40 @@ async def test_loss_of_the_quorum_and_suspension_of_the_serving_node(tmp_path):
         await assert_nothing_is_claimed(page)
         await page.locator("#alerts").get_by_role("link", name="node-2").click()
         await expect_states(page, "down", "ready", "ready")
+
+
+async def test_banner_names_no_node_that_was_down(tmp_path):
+    async with run_cluster(tmp_path, node_count=3) as (cluster, _), open_dashboard(cluster) as page:
+        await cluster.nodes[1].kill()
+        await expect_states(page, "ready", "down", "ready")
+        await cluster.nodes[0].kill()
+        await expect_text(page, "#alerts", "state is unknown: node-1")
+        assert await page.locator("#alerts a").all_inner_texts() == ["node-3"]
+
+
+async def test_idle_cluster_shows_its_ranking_weights_and_no_latency(tmp_path):
+    async with run_cluster(tmp_path) as (cluster, operator), open_dashboard(cluster) as page:
+        await operator.publish()
+        await expect_text(page, "#adoption .figure", "Version 2")
+        assert "rank with the weights of version 1" in await page.inner_text("#adoption")
+        await expect(page.locator("#slates .line")).to_have_attribute(
+            "d", re.compile("L"), timeout=TIMEOUT_MS
+        )
+        assert await page.locator("#latency .line").get_attribute("d") == ""
+
+
+async def test_credential_without_the_metrics_scope_can_sign_in_again(tmp_path):
+    async with run_cluster(tmp_path) as (cluster, operator), launch_chromium() as browser:
+        secret = (await operator.create_credential("backend", [Scope.TOKENS])).secret
+
+        async def is_known():
+            return await fetch_status_code(cluster.nodes[0], "/", secret) == 403
+
+        await wait_until(is_known)
+        page = await browser.new_page(http_credentials={"username": "", "password": secret})
+        response = await page.goto(cluster.config.admin_url)
+        assert response.status == 401 and response.headers["www-authenticate"].startswith("Basic")
+        await expect_text(page, "body", "with the scope metrics")
 
 
 async def test_network_cuts_over_tls(tmp_path):
@@ -230,6 +267,7 @@ async def test_many_gateways_stay_readable_and_refreshes_keep_the_selection(tmp_
         task = group.create_task(announce_gateways(operator, 64))
         await expect_text(page, "#nodes p", "1 failing64 ready")
         await expect_text(page, "#nodes tr:nth-child(2)", "gateway-41failing<b>expired</b>")
+        assert await page.locator("#nodes a[href]").all_inner_texts() == ["node-1"]
         assert (await page.locator("#nodes").bounding_box())["height"] < 520
         await page.screenshot(path=tmp_path / "gateways.png", full_page=True)
 

@@ -187,6 +187,9 @@ async def test_panel_shows_every_request_body_and_the_outcome(shop, page):
 
     await wait_until(is_every_body_shown)
     assert len(bodies) >= 2
+    await page.uncheck("#consent")
+    await page.click("#finish-session")
+    await expect(page.locator("#upload-state")).to_be_empty(timeout=20_000)
 
 
 async def test_second_tab_gets_a_feed_and_shares_consent(shop):
@@ -363,6 +366,14 @@ async def test_new_device_needs_the_network_and_replaces_the_device_in_every_tab
             await expect(each.locator("#consent")).not_to_be_checked()
             await expect(each.locator("#session-state")).to_contain_text("needs your consent")
             await expect(each.locator(".tile").first).to_be_visible()
+
+
+async def test_error_of_an_offline_new_device_ends_with_the_outage(page):
+    await page.context.set_offline(True)
+    await page.click("#reset")
+    await expect(page.locator("#reset-error")).to_contain_text("needs the shop's server")
+    await page.context.set_offline(False)
+    await expect(page.locator("#reset-error")).to_be_empty(timeout=20_000)
 
 
 async def test_layout_fits_every_width(page):

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import os
 import ssl
+import time
 
 import msgspec
 import pytest
@@ -16,6 +17,7 @@ from splitrank.cluster.certificates import generate_cluster_secrets, write_node_
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.gateway.admission import ShedLevel
 from splitrank.gateway.https.messages import RequestHead
+from splitrank.gateway.service import Reply
 from splitrank.gateway.worker import GatewayWorker
 from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key, send_heartbeat
 from splitrank.protocol.datagrams import PROBE_QUERY
@@ -245,6 +247,19 @@ async def test_refused_uploads_with_valid_tokens_count_as_authenticated(gateway)
         body = encode_message(UploadRequest(token, os.urandom(16), 1, UploadKind.DELTA, b"\1"))
         response = worker.routes.handle_request(RequestHead("POST", UPLOADS_PATH, len(body), True), body)
         assert (response.head.split()[1], response.is_authenticated) == expected
+
+
+@pytest.mark.parametrize("load_balancer_url", ["", "https://feed.example"])
+async def test_node_behind_a_balancer_keeps_no_connection_while_its_catalog_is_old(
+    gateway, load_balancer_url
+):
+    config, replace = gateway.cluster.config, msgspec.structs.replace
+    config = replace(config, gateway=replace(config.gateway, load_balancer_url=load_balancer_url))
+    worker, head = GatewayWorker(config, gateway.operator.stores), RequestHead("POST", SYNC_PATH, 0, True)
+    for age_seconds, expected in [(31, bool(load_balancer_url)), (0, False)]:
+        worker._catalog.confirmed_at = time.monotonic() - age_seconds
+        worker._update_staleness()
+        assert worker.routes._format_reply(head, "127.0.0.1", Reply(b"", True)).closes_connection == expected
 
 
 async def test_probe_is_refused_only_while_datagrams_were_recently_dropped(gateway):

@@ -176,6 +176,8 @@ def create_application(
             return _request_credential(request)
         scope = None if request.match_info.http_exception is not None else scopes[request.match_info.handler]
         if scope and scope not in credential.scopes:
+            if request.path == "/" and not request.headers[hdrs.AUTHORIZATION].startswith("Bearer "):
+                return _request_credential(request)  # Only after a 401 does a browser ask for another one.
             return _create_error_response(403, f"the credential {credential.name!r} lacks the scope {scope}")
         current_actor.set(f"credential:{credential.name}")
         current_scope.set(scope)

@@ -62,7 +62,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     weight: float
     state: NodeState
     detail: str = ""
-    dashboard_url: str | None  # None if the node's admin listener is on the loopback of another machine.
+    dashboard_url: str | None  # None for a gateway node, and for a listener on another machine's loopback.
     report: NodeReport
 
 
@@ -120,11 +120,12 @@ async def read_recent_manifests(store: Store, limit: int) -> list[Manifest]:
 
 
 def describe_silent_node(config: NodeConfig, node: NodeAddress, state: NodeState) -> NodeStatus:
-    has_dashboard = config.is_admin_tls_enabled or node.host == config.address.host
+    is_store_node = any(each.name == node.name for each in get_topology(config).nodes)
+    has_dashboard = is_store_node and (config.is_admin_tls_enabled or node.host == config.address.host)
     return NodeStatus(
         name=node.name,
         url=config.get_gateway_address(node).url,
-        role="store" if any(each.name == node.name for each in get_topology(config).nodes) else "gateway",
+        role="store" if is_store_node else "gateway",
         weight=node.weight,
         state=state,
         dashboard_url=config.get_admin_url(node) if has_dashboard else None,

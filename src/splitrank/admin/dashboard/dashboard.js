@@ -17,7 +17,7 @@ function getCurrentOverview({ overview, requestedAt, failure }) {
   const cause = failure || "has sent no recent answer";
   return {
     observer_name,
-    nodes: nodes.map((node) => ({ ...node, state: "unknown", detail: "", report: null })),
+    nodes: nodes.map((node) => ({ ...node, state: "unknown", last_state: node.state, detail: "", report: null })),
     warnings: overview || failure ? [`The cluster's state is unknown: ${observer_name} ${cause}.`] : [],
     status: null,
   };
@@ -35,7 +35,7 @@ async function fetchOverview() {
     const headers = { "X-Requested-With": "dashboard" }; // A refusal then opens no sign-in box.
     const response = await fetch(url, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (response.ok) return { overview: await response.json(), requestedAt, failure: "" };
-    return { isSignedOut: response.status === 401, failure: `answers with status ${response.status}` };
+    return { isSignedOut: [401, 403].includes(response.status), failure: `answers with status ${response.status}` };
   } catch {
     return { failure: "does not answer this browser" };
   }

@@ -49,11 +49,12 @@ const createPath = (className, d, title = "") => createElement("path", { class: 
 
 /** The line has a gap wherever the value was unknown. */
 function createSparkline(history, field) {
-  const maximum = Math.max(...history.map(({ totals }) => totals?.[field] ?? 0)) || 1;
+  const values = history.map(({ totals }) => totals?.[field] ?? null);
+  const maximum = Math.max(...values) || 1;
   const duration = history.at(-1).time - history[0].time || 1;
-  const commands = history.map(({ time, totals }, index) => {
-    if (!totals) return "";
-    return `${history[index - 1]?.totals ? "L" : "M"}${(100 * (time - history[0].time)) / duration},${100 - (100 * totals[field]) / maximum}`;
+  const commands = history.map(({ time }, index) => {
+    if (values[index] === null) return "";
+    return `${index && values[index - 1] !== null ? "L" : "M"}${(100 * (time - history[0].time)) / duration},${100 - (100 * values[index]) / maximum}`;
   });
   return createChart("The last three minutes", createPath("line", commands.join("")));
 }
@@ -84,7 +85,7 @@ export function getTotals(nodes) {
     refusedUploadRate: refused,
     syncRates,
     syncRate: sumValues(syncRates),
-    latency: Math.max(...listValues("request_p99_ms")),
+    latency: Math.max(...listValues("request_p99_ms")) || null, // Unknown without requests.
     shedLevel: Math.max(...listValues("shed_level")),
     egressRate: sumValues(listValues("egress_rate")),
     utilization: sumValues(listValues("utilization")) / reports.length,
@@ -221,6 +222,7 @@ const SECTIONS = [
   ]],
   ["adoption", "Version adoption", "status", ({ totals, status }) => [
     createFigure(`Version ${status.latest_version}`),
+    ...status.recent_versions.slice(-1).map((version) => createNote(`Devices rank with the weights of version ${version.validated_version}`)),
     createNote("Held by devices when they sync"),
     ...createShareBars(totals?.lagRates ?? {}, formatLag),
   ]],
@@ -246,10 +248,21 @@ const SECTIONS = [
   ["versions", "Latest versions", "status", createVersions],
 ];
 
-function createAlerts({ observer_name, nodes, warnings, status }) {
+/** A node that the observer cannot reach may be stopped, so it is named only if none answers. */
+function suggestDashboards({ observer_name, nodes }) {
+  const others = nodes.filter((node) => node.name !== observer_name && node.dashboard_url);
+  const getLastState = (node) => node.last_state ?? node.state;
+  const running = others.filter((node) => !["down", "unreachable"].includes(getLastState(node)));
+  const createLinks = (linked) => linked.slice(0, MAX_LINK_COUNT).flatMap((node, index) => [index ? " or " : " ", createLink(node)]);
+  if (running.length) return [" Try the dashboard of", ...createLinks(running), "."];
+  const unreachable = others.filter((node) => getLastState(node) === "unreachable");
+  return unreachable.length ? [` No other store node answers ${observer_name}. Only if it is cut off,`, ...createLinks(unreachable), " may have a dashboard."] : [];
+}
+
+function createAlerts(overview) {
+  const { warnings, status } = overview;
   const alerts = warnings.map((text) => createNote(...text.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part))));
-  const others = nodes.filter((node) => node.name !== observer_name).slice(0, MAX_LINK_COUNT);
-  if (!status && others.length) alerts[0].append(" Try the dashboard of", ...others.flatMap((node, index) => [index ? " or " : " ", createLink(node)]), ".");
+  if (!status) alerts[0]?.append(...suggestDashboards(overview));
   return createElement("div", { id: "alerts", role: "alert" }, ...alerts);
 }
 

@@ -104,6 +104,7 @@ async function openStorefront() {
   const eventHandlers = {
     install() {
       syncText = `Synced at ${new Date().toLocaleTimeString([], { timeStyle: "short" })}`;
+      setText("reset-error", "");
       view?.update();
     },
     refused: ({ code }) => (lastResult = `The server refused the upload: ${code}.`),
@@ -135,7 +136,10 @@ async function openStorefront() {
   const applyNetworkState = () => {
     const { type, saveData } = navigator.connection ?? {};
     device.setMetered(type === "cellular" || saveData === true);
-    if (isOnline() && !wasOnline) device.notifyOnline();
+    if (isOnline() && !wasOnline) {
+      device.notifyOnline();
+      setText("reset-error", "");
+    }
     wasOnline = isOnline();
     showStatus();
   };
@@ -145,6 +149,7 @@ async function openStorefront() {
     showStatus();
   };
   const endSession = () => {
+    lastResult = ""; // It would read as the result of this session.
     view.tracker.endFocus();
     return device.endSession();
   };
