@@ -64,9 +64,12 @@ def _open_database(path: Path) -> sqlite3.Connection:
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
             f"PRAGMA journal_size_limit = {_MAX_IDLE_WAL_BYTES};"
             "CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, record BLOB NOT NULL);"
-            # This write synchronizes the WAL, which may hold a killed process's unsynchronized commit.
-            f"PRAGMA user_version = {STORE_FORMAT_VERSION};"
         )
+        if connection.execute("PRAGMA user_version").fetchone()[0] != STORE_FORMAT_VERSION:
+            connection.execute(f"PRAGMA user_version = {STORE_FORMAT_VERSION}")
+        # The WAL may hold a killed process's unsynchronized commit. A write would fail on a full disk.
+        with path.with_name(f"{path.name}-wal").open("rb") as wal_file:
+            os.fsync(wal_file.fileno())
     sync_directory(path.parent)
     sync_directory(path.parent.parent)
     return connection
