@@ -1,14 +1,17 @@
-# A restore into a cluster with new keys invalidates receipts (open)
+# A restore into a cluster with new keys invalidated receipts
 
 **Found by** an independent model-run test of the operator's tools.
 
 **Symptom.** After a move to a new cluster, counted uploads read `invalid_receipt`.
 
-**Cause.** `cluster init` generates a new `receipt.key`, and a backup does not identify its own.
+**Cause.** `cluster init` generates a new `receipt.key`, and a backup did not identify its own.
 
-**Failed attempt.** Gateways resolved a receipt of an earlier epoch without verifying it, since outcomes follow from public manifests. The original case passed.
-But 18 of 60 seeds failed, with devices that got the outcome of another's receipt, so the change was withdrawn.
+**Failed attempt.** Gateways resolved every receipt of an earlier epoch without verifying it. 18 of 60 seeds failed, because devices got the outcome of another's receipt
+after an ordinary restore. Putting the key into the backup was rejected, since a backup holds no keys.
 
-**Left to try.** Store the key's digest in the backup and refuse a mismatch, with a way to restore when the key is lost. The manual now names the files to copy.
+**Fix.** A backup has the key's digest. Only if that differs or is absent does the restore record that the earlier epochs' receipts cannot be verified.
 
-**Test.** `test_restore_under_another_receipt_key_is_refused` in `tests/admin/test_epochs.py` is expected to fail.
+**Cost.** In such a cluster, a forged receipt of an earlier epoch gets an outcome. That follows from public manifests, and changes no count.
+A cluster that 0.3.0 restored under another key is not repaired, because nothing in it shows the change.
+
+**Test.** `test_receipts_keep_their_outcome_after_a_move_to_other_keys` in `tests/admin/test_epochs.py`.

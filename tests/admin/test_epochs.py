@@ -11,9 +11,13 @@ from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.etcd.recovery import _has_lost_log
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.errors import SplitRankError
+from splitrank.gateway.sync import SyncService
+from splitrank.protocol.messages import OutcomeStatus, SyncResponse
+from splitrank.protocol.receipts import LogPosition, sign_receipt
 from splitrank.protocol.refusals import RefusalCode
+from splitrank.protocol.wire import decode_content
 from splitrank.store.fencing import require_recovery
+from splitrank.versions.follower import VersionFollower
 
 
 def ignore_progress(stage, fraction):
@@ -114,10 +118,23 @@ async def test_log_group_that_is_erased_before_its_first_fold_issues_no_receipt(
     assert await _has_lost_log(harness.stores)
 
 
-@pytest.mark.xfail(strict=True, reason="a backup does not identify its cluster's receipt key")
-async def test_restore_under_another_receipt_key_is_refused(operator, tmp_path):
+@pytest.mark.parametrize("has_other_keys", [False, True])
+async def test_receipts_keep_their_outcome_after_a_move_to_other_keys(operator, tmp_path, has_other_keys):
     await operator.import_catalog(create_items())
-    await create_backup(operator, tmp_path / "backup", ignore_progress)
-    async with open_operator(LocalCluster.create(tmp_path / "new").config) as new_operator:
-        with pytest.raises(SplitRankError, match=r"receipt\.key"):
-            await restore_backup(new_operator, tmp_path / "backup", 100, ignore_progress)
+    await create_backup(operator, tmp_path / "first", ignore_progress)
+    await erase_stores(operator.stores)
+    config = LocalCluster.create(tmp_path / "new").config if has_other_keys else operator.config
+    async with open_operator(config) as new_operator:
+        for name, next_name, floor in (("first", "second", 100), ("second", "third", 200)):
+            await restore_backup(new_operator, tmp_path / name, floor, ignore_progress)
+            await (versions := VersionFollower(new_operator.stores)).refresh()
+            service = SyncService(config, b"own key", versions, packs=None)
+            statuses = [
+                decode_content(service._resolve_receipt(b"", receipt), SyncResponse).outcomes[0].status
+                for epoch in (0, floor + 1)
+                for receipt in [sign_receipt(b"other key", b"", LogPosition(epoch, 0, 1, epoch or 1))]
+            ]
+            invalid = OutcomeStatus.INVALID_RECEIPT
+            assert statuses == [OutcomeStatus.LOST if has_other_keys else invalid, invalid]
+            await create_backup(new_operator, tmp_path / next_name, ignore_progress)
+            await erase_stores(new_operator.stores)

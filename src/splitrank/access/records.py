@@ -16,9 +16,8 @@ from msgspec.structs import replace
 from splitrank.access.authorization import confirm_authorization
 from splitrank.access.formats import get_content_format
 from splitrank.environment import get_unix_time
-from splitrank.protocol.digests import compute_digest
 from splitrank.runtime.files import get_file_stamp, write_atomically
-from splitrank.runtime.secrets import SecretFiles, read_secret
+from splitrank.runtime.secrets import SecretFiles, compute_receipt_key_digest
 from splitrank.store.compatibility import ProtocolVersion, require_upgraded_nodes
 from splitrank.store.follower import KeyFollower
 from splitrank.store.interface import CorruptRecordError, Store, StoreFormatError, StoreReader
@@ -79,8 +78,7 @@ async def read_stored_record(store: StoreReader, name: str) -> AccessRecord:
 
 def _get_checksum_key(files: SecretFiles, name: str) -> str:
     """The receipt key identifies the cluster, so another cluster's copy fails its checksum."""
-    receipt_key = read_secret(files.receipt_key) if files.receipt_key.exists() else b""  # A trial restore.
-    return compute_digest(receipt_key).hex() + name
+    return compute_receipt_key_digest(files) + name
 
 
 def load_copy(files: SecretFiles, name: str) -> AccessRecord:

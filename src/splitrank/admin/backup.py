@@ -25,6 +25,7 @@ from splitrank.feed_settings.records import SETTINGS_KEY, merge_settings
 from splitrank.membership.heartbeats import CONTROLS_KEY, is_node_record, merge_controls
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.files import sync_directory
+from splitrank.runtime.secrets import SecretFiles, compute_receipt_key_digest
 from splitrank.store.compatibility import ProtocolVersion, require_upgraded_nodes
 from splitrank.store.fencing import (
     FENCE_PREFIX,
@@ -37,6 +38,7 @@ from splitrank.store.fencing import (
 from splitrank.store.interface import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, Store, get_prefix_range
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
+from splitrank.versions.follower import UNVERIFIED_EPOCH_KEY
 from splitrank.versions.lineage import read_parent
 
 _SUMMARY_KEY = "backup/summary"
@@ -54,6 +56,7 @@ class BackupSummary(msgspec.Struct, frozen=True):
     version: int  # The latest one that the backup holds.
     record_count: int
     byte_count: int
+    receipt_key_digest: str = ""  # Releases before 0.4.0 omit it.
 
 
 async def _write_entries(store: Store, entries: Iterable[tuple[str, bytes]]) -> None:
@@ -124,7 +127,8 @@ async def create_backup(operator: Operator, path: Path, report_progress: Progres
                         "no backup was written, because uploads expired during it; repeat it"
                     )
             version = record.version
-            summary = BackupSummary(version, record_count, byte_count)
+            key_digest = compute_receipt_key_digest(SecretFiles(config.secrets_directory))
+            summary = BackupSummary(version, record_count, byte_count, key_digest)
             await backup.commit(expected={}, puts={_SUMMARY_KEY: msgspec.json.encode(summary)})
         report_progress("Restoring a trial copy", 0)
         await _restore_trial_copy(config, temporary_path, version)
@@ -252,6 +256,8 @@ async def restore_backup(
         if (stores := await start_incarnation(operator.stores, {LATEST_KEY: None})) is None:
             raise SplitRankError(_HAS_VERSIONS_MESSAGE)
         await _copy_records(backup, stores, summary, report_progress)
+        if summary.receipt_key_digest != compute_receipt_key_digest(SecretFiles(config.secrets_directory)):
+            await _write_entries(stores.control, [(UNVERIFIED_EPOCH_KEY, str(version_floor).encode())])
         await _merge_records(operator.get_access_records(stores), backup)
     try:
         return await start_epoch(operator, stores, parent, version_floor + 1, "store restore")

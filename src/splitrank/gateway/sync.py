@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-from collections.abc import Callable
 from typing import NamedTuple
 
 from splitrank.candidates.compact import PackLister
@@ -16,11 +15,12 @@ from splitrank.gateway.admission import ShedLevel
 from splitrank.gateway.directory import GatewayDirectory
 from splitrank.gateway.variants import VariantSelector
 from splitrank.protocol.messages import Outcome, OutcomeStatus, SyncRequest, SyncResponse
-from splitrank.protocol.receipts import LogPosition, verify_receipt
+from splitrank.protocol.receipts import parse_receipt, verify_receipt
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.protocol.versions import Model
 from splitrank.protocol.wire import encode_fields
+from splitrank.versions.follower import VersionFollower
 
 _INVALID_RECEIPT = Outcome(OutcomeStatus.INVALID_RECEIPT, 0)
 _MAX_REPORTED_LAG = 5
@@ -43,14 +43,14 @@ class SyncService:
         self,
         config: NodeConfig,
         receipt_key: bytes,
-        get_outcome: Callable[[LogPosition], Outcome],
+        versions: VersionFollower,
         packs: PackStore,
     ) -> None:
         self.release: Release | None = None  # None until this worker has caught up with the store.
         self.is_stale = False
         self.directory = GatewayDirectory(config)
         self._receipt_key = receipt_key
-        self._get_outcome = get_outcome
+        self._versions = versions
         self._get_unix_time = get_environment().clock.get_unix_time
         self._format_error_path = config.format_error_path
         self._retry_parameters = config.gateway.get_retry_parameters()
@@ -132,8 +132,13 @@ class SyncService:
         )
 
     def _resolve_receipt(self, device_id: bytes, receipt: bytes) -> bytes:
-        position = verify_receipt(self._receipt_key, device_id, receipt)
-        label, field = _encode_outcome(_INVALID_RECEIPT if position is None else self._get_outcome(position))
+        position = parse_receipt(receipt)
+        # An outcome follows from public manifests, so it reveals nothing if the signing key is unknown.
+        if position and position.epoch > self._versions.unverified_epoch:
+            position = verify_receipt(self._receipt_key, device_id, receipt)
+        label, field = _encode_outcome(
+            _INVALID_RECEIPT if position is None else self._versions.get_outcome(position)
+        )
         metrics.OUTCOMES.counts[label] += 1
         return field
 

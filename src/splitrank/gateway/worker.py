@@ -112,7 +112,7 @@ class GatewayWorker:
             int(config.gateway.device_byte_limit * max(config.time_scale, 1)),
         )
         receipt_key = read_secret(self._secret_files.receipt_key)
-        self._sync_service = SyncService(config, receipt_key, self._versions.get_outcome, self._catalog.packs)
+        self._sync_service = SyncService(config, receipt_key, self._versions, self._catalog.packs)
         self._certificate = GatewayCertificate(config) if config.gateway.tls_enabled else None
         core_count = len(get_available_cores())
         self._worker_count = get_worker_count(config.gateway)

@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 
 from splitrank.errors import SplitRankError
+from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.tokens import TokenKeys
 
 
@@ -94,3 +95,8 @@ class SecretFiles:
     @property
     def gateway_key(self) -> Path:
         return self.directory / "gateway.key"
+
+
+def compute_receipt_key_digest(files: SecretFiles) -> str:
+    """Return a value that identifies the cluster. A trial restore has no key."""
+    return compute_digest(read_secret(files.receipt_key) if files.receipt_key.exists() else b"").hex()

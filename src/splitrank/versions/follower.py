@@ -14,6 +14,8 @@ from splitrank.store.follower import KeyFollower
 from splitrank.store.stores import Stores
 from splitrank.versions.manifests import read_manifest, require_manifest
 
+# The last epoch whose receipts may have been signed with the key of another cluster. A restore writes it.
+UNVERIFIED_EPOCH_KEY = f"{LATEST_KEY}/unverified-epoch"
 _PRELOADED_VERSION_COUNT = 2048  # A week at the default cadence.
 _MAX_PAGE_LOAD_COUNT = 4
 _PENDING = Outcome(OutcomeStatus.PENDING, 0)
@@ -28,6 +30,7 @@ class VersionFollower(KeyFollower):
         self.latest: Manifest | None = None
         self.latest_record: VersionRecord | None = None
         self.records = RecordCache(stores.control)
+        self.unverified_epoch = -1
         self._changed = asyncio.Event()
         self._page_loads: dict[int, asyncio.Task[None]] = {}
 
@@ -50,6 +53,8 @@ class VersionFollower(KeyFollower):
         records, known_version = self.records, self.latest_version
         if self.latest_record and self.latest_record.epoch != record.epoch:
             records, known_version = RecordCache(self._store), 0  # The old one may hold lost versions.
+        if record.epoch and not known_version:
+            self.unverified_epoch = int(await self._store.get_value(UNVERIFIED_EPOCH_KEY) or -1)
         await self._preload_records(records, record, known_version)
         if record.version > self.latest_version:
             self.latest, self.latest_record, self.records = manifest, record, records

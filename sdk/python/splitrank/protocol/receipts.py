@@ -24,9 +24,12 @@ def sign_receipt(receipt_key: bytes, device_id: bytes, position: LogPosition) ->
     return packed + hashlib.blake2s(device_id + packed, key=receipt_key, digest_size=_MAC_SIZE).digest()
 
 
+def parse_receipt(receipt: bytes) -> LogPosition | None:
+    return LogPosition(*_POSITION.unpack_from(receipt)) if len(receipt) == RECEIPT_SIZE else None
+
+
 def verify_receipt(receipt_key: bytes, device_id: bytes, receipt: bytes) -> LogPosition | None:
     """Return the position in `receipt`, or None if it was not issued to `device_id` under `receipt_key`."""
-    if len(receipt) != RECEIPT_SIZE:
+    if (position := parse_receipt(receipt)) is None:
         return None
-    position = LogPosition(*_POSITION.unpack_from(receipt))
     return position if hmac.compare_digest(receipt, sign_receipt(receipt_key, device_id, position)) else None
