@@ -1,6 +1,7 @@
 PYTHON ?= python3
 RELEASE_COMMIT_0.1.0 := c75f5ca
 RELEASE_COMMIT_0.2.0 := 8a5399e
+RELEASE_COMMIT_0.3.0 := a0b81d4
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 # Unlike pytest's own count of the cores, this one respects the CPU affinity.
 export PYTEST_XDIST_AUTO_NUM_WORKERS ?= $(shell env -u OMP_NUM_THREADS nproc)
@@ -98,10 +99,10 @@ test-lowest: .venv-lowest/installed etcd
 		tests/privacy tests/admin/test_api.py tests/gateway/test_worker.py tests/store/test_contract.py
 
 # Upgrades clusters and device storage of each release to this checkout, by the documented steps.
-test-upgrade: .venv/installed-dev build/release-0.1.0/installed build/release-0.2.0/installed etcd
+test-upgrade: .venv/installed-dev $(foreach version,0.1.0 0.2.0 0.3.0,build/release-$(version)/installed) etcd
 	rm -f dist/wheels/splitrank-*.whl
 	.venv/bin/pip wheel --quiet --constraint constraints.txt --wheel-dir dist/wheels .
-	RELEASES_DIRECTORY=build .venv/bin/pytest --numprocesses auto --maxprocesses 4 tests/upgrade $(ARGS)
+	RELEASES_DIRECTORY=build .venv/bin/pytest --numprocesses auto --maxprocesses 6 tests/upgrade $(ARGS)
 
 build/release-%/installed:
 	mkdir -p $(@D)/source

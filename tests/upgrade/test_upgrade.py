@@ -27,6 +27,7 @@ pytestmark = [
 LANGUAGES = ("python", "typescript")
 TAPPED_CATEGORY = "Department 7 > Category 7"
 SHARD_COUNT = 4
+REGIONS = ("DE", "FR", "IT", "ES", "NL", "BE", "AT", "PL", "SE")
 COLLECTION_SECONDS = 45  # The previous release collects a blob that has been unreferenced for 30 s.
 CREATE_CLUSTER = """
 import pathlib, sys
@@ -121,6 +122,9 @@ class Shop:
         machine.run_command("catalog", "remove", self.items.pop("item-1")["item_id"])
         machine.run_command("catalog", "reencode")
         assert self.upsert_item(machine, self.items["item-2"] | {"price": "7.25"}) == 200
+        for index, region in enumerate(REGIONS if self.release.version != "0.1.0" else ()):
+            item = self.items[f"item-{100 + index}"] | {"offers": {region: {"available": False}}}
+            assert self.upsert_item(machine, item) == 200
         self.upload_from_new_phone("python")
         assert machine.read_json("publish", "--json")["counted_upload_count"] == 1
         self.returning_phones = run_in_parallel(self.upload_from_new_phone, LANGUAGES)
@@ -181,6 +185,17 @@ class Shop:
         for item_id, _, price, is_reranked in tiles:
             assert is_reranked and (item_id.startswith("added-") or price == self.items[item_id]["price"])
 
+    def check_price_change(self, writer, gateway, price):
+        """A change through one release reaches a device through the other."""
+
+        def get_shown_prices():
+            (tiles,) = list_values(phone.run_app("sync", "list_tiles"), "tiles", "tiles")
+            return [price for item_id, _, price, _ in tiles if item_id == "item-3"]
+
+        phone = self.upload_from_new_phone("python", [gateway])
+        poll_until(lambda: self.upsert_item(writer, self.items["item-3"] | {"price": price}) == 200)
+        poll_until(lambda: get_shown_prices() == [price])
+
     def resolve_receipts(self, phone):
         phone.is_upgraded = True
         upload_ids = list_values(phone.events, "queued", "uploadId")
@@ -240,7 +255,7 @@ def shop(tmp_path, released_version):
         yield Shop(tmp_path, resources, Release(released_version))
 
 
-@pytest.mark.parametrize("released_version", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("released_version", ["0.1.0", "0.2.0", "0.3.0"])
 def test_single_node_under_up(shop):
     cluster_directory = shop.directory / "splitrank-data"
     shop.machines.append(machine := shop.add_machine("machine", cluster_directory / "node-1"))
@@ -296,7 +311,7 @@ def test_upgrade_of_three_stopped_nodes(shop):
     shop.check_restored_backup()
 
 
-@pytest.mark.parametrize("released_version", ["0.2.0"])
+@pytest.mark.parametrize("released_version", ["0.2.0", "0.3.0"])
 def test_rolling_upgrade_of_three_nodes(shop):
     machines = prepare_three_nodes(shop)
     serving_machines, change_statuses = set(machines), Counter()
@@ -328,11 +343,15 @@ def test_rolling_upgrade_of_three_nodes(shop):
                     shop.upload_from_new_phone(LANGUAGES[shard % 2], [gateway], is_upgraded, token)
 
             run_in_parallel(upload_to_shard, range(SHARD_COUNT))
-            if machine is not machines[-1]:
-                assert "earlier release" in " ".join(
-                    machine.run_command("publish", check=False).stderr.split()
-                )
-            assert machines[-1].read_json("publish", "--json")["counted_upload_count"] >= SHARD_COUNT
+            shop.check_price_change(machine, machines[-1], f"{index}.11")
+            shop.check_price_change(machines[-1], machine, f"{index}.22")
+            publisher = machine
+            if shop.release.version == "0.2.0" and machine is not machines[-1]:
+                versions, result = shop.list_versions(), machine.run_command("publish", check=False)
+                assert result.returncode and "earlier release" in " ".join(result.stderr.split())
+                assert shop.list_versions() == versions
+                publisher = machines[-1]
+            assert publisher.read_json("publish", "--json")["counted_upload_count"] >= SHARD_COUNT
             if index == 1:
                 time.sleep(max(migration_time + COLLECTION_SECONDS - time.monotonic(), 0))
     assert change_statuses[200] >= 30
