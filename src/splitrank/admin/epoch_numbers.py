@@ -4,6 +4,7 @@ import contextlib
 
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_unix_time
+from splitrank.errors import SplitRankError
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.files import write_atomically
 from splitrank.runtime.secrets import SecretFiles
@@ -15,6 +16,19 @@ _MAX_AGE_SECONDS = 10 * 365 * 86400  # Bounds the effect of a wrong clock.
 _CHECKSUM_KEY = "epoch"
 
 
+def has_saved_epoch(config: NodeConfig) -> bool:
+    return SecretFiles(config.secrets_directory).epoch.exists()
+
+
+def require_new_cluster(config: NodeConfig) -> None:
+    """Call this before the first import, which would reuse a lost store's versions and receipts."""
+    if has_saved_epoch(config):
+        raise SplitRankError(
+            "this cluster has had versions, but its store is empty; run `splitrank store restore`. To start "
+            f"again without a backup, delete {SecretFiles(config.secrets_directory).epoch} on this node"
+        )
+
+
 def load_saved_epoch(config: NodeConfig) -> int:
     with contextlib.suppress(FileNotFoundError, CorruptRecordError):
         return int(decode_record(_CHECKSUM_KEY, SecretFiles(config.secrets_directory).epoch.read_bytes()))
@@ -23,7 +37,7 @@ def load_saved_epoch(config: NodeConfig) -> int:
 
 def save_epoch(config: NodeConfig, epoch: int) -> None:
     with contextlib.suppress(OSError):  # On a full disk, the node's next poll repeats this.
-        if epoch > load_saved_epoch(config):
+        if epoch > load_saved_epoch(config) or not has_saved_epoch(config):
             content = encode_record(_CHECKSUM_KEY, str(epoch).encode())
             write_atomically(SecretFiles(config.secrets_directory).epoch, content)
 

@@ -12,7 +12,7 @@ import msgspec
 
 from splitrank.access.credentials import suspend_credentials
 from splitrank.access.revocations import list_erased_devices
-from splitrank.admin.epoch_numbers import compute_clock_version, load_saved_epoch, save_epoch
+from splitrank.admin.epoch_numbers import compute_clock_version, has_saved_epoch, load_saved_epoch, save_epoch
 from splitrank.admin.operator import Operator
 from splitrank.aggregation.encoding import decode_versioned
 from splitrank.aggregation.log import ShardLog
@@ -125,7 +125,7 @@ async def finish_recovery(operator: Operator) -> None:
 
 async def run_recovery(operator: Operator) -> None:
     """Every store node runs this, so a recovery does not depend on the command that began it."""
-    while get_topology(operator.config).groups:
+    while get_topology(operator.config).groups or not has_saved_epoch(operator.config):
         try:
             with contextlib.suppress(StoreUnavailableError):
                 for store in operator.stores.groups:

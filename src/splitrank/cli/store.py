@@ -40,12 +40,12 @@ app.add_typer(store_app, name="store")
 def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
     """Show each etcd member's role, or what it waits for. This works without a quorum.
 
-    The exit status is 1 unless every member votes and no recovery is pending.
+    The exit status is 1 unless every member votes and commits writes, and no recovery is pending.
 
     Example: splitrank store status
     """
     from splitrank.cluster.etcd.recovery import check_recovery_finished
-    from splitrank.cluster.etcd.status import fetch_member_statuses
+    from splitrank.cluster.etcd.status import check_group, fetch_member_statuses
     from splitrank.config.node import load_node_config
 
     statuses = asyncio.run(fetch_member_statuses(node_config := load_node_config(config)))
@@ -61,6 +61,8 @@ def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONF
         console.print("This cluster uses SQLite or an external etcd, so it supervises no member.")
     if not all(status.is_voting and not status.is_leaving for status in statuses):
         raise typer.Exit(1)
+    for group_index in sorted({status.group_index for status in statuses}):
+        asyncio.run(check_group(node_config, group_index))
     if statuses:
         asyncio.run(check_recovery_finished(node_config))
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from splitrank.cluster.certificates import load_cluster_secrets, write_node_secrets
 from splitrank.cluster.deployment import CONFIG_FILE_NAME, SECRETS_DIRECTORY_NAME, get_node_name
 from splitrank.cluster.etcd.reports import ReportClient
-from splitrank.config.node import ConfigError, NodeAddress, NodeConfig, format_node_config
+from splitrank.config.node import ConfigError, NodeAddress, NodeConfig, format_node_config, load_node_config
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_topology_store, require_etcd
@@ -82,7 +82,8 @@ async def add_store_node(
 ) -> Path:
     """Add a node at `address` under an unused name, and return the path of `directory/NAME/node.toml`.
 
-    If a store node has that address already, its files are written, so the call can be repeated.
+    If a store node has that address already, its files are written, so the call can be repeated. That node
+    takes the `public_host` of `address`, if there is one.
     """
 
     def add_node(topology: Topology) -> Topology:
@@ -98,7 +99,10 @@ async def add_store_node(
             raise ConfigError(
                 f"{existing.name} has that address; use `splitrank store remove-node {replaced_name}`"
             )
-        return topology
+        updated = replace(existing, public_host=address.public_host or existing.public_host)
+        return replace(
+            topology, nodes=tuple(updated if node == existing else node for node in topology.nodes)
+        )
 
     cluster_secrets = load_cluster_secrets(SecretFiles(config.secrets_directory))
     require_etcd(config)
@@ -111,7 +115,7 @@ async def add_store_node(
         directory / node.name / SECRETS_DIRECTORY_NAME,
     )
     node_config = replace(config, name=node.name, nodes=topology.nodes, data_directory=data_directory)
-    if not path.exists():
+    if not path.exists() or load_node_config(path).address.public_host != node.public_host:
         write_node_secrets(cluster_secrets, node, secrets_directory)
         save_topology(replace(node_config, secrets_directory=secrets_directory), topology)
         content = format_node_config(replace(node_config, secrets_directory=Path(SECRETS_DIRECTORY_NAME)))

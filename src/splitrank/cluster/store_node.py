@@ -79,6 +79,7 @@ async def run_store_services(config: NodeConfig) -> None:
     config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     handlers: dict[int, ReportHandler] = {}
     member_tasks: dict[int, asyncio.Task[NoReturn]] = {}
+    supervisors: dict[int, MemberSupervisor] = {}
 
     async def exchange_topology(request: web.Request) -> web.Response:
         _adopt_topology(config, await request.read(), str(request.remote))
@@ -110,12 +111,16 @@ async def run_store_services(config: NodeConfig) -> None:
         while True:
             group_indexes = set(get_supervised_groups(config))
             for index in group_indexes - member_tasks.keys():
-                supervisor = MemberSupervisor(config, index, client)
+                supervisor = supervisors[index] = MemberSupervisor(config, index, client)
                 handlers[index], member_tasks[index] = (
                     supervisor.create_report,
                     tasks.create_task(supervisor.run()),
                 )
             for index in member_tasks.keys() - group_indexes:
                 member_tasks.pop(index).cancel()
-                del handlers[index]
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                del handlers[index], supervisors[index]
+            try:
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            except asyncio.CancelledError:
+                await asyncio.gather(*(each.prepare_stop() for each in supervisors.values()))
+                raise

@@ -5,6 +5,7 @@ copied to a file on every node, because a node needs it to find the store.
 """
 
 import functools
+import logging
 from collections.abc import Callable
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 
 from splitrank.config.node import ConfigError, NodeAddress, NodeConfig
 from splitrank.config.store import StoreConfig
+from splitrank.runtime.checksummed_json import encode_checksummed, is_corrupt
 from splitrank.runtime.files import get_file_stamp, write_atomically
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.fencing import fence_store
@@ -22,6 +24,8 @@ TOPOLOGY_KEY = "topology"
 _FORMAT_VERSION = 1
 _MIN_NODE_COUNT = 3
 _MAX_MEMBER_COUNT = 5
+
+logger = logging.getLogger(__name__)
 
 
 class Topology(msgspec.Struct, frozen=True):
@@ -67,21 +71,26 @@ def decode_topology(encoded: bytes, source: object) -> Topology:
 
 
 @functools.lru_cache(maxsize=16)
-def _load_topology(path: Path, stamp: object) -> Topology:
-    return decode_topology(path.read_bytes(), path)
+def _load_topology(path: Path, stamp: object) -> Topology | None:
+    """A corrupt file counts as absent, so the other nodes replace it."""
+    if is_corrupt(encoded := path.read_bytes()):
+        logger.error("ignoring %s, which is corrupt", path)
+        return None
+    return decode_topology(encoded, path)
 
 
 def get_topology(config: NodeConfig) -> Topology:
     """Return the latest revision that this node knows. It costs one system call."""
     path = SecretFiles(config.secrets_directory).topology
     stamp = get_file_stamp(path)
-    return _load_topology(path, stamp) if stamp else _create_initial_topology(config.nodes, config.store)
+    topology = _load_topology(path, stamp) if stamp else None
+    return topology or _create_initial_topology(config.nodes, config.store)
 
 
 def save_topology(config: NodeConfig, topology: Topology) -> None:
     """Adopt `topology` on this node, unless it knows that revision or a later one."""
     if topology.revision > get_topology(config).revision:
-        write_atomically(SecretFiles(config.secrets_directory).topology, msgspec.json.encode(topology))
+        write_atomically(SecretFiles(config.secrets_directory).topology, encode_checksummed(topology))
 
 
 async def update_topology(

@@ -1,6 +1,8 @@
 """One seeded bit flips in the database of a running member."""
 
 import contextlib
+import os
+import struct
 from random import Random
 
 import pytest
@@ -77,5 +79,52 @@ async def test_rebuild_does_not_copy_a_corrupt_leader(tmp_path):
             return report and (report.is_running or "differ" in report.state) and report.state
 
         assert "differ" in await wait_until(get_decision)
+        await cluster.wait_until_healthy()
+        assert await cluster.stores.control.get_value(KEY) == VALUE
+
+
+def replace_in_database(cluster, index, old, new):
+    path = cluster.get_store_directory(index) / "group-0/member/snap/db"
+    path.write_bytes(path.read_bytes().replace(old, new))
+
+
+def drop_records(cluster, index):
+    """Lower the element count of each leaf page, so that it ends before VALUE."""
+    path = cluster.get_store_directory(index) / "group-0/member/snap/db"
+    content, page_size = bytearray(path.read_bytes()), os.sysconf("SC_PAGE_SIZE")
+    for start in range(0, len(content), page_size):
+        page_index, flags, count = struct.unpack_from("<QHH", content, start)
+        for element_index in range(count if (page_index, flags) == (start // page_size, 2) else 0):
+            element = start + 16 * (element_index + 1)
+            _, offset, key_size, value_size = struct.unpack_from("<IIII", content, element)
+            if VALUE in content[element + offset : element + offset + key_size + value_size]:
+                struct.pack_into("<H", content, start + 10, element_index)
+    path.write_bytes(content)
+
+
+@pytest.mark.parametrize("is_record_dropped", [True, False])
+async def test_two_copies_of_one_corrupt_database_are_rebuilt_from_the_intact_one(
+    tmp_path, is_record_dropped
+):
+    """A voter that is far behind gets the leader's database."""
+    async with EtcdCluster(tmp_path) as cluster:
+        old_members = set((await cluster.fetch_reports())[0].members)
+        await write_value(cluster, KEY, VALUE)
+        for index in range(20):
+            await write_value(cluster, f"later/{index}", bytes(1000))
+        await cluster.stop(0, 1, 2)
+        for index in (0, 1):
+            if is_record_dropped:
+                drop_records(cluster, index)
+            else:
+                replace_in_database(cluster, index, VALUE, VALUE.upper())
+        cluster.start(0, 1, 2)
+
+        async def are_rebuilt():
+            members = set((await cluster.fetch_reports())[2].members) - old_members
+            return {member.name for member in members if member.is_voter} >= {"node-1", "node-2"}
+
+        await cluster.wait_until_healthy()
+        await wait_until(are_rebuilt)
         await cluster.wait_until_healthy()
         assert await cluster.stores.control.get_value(KEY) == VALUE

@@ -15,6 +15,7 @@ from splitrank.cluster.etcd.decision_table import (
     decide_without_quorum,
     may_be_superseded,
 )
+from splitrank.cluster.etcd.history import VoterMark
 from splitrank.cluster.etcd.raft_log import RaftLog
 
 EMPTY = MemberReport()
@@ -69,7 +70,7 @@ def test_log_may_be_superseded_only_by_a_quorum_of_unknown_or_later_logs(voters,
 CASES_WITHOUT_QUORUM = {
     "first start": ([EMPTY] * 3, [BOOTSTRAP] * 3, [BOOTSTRAP] * 3),
     "first start, one node missing": ([EMPTY, EMPTY, None], [WAIT] * 2, [BOOTSTRAP] * 2),
-    "first start, two nodes missing": ([EMPTY, None, None], [WAIT], [WAIT]),
+    "first start, two nodes missing": ([EMPTY, None, None], [WAIT], [RESEED]),
     "first start with different topologies": (
         [EMPTY, EMPTY, MemberReport(topology_revision=1)],
         [WAIT] * 3,
@@ -350,3 +351,16 @@ def test_empty_nodes_wait_for_leaving_nodes_that_may_be_a_majority(leaving_names
         "A", reports, removed_names=leaving_names, replicated_names=leaving_names
     )
     assert decision.action is expected
+
+
+@pytest.mark.parametrize("is_other_running", [False, True])
+def test_disk_from_before_the_promotion_of_its_learner_does_not_start(is_other_running):
+    """Its etcd would elect itself, and acknowledge writes alone."""
+    old_members = (*create_members("A"), GroupMember("B", ord("B"), is_voter=False))
+    mark = VoterMark("B", cluster_id=1, member_id=ord("B"), generation=0)
+    reports = {
+        "A": replace(create_report("A", 5), members=old_members),
+        "B": create_report("B", 9, voters="AB", voter_mark=mark, is_running=is_other_running),
+        "C": None,
+    }
+    assert [decide_without_quorum(name, reports).action for name in "AB"] == [WAIT, RESEED]

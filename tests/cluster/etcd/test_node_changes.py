@@ -4,12 +4,14 @@ import asyncio
 import shutil
 
 import pytest
+from cryptography import x509
+from msgspec.structs import replace
 
 from fixtures.etcd import EtcdCluster, write_value
 from fixtures.waiting import wait_until
 from splitrank.cluster.etcd.recovery import override_waiting_members
-from splitrank.cluster.node_changes import remove_store_node, wait_for_departure
-from splitrank.config.node import ConfigError
+from splitrank.cluster.node_changes import add_store_node, remove_store_node, wait_for_departure
+from splitrank.config.node import ConfigError, load_node_config
 from splitrank.membership import topology
 from splitrank.membership.connections import open_stores
 from splitrank.membership.topology import get_topology
@@ -149,3 +151,21 @@ async def test_removal_waits_for_a_store_that_is_restarting(tmp_path):
         cluster.start(0, 1, 2)
         await removal
         await wait_for_departure(cluster.configs[0], "node-4")
+
+
+async def test_repeated_change_takes_a_new_public_host(tmp_path):
+    async with EtcdCluster(tmp_path / "cluster") as cluster:
+        config, old_address = cluster.configs[0], cluster.configs[2].address
+        for public_host, expected in (
+            ("a.example", "a.example"),
+            ("b.example", "b.example"),
+            ("", "b.example"),
+        ):
+            address = replace(old_address, public_host=public_host)
+            path = await add_store_node(
+                config, address, tmp_path / "new", data_directory=tmp_path, replaced_name=address.name
+            )
+            assert load_node_config(path).address == replace(address, public_host=expected)
+            certificate = x509.load_pem_x509_certificate((path.parent / "secrets/gateway.crt").read_bytes())
+            names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+            assert x509.DNSName(expected) in names

@@ -182,7 +182,7 @@ def decide_without_quorum(
 def _predates_growth(
     name: str, reports: Mapping[str, MemberReport | None], removed_names: Collection[str]
 ) -> bool:
-    """Return whether this disk records a single voter, although a member that it does not know voted later.
+    """Return whether this disk records a single voter, although another member voted later.
 
     Such a disk counts as lost: it can have run alone, so the position of its log proves nothing.
     """
@@ -195,7 +195,11 @@ def _predates_growth(
         for key in active_names
         if (other := reports[key])
         and (mark := other.voter_mark)
-        and all(member.member_id != mark.member_id for member in report.members)
+        and (
+            all(member.member_id != mark.member_id for member in report.members)
+            # A promotion keeps the learner's identifier.
+            or (key != name and GroupMember(key, mark.member_id, is_voter=True) in other.members)
+        )
     ]
     return any(
         mark.generation >= get_generation(report.log.position[0])
@@ -249,7 +253,11 @@ def _decide_bootstrap(
     if silent_names - (leaving_names.intersection(replicated_names) if len(leaving_names) == 1 else set()):
         cause = f"no answer from {', '.join(sorted(silent_names))}, and the other disks are empty"
         if len(answers.keys() - leaving_names) < get_quorum_size(len(reports) - len(leaving_names)):
-            return Decision(Action.WAIT, f"{cause}; start every node")
+            if not accept_data_loss:
+                return Decision(Action.WAIT, f"{cause}; start every node")
+            first_name = list_initial_members(reports, removed_names)[0]
+            reason = "the operator gives up the absent nodes, and too few remain for a quorum"
+            return Decision(Action.RESEED, reason) if name == first_name else _wait_for_reseed(first_name)
         if not accept_data_loss:
             return _wait_for_override(f"{cause}; start every node")
     # Members with different lists of initial members could form two groups.
@@ -282,6 +290,9 @@ def _decide_restart(
     # An old disk may list a node that has left for good. The group's present nodes then hold its writes.
     if departed_names := required_names.intersection(removed_names) - reports.keys():
         required_names = (required_names - departed_names) | reports.keys()
+    # One of two voters' disks is current, and would list a removed node that had joined again.
+    elif sum(_is_recorded_voter(answers, node_name) for node_name in logs) > 1:
+        required_names -= set(removed_names) - recorded_names
     silent_names = sorted(required_names - answers.keys())
     tolerated_count = _count_tolerated_silences(answers) if is_recorded and has_timed_out else 0
     if len(silent_names) > tolerated_count:

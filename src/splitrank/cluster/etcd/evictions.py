@@ -2,7 +2,7 @@
 
 import logging
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping, Sequence
 
 from splitrank.cluster.etcd.decision_table import GroupMember, MemberReport, get_quorum_size
 from splitrank.cluster.etcd.group import EtcdGroup
@@ -17,6 +17,20 @@ EVICTION_INTERVAL_SECONDS = 1.0
 logger = logging.getLogger(__name__)
 
 _Reports = Mapping[str, MemberReport | None]
+
+
+def list_blocking_voters(
+    members: Sequence[GroupMember], reports: _Reports, stopping_names: Collection[str]
+) -> list[str]:
+    """Return the voters that vanished without notice, if the next stop would end the quorum.
+
+    The group could not restart without them. A node that stopped gracefully keeps its copy.
+    """
+    names = [member.name for member in members if member.is_voter]
+    absent_names = [name for name in names if not ((report := reports.get(name)) and report.is_running)]
+    if len(names) - len(absent_names) == get_quorum_size(len(names)) == get_quorum_size(len(names) - 1):
+        return [name for name in absent_names if name not in stopping_names]
+    return []
 
 
 class MemberEvictor:
@@ -88,13 +102,18 @@ class MemberEvictor:
             member.is_voter and not self._absence_counts[member.member_id] for member in members
         )
         min_count = self._config.store.absent_member_timeout_seconds / EVICTION_INTERVAL_SECONDS
-        removed_names = get_topology(self._config).removed_names  # These are not expected to return.
+        lost_names = set(get_topology(self._config).removed_names)  # These are not expected to return.
+        if any(
+            member.name in self._group.stopping_names and not self._absence_counts[member.member_id]
+            for member in members
+        ):
+            lost_names.update(list_blocking_voters(members, reports, self._group.stopping_names))
         return [
             member
             for member in members
             if member.name != self._config.name
             and (may_remove_voter or not member.is_voter)
-            and self._absence_counts[member.member_id] >= (1 if member.name in removed_names else min_count)
+            and self._absence_counts[member.member_id] >= (1 if member.name in lost_names else min_count)
         ]
 
     async def _record_departure(self, names: set[str]) -> None:

@@ -14,7 +14,15 @@ from splitrank.membership.connections import create_group_client
 from splitrank.membership.placement import get_client_url, get_group_nodes, get_peer_url
 from splitrank.membership.topology import get_topology
 from splitrank.store.etcd import CHECK_REQUEST_KEY, WRITE_BARRIER_KEY, EtcdStore, read_internal_keys
-from splitrank.store.etcd_client import REQUEST_TIMEOUT_SECONDS, DivergedCopyError, MemberConnection
+from splitrank.store.etcd_client import (
+    REQUEST_TIMEOUT_SECONDS,
+    REQUIRE_LEADER,
+    DivergedCopyError,
+    MemberConnection,
+)
+
+# A node has this key from the beginning of a graceful stop until it runs again.
+_STOP_PREFIX = "splitrank-internal/stop/"
 
 
 class EtcdGroup:
@@ -28,6 +36,7 @@ class EtcdGroup:
         self.store = EtcdStore(self._client, config.store.quota_bytes)
         self.has_write_barrier = False
         self.check_request_revision = 0
+        self.stopping_names: set[str] = set()
         self.voter_mark: VoterMark | None = None  # Of the local disk. A group that lacks it is ignored.
 
     @property
@@ -66,6 +75,15 @@ class EtcdGroup:
                 )
         self.has_write_barrier = WRITE_BARRIER_KEY in revisions
         self.check_request_revision = revisions.get(CHECK_REQUEST_KEY, 0)
+        self.stopping_names = {each for each in self.peer_urls if (_STOP_PREFIX + each).encode() in revisions}
+
+    async def announce_stop(self) -> None:
+        request = rpc.PutRequest(key=(_STOP_PREFIX + self._config.name).encode())
+        await self.local_member.kv.Put(request, timeout=REQUEST_TIMEOUT_SECONDS, metadata=REQUIRE_LEADER)
+
+    async def withdraw_stop(self) -> None:
+        request = rpc.DeleteRangeRequest(key=(_STOP_PREFIX + self._config.name).encode())
+        await self.local_member.kv.DeleteRange(request, timeout=REQUEST_TIMEOUT_SECONDS)
 
     async def commit_voter_mark(self, mark: VoterMark) -> None:
         await self.local_member.kv.Put(rpc.PutRequest(key=mark.key), timeout=REQUEST_TIMEOUT_SECONDS)

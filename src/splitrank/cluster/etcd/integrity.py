@@ -16,6 +16,7 @@ from splitrank.store.etcd_client import (
     RpcError,
 )
 from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.records import SNAPSHOT_PAGE_SIZE
 
 _HASH_TIMEOUT_SECONDS = 120.0
 
@@ -49,10 +50,42 @@ async def are_copies_equal(first: MemberConnection, second: MemberConnection) ->
     raise StoreUnavailableError(f"{first.url} and {second.url} gave no hashes of the same revisions")
 
 
+async def _fetch_revisions(
+    member: MemberConnection, start_key: bytes, end_key: bytes, limit: int = 0
+) -> dict[bytes, int]:
+    request = rpc.RangeRequest(key=start_key, range_end=end_key, limit=limit, keys_only=True)
+    response = await member.kv.Range(request, timeout=REQUEST_TIMEOUT_SECONDS, metadata=REQUIRE_LEADER)
+    return {item.key: item.mod_revision for item in response.kvs}
+
+
+async def _count_extra_records(first: MemberConnection, second: MemberConnection) -> int | None:
+    """Return how many records of `first` are absent on `second`, or None if one has another revision there.
+
+    A record that changes during the comparison is skipped.
+    """
+    start_key, extra_count = b"\0", 0
+    while page := await _fetch_revisions(first, start_key, b"\xff", SNAPSHOT_PAGE_SIZE):
+        end_key = max(page) + b"\0"
+        other_page = await _fetch_revisions(second, start_key, end_key)
+        for key, revision in page.items() & (await _fetch_revisions(first, start_key, end_key)).items():
+            if other_page.get(key, revision) != revision:
+                return None
+            extra_count += key not in other_page
+        start_key = end_key
+    return extra_count
+
+
+async def _find_incomplete_copy(first: MemberConnection, second: MemberConnection) -> MemberConnection | None:
+    """Return the member whose only difference is that it lacks records of the other."""
+    counts = await _count_extra_records(first, second), await _count_extra_records(second, first)
+    return first if counts[0] == 0 and counts[1] else second if counts[1] == 0 and counts[0] else None
+
+
 async def is_copy_corrupt(member: MemberConnection, others: Sequence[MemberConnection]) -> bool | None:
     """Return None if that is undecided.
 
-    The records' checksums outrank a majority, whose members may have copied one corrupt database.
+    Checksums and additional valid records outrank a majority, since etcd sends the leader's database
+    unverified to a voter that is far behind.
     """
     equal_members, different_members = list[MemberConnection](), list[MemberConnection]()
     for other in others:
@@ -64,6 +97,10 @@ async def is_copy_corrupt(member: MemberConnection, others: Sequence[MemberConne
     valid_members = [other for other in different_members if not await has_corrupt_record(other)]
     if await has_corrupt_record(member):
         return True if valid_members else None
+    incomplete_members = [await _find_incomplete_copy(member, other) for other in valid_members]
+    if member in incomplete_members:
+        return True
+    valid_members = [other for other in valid_members if other not in incomplete_members]
     if not valid_members or equal_members:
         return False
     return True if len(valid_members) > 1 and await are_copies_equal(*valid_members[:2]) else None

@@ -28,9 +28,10 @@ from splitrank.cluster.etcd.raft_log import (
     read_raft_log,
 )
 from splitrank.config.node import NodeConfig
-from splitrank.environment import get_environment
+from splitrank.environment import get_environment, get_random
 from splitrank.errors import SplitRankError
 from splitrank.membership.placement import get_client_url, get_peer_url
+from splitrank.runtime.checksummed_json import encode_checksummed, is_corrupt
 from splitrank.runtime.files import get_file_stamp, sync_directory, write_atomically
 from splitrank.runtime.processes import stop_process
 from splitrank.runtime.progress import wait_for_stall
@@ -151,7 +152,9 @@ class EtcdProcess:
 
     def load_members(self) -> tuple[GroupMember, ...]:
         try:
-            content = msgspec.json.decode(self._members_path.read_bytes(), type=_MembersFile)
+            if is_corrupt(encoded := self._members_path.read_bytes()):
+                return ()
+            content = msgspec.json.decode(encoded, type=_MembersFile)
         except (FileNotFoundError, msgspec.DecodeError):
             return ()
         if content.format_version != STORE_FORMAT_VERSION:
@@ -161,7 +164,7 @@ class EtcdProcess:
         return content.members
 
     def save_members(self, members: tuple[GroupMember, ...]) -> None:
-        write_atomically(self._members_path, msgspec.json.encode(_MembersFile(STORE_FORMAT_VERSION, members)))
+        write_atomically(self._members_path, encode_checksummed(_MembersFile(STORE_FORMAT_VERSION, members)))
 
     def load_voter_mark(self) -> VoterMark | None:
         try:
@@ -218,11 +221,14 @@ class EtcdProcess:
     async def reseed_group(self, *, may_lose_writes: bool, discards_uncommitted: bool = False) -> None:
         """Make this stopped member its group's only one, and set the write barrier over a private socket.
 
-        Until others have joined, a write would be acknowledged with a single copy.
+        Until others have joined, a write would be acknowledged with a single copy. An empty disk gets a new
+        group.
         With `discards_uncommitted`, only the entries that this member knows to be committed are kept.
         """
         name = self._config.name
         may_lose_writes |= self.is_reseed_unfinished and bool(self._reseed_marker_path.read_bytes())
+        self._create_directory()
+        self._reseed_marker_path.parent.mkdir(mode=0o700, exist_ok=True)
         write_atomically(self._reseed_marker_path, b"lossy" * may_lose_writes)
         if log := await self.read_log():
             last_index = log.position[1]
@@ -238,6 +244,10 @@ class EtcdProcess:
                 "initial-cluster": f"{name}={get_peer_url(self._config.address, self._group_index)}",
                 "force-new-cluster": "true",
             }
+            if log is None:
+                del flags["force-new-cluster"]
+                flags["initial-cluster-state"] = "new"
+                flags["initial-cluster-token"] = get_random().randbytes(16).hex()
             await self._spawn(flags, working_directory=socket_directory)
             client = EtcdClient([f"unix://{socket_directory}/client:0"], SecretFiles(Path()))
             try:
@@ -290,9 +300,18 @@ class EtcdProcess:
         """Return the exit code."""
         return 0 if self._process is None else await self._process.wait()
 
+    def get_database_inode(self) -> int:
+        """It changes when etcd installs a snapshot of the leader, or defragments."""
+        return (get_file_stamp(self.directory / "member" / "snap" / "db") or (0,))[0]
+
+    def _get_database_bytes(self) -> int:
+        """etcd answers no request while it receives or defragments a database, but that file grows."""
+        stamps = map(get_file_stamp, (self.directory / "member" / "snap").glob("*"))
+        return sum(stamp[-1] for stamp in stamps if stamp)
+
     async def kill_when_stalled(self, get_progress: Callable[[], object]) -> None:
         assert self._process
-        await wait_for_stall(self._process.pid, get_progress)
+        await wait_for_stall(self._process.pid, lambda: (get_progress(), self._get_database_bytes()))
         with contextlib.suppress(ProcessLookupError):
             self._process.kill()
 

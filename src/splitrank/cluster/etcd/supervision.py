@@ -22,17 +22,24 @@ from splitrank.cluster.etcd.decision_table import (
     list_initial_members,
     may_be_superseded,
 )
-from splitrank.cluster.etcd.evictions import EVICTION_INTERVAL_SECONDS, MemberEvictor
+from splitrank.cluster.etcd.evictions import EVICTION_INTERVAL_SECONDS, MemberEvictor, list_blocking_voters
 from splitrank.cluster.etcd.group import EtcdGroup
 from splitrank.cluster.etcd.history import VoterMark
 from splitrank.cluster.etcd.process import MIN_FREE_BYTES, EtcdProcess
 from splitrank.cluster.etcd.raft_log import get_generation
 from splitrank.cluster.etcd.reports import ReportClient
+from splitrank.cluster.etcd.status import VOTING_STATES
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, get_random
 from splitrank.membership.placement import get_client_url
 from splitrank.membership.topology import get_topology
-from splitrank.store.etcd_client import DivergedCopyError, RpcError, describe_error, discard_future
+from splitrank.store.etcd_client import (
+    REQUEST_TIMEOUT_SECONDS,
+    DivergedCopyError,
+    RpcError,
+    describe_error,
+    discard_future,
+)
 from splitrank.store.etcd_maintenance import (
     COMPACTION_INTERVAL_SECONDS,
     MAINTENANCE_INTERVAL_SECONDS,
@@ -48,6 +55,9 @@ _ELECTION_SECONDS = 4.0  # Longer than an ordinary election.
 _DAMAGED_EXIT_COUNT = 2  # Exits, with no integrity check in between, after which the disk counts as damaged.
 _DAMAGED_RETRY_SECONDS = 10.0
 _MAX_UNOBSERVED_SECONDS = 2.5  # Between etcd's last status and the notice of its exit.
+_PROBE_INTERVAL_SECONDS = 2.0
+_MAX_PROBE_AGE_SECONDS = _PROBE_INTERVAL_SECONDS + REQUEST_TIMEOUT_SECONDS
+_STOP_PREPARATION_SECONDS = 15.0
 _TRANSIENT_ERRORS = (StoreUnavailableError, FencedError, RpcError, OSError)
 
 logger = logging.getLogger(__name__)
@@ -68,10 +78,11 @@ class MemberSupervisor:
         self._members = self._process.load_members()  # Always equal to what the disk holds.
         self._group.voter_mark = self._process.load_voter_mark()
         self._state = "starting"
-        self._check_time, self._checked_request_revision = 0.0, 0
+        self._check_time, self._checked_trigger, self._is_corrupt = 0.0, (0, 0), False
         self._is_admitted = self._has_leader = self._is_leader = self._is_reseeding = False
         self._progress_count = self._exit_count = self._member_id = self._commit_index = 0
-        self._status_time = -math.inf
+        self._status_time = self._probe_time = -math.inf
+        self._is_stopping = False
         self._retry_time = self._leader_time = self._listed_time = 0.0
         self._group_token, self._bootstrap_token = get_random().randbytes(16).hex(), ""
         self._end_outage()
@@ -81,6 +92,13 @@ class MemberSupervisor:
         if state != self._state:
             logger.log(level, "store group %d: %s", self._group_index, state)
         self._state = state
+
+    def _get_state(self) -> str:
+        """etcd keeps naming its role while its disk is stalled, and just after a pause of the node."""
+        is_confirmed = get_monotonic_time() - self._probe_time < _MAX_PROBE_AGE_SECONDS
+        if self._state in VOTING_STATES and not is_confirmed:
+            return f"no recent write confirms the role of {self._state}"
+        return self._state
 
     def _end_outage(self) -> None:
         self._outage_id = get_random().randbytes(16).hex()
@@ -103,7 +121,7 @@ class MemberSupervisor:
             is_reseeding=self._is_reseeding,
             outage_id=self._outage_id,
             monotonic_time=get_monotonic_time(),
-            state=self._state,
+            state=self._get_state(),
             target_size=self._group.target_size,
             topology_revision=get_topology(self._config).revision,
             voter_mark=self._group.voter_mark,
@@ -113,7 +131,7 @@ class MemberSupervisor:
         try:
             while True:
                 try:
-                    if await self._start_if_safe():
+                    if not self._is_stopping and await self._start_if_safe():
                         await self._run_member()
                 except _TRANSIENT_ERRORS as error:
                     self._set_state(f"waiting: {describe_error(error)}", logging.WARNING)
@@ -122,6 +140,30 @@ class MemberSupervisor:
         finally:
             await self._process.stop()
             await self._group.store.close()
+
+    async def prepare_stop(self) -> None:
+        """Let the leader remove a lost voter first, since the group could not restart without its answer."""
+        self._is_stopping = True
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_STOP_PREPARATION_SECONDS):
+                while self._process.is_running and len(self._members) > 1:
+                    with contextlib.suppress(*_TRANSIENT_ERRORS):
+                        if await self._announce_stop():
+                            return
+                    await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+
+    async def _announce_stop(self) -> bool:
+        """Return whether waiting longer would not help the group to restart."""
+        reports = await self._fetch_reports()
+        voter_names = [member.name for member in self._members if member.is_voter]
+        running = [report for name in voter_names if (report := reports.get(name)) and report.is_running]
+        if self._config.name not in voter_names or len(running) < get_quorum_size(len(voter_names)):
+            return True
+        await self._group.announce_stop()
+        members = await self._group.list_members()
+        return not list_blocking_voters(members, reports, self._group.stopping_names) and all(
+            set(report.members) <= set(members) for report in running
+        )
 
     async def _fetch_reports(self) -> dict[str, MemberReport | None]:
         reports = await self._report_client.fetch_reports(self._group_index)
@@ -196,6 +238,8 @@ class MemberSupervisor:
             self._set_state(f"waiting: {reason}", logging.WARNING)
             return False
         if action is Action.REBUILD:
+            if self._is_corrupt and await self._leave_group(members):
+                return False  # It no longer counts as a copy, even if another corrupt one delays the rebuild.
             await self._require_equal_copies(members)
             if await self._group.list_members() != members:
                 return False
@@ -204,9 +248,7 @@ class MemberSupervisor:
             self._bootstrap_token = get_bootstrap_token(reports, removed_names)
             peer_urls = {each: peer_urls[each] for each in list_initial_members(reports, removed_names)}
         if action in (Action.BOOTSTRAP, Action.REBUILD):
-            for member in members:
-                if member.name == name:
-                    await self._group.remove_member(member.member_id)
+            await self._leave_group(members)
             other_members = tuple(member for member in members if member.name != name)
             await asyncio.to_thread(self._process.erase_log, other_members)
             self._members, self._exit_count, self._group.voter_mark = other_members, 0, None
@@ -223,6 +265,13 @@ class MemberSupervisor:
         await self._process.start(peer_urls, self._bootstrap_token)
         return True
 
+    async def _leave_group(self, members: tuple[GroupMember, ...]) -> bool:
+        """Return whether this node had a member."""
+        member_ids = [member.member_id for member in members if member.name == self._config.name]
+        for member_id in member_ids:
+            await self._group.remove_member(member_id)
+        return bool(member_ids)
+
     async def _require_equal_copies(self, members: tuple[GroupMember, ...]) -> None:
         try:
             await self._group.require_equal_copies(members)
@@ -232,9 +281,9 @@ class MemberSupervisor:
             raise
 
     async def _run_member(self) -> None:
-        self._is_admitted = True
+        self._is_admitted, self._is_corrupt = True, False
         try:
-            while await self._monitor_until_exit():
+            while await self._monitor_until_exit() and not self._is_stopping:
                 await self._process.start(self._group.peer_urls)
         finally:
             await self._process.stop()
@@ -244,6 +293,7 @@ class MemberSupervisor:
     async def _monitor_until_exit(self) -> bool:
         """Return whether etcd may be restarted without a new decision."""
         self._leader_time, self._status_time = get_monotonic_time(), -math.inf
+        self._probe_time = -math.inf
         self._evictor.reset_absences()
         check_interval = self._config.store.integrity_check_interval_seconds
         self._check_time, self._verified_members = 0.0, tuple[GroupMember, ...]()
@@ -253,6 +303,7 @@ class MemberSupervisor:
                 self._wait_for_exit(),
                 self._run_periodic_task(self._kill_when_hung, _MONITOR_INTERVAL_SECONDS),
                 self._run_periodic_task(self._poll_status, _RETRY_INTERVAL_SECONDS),
+                self._run_periodic_task(self._probe_local_member, _RETRY_INTERVAL_SECONDS),
                 self._run_periodic_task(self._stop_if_stuck, _MONITOR_INTERVAL_SECONDS),
                 self._run_periodic_task(self._follow_membership, _RETRY_INTERVAL_SECONDS),
                 self._run_periodic_task(self._stop_if_forked, _RETRY_INTERVAL_SECONDS),
@@ -332,6 +383,14 @@ class MemberSupervisor:
         self._set_state("running without a quorum", logging.WARNING)
         return _RETRY_INTERVAL_SECONDS
 
+    async def _probe_local_member(self) -> float:
+        if not (self._has_leader and self._state in VOTING_STATES):
+            return _RETRY_INTERVAL_SECONDS
+        request_time = get_monotonic_time()
+        await asyncio.wait_for(self._group.local_member.commit_probe(), REQUEST_TIMEOUT_SECONDS)
+        self._probe_time = request_time
+        return _PROBE_INTERVAL_SECONDS - (get_monotonic_time() - request_time)
+
     async def _stop_if_stuck(self) -> float | None:
         """A running member that can never have a leader again goes back to the decision table."""
         if get_monotonic_time() - self._leader_time < _ELECTION_SECONDS:
@@ -377,6 +436,8 @@ class MemberSupervisor:
         if own_entry.is_voter and len(voter_names) > 1:
             with contextlib.suppress(RpcError):  # A full store refuses the key for now.
                 await self._save_voter_mark()
+            if self._config.name in self._group.stopping_names and not self._is_stopping:
+                await self._group.withdraw_stop()
         if members != self._members:
             # etcd saves its commit index only with the next entry. Until then, a restart undoes the change.
             await self._group.commit_probe()
@@ -418,22 +479,35 @@ class MemberSupervisor:
             await self._space_maintainer.maintain_space()
         return MAINTENANCE_INTERVAL_SECONDS
 
+    async def _is_needed_for_quorum(self) -> bool:
+        """One of two voters is not, because the other then reseeds the group."""
+        reports = await self._fetch_reports()
+        voters = [reports.get(member.name) for member in self._members if member.is_voter]
+        usable_count = sum(bool(each and each.is_running and not each.is_damaged) for each in voters)
+        return usable_count < get_quorum_size(len(voters)) < len(voters)
+
     async def _check_integrity(self) -> float | None:
         interval_seconds = self._config.store.integrity_check_interval_seconds
-        request_revision = self._group.check_request_revision
-        if get_monotonic_time() < self._check_time and request_revision == self._checked_request_revision:
+        trigger = self._group.check_request_revision, self._process.get_database_inode()
+        if get_monotonic_time() < self._check_time and trigger == self._checked_trigger:
             return _MONITOR_INTERVAL_SECONDS
         is_corrupt = await self._group.is_local_copy_corrupt() and await self._group.is_local_copy_corrupt()
         if is_corrupt:
-            self._exit_count = _DAMAGED_EXIT_COUNT
+            self._exit_count = (
+                _DAMAGED_EXIT_COUNT  # Reported first, so that two corrupt members see each other.
+            )
+            if await self._is_needed_for_quorum():
+                self._exit_count = 0
+                logger.error(
+                    "store group %d: this copy is corrupt, but the quorum needs it", self._group_index
+                )
+                return get_random().uniform(_MONITOR_INTERVAL_SECONDS, _INTEGRITY_RETRY_SECONDS)
+            self._is_corrupt = True
             self._set_state("this copy differs from the majority's", logging.ERROR)
             return None
         self._exit_count = 0
         if is_corrupt is None:
             logger.warning("store group %d: no other member confirms this copy", self._group_index)
             interval_seconds = min(interval_seconds, COMPACTION_INTERVAL_SECONDS + 7)
-        self._check_time, self._checked_request_revision = (
-            get_monotonic_time() + interval_seconds,
-            request_revision,
-        )
+        self._check_time, self._checked_trigger = get_monotonic_time() + interval_seconds, trigger
         return min(interval_seconds, _INTEGRITY_RETRY_SECONDS)

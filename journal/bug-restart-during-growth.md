@@ -1,0 +1,13 @@
+# A restart during a growth waited for a machine that had been removed
+
+**Found by** an independent model-run test of the store.
+
+**Symptom.** After one lost machine, `replace-node` and two `add-node`, a restart of one of the two voters asked for `--accept-data-loss`.
+
+**Cause.** Two recorded voters are a minority of five, so the decision table required an answer from every node, including the lost one.
+
+**Fix.** A removed node that no disk lists is not required if two voters answer with their logs. One voter is not enough: its disk may predate a growth.
+
+**Cost.** None.
+
+**Test.** `test_restart_during_a_growth_that_follows_a_lost_machine` in `tests/cluster/etcd/test_availability.py`.

@@ -1,0 +1,17 @@
+# Two copies of one corrupt database outvoted the intact one
+
+**Found by** an independent model-run test of the store, after the rebuild had been guarded.
+
+**Symptom.** One bit flipped on the leader, and a follower was down for 15 s. If the bit hid a record, the intact node was erased and a version was gone.
+If it broke a checksum, both corrupt members stopped and restarted without end.
+
+**Cause.** etcd sends the leader's database to a voter that is over 5,000 entries behind. The integrity check counted that as an independent copy.
+
+**Fix.** A copy that only lacks records of another valid copy is corrupt, whatever the majority holds. A member checks itself when its database is replaced.
+Corrupt members stop one at a time, and leave the group before they compare the others.
+
+**Rejected.** Recording which copies came from a snapshot. It leaves a tie that needs the same rule, and a defragmentation looks alike.
+
+**Cost.** One integrity check after each snapshot or defragmentation. Until it ends, the two copies can confirm each other's answer that a hidden record is absent.
+
+**Test.** `test_two_copies_of_one_corrupt_database_are_rebuilt_from_the_intact_one` in `tests/cluster/etcd/test_bit_flips.py`.

@@ -1,0 +1,100 @@
+"""The store resumes by itself whenever the nodes can know that it holds every acknowledged write."""
+
+import asyncio
+import signal
+from pathlib import Path
+
+import pytest
+
+from fixtures.etcd import EtcdCluster, write_value
+from fixtures.waiting import wait_until
+from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND
+from splitrank.cluster.etcd.process import EtcdProcess
+from splitrank.cluster.etcd.recovery import recover_groups
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.runtime import progress
+from splitrank.store.interface import StoreUnavailableError
+
+pytestmark = pytest.mark.slow
+
+KEEP_ABSENT_MEMBERS = {"store": {"absent_member_timeout_seconds": 3600}}
+
+
+async def assert_resumes_unaided(cluster: EtcdCluster) -> None:
+    async def get_outcome() -> str | None:
+        states = [report.state for report in await cluster.fetch_reports() if report]
+        return next((state for state in states if state == "leader" or OVERRIDE_COMMAND in state), None)
+
+    assert await wait_until(get_outcome) == "leader"
+    await write_value(cluster, "later")
+    assert await cluster.stores.control.get_value("key") == b"acknowledged"
+
+
+@pytest.mark.parametrize(("lost_offset", "restarted_offset"), [(0, 1), (1, 0), (1, 2)])
+async def test_graceful_restart_after_a_lost_machine(
+    tmp_path: Path, lost_offset: int, restarted_offset: int
+) -> None:
+    async with EtcdCluster(tmp_path, settings=KEEP_ABSENT_MEMBERS) as cluster:
+        await write_value(cluster, "key")
+        leader_index = await cluster.find_leader()
+        await cluster.kill((leader_index + lost_offset) % 3)
+        await cluster.stop(restarted_index := (leader_index + restarted_offset) % 3)
+        cluster.start(restarted_index)
+        await wait_until(lambda: cluster.list_processes(restarted_index))
+        await assert_resumes_unaided(cluster)
+
+
+async def test_graceful_shutdown_of_every_node_keeps_every_copy(tmp_path: Path) -> None:
+    async with EtcdCluster(tmp_path, settings=KEEP_ABSENT_MEMBERS) as cluster:
+        members = (await cluster.fetch_reports())[0].members
+        for index in range(3):
+            await cluster.stop(index)
+        cluster.start(0, 1, 2)
+        await cluster.wait_until_healthy()
+        assert (await cluster.fetch_reports())[0].members == members
+
+
+async def test_restart_during_a_growth_that_follows_a_lost_machine(tmp_path: Path) -> None:
+    async def is_removed() -> bool:
+        return all(len(report.members) == 2 for report in await cluster.fetch_reports() if report)
+
+    async with EtcdCluster(tmp_path, settings=KEEP_ABSENT_MEMBERS) as cluster:
+        await cluster.kill(2)
+        await write_value(cluster, "key")
+        new_indexes = [
+            await cluster.add_node(replaced_index=2),
+            await cluster.add_node(),
+            await cluster.add_node(),
+        ]
+        await wait_until(is_removed)
+        await cluster.kill(1)
+        cluster.start(1, *new_indexes)
+        await wait_until(lambda: cluster.list_processes(1))
+        await assert_resumes_unaided(cluster)
+
+
+async def test_one_empty_node_forms_a_group_that_refuses_writes_until_others_join(tmp_path: Path) -> None:
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.kill(0, 1, 2)
+        cluster.erase_disk(0)
+        cluster.start(0)
+        assert not await recover_groups(cluster.configs[0], timeout=60)
+        with pytest.raises(StoreUnavailableError):
+            await cluster.stores.control.commit(expected={}, puts={"key": b""})
+        cluster.start(await cluster.add_node(replaced_index=1), await cluster.add_node(replaced_index=2))
+        await write_value(cluster, "key")
+
+
+async def test_silent_etcd_is_killed_only_once_its_database_stops_growing(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(progress, "_POLL_INTERVAL_SECONDS", 0.01)
+    process = EtcdProcess(LocalCluster.create(tmp_path, node_count=3).config, 0)
+    process._process = await asyncio.create_subprocess_exec("sleep", "60")
+    (directory := process.directory / "member" / "snap").mkdir(parents=True)
+    watchdog = asyncio.create_task(process.kill_when_stalled(lambda: 0))
+    for size in range(100):
+        (directory / "tmp1").write_bytes(bytes(size))
+        await asyncio.sleep(0.01)
+    assert not watchdog.done()
+    assert await process.wait_for_exit() == -signal.SIGKILL
