@@ -142,6 +142,15 @@ async def test_credential_that_may_be_revoked_only_monitors_an_empty_cluster(ope
         assert (await client.get("/metrics")).ok
 
 
+@pytest.mark.xfail(strict=True, reason="a cluster that awaits a restore cannot be told from a new one")
+async def test_revoked_initial_credential_cannot_monitor_an_empty_cluster(operator, files):
+    await operator.revoke_credential("admin")
+    await erase_stores(operator.stores)
+    operator.config.credentials_marker_path.unlink()
+    shutil.rmtree(files.access_directory)
+    assert await list_accepted_names(operator, {"admin": files.admin_credential.read_text()}) == []
+
+
 async def test_recovery_that_may_have_lost_a_revocation_suspends_the_credentials(operator, files):
     secrets = {"admin": files.admin_credential.read_text()}
     await operator.stores.control.commit(

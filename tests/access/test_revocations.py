@@ -46,9 +46,17 @@ async def test_revocations_expire_are_never_shortened_and_are_bounded(tmp_path, 
         assert follower.device_ids == {permanent, excess}
 
 
-@pytest.mark.parametrize("step_days", [2, 40, 4000])
-async def test_forward_clock_step_ends_no_revocation_or_erasure(tmp_path, step_days):
-    early_id, *later_ids = (bytes([index] + 15 * [0]) for index in range(6))
+@pytest.mark.parametrize(
+    ("step_days", "change_count"),
+    [
+        *((step_days, 7) for step_days in (2, 40, 4000)),
+        pytest.param(
+            40, 8, marks=pytest.mark.xfail(strict=True, reason="eight changes confirm a wrong time")
+        ),
+    ],
+)
+async def test_forward_clock_step_ends_no_revocation_or_erasure(tmp_path, step_days, change_count):
+    early_id, *later_ids = (bytes([index] + 15 * [0]) for index in range(1 + change_count))
     async with SqliteStore(tmp_path / "store") as store:
         records, follower = AccessRecords(store, SecretFiles(tmp_path)), RevocationFollower(store)
         view = RevokedDevices(log := ShardLog(Stores((store,)), 0), 1)
