@@ -116,21 +116,28 @@ async def test_import_overrides_earlier_changes_and_keeps_later_ones(tmp_path):
 
 
 @pytest.mark.virtual_time
-async def test_waiting_import_does_not_replay_a_removal_that_another_import_has_overridden(tmp_path):
-    async with open_catalog(tmp_path, create_items(4)) as catalog:
+@pytest.mark.parametrize("has_catalog", [True, False])
+@pytest.mark.parametrize("newer_count", [3, 4], ids=["unchanged", "changed"])
+async def test_import_fails_once_a_later_one_has_finished(tmp_path, has_catalog, newer_count):
+    async with open_catalog(tmp_path, create_items(4) if has_catalog else None) as catalog:
+        has_started, may_continue = asyncio.Event(), asyncio.Event()
 
-        async def import_after_a_delay():
+        async def import_older_file():
             importer = CatalogWriter(catalog.store, tmp_path)
             async with importer.start_import():
-                await asyncio.sleep(60)
-                await importer.import_items(create_items(5))
+                has_started.set()
+                await may_continue.wait()
+                await importer.import_items(create_items(4))
 
-        waiting_import = asyncio.create_task(import_after_a_delay())
-        await asyncio.sleep(1)
-        await catalog.writer.apply_changes([], ["item-0"])
-        await catalog.writer.import_items(create_items(4))
-        await waiting_import
-        assert len(await catalog.get_served_items()) == 5
+        older_import = asyncio.create_task(import_older_file())
+        await has_started.wait()
+        if has_catalog:
+            await catalog.writer.apply_changes([], ["item-0"])
+        await catalog.writer.import_items(create_items(newer_count + 1)[1:])
+        may_continue.set()
+        with pytest.raises(CatalogError, match="repeat"):
+            await older_import
+        assert "item-0" not in await catalog.get_served_items()
 
 
 async def test_patch_during_an_import_keeps_the_fields_of_both(tmp_path):

@@ -107,10 +107,13 @@ async def test_single_changes_commit_while_a_large_one_is_prepared(tmp_path, mon
     has_started, may_continue = threading.Event(), threading.Event()
 
     class PausingValues(dict):
-        def items(self):
+        def __iter__(self):  # Makes `dict(values)` call `keys`.
+            return iter(self.keys())
+
+        def keys(self):
             has_started.set()
             assert may_continue.wait(60), "the single changes waited for the large one"
-            return super().items()
+            return super().keys()
 
     if seed % 2:  # The source delta is then uploaded before the commit.
         monkeypatch.setattr("splitrank.catalog.prepared.SMALL_DELTA_BYTES", 0)

@@ -162,7 +162,7 @@ async def test_items_variants_and_offers_of_a_file_expire_at_their_dates(tmp_pat
     first_date = 3_786_998_400  # The end of 2090-01-01.
     async with open_catalog(tmp_path, create_items(1)) as catalog:
         file, client = read_catalog(path), IndexClient(region="DE")
-        await catalog.writer.import_items(file.items, field_paths=file.field_paths)
+        await catalog.writer.import_items(file.items, create_patch=file.create_import_patch)
         for unix_time, expected_ids in [
             (first_date - 1, {"ticket", "lasting", "shirt"}),
             (first_date, {"shirt"}),
@@ -188,3 +188,53 @@ async def test_running_cluster_hides_an_item_at_its_expiration_date(tmp_path):
 
         await wait_until(has_expired)
         assert time.time() >= expiration_date
+
+
+async def test_items_return_when_a_clock_that_was_ahead_is_corrected(tmp_path):
+    date = int(time.time()) + 86400
+    async with open_catalog(tmp_path, [create_item(0, expiration_date=date), create_item(1)]) as catalog:
+        with override_clock(get_unix_time=partial(float, date)):
+            await catalog.writer.expire_items()
+        assert (await catalog.get_served_items()).keys() == {"item-1"}
+        await catalog.writer.compact()
+        await catalog.writer.expire_items()
+        assert (await catalog.get_served_items()).keys() == {"item-0", "item-1"}
+
+
+async def test_device_gets_the_cheapest_variant_after_a_sale_ends(tmp_path):
+    path, sale_end = tmp_path / "products.csv", int(time.time()) + 86400
+    path.write_text(f"id,sku,title,price,sale_price,sale_end\na,S,A,100,40,{sale_end}\na,M,A,60,,\n")
+    async with open_catalog(tmp_path, create_items(1)) as catalog:
+        file = read_catalog(path)
+        await catalog.writer.import_items(file.items, create_patch=file.create_import_patch)
+        for unix_time, expected in [(sale_end - 1, "40"), (sale_end, "60"), (sale_end - 1, "40")]:
+            with override_clock(get_unix_time=partial(float, unix_time)):
+                await catalog.writer.expire_items()
+            offer = (await catalog.get_served_items())["a"].offer
+            assert (offer.sale_price or offer.price) == expected
+
+
+async def test_import_replays_a_change_as_of_its_own_time(tmp_path):
+    sale_end = int(time.time()) + 3600
+    items = [create_item(0, sale_price="6.00", sale_end=sale_end)]
+    async with open_catalog(tmp_path, items) as catalog, catalog.writer.start_import():
+        await catalog.writer.apply_changes([ItemPatch("item-0", {"sale_price": "5.00"})], [])
+        with override_clock(get_unix_time=partial(float, sale_end + 1)):
+            await catalog.writer.import_items([*items, create_item(1)])
+        item = (await catalog.writer.find_items(["item-0"]))["item-0"]
+    assert (item.sale_price, item.sale_end) == ("5.00", sale_end)
+
+
+async def test_import_replays_an_update_of_one_variant(tmp_path):
+    def read_file(content):
+        (tmp_path / "products.csv").write_text(content)
+        return read_catalog(tmp_path / "products.csv")
+
+    file = read_file("id,sku,title,price,stock\na,S,A,40 EUR,1\na,M,A,60 EUR,1\n")
+    async with open_catalog(tmp_path, create_items(1)) as catalog:
+        await catalog.writer.import_items(file.items, create_patch=file.create_import_patch)
+        async with catalog.writer.start_import():
+            await catalog.writer.apply_changes(read_file("id,sku,stock\na,S,0\n").create_patches(), [])
+            file = read_file("id,sku,title,price,stock\na,S,A,41 EUR,1\na,M,A,61 EUR,1\n")
+            await catalog.writer.import_items(file.items, create_patch=file.create_import_patch)
+        assert (await catalog.get_served_items())["a"].offer.price == "61"

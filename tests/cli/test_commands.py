@@ -106,6 +106,17 @@ def test_operator_commands_on_a_running_cluster(tmp_path, base_port):
     assert_one_line_error(run_command(tmp_path, "up", "--nodes", 3), "--directory")
 
 
+def test_catalog_update_names_what_it_skips(tmp_path, base_port):
+    with run_up(tmp_path, "--base-port", base_port, "--catalog", write_catalog(tmp_path / "all.csv", 3)):
+        for content, expected in [
+            ("ID,Type,SKU,Regular price,Parent\n11,variation,J-S,95,JACKET\n", "variation of JACKET"),
+            ("Handle,Title,Option1 Value,Available\nsku-1,Boots,41,0\n", "Ignored the columns 'Available'"),
+        ]:
+            (tmp_path / "changes.csv").write_text(content)
+            result = run_command(tmp_path, "catalog", "update", "changes.csv", check=True)
+            assert expected in result.stdout + result.stderr
+
+
 def test_catalog_update_removes_excluded_products(tmp_path, base_port):
     with run_up(tmp_path, "--base-port", base_port, "--catalog", write_catalog(tmp_path / "all.csv", 6)):
         for rows in (

@@ -20,6 +20,7 @@ from splitrank.catalog.blobs import get_cache_directory
 from splitrank.catalog.differences import ChangeResult, RecallResult
 from splitrank.catalog.head import read_served_space, read_space_condition
 from splitrank.catalog.held_out import Source, build_validation_set, refresh_validation_set
+from splitrank.catalog.imports import CreatePatch
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.orders import RelatedItems, RelationCounts, Sequences
 from splitrank.catalog.patches import Upsert
@@ -97,13 +98,13 @@ class Operator:
         items: list[CatalogItem],
         report_progress: ProgressCallback | None = None,
         *,
-        field_paths: Collection[str] | None = None,
+        create_patch: CreatePatch | None = None,
         check_replacement: Callable[[int], None] | None = None,
     ) -> ChangeResult:
         """See `Importer.import_items`. The first import also publishes version 1."""
         async with self.run_command("catalog import", f"{len(items)} items") as (stores, catalog, _):
             result = await catalog.import_items(
-                items, report_progress, field_paths=field_paths, check_replacement=check_replacement
+                items, report_progress, create_patch=create_patch, check_replacement=check_replacement
             )
             feature_space = (await _require_summary(catalog)).feature_spaces[0]
             await releases.publish_initial_version(self.config, stores, feature_space, read_space_condition)

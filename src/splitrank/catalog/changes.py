@@ -7,6 +7,7 @@ from contextlib import suppress
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from splitrank.catalog import indexing
 from splitrank.catalog.blobs import MissingBlobError
@@ -32,7 +33,15 @@ from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.segments import Segment
 from splitrank.catalog.source import SourceEntry, find_entries, find_skus, select_entries
 from splitrank.catalog.validation import clean_item_id
-from splitrank.catalog.view import EXPIRATION_DTYPE, EXPIRATIONS, ITEMS, CatalogView
+from splitrank.catalog.view import (
+    EXPIRATION_DTYPE,
+    EXPIRATIONS,
+    ITEMS,
+    PASSED_DATES,
+    SINGLE_KEY,
+    CatalogView,
+    ItemNumbers,
+)
 from splitrank.environment import get_unix_time
 from splitrank.protocol.displays import decode_display
 from splitrank.store.interface import Store
@@ -56,11 +65,22 @@ def _create_results(outcomes: Sequence[_Outcome], head: CatalogHead) -> list[Cha
 
 
 def _list_expired_ids(view: CatalogView, unix_time: float) -> list[str]:
-    chain = view.get_chain(EXPIRATIONS)
-    due_keys = [t.keys[(t.columns["time"] > 0) & (t.columns["time"] <= unix_time)] for t in chain.tables]
-    numbers = np.concatenate(due_keys)
-    times = chain.get_rows(numbers, EXPIRATION_DTYPE)["time"]  # A later row may have replaced a due one.
-    numbers = np.unique(numbers[(times > 0) & (times <= unix_time)])[:_MAX_EXPIRED_ITEM_COUNT]
+    """Return the items that were written before a date that has passed, or after one that has not."""
+
+    def list_numbers(name: str, is_passed: bool) -> ItemNumbers:
+        def is_due(times: NDArray[np.uint32]) -> NDArray[np.bool_]:
+            return (times > 0) & (times <= unix_time if is_passed else times > unix_time)
+
+        chain = view.get_chain(name)
+        keys = np.concatenate(
+            [SINGLE_KEY[:0], *(each.keys[is_due(each.columns["time"])] for each in chain.tables)]
+        )
+        # A later row may have replaced a due one.
+        return keys.compress(is_due(chain.get_rows(keys, EXPIRATION_DTYPE)["time"]))
+
+    numbers = np.union1d(list_numbers(EXPIRATIONS, True), list_numbers(PASSED_DATES, False))[
+        :_MAX_EXPIRED_ITEM_COUNT
+    ]
     displays = view.get_chain(ITEMS).get_contents(numbers)
     return [decode_display(each, view.display_dictionary).item_id for each in displays]
 
@@ -89,9 +109,9 @@ class ChangeWriter:
         return await (self._small_changes if is_small else self._large_changes).submit_change(change)
 
     async def expire_items(self) -> None:
-        """Hide the items and offers whose expiration date has passed since their last write."""
+        """Apply the dates that have passed since an item's last write, and undo those of a wrong clock."""
         _, view = await self._rebuilder.load_view()
-        if view.get_chain(EXPIRATIONS).tables and (
+        if view.get_max_revision(EXPIRATIONS) and (
             item_ids := await asyncio.to_thread(_list_expired_ids, view, get_unix_time())
         ):
             with allow_reserved_space():
@@ -160,7 +180,9 @@ class ChangeWriter:
 
         new_head, segment, entries, outcomes = await asyncio.to_thread(index_changes)
         new_head = await builder.append_revision(new_head, segment, entries) if entries else head
-        return await self._journal.append_changes(new_head, _list_accepted(changes, outcomes)), outcomes
+        return await self._journal.append_changes(
+            new_head, _list_accepted(changes, outcomes), rules.unix_time
+        ), outcomes
 
     async def _commit_small_changes(self, changes: Sequence[Change]) -> list[ChangeResult | Exception]:
         outcomes: list[_Outcome] = []
@@ -221,6 +243,6 @@ class ChangeWriter:
             conflicts = {key: final[key].item if key in final else None for key in sorted(conflict_ids)}
             if entries or changed:
                 head = await delta.append_revision(head, current, conflicts)
-            return await self._journal.append_changes(head, accepted)
+            return await self._journal.append_changes(head, accepted, base_rules.unix_time)
 
         return _create_results(outcomes, await self._committer.commit_next_head(append_delta))

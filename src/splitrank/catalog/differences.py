@@ -119,7 +119,10 @@ def resolve_changes(
     for upsert in upserts:
         entry = stored_entries.get(upsert.item_id)
         if (item := rules.apply_upsert(entry.item if entry else None, upsert)) is None:
-            differences.unknown_item_ids.append(upsert.item_id)
+            if entry:
+                differences.removals.append(SourceEntry(entry.item_id, entry.item_number, None))
+            else:
+                differences.unknown_item_ids.append(upsert.item_id)
             continue
         if item.is_recalled:
             differences.recalled_item_ids.append(item.item_id)

@@ -1,8 +1,9 @@
 """Imports: replacing the whole catalog, its order history, its view log or its related items."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Collection, Mapping, Sequence
-from contextlib import asynccontextmanager, nullcontext
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
+from contextlib import asynccontextmanager
+from contextvars import ContextVar
 from functools import partial
 
 from splitrank.catalog.committer import Committer
@@ -15,7 +16,7 @@ from splitrank.catalog.differences import (
 from splitrank.catalog.head import FORMAT_VERSION, CatalogHead, commit_head, read_head
 from splitrank.catalog.held_out import Source, invalidate_validation_set
 from splitrank.catalog.item import CatalogError, CatalogItem
-from splitrank.catalog.journal import Journal, replay_operations, supersede_operations
+from splitrank.catalog.journal import Journal, cancel_earlier_imports, replay_operations
 from splitrank.catalog.orders import (
     RelatedItems,
     RelationCounts,
@@ -23,7 +24,7 @@ from splitrank.catalog.orders import (
     index_related_items,
     index_sequences,
 )
-from splitrank.catalog.patches import create_patch
+from splitrank.catalog.patches import ItemPatch, Upsert
 from splitrank.catalog.planner import Planner
 from splitrank.catalog.prepared import prepare_delta
 from splitrank.catalog.rebuilds import (
@@ -47,6 +48,29 @@ from splitrank.store.interface import Store
 
 _MAX_NEW_FRACTION = 1 / 3  # An import that adds more is a new catalog, whose items do not count as new.
 _MAX_UNVALIDATED_FRACTION = 0.1  # An import that changes more of the items replaces the validation set.
+_LATE_FIRST_IMPORT = "another import finished first; repeat this one to replace its items"
+
+CreatePatch = Callable[[CatalogItem, CatalogItem | None], ItemPatch]  # From an imported and the stored item.
+
+_is_first_import: ContextVar[bool] = ContextVar("is_first_import", default=False)
+
+
+@asynccontextmanager
+async def _mark_first_import() -> AsyncIterator[None]:
+    """An import that began without a catalog has no journal, so it must not replace one."""
+    token = _is_first_import.set(True)
+    try:
+        yield
+    finally:
+        _is_first_import.reset(token)
+
+
+def _create_upserts(
+    items: Sequence[CatalogItem], create_patch: CreatePatch | None, stored: Mapping[str, SourceEntry]
+) -> Iterable[Upsert]:
+    for item in items:
+        entry = stored.get(item.item_id)
+        yield create_patch(item, entry.item if entry else None) if create_patch else item
 
 
 class Importer:
@@ -69,7 +93,7 @@ class Importer:
     @asynccontextmanager
     async def start_import(self) -> AsyncIterator[None]:
         """Give later changes precedence over an `import_items` in the body, which may first read a file."""
-        async with self._journal.register_import() if await read_head(self._store) else nullcontext():
+        async with self._journal.register_import() if await read_head(self._store) else _mark_first_import():
             yield
 
     async def import_items(
@@ -77,14 +101,14 @@ class Importer:
         items: Sequence[CatalogItem],
         report_progress: ReportProgress | None = None,
         *,
-        field_paths: Collection[str] | None = None,
+        create_patch: CreatePatch | None = None,
         check_replacement: Callable[[int], None] | None = None,
     ) -> ChangeResult:
         """Make `items` the whole catalog. Only the first import builds a feature space.
 
-        With `field_paths`, the other fields of a stored item keep their values. `check_replacement` gets the
+        With `create_patch`, a stored item keeps the fields that its patch lacks. `check_replacement` gets the
         item count of the catalog that would be replaced, and may raise. Changes that are committed during
-        the import take precedence over it.
+        the import take precedence over it, and it fails if an import that began later finishes first.
         """
         report_progress = report_progress or ignore_progress
         if not any(item.is_listed for item in items):
@@ -94,7 +118,9 @@ class Importer:
         if await read_head(self._store) is None:
             async with self._rebuilder.hold_rebuild_lease():
                 if await read_head(self._store) is None:
-                    return await self._import_first_items(items, report_progress)
+                    return await self._import_first_items(items, create_patch, report_progress)
+        if _is_first_import.get():
+            raise CatalogError(_LATE_FIRST_IMPORT)
         report_progress("Comparing with the live catalog", 0.0)
         await self._rebuilder.migrate()
         async with self._journal.register_import(), self._rebuilder.start_rebuild() as base:
@@ -104,7 +130,7 @@ class Importer:
             differences = await asyncio.to_thread(
                 resolve_changes,
                 base.entries,
-                items if field_paths is None else (create_patch(item, field_paths) for item in items),
+                _create_upserts(items, create_patch, base.entries),
                 base.entries.keys() - {item.item_id for item in items},
                 rules,
             )
@@ -114,6 +140,7 @@ class Importer:
                     "file has no title, category or image column; `splitrank catalog update` skips such items"
                 )
             if not differences.change_count:
+                await self._journal.confirm_unchanged_import()
                 return differences.create_result(base.head.revision)
             await self._import_differences(base, rules, differences, report_progress)
         report_progress("Planning the libraries", 0.0)
@@ -156,10 +183,12 @@ class Importer:
         return await self._import_relations(index_table)
 
     async def _import_first_items(
-        self, items: Sequence[CatalogItem], report_progress: ReportProgress
+        self, items: Sequence[CatalogItem], create_patch: CreatePatch | None, report_progress: ReportProgress
     ) -> ChangeResult:
         rules = ChangeRules(requires_description=has_descriptions(items))
-        differences = await asyncio.to_thread(resolve_changes, {}, items, (), rules)
+        differences = await asyncio.to_thread(
+            resolve_changes, {}, _create_upserts(items, create_patch, {}), (), rules
+        )
         entries = await asyncio.to_thread(differences.list_entries, 0)
         head = CatalogHead(
             format_version=FORMAT_VERSION,
@@ -172,7 +201,7 @@ class Importer:
         if not await commit_head(
             self._store, None, await self._rebuilder.create_snapshots(head, entries, report_progress)
         ):
-            raise CatalogError("another import finished first; repeat this one to replace its items")
+            raise CatalogError(_LATE_FIRST_IMPORT)
         return differences.create_result(head.revision)
 
     async def _import_differences(
@@ -206,7 +235,7 @@ class Importer:
             conflicts = await asyncio.to_thread(
                 lambda: {item_id: replay_item(item_id) for item_id in item_ids}
             )
-            head = await delta.append_revision(supersede_operations(head), current, conflicts)
+            head = await delta.append_revision(cancel_earlier_imports(head), current, conflicts)
             return forget_new_items(head) if added_count > _MAX_NEW_FRACTION * head.item_count else head
 
         await self._rebuilder.commit_rebuild(base, append_entries)

@@ -25,6 +25,7 @@ from splitrank.catalog.view import (
     ITEMS,
     KEY_DTYPE,
     KEYS,
+    PASSED_DATES,
     PRICE_DTYPE,
     PRICES,
     PRIORS,
@@ -191,7 +192,14 @@ def _list_availabilities(item: CatalogItem) -> _RegionalRows:
 
 def _list_expirations(item: CatalogItem) -> _RegionalRows:
     dates = [date for date in item.list_expiration_dates() if date > item.passed_expiration_date]
-    return {DEFAULT_REGION: (min(dates),)} if dates else {}
+    next_date = min(filter(None, (*dates, item.variant_period[1])), default=0)
+    passed_date = max(item.passed_expiration_date, item.variant_period[0])
+    by_suffix = {"": next_date, PASSED_DATES.removeprefix(EXPIRATIONS): passed_date}
+    return {suffix: (date,) for suffix, date in by_suffix.items() if date}
+
+
+def _has_dates(item: CatalogItem | None) -> bool:
+    return item is not None and bool(item.list_expiration_dates() or any(item.variant_period))
 
 
 def _index_regional_rows(
@@ -236,11 +244,7 @@ def _index_batch(
     # A removal also unsets regional prices, which would count toward MAX_REGION_COUNT.
     priced = ((old, entry) for old, entry in changes if entry.item or (old and old.offers))
     segment |= _index_regional_rows(PRICES, PRICE_DTYPE, _list_prices, priced)
-    expiring = (
-        (old, entry)
-        for old, entry in changes
-        if (old and old.list_expiration_dates()) or (entry.item and entry.item.list_expiration_dates())
-    )
+    expiring = ((old, entry) for old, entry in changes if _has_dates(old) or _has_dates(entry.item))
     segment |= _index_regional_rows(EXPIRATIONS, EXPIRATION_DTYPE, _list_expirations, expiring)
     if described := [entry for _, entry in select_changes(_get_description)]:
         for feature_space, encoder in encoders.items():

@@ -1,5 +1,7 @@
 """One product, as the readers produce it and the index consumes it."""
 
+import math
+
 import msgspec
 
 from splitrank.errors import SplitRankError
@@ -24,9 +26,18 @@ class Offer(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, forbid_un
     sale_end: int | None = None
     available: bool | None = None  # None: the item's own availability applies.
     expiration_date: int | None = None  # The item's own applies too.
+    has_derived_sale: bool = False
 
 
 DEFAULT_OFFER = Offer("")
+SALE_DATES = ("sale_start", "sale_end")
+SALE_FIELDS = ("sale_price", *SALE_DATES)
+PRICE_FIELDS = ("price", "currency", *SALE_FIELDS, "has_derived_sale")
+# Of CatalogItem and Offer. They are not part of an upsert.
+INTERNAL_FIELDS = (
+    "passed_expiration_date", "has_derived_sale", "variants", "variant_period", "implied_fields",
+    "row_fields",
+)  # fmt: skip
 
 
 class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, forbid_unknown_fields=True):
@@ -54,11 +65,24 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
     # `ChangeRules.restrict_item` derives these two at each write, so the index depends on no clock.
     passed_expiration_date: int = 0  # The latest one, of the item or of an offer.
     is_recalled: bool = False
+    # The remaining fields were added with catalog format 6.
+    has_derived_sale: bool = False  # `sale_price` was given as the price, and `price` as a compare-at price.
+    # Each has offer fields, `regions`, and its identifiers in `skus`. The item has the cheapest one's prices.
+    variants: "tuple[CatalogItem, ...]" = ()
+    variant_period: tuple[int, int] = (0, 0)  # Unix times between which that choice holds; 0 is unbounded.
+    implied_fields: tuple[str, ...] = ()  # Those with a value from a fallback, which another may replace.
+    # Reader fields that the last import's rows had without a column. The next import counts them as columns.
+    row_fields: tuple[str, ...] = ()
 
     @property
     def is_listed(self) -> bool:
         """Whether the item is available by default or in some region."""
         return self.is_offer_available() or any(map(self.is_offer_available, self.offers))
+
+    @property
+    def needs_format_6(self) -> bool:
+        has_derived_sale = self.has_derived_sale or any(offer.has_derived_sale for offer in self.offers)
+        return bool(has_derived_sale or self.variants or self.implied_fields or self.row_fields)
 
     def is_offer_available(self, offer: Offer = DEFAULT_OFFER) -> bool:
         has_expired = self.passed_expiration_date and any(
@@ -74,9 +98,13 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
         )
         return [*dates, self.expiration_date] if self.expiration_date else dates
 
+    def get_offer(self, region: str) -> Offer:
+        """Return the exceptions for `region`, which may be none."""
+        return next((offer for offer in self.offers if offer.region == region), None) or Offer(region)
+
     def resolve_offer(self, region: str) -> Offer:
         """Return the offer that applies in `region`, with the item's own values filled in."""
-        regional = next((offer for offer in self.offers if offer.region == region), None) or Offer(region)
+        regional = self.get_offer(region)
         sale = regional if regional.price or regional.sale_price else self
         price = regional.price or self.price
         if price and sale.sale_price and float(sale.sale_price) >= float(price):
@@ -89,4 +117,14 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
             sale.sale_start,
             sale.sale_end,
             self.is_offer_available(regional) and (not self.regions or region in self.regions),
+            has_derived_sale=sale.has_derived_sale,
         )
+
+
+def get_current_price(offer: CatalogItem | Offer, unix_time: float) -> str:
+    is_on_sale = (
+        offer.sale_price
+        and (offer.sale_start or 0) <= unix_time < (offer.sale_end or math.inf)
+        and float(offer.sale_price) < float(offer.price or math.inf)
+    )
+    return offer.sale_price if is_on_sale else offer.price

@@ -4,18 +4,26 @@ Stored items cannot replace it: the removal of an absent item, or a write of the
 """
 
 import asyncio
+import dataclasses
 import zlib
 from collections import defaultdict
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from contextvars import ContextVar
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.differences import Change
-from splitrank.catalog.head import RELEASE_0_3_FORMAT_VERSION, CatalogHead, RunningImport, raise_format
+from splitrank.catalog.head import (
+    FORMAT_VERSION,
+    RELEASE_0_3_FORMAT_VERSION,
+    CatalogHead,
+    RunningImport,
+    raise_format,
+)
 from splitrank.catalog.item import CatalogBusyError, CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch, Upsert
 from splitrank.catalog.revisions import RevisionBuilder
@@ -28,33 +36,45 @@ from splitrank.errors import SplitRankError
 IMPORT_TIMEOUT_SECONDS = 6 * 3600.0
 MAX_JOURNAL_BYTES = 32 << 20
 
-Operation = Upsert | None  # None removes the item.
-
 _import_id: ContextVar[bytes] = ContextVar("import_id", default=b"")
+
+
+class Operation(NamedTuple):
+    upsert: Upsert | None  # None removes the item.
+    unix_time: float | None  # When it was accepted.
 
 
 class _Record(msgspec.Struct, array_like=True):
     items: list[CatalogItem]
     patches: list[ItemPatch]
     removed_item_ids: list[str]
+    unix_time: float | None = None  # Release 0.3.0 neither writes nor reads it.
 
 
-def _encode_change(change: Change) -> bytes:
+def _encode_change(change: Change, unix_time: float) -> bytes:
     items = [upsert for upsert in change.upserts if isinstance(upsert, CatalogItem)]
     patches = [upsert for upsert in change.upserts if isinstance(upsert, ItemPatch)]
-    return zlib.compress(msgspec.msgpack.encode(_Record(items, patches, [*change.removed_item_ids])), 1)
+    return zlib.compress(
+        msgspec.msgpack.encode(_Record(items, patches, [*change.removed_item_ids], unix_time)), 1
+    )
+
+
+def _restore_tuples(patch: ItemPatch) -> ItemPatch:
+    def convert_lists(values: Mapping[str, Any]) -> dict[str, Any]:
+        return {name: tuple(each) if isinstance(each, list) else each for name, each in values.items()}
+
+    variants = tuple(map(_restore_tuples, patch.variants))
+    return replace(
+        patch, values=convert_lists(patch.values), fallbacks=convert_lists(patch.fallbacks), variants=variants
+    )
 
 
 def _decode_operations(encoded: bytes) -> dict[str, Operation]:
     record = msgspec.msgpack.decode(zlib.decompress(encoded), type=_Record)
-    operations: dict[str, Operation] = dict.fromkeys(record.removed_item_ids)
-    operations.update((item.item_id, item) for item in record.items)
-    for patch in record.patches:
-        values = {
-            name: tuple(each) if isinstance(each, list) else each for name, each in patch.values.items()
-        }
-        operations[patch.item_id] = replace(patch, values=values)
-    return operations
+    upserts: dict[str, Upsert | None] = dict.fromkeys(record.removed_item_ids)
+    upserts.update((item.item_id, item) for item in record.items)
+    upserts.update((patch.item_id, _restore_tuples(patch)) for patch in record.patches)
+    return {item_id: Operation(upsert, record.unix_time) for item_id, upsert in upserts.items()}
 
 
 def _list_records(blobs: Sequence[bytes | memoryview]) -> list[bytes]:
@@ -100,7 +120,18 @@ class Journal:
             with suppress(SplitRankError):  # The registration then times out.
                 await self._committer.commit_next_head(remove_import)
 
-    async def append_changes(self, head: CatalogHead, changes: Sequence[Change]) -> CatalogHead:
+    async def confirm_unchanged_import(self) -> None:
+        """An import that changes no item still confirms the catalog, which an older file must not replace."""
+
+        async def cancel_imports(head: CatalogHead) -> CatalogHead:
+            return cancel_earlier_imports(head)
+
+        await self._committer.update_head(cancel_imports)
+
+    async def append_changes(
+        self, head: CatalogHead, changes: Sequence[Change], unix_time: float
+    ) -> CatalogHead:
+        """`unix_time` is that of the rules by which `changes` were applied."""
         has_space = sum(blob.size for blob in head.journal) < MAX_JOURNAL_BYTES
         min_start_time = get_unix_time() - IMPORT_TIMEOUT_SECONDS
         head = _keep_imports(
@@ -108,23 +139,22 @@ class Journal:
         )
         if not head.imports:
             return head
-        content = await asyncio.to_thread(lambda: msgspec.msgpack.encode([*map(_encode_change, changes)]))
+        content = await asyncio.to_thread(
+            lambda: msgspec.msgpack.encode([_encode_change(each, unix_time) for each in changes])
+        )
         journal = await self._builder.append_delta(
             head.journal, content, lambda blobs: msgspec.msgpack.encode(_list_records(blobs))
         )
+        needs_format_6 = any(each.needs_format_6 for change in changes for each in change.upserts)
         return replace(
-            raise_format(head, RELEASE_0_3_FORMAT_VERSION),
+            raise_format(head, FORMAT_VERSION if needs_format_6 else RELEASE_0_3_FORMAT_VERSION),
             journal=journal,
             journal_length=head.journal_length + len(changes),
         )
 
     async def read_operations(self, head: CatalogHead) -> dict[str, list[Operation]]:
         """Return each item's operations since `register_import`, in order."""
-        start = next(
-            (each.journal_start for each in head.imports if each.import_id == _import_id.get()), None
-        )
-        if start is None:
-            raise CatalogBusyError("the changes made during this import are no longer recorded; repeat it")
+        start = head.imports[_find_import_index(head)].journal_start
         blobs = [await self._builder.blobs.get_blob(blob) for blob in head.journal]
 
         def group_operations() -> dict[str, list[Operation]]:
@@ -137,11 +167,19 @@ class Journal:
         return await asyncio.to_thread(group_operations)
 
 
-def supersede_operations(head: CatalogHead) -> CatalogHead:
-    """Keep waiting imports from replaying the changes that the current import overrides."""
-    start = next((each.journal_start for each in head.imports if each.import_id == _import_id.get()), 0)
-    imports = (replace(each, journal_start=max(each.journal_start, start)) for each in head.imports)
-    return replace(head, imports=tuple(imports))
+def _find_import_index(head: CatalogHead) -> int:
+    for index, running in enumerate(head.imports):
+        if running.import_id == _import_id.get():
+            return index
+    raise CatalogBusyError(
+        "a later import has finished, or the changes made during this import are no longer recorded;"
+        " repeat it with a current file"
+    )
+
+
+def cancel_earlier_imports(head: CatalogHead) -> CatalogHead:
+    """Make the imports that began before the current one fail, because their files are older."""
+    return replace(head, imports=head.imports[_find_import_index(head) :])
 
 
 def replay_operations(
@@ -157,8 +195,9 @@ def replay_operations(
     """
     item = imported and rules.restrict_item(imported)
     try:
-        for operation in operations:
-            item = None if operation is None else rules.apply_upsert(item, operation)
-        return item and (check_item(item) if imported else current)
+        for upsert, unix_time in operations:
+            original_rules = dataclasses.replace(rules, unix_time=unix_time or rules.unix_time)
+            item = None if upsert is None else original_rules.apply_upsert(item, upsert)
+        return item and (check_item(rules.restrict_item(item)) if imported else current)
     except CatalogError:
         return current

@@ -1,70 +1,218 @@
 """Partial changes of an item. As in JSON Merge Patch (RFC 7396), an absent field keeps its value."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
+from enum import StrEnum
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
-from splitrank.catalog.item import DEFAULT_OFFER, CatalogItem, Offer
+from splitrank.catalog.item import (
+    DEFAULT_OFFER,
+    INTERNAL_FIELDS,
+    SALE_DATES,
+    SALE_FIELDS,
+    CatalogError,
+    CatalogItem,
+    Offer,
+)
 
 DESCRIPTIVE_FIELDS = ("title", "category", "image")
+# Keys of `ItemPatch.values` and of its offers that qualify the amounts beside them.
+CURRENCY_CANDIDATES = "currency_candidates"  # The codes of which the amounts' currency must be one.
+IS_SELLING_PRICE = "is_selling_price"  # `price` already includes any sale without dates.
 
+_FORMAT_6_KEYS = frozenset({CURRENCY_CANDIDATES, IS_SELLING_PRICE, *INTERNAL_FIELDS})
 _EMPTY_ITEM = CatalogItem("")
-_NO_SALE_PERIOD = {"sale_start": None, "sale_end": None}
+_NO_SALE_PERIOD = dict.fromkeys(SALE_DATES)
 
 
-class ItemPatch(msgspec.Struct, frozen=True):
+class VariantMode(StrEnum):
+    """What becomes of the stored variants that a patch does not name."""
+
+    KEEP = "keep"
+    RENAME = "rename"  # As KEEP, but the only variant of a product takes the patch's identifiers.
+    REMOVE = "remove"
+
+
+class ItemPatch(msgspec.Struct, frozen=True, omit_defaults=True):
     """`values` are in normal form, by field name, and None clears a field.
 
     `attributes` is a mapping by name, and `offers` a mapping by region and then by field name.
+    Only files set the fields after `values`.
     """
 
     item_id: str
     values: Mapping[str, Any]
     is_regional: bool = False  # If true, `available` applies only to the regions that have none of their own.
+    fallbacks: Mapping[str, Any] = {}  # Values for the fields that are empty or in `implied_fields`.
+    row_regions: tuple[str, ...] = ()  # Of the rows, if the file has a region column; "" is the default row.
+    # Not None if `row_regions` are all of the item's rows: the fields to clear in the other regions' offers.
+    replaced_offer_fields: tuple[str, ...] | None = None
+    added_skus: tuple[str, ...] = ()
+    variants: "tuple[ItemPatch, ...]" = ()  # Each names its variant by the identifiers in `values["skus"]`.
+    variant_mode: VariantMode = VariantMode.KEEP
+    is_removal: bool = False  # Of a variant.
+    is_parent_row: bool = False  # If true, an empty `price` says nothing about the prices of variants.
+
+    @property
+    def needs_format_6(self) -> bool:
+        """Whether an import of release 0.3.0 could not replay it."""
+        offers = (self.values.get("offers") or {}).values()
+        has_new_key = any(not _FORMAT_6_KEYS.isdisjoint(each or ()) for each in (self.values, *offers))
+        return bool(has_new_key or self.variants or self.fallbacks or self.added_skus)
 
 
 Upsert = CatalogItem | ItemPatch  # A CatalogItem replaces every field.
 
 
 def complete_patch(item: CatalogItem, patch: ItemPatch, unix_time: float) -> ItemPatch:
-    """Make `patch` also clear the stored values of `item` that would cancel its effect.
+    """Make `patch` also change the stored values of `item` that would cancel or falsify its effect.
 
-    Those are an ended sale, for a new `sale_price`; any sale, for a `price` in another currency; and regional
-    availability, for `available: false`. A regional price keeps its currency when the item's changes.
+    Those are an ended sale's dates, for a new sale; any sale, if its currency changes; a derived sale, for a
+    new price; and regional availability, for `available: false`. A regional price keeps its currency when
+    the item's changes. A patch that would put a stored amount into another currency is refused.
     """
-
-    def has_ended(sale: CatalogItem | Offer) -> bool:
-        return sale.sale_end is not None and sale.sale_end <= unix_time
-
-    def renew_sale(sale: CatalogItem | Offer, values: Mapping[str, Any]) -> Mapping[str, Any]:
-        currency = sale.currency or item.currency
-        if values.get("price") and currency and (values.get("currency") or currency) != currency:
-            values = {"sale_price": None, **values}
-        return {**_NO_SALE_PERIOD, **values} if values.get("sale_price") and has_ended(sale) else values
-
-    values = renew_sale(item, patch.values)
-    has_new_currency = item.currency and values.get("currency", item.currency) != item.currency
-    if item.offers and isinstance(offers := values.get("offers", {}), Mapping):
-        offers = dict(offers)
-        for offer in item.offers:
-            if (offer_values := offers.get(offer.region, {})) is not None:
-                offers[offer.region] = offer_values = dict(renew_sale(offer, offer_values))
-                if offer.available and values.get("available") is False and not patch.is_regional:
-                    offer_values.setdefault("available", None)
-                if has_new_currency and not offer.price:
-                    offer_values.setdefault("sale_price", None)
-                elif has_new_currency and not (offer.currency or "price" in offer_values):
-                    offer_values.setdefault("currency", item.currency)
-                if (
-                    values.get("sale_price")
-                    and has_ended(offer)
-                    and not (offer.price or "sale_end" in offer_values)
-                ):
-                    offer_values.setdefault("sale_price", None)
-        values = {**values, "offers": offers}
+    values = dict(patch.values)
+    if item.implied_fields or patch.fallbacks or patch.row_regions:
+        _complete_implied_fields(item, patch, values)
+    if patch.added_skus:
+        values["skus"] = tuple(sorted({*item.skus, *patch.added_skus}))
+    try:
+        currency = _complete_currency(item, values)
+        _complete_sale(item, values, item.currency, currency, unix_time)
+        if (item.offers or "offers" in values) and isinstance(values.get("offers", {}), Mapping):
+            values["offers"] = _complete_offers(item, patch, values, currency, unix_time)
+    except CatalogError as error:
+        raise CatalogError(f"item {patch.item_id[:80]!r}: {error}") from None
     return ItemPatch(patch.item_id, values)
+
+
+def _complete_implied_fields(item: CatalogItem, patch: ItemPatch, values: dict[str, Any]) -> None:
+    """A product that has regional rows only is limited to their regions, and described by them."""
+    implied_fields = set(values.get("implied_fields") or ()) | ({*item.implied_fields} - values.keys())
+    has_regional_rows_only = "regions" in implied_fields
+    row_regions = set(patch.row_regions)
+    for name, value in patch.fallbacks.items():
+        if has_regional_rows_only and row_regions and name != "url":
+            values[name] = value
+        elif name in implied_fields or not getattr(item, name):
+            values[name] = value
+            implied_fields.add(name)
+    is_whole = patch.replaced_offer_fields is not None or item == CatalogItem(item.item_id)
+    if is_whole and row_regions and "" not in row_regions:
+        if stated_regions := () if has_regional_rows_only else values.get("regions", item.regions):
+            row_regions = row_regions.intersection(stated_regions) or set(stated_regions)
+        values["regions"] = tuple(sorted(row_regions))
+        if not stated_regions or "regions" in values.keys() & patch.values.keys():
+            implied_fields.add("regions")
+    elif has_regional_rows_only and "" in row_regions and (is_whole or values.get("price")):
+        values["regions"] = ()
+        implied_fields.remove("regions")
+    elif has_regional_rows_only:
+        offers = {region: offer or {} for region, offer in (values.get("offers") or {}).items()}
+        sold_regions = (
+            region for region, each in offers.items() if each.get("price") or each.get("available")
+        )
+        values["regions"] = tuple(sorted({*item.regions, *sold_regions}))
+    values["implied_fields"] = tuple(sorted(implied_fields))
+
+
+def _check_currency(values: dict[str, Any], currency: str) -> None:
+    candidates = values.pop(CURRENCY_CANDIDATES, ())
+    if currency and candidates and currency not in candidates:
+        given = candidates[0] if len(candidates) == 1 else "another currency"
+        raise CatalogError(
+            f"an amount is in {given}, but the price is in {currency}; add a price with its code"
+        )
+
+
+def _check_relabeling(sale: CatalogItem | Offer, values: Mapping[str, Any], old: str, new: str) -> None:
+    if old and new and old != new and sale.price and "price" not in values:
+        raise CatalogError(
+            f"the price {sale.price} is in {old}; to change the currency to {new}, add a price"
+        )
+
+
+def _complete_currency(item: CatalogItem, values: dict[str, Any]) -> str:
+    """Return the item's currency after `values`."""
+    if len(candidates := values.get(CURRENCY_CANDIDATES, ())) == 1 and not (item.currency and item.price):
+        values.setdefault("currency", candidates[0])
+    currency: str = values.get("currency", item.currency) or ""
+    _check_currency(values, currency)
+    _check_relabeling(item, values, item.currency, currency)
+    return currency
+
+
+def _has_ended(sale: CatalogItem | Offer, unix_time: float) -> bool:
+    return sale.sale_end is not None and sale.sale_end <= unix_time
+
+
+def _is_new_sale(sale: CatalogItem | Offer, values: Mapping[str, Any]) -> bool:
+    """A repeated request or file states the stored sale again, which must not restart it."""
+    if not values.get("sale_price"):
+        return False
+    return float(values["sale_price"]) != float(sale.sale_price or 0) or any(
+        values[name] != getattr(sale, name) for name in SALE_DATES if name in values
+    )
+
+
+def _complete_sale(
+    sale: CatalogItem | Offer, values: dict[str, Any], old_currency: str, currency: str, unix_time: float
+) -> None:
+    """`values` change `sale`, which is an item or an offer whose amounts are then in `currency`."""
+    is_scheduled = (sale.sale_start or sale.sale_end) and not _has_ended(sale, unix_time)
+    if values.pop(IS_SELLING_PRICE, False) and not (sale.has_derived_sale or is_scheduled):
+        values.setdefault("sale_price", None)
+    if old_currency != currency and old_currency and (currency or not values.get("price", sale.price)):
+        values.setdefault("sale_price", None)
+    if sale.has_derived_sale and "has_derived_sale" not in values:
+        _complete_derived_sale(sale, values)
+    if _has_ended(sale, unix_time) and _is_new_sale(sale, values):
+        values.update(_NO_SALE_PERIOD | values)
+
+
+def _complete_derived_sale(sale: CatalogItem | Offer, values: dict[str, Any]) -> None:
+    """A new `price` replaces the selling price, which is in `sale.sale_price`."""
+    if any(values.get(name) != getattr(sale, name) for name in SALE_DATES if name in values):
+        if 0 < float(values.get("sale_price") or 0) < float(sale.sale_price):
+            values.setdefault("price", sale.sale_price)  # It applies outside the new sale's dates.
+        values["has_derived_sale"] = False
+    elif "sale_price" in values:
+        values["has_derived_sale"] = False
+    elif "price" in values and 0 < float(values["price"] or 0) < float(sale.price):
+        values["sale_price"] = values.pop("price")
+    elif "price" in values:
+        values.update(sale_price=None, has_derived_sale=False)
+
+
+def _complete_offers(
+    item: CatalogItem, patch: ItemPatch, item_values: Mapping[str, Any], item_currency: str, unix_time: float
+) -> dict[str, Any]:
+    offers: dict[str, Any] = {offer.region: {} for offer in item.offers} | item_values.get("offers", {})
+    for region, stated_values in offers.items():
+        if stated_values is None:
+            continue
+        offer = item.get_offer(region)
+        offers[region] = values = dict.fromkeys(patch.replaced_offer_fields or ()) | stated_values
+        old_currency = offer.currency or item.currency
+        if not values.get("price", offer.price):
+            if values.get("currency") and values.get("sale_price"):
+                values[CURRENCY_CANDIDATES] = (values.pop("currency"),)
+            if offer.currency:
+                values.setdefault("currency", None)
+        elif item.currency and item_currency != item.currency and not (offer.currency or "price" in values):
+            values.setdefault("currency", item.currency)
+        currency = values.get("currency", offer.currency) or item_currency
+        _check_currency(values, currency)
+        _check_relabeling(offer, values, old_currency, currency)
+        _complete_sale(offer, values, old_currency, currency, unix_time)
+        if offer.available and item_values.get("available") is False and not patch.is_regional:
+            values.setdefault("available", None)
+        has_own_sale = offer.price or "sale_end" in values
+        if _is_new_sale(item, item_values) and _has_ended(offer, unix_time) and not has_own_sale:
+            values.setdefault("sale_price", None)
+    return offers
 
 
 def apply_patch(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
@@ -84,32 +232,21 @@ def apply_patch(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
 
 def _fill_defaults(values: Mapping[str, Any], defaults: CatalogItem | Offer) -> dict[str, Any]:
     filled = {name: getattr(defaults, name) if value is None else value for name, value in values.items()}
+    if filled.get("sale_price") != "":
+        return filled
     # Dates that outlived their sale would silently limit the next one.
-    return filled | _NO_SALE_PERIOD if filled.get("sale_price") == "" else filled
-
-
-def create_patch(item: CatalogItem, field_paths: Collection[str]) -> ItemPatch:
-    """Return the values of `item` at paths such as `price`, `attributes.rating` and `offers.DE.price`."""
-    values: dict[str, Any] = {}
-    for path in field_paths:
-        name, _, key = path.partition(".")
-        if not key:
-            values[name] = getattr(item, name)
-        elif name == "attributes":
-            values.setdefault(name, {})[key] = dict(item.attributes).get(key)
-        else:
-            region, _, offer_field = key.rpartition(".")
-            offer = next((offer for offer in item.offers if offer.region == region), DEFAULT_OFFER)
-            values.setdefault(name, {}).setdefault(region, {})[offer_field] = getattr(offer, offer_field)
-    return ItemPatch(item.item_id, values)
+    return filled | {name: getattr(defaults, name) for name in (*SALE_FIELDS, "has_derived_sale")}
 
 
 def describe_item(item: CatalogItem) -> dict[str, Any]:
     """Return the fields that are set, in the form of an upsert, and `is_recalled`."""
-    values: dict[str, Any] = msgspec.to_builtins(item)
-    values.pop("passed_expiration_date", None)
+
+    def drop_internal_fields(values: Mapping[str, Any]) -> dict[str, Any]:
+        return {name: value for name, value in values.items() if name not in INTERNAL_FIELDS}
+
+    values = drop_internal_fields(msgspec.to_builtins(item))
     if item.attributes:
         values["attributes"] = dict(item.attributes)
     if item.offers:
-        values["offers"] = {offer.pop("region"): offer for offer in values["offers"]}
+        values["offers"] = {offer.pop("region"): drop_internal_fields(offer) for offer in values["offers"]}
     return values

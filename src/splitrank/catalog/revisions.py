@@ -46,12 +46,14 @@ def merge_index_blobs(blobs: _Blobs) -> bytes:
 
 
 def upgrade_format(head: CatalogHead, entries: Iterable[SourceEntry]) -> CatalogHead:
-    """Return `head` with at least format 5 if `entries` have a field that format 4 lacks."""
-    items = (entry.item for entry in entries if entry.item)
-    is_outdated = head.format_version < RELEASE_0_3_FORMAT_VERSION and any(
-        item.skus or item.list_expiration_dates() for item in items
-    )
-    return raise_format(head, RELEASE_0_3_FORMAT_VERSION) if is_outdated else head
+    """Return `head` with a format that has every field of `entries`."""
+    if head.format_version >= FORMAT_VERSION:
+        return head
+    items = [entry.item for entry in entries if entry.item]
+    if any(item.needs_format_6 for item in items):
+        return raise_format(head, FORMAT_VERSION)
+    needs_format_5 = any(item.skus or item.list_expiration_dates() for item in items)
+    return raise_format(head, RELEASE_0_3_FORMAT_VERSION) if needs_format_5 else head
 
 
 def find_merge_start(sizes: Sequence[int], max_size: float = float("inf")) -> int:

@@ -8,8 +8,9 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogError, CatalogItem
-from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, Upsert, apply_patch, complete_patch
+from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, Upsert
 from splitrank.catalog.recalls import Recalls
+from splitrank.catalog.variant_patches import patch_item, refresh_prices
 from splitrank.environment import get_unix_time
 
 _DESCRIPTION_SAMPLE_SIZE = 256
@@ -39,12 +40,16 @@ class ChangeRules:
         return self.recalls.item_ids
 
     def apply_upsert(self, stored: CatalogItem | None, upsert: Upsert) -> CatalogItem | None:
-        """Return the item after `upsert`, or None for a new one that lacks a required description."""
+        """Return the item after `upsert`.
+
+        None stands for a new item that lacks a required description, or for one without a remaining variant.
+        """
         if isinstance(upsert, CatalogItem):
             item = upsert
+        elif patched := patch_item(stored or CatalogItem(upsert.item_id), upsert, self.unix_time):
+            item = patched
         else:
-            base = stored or CatalogItem(upsert.item_id)
-            item = apply_patch(base, complete_patch(base, upsert, self.unix_time))
+            return None
         if self.requires_description and not has_description(item):
             if stored is None:
                 return None
@@ -55,7 +60,9 @@ class ChangeRules:
         return self.restrict_item(item)
 
     def restrict_item(self, item: CatalogItem) -> CatalogItem:
-        """Return `item` with its current recall and expiration."""
+        """Return `item` with its current recall, expiration and cheapest variant."""
+        if item.variants:
+            item = refresh_prices(item, self.unix_time)
         is_recalled = self.recalls.hides_item(item)
         dates = item.list_expiration_dates()
         passed_date = max((date for date in dates if date <= self.unix_time), default=0) if dates else 0

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from splitrank.catalog.identifiers import normalize_sku
-from splitrank.catalog.item import CatalogError, CatalogItem, Offer
+from splitrank.catalog.item import INTERNAL_FIELDS, CatalogError, CatalogItem, Offer
 from splitrank.catalog.patches import ItemPatch, apply_patch
 from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.items import MAX_ITEM_ID_LENGTH, normalize_category
@@ -196,10 +196,14 @@ def validate_patch(item_id: str, values: Mapping[str, Any]) -> ItemPatch:
 
 def validate_item(item: CatalogItem) -> CatalogItem:
     """Return `item` in normal form, or raise a CatalogError that names the field."""
-    values = msgspec.structs.asdict(item)
-    del values["passed_expiration_date"], values["is_recalled"]
+
+    def list_values(struct: CatalogItem | Offer) -> dict[str, Any]:
+        values = msgspec.structs.asdict(struct)
+        return {name: values[name] for name in values if name not in (*INTERNAL_FIELDS, "is_recalled")}
+
+    values = list_values(item)
     values["attributes"] = dict(item.attributes)
-    values["offers"] = {offer.pop("region"): offer for offer in map(msgspec.structs.asdict, item.offers)}
+    values["offers"] = {offer.pop("region"): offer for offer in map(list_values, item.offers)}
     patch = validate_patch(values.pop("item_id"), values)
     return check_item(apply_patch(CatalogItem(patch.item_id), patch))
 

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from splitrank.catalog.item import CatalogError
+from splitrank.catalog.item import CatalogError, get_current_price
 from splitrank.catalog.readers.options import CatalogOptions
 from splitrank.cli import previews
 from splitrank.cli.catalog_options import (
@@ -106,13 +106,14 @@ def check_catalog(
     Example: splitrank catalog check products.csv --json
     """
     from splitrank.catalog.patches import describe_item
-    from splitrank.catalog.readers.pricing import get_current_price
+    from splitrank.catalog.rules import ChangeRules
     from splitrank.catalog.validation import check_item
 
     with show_progress() as report_progress:
         catalog = _read_file(path, catalog_options, report_progress)
+        rules = ChangeRules(requires_description=False)
         for item in catalog.items + catalog.unavailable_items:
-            check_item(item)
+            check_item(rules.apply_upsert(None, catalog.create_import_patch(item, None)) or item)
     exclusion_counts = Counter(map(str, catalog.exclusions.values()))
     missing_counts = +Counter(
         {name: sum(not getattr(item, name) for item in catalog.items) for name in (*_SAMPLE_COLUMNS, "image")}
@@ -179,7 +180,10 @@ def import_catalog(
             catalog = await asyncio.to_thread(_read_file, path, catalog_options, report_progress)
             items, previous_count = catalog.items + catalog.unavailable_items, len(catalog.items)
             result = await operator.import_catalog(
-                items, report_progress, field_paths=catalog.field_paths, check_replacement=check_replacement
+                items,
+                report_progress,
+                create_patch=catalog.create_import_patch,
+                check_replacement=check_replacement,
             )
         return catalog, result, previous_count
 
@@ -215,13 +219,14 @@ def update_items(
         catalog = _read_file(path, catalog_options, report_progress, is_partial=True)
         report_progress("Applying the changes", 0)
         patches = catalog.create_patches()
-        removed_ids = catalog.exclusions.keys() - {item.item_id for item in catalog.unavailable_items}
-        result = run_operator(
-            config, lambda operator: operator.apply_catalog_changes(patches, [*removed_ids])
-        )
+        removed_ids = catalog.list_removed_ids()
+        result = run_operator(config, lambda operator: operator.apply_catalog_changes(patches, removed_ids))
     _print_result(result)
-    _print_skipped_ids([item_id for item_id in result.unknown_item_ids if item_id not in removed_ids])
-    if catalog.ignored_columns and not catalog.field_paths:
+    unlisted_ids = set(catalog.list_unlisted_ids())
+    _print_skipped_ids([item_id for item_id in result.unknown_item_ids if item_id not in unlisted_ids])
+    if absent_ids := [item_id for item_id in result.unknown_item_ids if item_id in unlisted_ids]:
+        console.print(f"Left out, and not in the catalog: {_describe_ids(absent_ids)}")
+    if catalog.ignored_columns:
         console.print(f"Ignored the columns {_describe_ids(catalog.ignored_columns)}; see --column.")
 
 

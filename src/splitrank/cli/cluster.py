@@ -67,7 +67,9 @@ async def _import_first_catalog(
         )
 
     items = catalog.items + catalog.unavailable_items
-    await operator.import_catalog(items, report_progress, check_replacement=refuse_replacement)
+    await operator.import_catalog(
+        items, report_progress, create_patch=catalog.create_import_patch, check_replacement=refuse_replacement
+    )
 
 
 async def _run_local_cluster(cluster: "LocalCluster", catalog: "CatalogFile | None") -> None:

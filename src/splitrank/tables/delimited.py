@@ -5,9 +5,12 @@ import csv
 import gzip
 import io
 import itertools
+import os
 import re
+import stat
 import unicodedata
 import zlib
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import cached_property
@@ -26,6 +29,7 @@ _BINARY_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")  # ZIP, which includes
 
 # Tab-separated exports seldom quote, so a field such as `"Classic" fit` is literal text.
 _LITERAL_QUOTE_FIELD = re.compile(r'(?<![^\t])"[^"\t]+"[^"\t\r\n][^\t\r\n]*')
+_INTEGER_PART = re.compile(r"\d+(?:[.,' ]\d{3}(?!\d))*")
 _FILLER_LABELS = frozenset({"", "```", "total", "totals", "total:", "subtotal", "grand total", "sum"})
 
 
@@ -45,6 +49,7 @@ class Table:
         self.header = header
         self.separator = separator
         self.normalized_header = [normalize_name(name) for name in header]
+        self.unterminated_cell: str | None = None  # The last cell, once read, if no line break follows it.
         self._header_line = header_line
         self._lines = map(_quote_literal_fields, lines) if separator == "\t" else lines
         self._rows = self._read_rows()
@@ -77,26 +82,34 @@ class Table:
         Empty rows, repetitions of the header, rows of totals and Markdown fences are skipped.
         """
         header, column_count = self.header, len(self.header)
-        last_line, has_short_rows = "", False
+        last_line, short_rows = "", _ShortRows(column_count)
+        last_cells: deque[str] = deque(maxlen=_MIN_REGULAR_LINE_COUNT + 1)
         lines = (last_line := line for line in self._lines)
         reader = csv.reader(lines, delimiter=self.separator, skipinitialspace=True, strict=True)
         line_number = self._header_line + 1
         try:
             for cells in reader:
-                if len(cells) != column_count:
+                if len(cells) == column_count:
+                    last_cells.append(cells[-1])
+                    if not last_line.endswith(("\n", "\r", '"')):
+                        self.unterminated_cell = cells[-1]
+                        _check_last_cell(line_number, last_cells)
+                else:
                     if "".join(cells[column_count:]).strip():
                         raise TableError(
                             f"line {line_number}: expected {column_count} fields, got {len(cells)};"
                             f" quote values that contain {self.separator!r}"
                         )
                     if 0 < len(cells) < column_count and cells[0].strip().casefold() not in _FILLER_LABELS:
-                        is_regular = not has_short_rows and line_number > _MIN_REGULAR_LINE_COUNT
+                        is_regular = not short_rows.count and line_number > _MIN_REGULAR_LINE_COUNT
                         if is_regular and not last_line.endswith(("\n", "\r")):
                             raise TableError(
                                 f"line {line_number}: the file ends after {len(cells)} of {column_count}"
                                 " fields; if it is not truncated, add a final line break"
                             )
-                        has_short_rows = True
+                        short_rows.add_row(line_number, len(cells))
+                    elif not cells:
+                        short_rows.add_empty_line(line_number)
                     cells = (cells + [""] * column_count)[:column_count]
                 if cells != header and not (
                     cells[0].strip().casefold() in _FILLER_LABELS and _is_filler(cells)
@@ -105,6 +118,52 @@ class Table:
                 line_number = self._header_line + reader.line_num + 1
         except csv.Error as error:
             raise TableError(f"line {line_number}: invalid quoting or oversized field: {error}") from error
+        short_rows.check_line_breaks()
+
+
+class _ShortRows:
+    """Tells rows that omit their last empty cells from the parts of a row with unquoted line breaks."""
+
+    def __init__(self, column_count: int) -> None:
+        self.count = 0
+        self._column_count = column_count
+        self._part_count = 0  # The short rows that add up to whole rows.
+        self._first_split_line = 0
+        self._run_line = self._next_line = self._run_row_count = self._run_cell_count = 0
+
+    def add_row(self, line_number: int, cell_count: int) -> None:
+        self.count += 1
+        if line_number != self._next_line:
+            self._run_line, self._run_row_count, self._run_cell_count = line_number, 0, 1
+        self._next_line = line_number + 1
+        self._run_row_count += 1
+        self._run_cell_count += cell_count - 1  # Each line break splits one cell in two.
+        if self._run_cell_count == self._column_count:
+            self._first_split_line = self._first_split_line or self._run_line
+            self._part_count += self._run_row_count
+            self._next_line = 0
+
+    def add_empty_line(self, line_number: int) -> None:
+        self._next_line += line_number == self._next_line
+
+    def check_line_breaks(self) -> None:
+        if 2 * self._part_count > self.count:
+            raise TableError(
+                f"line {self._first_split_line}: the row continues on the next line; quote a value"
+                f" that contains a line break, or give each row {self._column_count} fields"
+            )
+
+
+def _check_last_cell(line_number: int, last_cells: Sequence[str]) -> None:
+    """Refuse a last cell that is only the start of the form of the cells above it, as 12.5 of 9.99."""
+    *forms, last_form = (re.sub(r"\d", "0", _INTEGER_PART.sub("0", cell.strip(), 1)) for cell in last_cells)
+    if len(forms) >= _MIN_REGULAR_LINE_COUNT and all(
+        each.startswith(last_form) and each != last_form for each in forms
+    ):
+        raise TableError(
+            f"line {line_number}: the file ends in {last_cells[-1][:40]!r}, which is shorter than the"
+            " values above it; if it is not truncated, add a final line break"
+        )
 
 
 @contextmanager
@@ -112,7 +171,10 @@ def open_bytes(path: Path) -> Iterator[io.BufferedReader | gzip.GzipFile]:
     """Open `path`, decompressing it if its name ends in `.gz`. A read error becomes a TableError."""
     try:
         with gzip.open(path) if path.suffix.lower() == ".gz" else path.open("rb") as file:
+            status = os.fstat(file.fileno())
             yield file
+            if stat.S_ISREG(status.st_mode) and os.fstat(file.fileno()).st_size != status.st_size:
+                raise TableError("the file changed while it was read; wait until it is complete")
     except (OSError, EOFError, zlib.error) as error:
         raise TableError(f"cannot read the file: {getattr(error, 'strerror', None) or error}") from error
 

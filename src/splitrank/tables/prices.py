@@ -16,6 +16,9 @@ _PRICE = re.compile(r"([^0-9]*?) ?((?:(?<![^\W\d])[.,])?[0-9](?:[0-9.,' ]*[0-9])
 _GROUPED_DIGITS = re.compile(r"[1-9][0-9]{0,2}(?:([.,' ])[0-9]{3}(?:\1[0-9]{3})*|(?:,[0-9]{2})+,[0-9]{3})")
 _AMBIGUOUS_NUMBER = re.compile(r"[1-9][0-9]{0,2}[.,][0-9]{3}")
 _SCIENTIFIC_NOTATION = re.compile(r"[0-9](\.[0-9]{1,17})?[Ee][-+][0-9]{2}")
+# The currencies with 0 and with 3 decimals in ISO 4217.
+_WHOLE_CURRENCIES = frozenset("BIF CLP DJF GNF ISK JPY KMF KRW PYG RWF UGX VND VUV XAF XOF XPF".split())  # noqa: SIM905
+_THOUSANDTH_CURRENCIES = frozenset({"BHD", "IQD", "JOD", "KWD", "LYD", "OMR", "TND"})
 _UNKNOWN_PRICES = frozenset({"", "-", "n/a", "na", "null", "none"})
 
 
@@ -24,45 +27,81 @@ class Price(NamedTuple):
     currencies: Currencies = frozenset()  # Those that the text's code or symbol can mean.
 
 
-def parse_prices(
-    first_lines: Mapping[str, int], decimal_separator: str | None, optional_lines: Mapping[str, int] = {}
-) -> dict[str, Price]:
+PriceText = tuple[str, Currencies]  # With the currencies that a column or an option gives it, if any.
+
+
+def parse_prices(first_lines: Mapping[str, int], decimal_separator: str | None) -> dict[str, Price]:
+    """As `parse_currency_prices`, for texts that have no currency beside them."""
+    lines = {(text, Currencies()): line_number for text, line_number in first_lines.items()}
+    return {text: price for (text, _), price in parse_currency_prices(lines, decimal_separator).items()}
+
+
+def parse_currency_prices(
+    first_lines: Mapping[PriceText, int],
+    decimal_separator: str | None,
+    optional_lines: Mapping[PriceText, int] = {},
+) -> dict[PriceText, Price]:
     """Return the price of each text in `first_lines`, which gives its line number.
 
-    `1.299` and `1,299` are read with `decimal_separator` or, without it, with the separator on which all
-    other prices of the file agree. Otherwise they are refused. A text of `optional_lines` is read in the
-    same way, but gives an unknown price instead of an error.
+    `1.299` and `1,299` are read as `_choose_separator` says, or refused. A text of `optional_lines` is read
+    in the same way, but gives an unknown price instead of an error.
     """
     if decimal_separator not in (None, ".", ","):
         raise TableError(f"decimal_separator must be '.' or ',', got {decimal_separator!r}")
     prices, ambiguous_numbers = dict.fromkeys(optional_lines, Price()), {}
-    observed_separators: set[str] = set()
-    for text, line_number in [*first_lines.items(), *optional_lines.items()]:
+    observed_separators: dict[Currencies, set[str]] = {}
+    for key, line_number in [*first_lines.items(), *optional_lines.items()]:
+        text, implied_currencies = key
         if text.strip().casefold() in _UNKNOWN_PRICES:
-            prices[text] = Price()
+            prices[key] = Price()
             continue
         try:
             number, currencies = _split_currency(text)
-            if decimal_separator is None and _AMBIGUOUS_NUMBER.fullmatch(number):
-                ambiguous_numbers[text] = number, currencies
+            known_currencies = currencies & implied_currencies or currencies or implied_currencies
+            if _AMBIGUOUS_NUMBER.fullmatch(number):
+                ambiguous_numbers[key] = number, currencies, known_currencies
                 continue
             separator = decimal_separator or _infer_decimal_separator(number)
-            prices[text] = Price(_format_number(number, separator), currencies)
+            prices[key] = Price(_format_number(number, separator), currencies)
         except TableError as error:
-            if text not in first_lines:
+            if key not in first_lines:
                 continue
             raise TableError(f"line {line_number}: price {text[:60]!r} {error}") from None
-        if text in first_lines and ("." in number or "," in number):
-            observed_separators.add(separator)
-    for text, (number, currencies) in ambiguous_numbers.items():
-        if len(observed_separators) == 1:
-            prices[text] = Price(_format_number(number, *observed_separators), currencies)
-        elif text in first_lines:
+        if key in first_lines and ("." in number or "," in number):
+            observed_separators.setdefault(known_currencies, set()).add(separator)
+    for key, (number, currencies, known_currencies) in ambiguous_numbers.items():
+        if separator := _choose_separator(number, known_currencies, decimal_separator, observed_separators):
+            prices[key] = Price(_format_number(number, separator), currencies)
+        elif key in first_lines:
             raise TableError(
-                f"line {first_lines[text]}: price {text!r} is ambiguous: it has a thousands separator or"
+                f"line {first_lines[key]}: price {key[0]!r} is ambiguous: it has a thousands separator or"
                 " three decimals; pass --decimal-separator . or --decimal-separator ,"
             )
     return prices
+
+
+def _choose_separator(
+    number: str,
+    currencies: Currencies,
+    decimal_separator: str | None,
+    observed: Mapping[Currencies, set[str]],
+) -> str:
+    """Return the decimal separator of a `number` such as `1.299`, or "" if it is ambiguous.
+
+    It is `decimal_separator`, or the one on which the other prices in `currencies` agree. A file may have
+    each currency in its own notation, so the prices in other currencies never give a number three decimals.
+    """
+    other_separator = "." if "," in number else ","
+    separators = set().union(
+        *(observed[each] for each in observed if each & currencies or not (each and currencies))
+    )
+    separators = {decimal_separator} if decimal_separator else separators
+    if currencies and currencies <= _WHOLE_CURRENCIES:
+        is_padded = number.endswith(".000") and separators == {"."} and "." in observed.get(currencies, ())
+        return "." if is_padded else other_separator  # A database column may have three decimals.
+    if not separators and set().union(*observed.values()) == {other_separator}:
+        return "" if currencies <= _THOUSANDTH_CURRENCIES else other_separator
+    return separators.pop() if len(separators) == 1 else ""
 
 
 def _split_currency(text: str) -> tuple[str, Currencies]:

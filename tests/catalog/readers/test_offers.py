@@ -9,18 +9,20 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
-from splitrank.catalog.patches import apply_patch, create_patch
+from splitrank.catalog.patches import describe_item
 from splitrank.catalog.readers.files import read_catalog
+from splitrank.catalog.variant_patches import patch_item
 
 
 @pytest.fixture
 def read_items(read_text):
     def read(content, **options):
-        """Also check that a later import stores every value that the first one does."""
+        """Also check that an import stores every value that the file's items have."""
         catalog = read_text(content, **options)
         items = catalog.items + catalog.unavailable_items
         for item in items:
-            assert apply_patch(CatalogItem(item.item_id), create_patch(item, catalog.field_paths)) == item
+            stored = patch_item(CatalogItem(item.item_id), catalog.create_import_patch(item, None), 0)
+            assert describe_item(stored) == describe_item(item)
         return items
 
     return read
@@ -62,7 +64,7 @@ def test_ambiguous_date_is_refused(read_text, text):
 @pytest.mark.parametrize(
     ("content", "options", "expected"),
     [
-        ("id,price\na,5 USD\nb,$6\nc,7", {}, ["USD"] * 3),
+        ("id,price\na,5 USD\nb,$6\nc,7", {}, ["USD", "", ""]),
         ("id,price\na,5 €\nb,6 usd", {}, ["EUR", "USD"]),
         ("id,price\na,$5", {}, [""]),
         ("id,price\na,$5\nb,6 EUR", {"currencies": {"": "CAD"}}, ["CAD", "EUR"]),
@@ -112,7 +114,9 @@ rug,Rug,30,15,0,4,,true
     columns = {"offers.ca.price": "Price / Canada", "offers.JP.included": "Included / Japan"}
     offers = (Offer("CA", "27", "CAD"), Offer("JP", available=False))
     assert read_items(content, columns=columns, currencies={"": "USD", "CA": "CAD"}) == [
-        CatalogItem("lamp", "Lamp", price="25", currency="USD", sale_price="20", offers=offers),
+        CatalogItem(
+            "lamp", "Lamp", price="25", currency="USD", sale_price="20", offers=offers, has_derived_sale=True
+        ),
         CatalogItem("rug", "Rug", price="30", currency="USD", available=False),
     ]
 
@@ -163,7 +167,7 @@ STORED_ITEM = CatalogItem(
 )
 def test_partial_file_changes_only_what_it_states(read_text, content, changes):
     patch = read_text(content).create_patches()[0]
-    assert apply_patch(STORED_ITEM, patch) == replace(STORED_ITEM, **changes)
+    assert patch_item(STORED_ITEM, patch, 100) == replace(STORED_ITEM, **changes)
 
 
 OFFERS = st.tuples(st.integers(1, 4), st.booleans())

@@ -101,11 +101,11 @@ def test_rows_of_one_product_with_distinct_skus_fold(read_text):
 
 def test_product_is_visible_wherever_an_available_variant_is(read_text):
     content = "id,parent_id,regions,stock\na1,a,US,1\na2,a,DE,1\na3,a,FR,0\nb1,b,US,1\nb2,b,,1\nc,0,JP,1\n"
-    assert [(item.item_id, item.regions) for item in read_text(content).items] == [
-        ("a", ("US", "DE")),
-        ("b", ()),
-        ("c", ("JP",)),
-    ]
+    items = read_text(content).items
+    assert {
+        region: [item.item_id for item in items if item.resolve_offer(region).available]
+        for region in ("US", "DE", "FR", "JP")
+    } == {"US": ["a", "b"], "DE": ["a", "b"], "FR": ["b"], "JP": ["b", "c"]}
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,7 @@ from splitrank.catalog.item import CatalogError, CatalogItem
 def test_variant_skus_resolve_to_their_products(read_text, text):
     catalog = read_text(text)
     assert find_item_indexes(catalog.items, ["C-S", "0042", "H ", "42"]).tolist() == [1, 1, 0, -1]
-    assert "skus" in catalog.field_paths
+    assert all(catalog.create_import_patch(each, None).values["skus"] == each.skus for each in catalog.items)
 
 
 def test_an_integer_identifier_matches_whichever_file_has_it_as_a_float():

@@ -10,7 +10,13 @@ from splitrank.catalog.item import CatalogError, Offer
 from splitrank.catalog.readers.listings import Listing, RegionalListing
 from splitrank.catalog.readers.options import CatalogFormat, CatalogOptions
 from splitrank.catalog.readers.values import check_currency, parse_flag
-from splitrank.catalog.validation import MAX_ATTRIBUTE_COUNT, clean_regions, clean_text, clean_url
+from splitrank.catalog.validation import (
+    MAX_ATTRIBUTE_COUNT,
+    MAX_SALE_TIME,
+    clean_regions,
+    clean_text,
+    clean_url,
+)
 from splitrank.tables.columns import ColumnNames, Row
 from splitrank.tables.delimited import TableError, normalize_name
 from splitrank.tables.timestamps import TimeParser
@@ -30,6 +36,8 @@ _PUBLIC_ATTRIBUTES: ColumnNames = {
 _OFFER_FIELDS = (
     "price", "currency", "sale_price", "sale_start", "sale_end", "available", "compare_at_price", "included",
 )  # fmt: skip
+DATABASE_NULLS = frozenset({"NULL", "\\N"})
+_MIN_UNIX_TIME = 2 * 86400  # After the end of 1970-01-01 in every time zone.
 _PATH = re.compile(r"attributes\.(.+)|offers\.(.+)\.([^.]+)", re.IGNORECASE)
 
 
@@ -63,6 +71,7 @@ class ReadContext:
         self.format = catalog_format
         self.columns = columns  # The column name of each field that the file has.
         self.times = TimeParser(options.time_zone)
+        self.row_fields: frozenset[str] = frozenset()  # The elements of a feed's current item.
         self._url_template = options.url_template
         self._path_count = len(paths)
         self._attribute_indexes: dict[str, int] = {}  # Negative, from the end of the row.
@@ -86,6 +95,8 @@ class ReadContext:
     ) -> Iterator[Listing]:
         """Yield the listings of each row, the product's before the variant's. An error names its line."""
         for line_number, row in rows:
+            if not DATABASE_NULLS.isdisjoint(row):
+                row = tuple("" if cell in DATABASE_NULLS else cell for cell in row)
             try:
                 if self._path_count or self._url_template:
                     listings = convert_row(line_number, row[: len(row) - self._path_count])
@@ -106,7 +117,8 @@ class ReadContext:
         url = item.url or (
             self._url_template and clean_url(self._url_template.replace("{item_id}", quote(item.item_id, "")))
         )
-        listings[0].item = replace(item, attributes=tuple(attributes), url=url)
+        for listing in listings if listings[0].region else listings[:1]:
+            listing.item = replace(listing.item, attributes=tuple(attributes), url=url)
         for region, indexes in self._offer_indexes.items():
             cells = dict.fromkeys(_OFFER_FIELDS, "") | {field: row[index] for field, index in indexes.items()}
             if "".join(cells.values()).strip():
@@ -121,15 +133,31 @@ class ReadContext:
             region,
             cells["price"],
             check_currency(cells["currency"]),
-            *self.parse_sale(cells["sale_price"], cells["sale_start"], cells["sale_end"]),
+            *self.parse_sale(
+                cells["sale_price"], cells["sale_start"], cells["sale_end"], f"offers.{region}."
+            ),
             parse_flag(f"offers.{region}.available", cells["available"]),
         )
         is_included = parse_flag(f"offers.{region}.included", cells["included"])
         return RegionalListing(offer, cells["compare_at_price"], is_included is False)
 
-    def parse_sale(self, sale_price: str, start: str, end: str) -> tuple[str, int | None, int | None]:
-        """Return the values of `sale_price`, `sale_start` and `sale_end`."""
+    def has_field(self, field: str) -> bool:
+        """Whether the current row has a column or an element for `field`."""
+        return field in (self.row_fields if self.format == CatalogFormat.MERCHANT_XML else self.columns)
+
+    def parse_sale(
+        self, sale_price: str, start: str, end: str, prefix: str = ""
+    ) -> tuple[str, int | None, int | None]:
+        """Return `sale_price`, `sale_start` and `sale_end`. Dates alone are those of the stored sale."""
         if not sale_price.strip():
-            return "", None, None
-        parse_time = self.times.parse_time
-        return sale_price, parse_time("sale_start", start), parse_time("sale_end", end, True)
+            if not (start or end) or self.has_field(f"{prefix}sale_price"):
+                return "", None, None
+            sale_price = ""
+        return sale_price, self.parse_date("sale_start", start), self.parse_date("sale_end", end, is_end=True)
+
+    def parse_date(self, field: str, text: str, *, is_end: bool = False) -> int | None:
+        """Exports write a date such as 0001-01-01, 1970-01-01 or 9999-12-31 for none."""
+        unix_time = self.times.parse_time(field, text, is_end)
+        if unix_time is None or unix_time < _MIN_UNIX_TIME or (is_end and unix_time >= MAX_SALE_TIME):
+            return None
+        return min(unix_time, MAX_SALE_TIME)

@@ -1,18 +1,17 @@
 """Reading a catalog file of any supported format."""
 
+import dataclasses
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from functools import cache
 from pathlib import Path
 
-from msgspec.structs import replace
-
-from splitrank.catalog.item import CatalogError, CatalogItem
-from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, create_patch
+from splitrank.catalog.item import CatalogError, CatalogItem, Offer
+from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers import flat, merchant_xml
 from splitrank.catalog.readers.context import ReadContext, list_path_columns, normalize_path
-from splitrank.catalog.readers.folding import PRICE_FIELDS, Products, fold_listings
+from splitrank.catalog.readers.file_patches import PatchBuilder
+from splitrank.catalog.readers.folding import fold_listings
 from splitrank.catalog.readers.formats import (
     ITEM_ID_NAMES,
     TABLE_READERS,
@@ -23,30 +22,12 @@ from splitrank.catalog.readers.listings import Exclusion, Listing
 from splitrank.catalog.readers.options import CatalogFormat, CatalogOptions
 from splitrank.catalog.readers.pricing import PriceTable
 from splitrank.catalog.readers.woocommerce_columns import check_unknown_columns
-from splitrank.tables.columns import select_columns
+from splitrank.tables.columns import Row, select_columns
 from splitrank.tables.currencies import CURRENCY_CODES
 from splitrank.tables.delimited import TableError, normalize_name, open_table
 
-_SALE_FIELDS = ("sale_price", "sale_start", "sale_end")
-_OFFER_FIELDS = frozenset({*PRICE_FIELDS, "available", "expiration_date"})
-# The fields of an item or an offer that a reader's field supplies, where their names differ.
-_SUPPLIED_FIELDS = {
-    "structured_title": ("title",),
-    "google_product_category": ("category",),
-    "category_slugs": ("category",),
-    "popularity_rank": ("sales_rank",),
-    "units_sold": ("sales_rank",),
-    **dict.fromkeys(("sku", "variant_id", "item_group_id"), ("skus",)),
-    "variant_image": ("image",),
-    "availability": ("available",),
-    "inventory_quantity": ("available",),
-    "included": ("available",),
-    "sale_price": _SALE_FIELDS,  # The dates of an earlier sale must not limit this one.
-    "compare_at_price": _SALE_FIELDS,
-    "sale_start": (),
-    "sale_end": (),
-}
 _MAX_UNRANKED_ITEM_COUNT = 20_000  # A device holds all of a smaller catalog within a day.
+_MAX_NAME_COUNT = 10
 _MARKET_COLUMN = re.compile(r"\s*(price|included) / ", re.IGNORECASE)
 
 
@@ -55,36 +36,42 @@ class CatalogFile:
     format: CatalogFormat
     items: list[CatalogItem]
     unavailable_items: list[CatalogItem]  # Out of stock in every region. They are in `exclusions` too.
-    field_paths: frozenset[str]  # The item fields that the file has, as `create_patch` takes them.
     exclusions: dict[str, Exclusion]  # Why each product was left out, by item_id.
-    row_regions: dict[str, set[str]]  # Of each product with a regional row; "" is a row without a region.
+    regional_count: int  # Of the products that have regional rows only.
     columns: dict[str, str]  # The column that supplied each field.
     ignored_columns: list[str]
     has_assumed_utc: bool
+    patch_builder: PatchBuilder = dataclasses.field(compare=False)
+    unterminated_price: tuple[str, str] | None = (
+        None  # The item_id and the text, if the file ends in a price.
+    )
 
     @property
     def excluded_count(self) -> int:
         return len(self.exclusions)
 
+    def create_import_patch(self, item: CatalogItem, stored: CatalogItem | None) -> ItemPatch:
+        """Return what an import changes in `stored`. `item` is one of this file's."""
+        if stored and self.unterminated_price and self.unterminated_price[0] == item.item_id:
+            _check_last_price(self.unterminated_price[1], stored)
+        return self.patch_builder.create_import_patch(item, stored)
+
     def create_patches(self) -> list[ItemPatch]:
-        """Return the changes of a partial file. A product keeps its values where it has no row."""
+        """Return the changes of a partial file, except for `list_removed_ids`."""
+        patches = map(self.patch_builder.create_update_patch, self.items + self.unavailable_items)
+        removals = map(self.patch_builder.create_removal_patch, self.list_unlisted_ids())
+        return [*patches, *filter(None, removals)]
 
-        @cache
-        def list_paths(regions: frozenset[str]) -> list[str]:
-            if not self.row_regions:
-                return list(self.field_paths)
-            paths = _list_column_paths(self.format, self.columns) | (self.field_paths & {"currency", "url"})
-            fields = _list_row_fields(self.columns, paths)
-            regional_paths = {f"offers.{region}.{field}" for region in regions for field in fields}
-            return [*(paths if "" in regions else ()), *(regional_paths & self.field_paths)]
+    def list_unlisted_ids(self) -> list[str]:
+        """Return the products that are unpublished, hidden or expired, or whose listed variants are."""
+        other_exclusions = (Exclusion.OUT_OF_STOCK, Exclusion.PARENT_MISSING)
+        return [item_id for item_id, each in self.exclusions.items() if each not in other_exclusions]
 
-        patches = [
-            create_patch(item, list_paths(frozenset(self.row_regions.get(item.item_id, [""]))))
-            for item in self.items + self.unavailable_items
+    def list_removed_ids(self) -> list[str]:
+        """Return the products that a partial file removes with all of their variants."""
+        return [
+            each for each in self.list_unlisted_ids() if not self.patch_builder.create_removal_patch(each)
         ]
-        return (
-            [replace(patch, is_regional=True) for patch in patches] if "region" in self.columns else patches
-        )
 
     def list_warnings(self, *, is_partial: bool) -> list[str]:
         warnings = []
@@ -92,12 +79,21 @@ class CatalogFile:
             warnings.append("Dates without a time zone were read as UTC; pass the shop's --time-zone.")
         if names := [name for name in self.ignored_columns if _MARKET_COLUMN.match(name)]:
             warnings.append(f"Ignored market columns such as {names[0]!r}; see --column offers.REGION.FIELD.")
+        if orphans := [name for name, each in self.exclusions.items() if each is Exclusion.PARENT_MISSING]:
+            names_text = ", ".join(orphans[:_MAX_NAME_COUNT]) + " and others" * (
+                len(orphans) > _MAX_NAME_COUNT
+            )
+            warnings.append(f"Skipped the {names_text}: the file has no row of such a variable product.")
+        if "region" not in self.columns and "region" in map(normalize_name, self.ignored_columns):
+            warnings.append(
+                "Ignored the region column, which has no country codes; see --column region=NAME."
+            )
         if is_partial:
             return warnings
-        if count := sum("" not in regions for regions in self.row_regions.values()):
+        if count := self.regional_count:
             warnings.append(f"{count} products have regional rows only, so other regions do not see them.")
         blank_ids = [item.item_id for item in self.items if not (item.title or item.category or item.image)]
-        if blank_ids and (self.ignored_columns or "title" in self.field_paths):
+        if blank_ids and (self.ignored_columns or "title" in self.columns):
             warnings.append(
                 f"{len(blank_ids)} products, such as {blank_ids[0]!r}, have no title, category or image."
             )
@@ -109,6 +105,21 @@ class CatalogFile:
                 f" devices download first, are guessed from {source}."
             )
         return warnings
+
+
+def _check_last_price(text: str, stored: CatalogItem) -> None:
+    """Refuse a price at the very end of a file if it is the start of the stored one, as 12 is of 129.00."""
+    number = text.strip().replace(",", ".")
+    items = [stored, *stored.variants]
+    offers: list[CatalogItem | Offer] = [*items, *(offer for each in items for offer in each.offers)]
+    prices = [
+        price for offer in offers for price in (offer.price, offer.sale_price) if price.startswith(number)
+    ]
+    if number and prices and all(float(price) != float(number) for price in prices):
+        raise CatalogError(
+            f"the file ends in {text!r}, which is the start of the stored price {prices[0]} of"
+            f" {stored.item_id[:80]!r}; if it is not truncated, add a final line break"
+        )
 
 
 def read_catalog(path: Path, options: CatalogOptions | None = None) -> CatalogFile:
@@ -137,7 +148,12 @@ def _read_feed(path: Path, options: CatalogOptions, overrides: dict[str, str]) -
     path_columns = list_path_columns(overrides)
     feed = merchant_xml.Feed({**flat.COLUMN_NAMES, **path_columns}, overrides)
     context = ReadContext(CatalogFormat.MERCHANT_XML, options, feed.columns, list(path_columns))
-    listings = flat.read_listings(feed.read_rows(path), context)
+
+    def read_rows() -> Iterator[tuple[int, Row]]:
+        for line_number, row, context.row_fields in feed.read_rows(path):
+            yield line_number, row
+
+    listings = flat.read_listings(read_rows(), context)
     return _create_catalog(listings, context, options, feed.ignored_names)
 
 
@@ -165,7 +181,22 @@ def _read_table(path: Path, options: CatalogOptions, overrides: dict[str, str]) 
         listings = read_listings(select_columns(rows, fields, indexes, defaults), context)
         used_indexes = set(indexes.values())
         ignored_names = [name for index, name in enumerate(table.header) if index not in used_indexes]
-        return _create_catalog(listings, context, options, ignored_names)
+        last_line, last_item_id = 0, ""
+
+        def record_last_item() -> Iterator[Listing]:
+            nonlocal last_line, last_item_id
+            for listing in listings:
+                if listing.line_number > last_line:
+                    last_line, last_item_id = listing.line_number, listing.item.item_id
+                yield listing
+
+        catalog = _create_catalog(record_last_item(), context, options, ignored_names)
+        ends_in_price = any(
+            name.endswith("price") and indexes[name] == len(table.header) - 1 for name in indexes
+        )
+        if ends_in_price and table.unterminated_cell:
+            return dataclasses.replace(catalog, unterminated_price=(last_item_id, table.unterminated_cell))
+        return catalog
 
 
 def _create_catalog(
@@ -179,59 +210,14 @@ def _create_catalog(
         format=context.format,
         items=products.items,
         unavailable_items=products.unavailable_items,
-        field_paths=_list_field_paths(context, products),
         exclusions=products.exclusions,
-        row_regions=products.row_regions,
+        regional_count=sum(
+            bool(rows.variants) and all(each.listing.region for each in rows.variants)
+            for rows in products.rows.values()
+        ),
         columns=dict(context.columns),
         ignored_columns=[name for name in ignored_names if name.strip()],
         # An earlier time has passed in every time zone.
         has_assumed_utc=context.times.latest_assumed_time > context.times.current_time - 12 * 3600,
+        patch_builder=PatchBuilder(context.format, context.columns, price_table, products.rows),
     )
-
-
-def _list_column_paths(catalog_format: CatalogFormat, reader_fields: Collection[str]) -> set[str]:
-    supplied_fields = dict(_SUPPLIED_FIELDS)
-    if catalog_format in (CatalogFormat.SHOPIFY, CatalogFormat.WIX):
-        # Their sale price is derived from the price, so a new price makes the stored one wrong.
-        supplied_fields |= {"type": ("category",), "price": ("price", *_SALE_FIELDS)}
-    elif catalog_format == CatalogFormat.WOOCOMMERCE:
-        supplied_fields["url"] = ()  # Every export has the column, but only external products use it.
-    paths = {field for field in reader_fields if field.startswith("attributes.")}
-    for reader_field in set(reader_fields) - paths - {"item_id"}:
-        prefix, separator, name = reader_field.rpartition(".")
-        fields = set(supplied_fields.get(name, [name])).intersection(CatalogItem.__struct_fields__)
-        paths.update(prefix + separator + field for field in fields)
-    return paths
-
-
-def _list_row_fields(reader_fields: Collection[str], paths: set[str]) -> set[str]:
-    """Return the fields of an offer that a regional row can supply."""
-    has_state = not set(flat.STATE_FIELDS).isdisjoint(reader_fields)
-    return paths & _OFFER_FIELDS | {"currency"} | ({"available"} if has_state else set())
-
-
-def _list_field_paths(context: ReadContext, products: Products) -> frozenset[str]:
-    paths = _list_column_paths(context.format, context.columns)
-    items = products.items + products.unavailable_items
-    if products.row_regions:
-        fields = _list_row_fields(context.columns, paths) - ({"currency"} - paths)
-        regional_count = sum("" not in regions for regions in products.row_regions.values())
-        if regional_count == len(items) and paths.isdisjoint(DESCRIPTIVE_FIELDS):
-            paths -= _OFFER_FIELDS  # A regional inventory feed, which supplements the catalog.
-        elif regional_count:
-            paths.add("available")
-            fields.add("available")
-        regions = set().union(*products.row_regions.values()) - {""}
-        paths.update(f"offers.{region}.{field}" for region in regions for field in fields)
-    # These values may come from price texts, options or other variants instead of a column of their own.
-    if any(item.currency for item in items):
-        paths.add("currency")
-    if any(item.url for item in items):
-        paths.add("url")
-    offers = {(offer.region, offer.currency) for item in items for offer in item.offers if offer.price}
-    for region, currency in offers:
-        if f"offers.{region}.price" not in paths:
-            paths.update(f"offers.{region}.{field}" for field in PRICE_FIELDS)
-        elif currency:
-            paths.add(f"offers.{region}.currency")
-    return frozenset(paths)

@@ -21,9 +21,11 @@ from splitrank.catalog.readers.values import (
     parse_item_id,
     parse_regions,
     parse_sales_rank,
+    parse_stock_word,
+    parse_units_sold,
     parse_vector,
 )
-from splitrank.catalog.validation import MAX_SALE_TIME, clean_image, clean_skus, clean_text, clean_url
+from splitrank.catalog.validation import clean_image, clean_skus, clean_text, clean_url
 from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.items import CATEGORY_SEPARATOR
 from splitrank.tables.columns import ColumnNames, Row
@@ -81,7 +83,7 @@ COLUMN_NAMES: ColumnNames = {
 
 _STATE_INDEX = list(COLUMN_NAMES).index("published")
 STATE_FIELDS = list(COLUMN_NAMES)[_STATE_INDEX:]
-_DATABASE_NULLS = frozenset({"NULL", "\\N"})
+_STOCK_FIELDS = frozenset({"availability"})
 _STATUS_CODE = re.compile(r"0*([2-9]|[1-9][0-9]+)([.,]0+)?")
 _DIGITAL_SOURCE_TYPE = re.compile(r'^\s*"?(default|trained_algorithmic_media)?"?:', re.IGNORECASE)
 
@@ -99,12 +101,14 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
     parse_popularity_rank = parse_sales_rank if context.format == CatalogFormat.CSV else convert_percentile
 
     @lru_cache(maxsize=1 << 12)
-    def find_exclusion(cells: Row) -> Exclusion | None:
-        return _find_exclusion(cells, context)
+    def read_state(cells: Row) -> tuple[Exclusion | None, bool | None]:
+        """Also return the availability that a status such as "out of stock" states."""
+        flags = [parse_stock_word(cell) for cell in cells[:2]]
+        statuses = [cell if flag is None else "" for cell, flag in zip(cells, flags, strict=False)]
+        stated_flags = [flag for flag in flags if flag is not None]
+        return _find_exclusion((*statuses, *cells[2:]), context), all(stated_flags) if stated_flags else None
 
     def convert_row(line_number: int, row: Row) -> list[Listing]:
-        if not _DATABASE_NULLS.isdisjoint(row):
-            row = tuple("" if cell in _DATABASE_NULLS else cell for cell in row)
         (
             item_id, variant_id, group_id, title, structured_title, category, subcategory, taxonomy_category,
             brand, price, compare_at_price, currency, sale_price, on_sale, sale_period, sale_start, sale_end,
@@ -117,8 +121,11 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             title = title[1:-1].replace('""', '"') if title.startswith('"') and title.endswith('"') else title
         if has_category_lists:
             category = _parse_first_value(category)
+        parent_id = group_id and _parse_group_id(group_id)
+        stated_rank = parse_sales_rank(sales_rank) or parse_popularity_rank(popularity_rank)
+        unit_count = parse_units_sold(units_sold) if units_sold and not stated_rank else None
         item = CatalogItem(
-            (group_id and _parse_group_id(group_id)) or item_id,
+            parent_id or item_id,
             clean_text("title", title),
             choose_category(
                 category + CATEGORY_SEPARATOR + subcategory if subcategory else category, taxonomy_category
@@ -126,26 +133,40 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             _clean_brand(brand),
             price,
             image and clean_image(image),
-            parse_sales_rank(sales_rank)
-            or parse_popularity_rank(popularity_rank)
-            or convert_units_sold(units_sold),
+            stated_rank or convert_units_sold(unit_count),
             parse_vector(vector) if vector else b"",
             parse_regions(regions) if regions else (),
             url and clean_url(url),
             currency and check_currency(currency),
             skus=clean_skus([variant_id, group_id and item_id]) if variant_id or group_id else (),
         )
-        if sale_price and parse_flag("on_sale", on_sale) is not False:
+        if (
+            parse_flag("on_sale", on_sale) is not False
+            if sale_price
+            else sale_period or sale_start or sale_end
+        ):
             if sale_period.strip():
                 sale_start, _, sale_end = sale_period.partition("/")
             sale_price, start_time, end_time = context.parse_sale(sale_price, sale_start, sale_end)
             item = replace(item, sale_price=sale_price, sale_start=start_time, sale_end=end_time)
-        exclusion = find_exclusion(row[_STATE_INDEX:]) if has_state else None
+        exclusion, is_in_stock = read_state(row[_STATE_INDEX:]) if has_state else (None, None)
+        codes = parse_regions(offer_regions) if offer_regions else ()
+        if codes and exclusion is Exclusion.EXPIRED:
+            exclusion = None  # The date hides the offer until a later file changes it.
         if expiration_date and not exclusion:
-            item = replace(item, expiration_date=_parse_expiration(expiration_date, context))
+            item = replace(
+                item, expiration_date=context.parse_date("expiration_date", expiration_date, is_end=True)
+            )
         is_available = parse_flag("availability", availability) if availability and not exclusion else None
+        row_fields = context.row_fields
+        if is_in_stock is not None:
+            is_available = is_in_stock and is_available is not False
+            row_fields = row_fields | _STOCK_FIELDS if row_fields else _STOCK_FIELDS
+        # Some exports name a product's own row as its parent.
+        has_parent = bool(parent_id and (parent_id != item_id or price.strip() or availability.strip()))
+        identifiers = item.skus if parent_id or not group_id else clean_skus([variant_id])
         row_id = f"{item_id} ({variant_id.strip()})" if variant_id else item_id
-        if offer_regions and (codes := parse_regions(offer_regions)):
+        if codes:
             prices = (item.price, item.currency, item.sale_price, item.sale_start, item.sale_end)
             offers = [
                 Offer(code, *prices, False if exclusion else is_available, item.expiration_date)
@@ -164,24 +185,26 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
                 Listing(
                     line_number,
                     item,
-                    exclusion=Exclusion.OUT_OF_STOCK,
                     row_id=row_id,
-                    regional_listings=(RegionalListing(offer, compare_at_price),),
+                    regional_listings=(
+                        RegionalListing(offer, compare_at_price, is_row=True, row_fields=row_fields),
+                    ),
                     region=offer.region,
+                    identifiers=identifiers,
+                    row_fields=row_fields,
+                    has_parent=has_parent,
                 )
                 for offer in offers
             ]
-        if is_available is False:
-            exclusion = Exclusion.OUT_OF_STOCK
-        return [Listing(line_number, item, True, exclusion, row_id, compare_at_price)]
+        listing = Listing(line_number, item, True, exclusion, row_id, compare_at_price)
+        listing.identifiers, listing.row_fields = identifiers, row_fields
+        listing.has_parent, listing.units_sold = has_parent, unit_count
+        if is_available is False and not exclusion:
+            listing.exclusion = Exclusion.OUT_OF_STOCK
+            listing.has_quantity = is_in_stock is not False and any(map(str.isdigit, availability))
+        return [listing]
 
     return context.convert_rows(rows, convert_row)
-
-
-def _parse_expiration(text: str, context: ReadContext) -> int | None:
-    """Exports write a date such as 9999-12-31 for a product that never expires."""
-    unix_time = context.times.parse_time("expiration_date", text, True)
-    return None if unix_time is None or unix_time > MAX_SALE_TIME else unix_time
 
 
 def _find_exclusion(cells: Row, context: ReadContext) -> Exclusion | None:
@@ -199,7 +222,7 @@ def _find_exclusion(cells: Row, context: ReadContext) -> Exclusion | None:
         return Exclusion.UNPUBLISHED
     if parse_flag("visible", visible) is False or pause.strip().casefold() == "all":
         return Exclusion.HIDDEN
-    expiration_time = _parse_expiration(expiration_date, context)
+    expiration_time = context.parse_date("expiration_date", expiration_date, is_end=True)
     return None if expiration_time is None or expiration_time > times.current_time else Exclusion.EXPIRED
 
 

@@ -1,18 +1,30 @@
 """How the listings of variants and regions fold into products."""
 
-import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from splitrank.catalog.item import CatalogError, CatalogItem, Offer
+from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem, Offer
 from splitrank.catalog.readers.listings import MAX_ROW_COUNT, Exclusion, Listing
-from splitrank.catalog.readers.pricing import PriceTable, get_current_price
+from splitrank.catalog.readers.pricing import PriceTable
+from splitrank.catalog.readers.values import convert_units_sold
 from splitrank.catalog.validation import clean_skus
+from splitrank.catalog.variants import fold_variants, select_values
 
-PRICE_FIELDS = ("price", "currency", "sale_price", "sale_start", "sale_end")
+_LISTED = (None, Exclusion.OUT_OF_STOCK)
+
+
+class Variant(NamedTuple):
+    listing: Listing  # With the regional rows, and with what it inherits from the product's rows.
+    item: CatalogItem
+
+
+class ProductRows(NamedTuple):
+    variants: list[Variant]  # A product without variant rows is its own variant.
+    parents: list[Listing]
+    excluded_variants: list[Listing]
 
 
 @dataclass(slots=True)
@@ -20,7 +32,8 @@ class Products:
     items: list[CatalogItem] = field(default_factory=list)
     unavailable_items: list[CatalogItem] = field(default_factory=list)
     exclusions: dict[str, Exclusion] = field(default_factory=dict)
-    row_regions: dict[str, set[str]] = field(default_factory=dict)  # Of products that have a regional row.
+    # Not of a product whose item says all that its one row does, which saves memory.
+    rows: dict[str, ProductRows] = field(default_factory=dict)
 
 
 def fold_listings(listings: Iterable[Listing], price_table: PriceTable, unix_time: float) -> Products:
@@ -47,15 +60,32 @@ def fold_listings(listings: Iterable[Listing], price_table: PriceTable, unix_tim
     products = Products()
     for item_id, listing in first_listings.items():
         if listing.exclusion is None and item_id not in groups:
-            products.items.append(price_table.create_item(listing))
+            products.items.append(item := price_table.create_item(listing))
+            has_symbol = not item.currency and price_table.list_currency_candidates(listing.item, "", "")
+            if listing.identifiers or listing.row_fields or has_symbol:
+                products.rows[item_id] = ProductRows([Variant(listing, item)], [], [])
             continue
-        group = groups.pop(item_id, [listing])
-        if any(regions := {row.region for row in group}):
-            products.row_regions[item_id] = regions
-        product = _fold_group(_merge_rows(group), price_table, unix_time)
-        if isinstance(product, Exclusion):
-            products.exclusions[item_id] = product
-        elif product.is_listed:
+        parents, variants = _split_group(_merge_rows(groups.pop(item_id, [listing])))
+        excluded_variants = [each for each in variants if each.exclusion not in _LISTED]
+        if exclusion := next((each.exclusion for each in parents if each.exclusion not in _LISTED), None):
+            products.exclusions[item_id] = exclusion
+            continue
+        listed_variants = (
+            [each for each in variants if each.exclusion in _LISTED] if variants else parents[:1]
+        )
+        inherited_listings = _inherit_values(listed_variants, parents if variants else parents[1:])
+        rows = ProductRows(
+            [_create_variant(each, price_table) for each in inherited_listings], parents, excluded_variants
+        )
+        products.rows[item_id] = rows
+        if not listed_variants:
+            products.exclusions[item_id] = excluded_variants[0].exclusion or Exclusion.HIDDEN
+            continue
+        try:
+            product = _fold_product(rows, unix_time)
+        except CatalogError as error:
+            raise CatalogError(f"line {listing.line_number}: {error}") from None
+        if product.is_listed:
             products.items.append(product)
         else:
             products.exclusions[item_id] = Exclusion.OUT_OF_STOCK
@@ -75,108 +105,135 @@ def _merge_rows(group: list[Listing]) -> list[Listing]:
             )
     variants = {row_id: listing for (row_id, region), listing in rows.items() if not region}
     for (row_id, region), listing in rows.items():
-        if region and (variant := variants.setdefault(row_id, listing)) is not listing:
+        if not region:
+            continue
+        if row_id not in variants:  # The row may lack the SKU or the parent that the variant's row has.
+            matches = [key for key, each in variants.items() if _is_same_variant(each, listing)]
+            row_id = matches[0] if len(matches) == 1 else row_id
+        if (variant := variants.setdefault(row_id, listing)) is not listing:
+            if any(each.offer.region == region for each in variant.regional_listings):
+                raise CatalogError(
+                    f"line {listing.line_number}: line {variant.line_number} has another offer for {region}"
+                )
             variant.regional_listings += listing.regional_listings
-    for variant in variants.values():
-        if variant.region:  # It has regional rows only, so there is no availability for them to inherit.
-            variant.regional_listings = tuple(
-                replace(each, offer=replace(each.offer, available=each.offer.available is not False))
-                for each in variant.regional_listings
-            )
     return list(variants.values())
 
 
-def _fold_group(group: list[Listing], price_table: PriceTable, unix_time: float) -> CatalogItem | Exclusion:
-    parents: list[CatalogItem] = []
-    variants: list[CatalogItem] = []
-    variant_exclusion = None
+def _is_same_variant(default_row: Listing, regional_row: Listing) -> bool:
+    return (
+        not default_row.region
+        and bool(regional_row.identifiers)
+        and {*regional_row.identifiers} < {*default_row.identifiers}
+    )
+
+
+def _split_group(group: list[Listing]) -> tuple[list[Listing], list[Listing]]:
+    """Return the rows of the product itself, and those of its variants.
+
+    The former include a row that other rows name as their parent, and a regional row that names no variant.
+    """
+    has_children = any(listing.has_parent for listing in group)
+    parents: list[Listing] = []
+    variants: list[Listing] = []
     for listing in group:
-        if listing.exclusion is None or listing.exclusion is Exclusion.OUT_OF_STOCK:
-            (variants if listing.is_variant else parents).append(price_table.create_item(listing))
-        elif listing.is_variant:
-            variant_exclusion = variant_exclusion or listing.exclusion
-        else:
-            return listing.exclusion
-    if variant_exclusion and not variants:
-        return variant_exclusion
+        is_shared_offer = listing.region and not listing.identifiers and len(group) > 1
+        is_parent = not listing.is_variant or is_shared_offer or (has_children and not listing.has_parent)
+        (parents if is_parent else variants).append(listing)
+    default_rows = [listing for listing in variants if not listing.region]
+    if len(default_rows) == 1 < len(variants) and not default_rows[0].identifiers and default_rows[0].row_id:
+        # Only the regional rows name variants, so the other row applies to each of them.
+        variants = [
+            replace(default_rows[0], identifiers=each.identifiers, regional_listings=each.regional_listings)
+            for each in variants
+            if each.region
+        ]
+    return sorted(parents, key=lambda listing: bool(listing.region)), variants
+
+
+def _inherit_values(variants: list[Listing], parents: list[Listing]) -> list[Listing]:
+    """Return `variants` with the restrictions of `parents`, and with their prices where they have none."""
     excluded_regions = {
-        each.offer.region for listing in group for each in listing.regional_listings if each.excludes_product
+        each.offer.region
+        for listing in (*parents, *variants)
+        for each in listing.regional_listings
+        if each.excludes_product
     }
-    if len(group) == 1 and not excluded_regions:
-        return (parents or variants)[0]
-    try:
-        product = _fold_variants(parents, variants, unix_time)
-        offers = _fold_offers(product, variants or parents[:1], unix_time)
-        skus = clean_skus(sku for listing in group for sku in listing.item.skus)
-    except CatalogError as error:
-        raise CatalogError(f"line {group[0].line_number}: item {group[0].item.item_id!r} {error}") from None
-    offers |= {region: Offer(region, available=False) for region in excluded_regions}
-    return replace(product, skus=skus, offers=tuple(offers[region] for region in sorted(offers)))
+    if not (parents or excluded_regions):
+        return variants
+    # A product that has variants usually has no stock of its own.
+    is_sold_out = any(each.exclusion and not each.has_quantity for each in parents)
+    has_prices = any(each.item.price.strip() or each.item.sale_price for each in variants)
+    priced_parent = next((each for each in parents if each.item.price.strip() or each.item.sale_price), None)
+    shared_listings = {each.offer.region: each for parent in parents for each in parent.regional_listings}
+    results = []
+    for variant in variants:
+        regional_listings = shared_listings | {each.offer.region: each for each in variant.regional_listings}
+        for region, each in regional_listings.items():
+            if region in shared_listings and shared_listings[region].offer.available is False:
+                regional_listings[region] = replace(each, offer=replace(each.offer, available=False))
+        for region in excluded_regions:
+            template = next(
+                each
+                for row in (*parents, *variants)
+                for each in row.regional_listings
+                if each.offer.region == region
+            )
+            regional_listings[region] = replace(
+                template, offer=Offer(region, available=False), compare_at_price=""
+            )
+        listing = replace(variant, regional_listings=tuple(regional_listings.values()))
+        for name in ("regions", "expiration_date"):
+            value = next(filter(None, (getattr(each.item, name) for each in (variant, *parents))), None)
+            listing.item = replace(listing.item, **{name: value}) if value else listing.item
+        if priced_parent and not has_prices:
+            listing.item = replace(listing.item, **select_values(priced_parent.item, PRICE_FIELDS))
+            listing.compare_at_price, listing.adjustment = (
+                priced_parent.compare_at_price,
+                priced_parent.adjustment,
+            )
+            listing.region, listing.row_fields = "", listing.row_fields | priced_parent.row_fields
+        if is_sold_out:
+            listing.exclusion = Exclusion.OUT_OF_STOCK
+        results.append(listing)
+    return results
 
 
-def _fold_variants(parents: list[CatalogItem], variants: list[CatalogItem], unix_time: float) -> CatalogItem:
-    listed_variants = [variant for variant in variants if variant.is_listed] or variants
-    sources = parents + listed_variants
+def _create_variant(listing: Listing, price_table: PriceTable) -> Variant:
+    item = price_table.create_item(listing)
+    if listing.region:  # It has regional rows only.
+        offers = [each.offer for each in listing.regional_listings]
+        regions = {offer.region for offer in offers}
+        item = replace(
+            item,
+            regions=tuple(sorted(regions.intersection(item.regions or regions) or item.regions)),
+            available=item.available and any(offer.available is not False for offer in offers),
+        )
+    return Variant(listing, item)
+
+
+def _fold_product(rows: ProductRows, unix_time: float) -> CatalogItem:
+    variants = [variant.item for variant in rows.variants]
+    listings = [*rows.parents, *(variant.listing for variant in rows.variants), *rows.excluded_variants]
+    if len(listings) == 1:
+        return variants[0]
+    sources = [parent.item for parent in rows.parents if not parent.region]
+    sources += [variant for variant in variants if variant.is_listed] or variants
+    sources += [parent.item for parent in rows.parents if parent.region]
     values: dict[str, Any] = {
         name: next(filter(None, (getattr(source, name) for source in sources)), getattr(sources[0], name))
         for name in ("item_id", "title", "category", "brand", "image", "vector", "url")
     }
-    regions = [variant.regions for variant in listed_variants]
-    has_variant_prices = any(variant.price or variant.sale_price for variant in listed_variants)
-    return CatalogItem(
+    unit_counts = [each.listing.units_sold for each in rows.variants if each.listing.units_sold is not None]
+    ranks = [
+        convert_units_sold(sum(unit_counts) if unit_counts else None),
+        *(each.sales_rank for each in sources),
+    ]
+    product = CatalogItem(
         **values,
-        **_choose_prices(listed_variants if has_variant_prices else sources, unix_time),
-        sales_rank=min(filter(None, (source.sales_rank for source in sources)), default=None),
-        regions=tuple(dict.fromkeys(code for codes in regions for code in codes)) if all(regions) else (),
-        expiration_date=_find_last_expiration(listed_variants or parents),
-        available=all(parent.available for parent in parents)
-        and any(source.available for source in variants or parents),
+        sales_rank=min(filter(None, ranks), default=None),
         attributes=tuple(
             sorted(dict(pair for each in reversed(sources) for pair in each.attributes).items())
         ),
+        skus=clean_skus(sku for listing in listings for sku in listing.item.skus),
     )
-
-
-def _fold_offers(product: CatalogItem, variants: list[CatalogItem], unix_time: float) -> dict[str, Offer]:
-    if len(variants) == 1:
-        return {offer.region: offer for offer in variants[0].offers}
-    offers = {}
-    for region in {offer.region for variant in variants for offer in variant.offers}:
-        resolved_offers = [variant.resolve_offer(region) for variant in variants]
-        values = _choose_prices(resolved_offers, unix_time)
-        if all(getattr(product, name) == value for name, value in values.items()):
-            values = {}
-        if any(offer.available for offer in resolved_offers) != product.available:
-            values["available"] = not product.available
-        elif any(o.region == region and o.available is not None for each in variants for o in each.offers):
-            values["available"] = product.available
-        regional_offers = (next((o for o in each.offers if o.region == region), each) for each in variants)
-        if (expiration_date := _find_last_expiration(regional_offers)) not in (None, product.expiration_date):
-            values["expiration_date"] = expiration_date
-        if values:
-            offers[region] = Offer(region, **values)
-    return offers
-
-
-def _find_last_expiration(offers: Iterable[CatalogItem | Offer]) -> int | None:
-    """A product expires with its last variant."""
-    return max((offer.expiration_date for offer in offers), key=lambda date: date or math.inf)
-
-
-def _choose_prices(offers: Sequence[CatalogItem | Offer], unix_time: float) -> dict[str, Any]:
-    """Return PRICE_FIELDS of the available offer that is cheapest now or, among equals, in its coming sale.
-
-    They all come from one variant, so that a tile never shows a discount that no variant has.
-    """
-    if len(currencies := {offer.currency for offer in offers if offer.currency}) > 1:
-        raise CatalogError(
-            f"has variants in {' and '.join(sorted(currencies))}; give each currency's rows a region column"
-        )
-
-    def compute_order(offer: CatalogItem | Offer) -> tuple[bool, float, float]:
-        times = (unix_time, max(unix_time, offer.sale_start or 0))
-        current_price, coming_price = (float(get_current_price(offer, time) or "inf") for time in times)
-        return not offer.available, current_price, coming_price
-
-    cheapest = min(offers, key=compute_order) if len(offers) > 1 else offers[0]
-    return {name: getattr(cheapest, name) for name in PRICE_FIELDS}
+    return fold_variants(product, variants, unix_time)

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 from splitrank.catalog.item import CatalogError
 from splitrank.catalog.readers import flat, shopify, wix, woocommerce, woocommerce_columns
+from splitrank.catalog.readers.context import DATABASE_NULLS
 from splitrank.catalog.readers.options import CatalogFormat
 from splitrank.tables.columns import ColumnNames, find_columns
 from splitrank.tables.delimited import Table, normalize_name
@@ -48,7 +49,7 @@ _UNSUPPORTED_EXPORTS = {
 _REQUIRED_FIELDS = {
     "status": "published",
     "compare_at_price": "price",
-    **dict.fromkeys(("sale_start", "sale_end", "sale_price_effective_date", "on_sale"), "sale_price"),
+    "on_sale": "sale_price",
 }
 _COUNTRY_CODE = re.compile(r"[A-Za-z]{2}(-\w+)?")
 
@@ -92,6 +93,7 @@ def find_catalog_columns(
     if "region" in indexes and "region" not in overrides and not {"title", "category"}.isdisjoint(indexes):
         # Beside a product's description, the column may hold its origin, such as Bordeaux.
         cells = (row[indexes["region"]] for row in table.first_rows)
+        cells = (cell for cell in cells if cell not in DATABASE_NULLS)
         if not all(
             _COUNTRY_CODE.fullmatch(code) for cell in cells for code in re.findall(r"[^\s,;|]+", cell)
         ):

@@ -30,6 +30,8 @@ class RegionalListing(msgspec.Struct, frozen=True, gc=False):
     offer: Offer
     compare_at_price: str = ""
     excludes_product: bool = False  # In this region, with all of its variants.
+    is_row: bool = False  # False if it comes from columns such as `offers.DE.price`.
+    row_fields: frozenset[str] = frozenset()  # As in Listing.
 
 
 class Listing(msgspec.Struct, gc=False):
@@ -44,6 +46,11 @@ class Listing(msgspec.Struct, gc=False):
     adjustment: PriceAdjustment | None = None
     regional_listings: tuple[RegionalListing, ...] = ()
     region: str = ""  # If not empty, the row holds only this region's offer of the variant `row_id`.
+    identifiers: tuple[str, ...] = ()  # By which a later file can name this variant.
+    row_fields: frozenset[str] = frozenset()  # The reader fields that this row has, but not every row.
+    has_parent: bool = False  # Whether the row names its product in `item_group_id`.
+    has_quantity: bool = False  # Whether its availability is a number.
+    units_sold: int | None = None
 
 
 def create_orphan_listing(line_number: int, parent_id: str) -> Listing:

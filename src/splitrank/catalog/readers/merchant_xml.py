@@ -34,7 +34,9 @@ class Feed:
         self._element_fields |= {name.rpartition(":")[2]: (field, 0) for field, name in overrides.items()}
         self.columns: dict[str, str] = {}  # The element name of each field that some item has.
         self.ignored_names: dict[str, None] = {}
-        self._rows: list[tuple[int, Row]] = []
+        self._rows: list[tuple[int, Row, frozenset[str]]] = []
+        self._item_fields: set[str] = set()  # Including those of empty elements.
+        self._field_sets: dict[frozenset[str], frozenset[str]] = {}  # Lets equal sets share their memory.
         self._parser = expat.ParserCreate(namespace_separator=" ")
         self._parser.StartElementHandler = self._start_element
         self._parser.EndElementHandler = self._end_element
@@ -77,6 +79,7 @@ class Feed:
             )
             self._text = attributes.get("href", "")
             self.columns.setdefault(field, local_name)
+            self._item_fields.add(field)
 
     def _add_text(self, text: str) -> None:
         if self._element:
@@ -86,10 +89,12 @@ class Feed:
 
     def _end_element(self, name: str) -> None:
         if self._depth == self._item_depth:
-            self._rows.append(
-                (self._item_line, tuple([self._values.get(field, "") for field in self._fields]))
+            row, fields = (
+                tuple([self._values.get(field, "") for field in self._fields]),
+                frozenset(self._item_fields),
             )
-            self._item_depth, self._values, self._priorities = None, {}, {}
+            self._rows.append((self._item_line, row, self._field_sets.setdefault(fields, fields)))
+            self._item_depth, self._values, self._priorities, self._item_fields = None, {}, {}, set()
         elif self._element and (self._depth - 1 == self._item_depth or name.endswith(" content")):
             (field, priority), self._element = self._element, None
             # The first of a repeated attribute is the primary one.
@@ -97,7 +102,8 @@ class Feed:
                 self._values[field], self._priorities[field] = self._text, priority
         self._depth -= 1
 
-    def read_rows(self, path: Path) -> Iterator[tuple[int, Row]]:
+    def read_rows(self, path: Path) -> Iterator[tuple[int, Row, frozenset[str]]]:
+        """Yield each item's line number, its cells, and the fields for which it has an element."""
         with open_bytes(path) as file:
             while True:
                 chunk = file.read(_CHUNK_SIZE)

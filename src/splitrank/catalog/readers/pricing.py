@@ -11,18 +11,13 @@ from splitrank.catalog.item import CatalogError, CatalogItem, Offer
 from splitrank.catalog.readers.listings import Exclusion, Listing, PriceAdjustment
 from splitrank.catalog.validation import MAX_SALE_TIME, clean_price
 from splitrank.tables.currencies import Currencies, find_currencies, get_currency_code
-from splitrank.tables.prices import Price, parse_prices
+from splitrank.tables.prices import Price, PriceText, parse_currency_prices
 
 _Priced = TypeVar("_Priced", CatalogItem, Offer)
 
 
-def get_current_price(offer: CatalogItem | Offer, unix_time: float) -> str:
-    is_on_sale = offer.sale_price and (offer.sale_start or 0) <= unix_time < (offer.sale_end or MAX_SALE_TIME)
-    return offer.sale_price if is_on_sale else offer.price
-
-
 class PriceTable:
-    """A file's prices, which decide together on the decimal separator and on a missing currency.
+    """A file's prices, which decide together on the decimal separator.
 
     Call `add_listing` for each listing, then `parse_texts`, and then `create_item`.
     """
@@ -30,14 +25,14 @@ class PriceTable:
     def __init__(self, decimal_separator: str | None, default_currencies: Mapping[str, str]) -> None:
         self._decimal_separator = decimal_separator
         self._default_currencies = default_currencies
-        # The first line of each text, by region and by whether an invalid text is an error.
-        self._first_lines: dict[tuple[str, bool], dict[str, int]] = defaultdict(dict)
-        self._default_lines = self._first_lines["", True] = {"": 0}
-        self._currency_cells: set[tuple[str, str]] = set()  # With their region.
+        # The first line of each text, by region, currency cell and whether an invalid text is an error.
+        self._first_lines: dict[tuple[str, str, bool], dict[str, int]] = defaultdict(dict)
+        self._default_lines = self._first_lines["", "", True] = {"": 0}
         self._is_plain = True  # Whether every available listing has one price, in normal form.
-        self._prices: dict[str, Price] = {}
+        self._prices: dict[tuple[str, str], dict[str, Price]] = defaultdict(
+            dict
+        )  # By region and currency cell.
         self._shared_currencies: dict[str, Currencies] = {}  # By region; empty if its prices disagree.
-        self._currency_codes: dict[tuple[object, ...], str] = {}
 
     def add_listing(self, listing: Listing) -> None:
         item, line_number = listing.item, listing.line_number
@@ -61,30 +56,53 @@ class PriceTable:
     def _add_texts(
         self, line_number: int, region: str, offer: CatalogItem | Offer, compare_at: str, is_available: bool
     ) -> None:
-        first_lines = self._first_lines[region, is_available]
+        first_lines = self._first_lines[region, offer.currency, is_available]
         first_lines.setdefault(offer.price, line_number)
         first_lines.setdefault(offer.sale_price, line_number)
         first_lines.setdefault(compare_at, line_number)
-        if offer.currency:
-            self._currency_cells.add((region, offer.currency))
 
     def parse_texts(self) -> None:
-        merged_lines: dict[bool, dict[str, int]] = {True: {}, False: {}}
-        for (_, is_available), first_lines in self._first_lines.items():
-            merged_lines[is_available] |= first_lines
-        self._prices = parse_prices(merged_lines[True], self._decimal_separator, merged_lines[False])
-        observed = {(region, find_currencies(cell)) for region, cell in self._currency_cells} | {
-            (region, self._prices[text].currencies)
-            for (region, _), first_lines in self._first_lines.items()
-            for text in first_lines
-        }
-        for region, currencies in observed:
-            if currencies:
+        merged_lines: dict[bool, dict[PriceText, int]] = {True: {}, False: {}}
+        for (region, cell, is_available), first_lines in self._first_lines.items():
+            currencies = self._find_implied_currencies(region, cell)
+            merged_lines[is_available] |= {(text, currencies): line for text, line in first_lines.items()}
+        prices = parse_currency_prices(merged_lines[True], self._decimal_separator, merged_lines[False])
+        for (region, cell, _), first_lines in self._first_lines.items():
+            currencies = self._find_implied_currencies(region, cell)
+            self._prices[region, cell] |= {text: prices[text, currencies] for text in first_lines}
+        for (region, cell), texts in self._prices.items():
+            for currencies in filter(
+                None, {find_currencies(cell), *(each.currencies for each in texts.values())}
+            ):
                 self._shared_currencies[region] = self._shared_currencies.get(region, currencies) & currencies
         for region, code in self._default_currencies.items():
             self._shared_currencies[region] = frozenset([code])
-        if self._shared_currencies or any(price.number != text for text, price in self._prices.items()):
+        if self._shared_currencies or any(price.number != text for (text, _), price in prices.items()):
             self._is_plain = False
+
+    def _find_implied_currencies(self, region: str, cell: str) -> Currencies:
+        return find_currencies(cell or self._default_currencies.get(region, ""))
+
+    def list_currency_candidates(
+        self, offer: CatalogItem | Offer, region: str, compare_at: str
+    ) -> Currencies:
+        """Return the currencies that the texts of `offer` can mean; none if they name no currency."""
+        if not self._shared_currencies:
+            return frozenset()
+        prices = self._prices[region, offer.currency]
+        named = (prices[text].currencies for text in (offer.price, offer.sale_price, compare_at))
+        stated = [each for each in (find_currencies(offer.currency), *named) if each]
+        candidates = frozenset.intersection(*stated) if stated else frozenset()
+        if stated and not candidates:
+            raise CatalogError("the price, the sale price and the currency name different currencies")
+        default_code = self._default_currencies.get(region)
+        if not default_code or get_currency_code(candidates):
+            return candidates
+        if candidates and default_code not in candidates:
+            raise CatalogError(
+                f"the price has no currency code, and its symbol does not mean {default_code}; add the code"
+            )
+        return frozenset([default_code])
 
     def create_item(self, listing: Listing) -> CatalogItem:
         if self._is_plain and listing.exclusion is None:
@@ -105,56 +123,55 @@ class PriceTable:
     def _resolve_prices(
         self, offer: _Priced, region: str, compare_at: str, adjustment: PriceAdjustment | None
     ) -> _Priced:
-        price, currencies = self._prices[offer.price]
+        prices = self._prices[region, offer.currency]
+        price, compare_at_text = prices[offer.price].number, compare_at
         if not (offer.sale_price or compare_at or adjustment or self._shared_currencies):
             return offer if price == offer.price else replace(offer, price=price)
-        sale_price, sale_currencies = self._prices[offer.sale_price]
-        compare_at, compare_at_currencies = self._prices[compare_at]
+        sale_price, compare_at = prices[offer.sale_price].number, prices[compare_at].number
         start, end = offer.sale_start, offer.sale_end
+        has_derived_sale = False
         if adjustment and price:
             price, sale_price = _adjust_price(price, adjustment)
+            has_derived_sale = bool(sale_price)
         if price and compare_at and float(compare_at) > float(price) > 0:
             if not 0 < float(sale_price or 0) <= float(price):
-                sale_price, start, end = price, None, None
+                sale_price = price
+                start, end = (None, None) if offer.sale_price else (start, end)
             if float(sale_price) == float(price):
-                price = compare_at
-        if sale_price:
-            start, end = max(start or 0, 0), MAX_SALE_TIME if end is None else min(end, MAX_SALE_TIME)
-            if start >= end or not 0 < float(sale_price) < float(price or "inf"):
-                sale_price = ""
+                price, has_derived_sale = compare_at, not (start or end)
+        if sale_price or offer.sale_price:
+            is_valid = (start or 0) < (end or MAX_SALE_TIME) and 0 < float(sale_price or 0) < float(
+                price or "inf"
+            )
+            if not is_valid:
+                sale_price, start, end, has_derived_sale = "", None, None, False
         currency = ""
         if price or (not region and (sale_price or offer.currency)):
-            key = (region, offer.currency, currencies, sale_currencies, compare_at_currencies)
-            if key not in self._currency_codes:
-                self._currency_codes[key] = self._choose_currency(*key)
-            currency = self._currency_codes[key]
+            currency = self._choose_currency(
+                region, self.list_currency_candidates(offer, region, compare_at_text)
+            )
         return replace(
             offer,
             price=price,
             currency=currency,
             sale_price=sale_price,
-            sale_start=start if sale_price and start else None,
-            sale_end=end if sale_price and end != MAX_SALE_TIME else None,
+            sale_start=start,
+            sale_end=end,
+            has_derived_sale=has_derived_sale,
         )
 
-    def _choose_currency(self, region: str, cell: str, *price_currencies: Currencies) -> str:
-        stated = [currencies for currencies in (find_currencies(cell), *price_currencies) if currencies]
-        candidates = frozenset.intersection(*stated) if stated else None
-        if candidates is not None and not candidates:
-            raise CatalogError("the price, the sale price and the currency name different currencies")
-        if candidates and (code := get_currency_code(candidates)):
+    def _choose_currency(self, region: str, candidates: Currencies) -> str:
+        """Other rows can make a price ambiguous, but never give it a currency."""
+        shared = self._shared_currencies.get(region)
+        if (code := get_currency_code(candidates)) or shared is None:
             return code
-        if (shared := self._shared_currencies.get(region)) is None:
-            return ""
-        candidates = shared & (candidates or shared)
-        code = get_currency_code(candidates)
-        # An offer without a currency would be displayed in the item's.
-        if not candidates or (region and not code and self._shared_currencies.get("", shared) != shared):
+        # An offer without a currency is displayed in the item's.
+        if (candidates and not candidates & shared) or self._shared_currencies.get("", shared) != shared:
             raise CatalogError(
                 "the price has no currency code, and other prices are in another currency;"
                 f" add the code, or pass --currency {region and region + '='}CODE"
             )
-        return code
+        return ""
 
 
 def _adjust_price(price: str, adjustment: PriceAdjustment) -> tuple[str, str]:

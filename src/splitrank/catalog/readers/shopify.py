@@ -31,6 +31,8 @@ COLUMN_NAMES: ColumnNames = {
     "inventory_quantity": ("Variant Inventory Qty",),
     "inventory_policy": ("Variant Inventory Policy", "Continue selling when out of stock"),
     "sku": ("Variant SKU",),
+    "option_value_2": ("Option2 Value",),
+    "option_value_3": ("Option3 Value",),
 }
 DEFAULTS = {"inventory_tracker": "shopify"}  # Without the column, a quantity is taken as tracked.
 
@@ -51,7 +53,7 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
 
 def _convert_row(line_number: int, row: Row) -> list[Listing]:
     handle, title, category, product_type, google_category, vendor, image, published, status = row[:9]
-    price, compare_at_price, option_value, variant_image, tracker, quantity, policy, sku = row[9:]
+    price, compare_at_price, option_value, variant_image, tracker, quantity, policy, sku, *options = row[9:]
     handle = parse_item_id(handle, "handle")
     exclusion = None
     if status.strip().casefold() == "unlisted":
@@ -67,7 +69,7 @@ def _convert_row(line_number: int, row: Row) -> list[Listing]:
         image=clean_image(image),
     )
     listings = [Listing(line_number, product, is_variant=False, exclusion=exclusion)]
-    if price.strip() or option_value.strip() or quantity.strip():
+    if price.strip() or option_value.strip() or quantity.strip() or sku.strip():
         # Without a tracker Shopify ignores the quantity, and exports it as 0.
         is_sold_out = (
             tracker.strip()
@@ -76,5 +78,16 @@ def _convert_row(line_number: int, row: Row) -> list[Listing]:
         )
         variant = CatalogItem(item_id=handle, price=price, image=clean_image(variant_image))
         exclusion = Exclusion.OUT_OF_STOCK if is_sold_out else None
-        listings.append(Listing(line_number, variant, exclusion=exclusion, compare_at_price=compare_at_price))
+        names = (
+            ("option:" + "/".join(map(str.strip, (option_value, *options))),) if option_value.strip() else ()
+        )
+        listings.append(
+            Listing(
+                line_number,
+                variant,
+                exclusion=exclusion,
+                compare_at_price=compare_at_price,
+                identifiers=(*product.skus, *names),
+            )
+        )
     return listings

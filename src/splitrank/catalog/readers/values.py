@@ -17,18 +17,26 @@ from splitrank.tables.currencies import find_currencies
 from splitrank.tables.delimited import normalize_name
 from splitrank.tables.rows import check_precision
 
+_IN_STOCK_WORDS = (
+    "instock available preorder presale backorder onbackorder limitedavailability lowstock buildtoorder"
+    " availablefororder auflager verfügbar lieferbar vorbestellt"
+)
+_OUT_OF_STOCK_WORDS = (
+    "outofstock soldout unavailable notavailable nichtauflager nichtverfügbar nichtlieferbar ausverkauft"
+    " vergriffen"
+)
 _TRUE_WORDS = (
     "true yes y t x on wahr vrai verdadero ja active enabled published publish visible live continue"
-    " instock available preorder presale backorder onbackorder limitedavailability lowstock buildtoorder"
-    " availablefororder public catalog catalogsearch unlimited aktiv auflager verfügbar lieferbar vorbestellt"
+    " public catalog catalogsearch unlimited aktiv"
 )
 _FALSE_WORDS = (
     "false no n f off falsch faux falso nein inactive disabled unpublished draft pending private archived"
-    " unlisted hidden deleted deny outofstock soldout unavailable notavailable discontinued"
-    " staging search notvisibleindividually inaktiv entwurf nichtauflager nichtverfügbar nichtlieferbar"
-    " ausverkauft vergriffen"
+    " unlisted hidden deleted deny discontinued staging search notvisibleindividually inaktiv entwurf"
 )
-_FLAGS = dict.fromkeys(_TRUE_WORDS.split(), True) | dict.fromkeys(_FALSE_WORDS.split(), False)
+_STOCK_FLAGS = dict.fromkeys(_IN_STOCK_WORDS.split(), True) | dict.fromkeys(
+    _OUT_OF_STOCK_WORDS.split(), False
+)
+_FLAGS = _STOCK_FLAGS | dict.fromkeys(_TRUE_WORDS.split(), True) | dict.fromkeys(_FALSE_WORDS.split(), False)
 # The category that WordPress, Shopify or Wix gives to a product that has none.
 # fmt: off
 _DEFAULT_CATEGORIES = frozenset(map(normalize_name, (
@@ -65,6 +73,11 @@ def parse_flag(field: str, text: str) -> bool | None:
             f" pass --column {field}= to ignore the column"
         )
     return flag
+
+
+def parse_stock_word(text: str) -> bool | None:
+    """Return None unless `text` is about stock, as "sold out" is."""
+    return _STOCK_FLAGS.get(normalize_name(text))
 
 
 def is_false_word(text: str) -> bool:
@@ -106,9 +119,13 @@ def convert_percentile(text: str) -> int | None:
     return round((100.05 - float(text.replace(",", "."))) / 100 * _NOMINAL_ITEM_COUNT)
 
 
-def convert_units_sold(text: str) -> int | None:
-    """Return a nominal sales rank by Zipf's law. A cell that is no count, such as "1k+", is unknown."""
-    unit_count = _parse_integer(text) if text else None
+def parse_units_sold(text: str) -> int | None:
+    """A cell that is no count, such as "1k+", is unknown."""
+    return _parse_integer(text)
+
+
+def convert_units_sold(unit_count: int | None) -> int | None:
+    """Return a nominal sales rank by Zipf's law."""
     return None if unit_count is None else max(_NOMINAL_ITEM_COUNT // (1 + unit_count), 1)
 
 

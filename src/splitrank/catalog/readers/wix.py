@@ -89,7 +89,9 @@ def _convert_row(line_number: int, row: Row) -> list[Listing]:
             raise CatalogError(f"discountMode must be AMOUNT or PERCENT, got {discount_mode[:40]!r}")
         adjustment = PriceAdjustment(**{f"discount_{mode}": discount})
     row_id = handle if kind == "product" else ""
-    return [Listing(line_number, item, kind == "variant", exclusion, row_id, compare_at_price, adjustment)]
+    listing = Listing(line_number, item, kind == "variant", exclusion, row_id, compare_at_price, adjustment)
+    listing.identifiers = item.skus if listing.is_variant else ()
+    return [listing]
 
 
 def _parse_amount(column_name: str, text: str) -> Decimal:

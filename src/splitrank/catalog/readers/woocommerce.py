@@ -17,6 +17,7 @@ from splitrank.tables.columns import Row
 _FORMULA_ESCAPE = re.compile(r"^'(?=[=+\-@])")
 _LIST_SEPARATOR = re.compile(r"(?<!\\),")
 _ZERO_FRACTION = re.compile(r"[.,]0+$")  # Of an integer that a spreadsheet saved as a decimal.
+_URL_FIELDS = frozenset({"url"})  # Every export has the column, but only external products use it.
 _PENDING_REVIEW = "2"
 _BRAND_NAMES = frozenset({"brand", "brands", "marke", "marque", "marca", "merk"})
 _ATTRIBUTE_FIELDS = {
@@ -26,6 +27,7 @@ _ATTRIBUTE_FIELDS = {
 
 def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iterator[Listing]:
     item_ids: dict[str, str] = {}  # By each form of reference.
+    simple_ids: set[str] = set()  # A product that is no longer variable keeps its variations in the export.
     variations: list[Listing] = []  # Resolved last, because a variation may precede its product.
 
     def convert_row(line_number: int, row: Row) -> list[Listing]:
@@ -39,6 +41,8 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         product_id = _ZERO_FRACTION.sub("", cells["item_id"])
         item_id = parse_item_id(product_id or cells["sku"], "ID")
         item_ids.update({cells["sku"]: item_id, f"id:{product_id}": item_id})
+        if cells["type"].casefold().startswith(("simple", "external", "grouped")):
+            simple_ids.add(item_id)
         return [_create_listing(line_number, item_id, False, cells, context)]
 
     for listing in context.convert_rows(rows, convert_row):
@@ -47,7 +51,7 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         else:
             yield listing
     for variation in variations:
-        if item_id := item_ids.get(variation.item.item_id):
+        if (item_id := item_ids.get(variation.item.item_id)) and item_id not in simple_ids:
             yield replace(variation, item=replace(variation.item, item_id=item_id))
         else:
             yield create_orphan_listing(variation.line_number, variation.item.item_id)
@@ -85,4 +89,10 @@ def _create_listing(
         sale_end=end,
         skus=clean_skus({cells["sku"]} - {item_id}),
     )
-    return Listing(line_number, item, is_variant, exclusion, row_id="" if is_variant else item_id)
+    listing = Listing(line_number, item, is_variant, exclusion, row_id="" if is_variant else item_id)
+    if is_variant:
+        variation_id = _ZERO_FRACTION.sub("", cells["item_id"])
+        listing.identifiers = (*item.skus, f"id:{variation_id}") if variation_id else item.skus
+    if item.url:
+        listing.row_fields = _URL_FIELDS
+    return listing

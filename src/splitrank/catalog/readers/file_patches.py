@@ -1,0 +1,278 @@
+"""What a product's rows change in the stored item. It follows from the columns and those rows alone.
+
+An import writes every field that the columns can express. An update writes only what the rows state.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+from typing import Any
+
+from msgspec.structs import replace
+
+from splitrank.catalog.item import SALE_DATES, CatalogItem, Offer
+from splitrank.catalog.patches import (
+    CURRENCY_CANDIDATES,
+    DESCRIPTIVE_FIELDS,
+    IS_SELLING_PRICE,
+    ItemPatch,
+    VariantMode,
+)
+from splitrank.catalog.readers.folding import ProductRows, Variant
+from splitrank.catalog.readers.listings import Listing
+from splitrank.catalog.readers.options import CatalogFormat
+from splitrank.catalog.readers.pricing import PriceTable
+from splitrank.catalog.readers.row_fields import FEED_COLUMNS, RowFields, find_row_fields
+from splitrank.catalog.rules import has_description
+from splitrank.catalog.variants import select_values
+from splitrank.tables.currencies import Currencies, find_currencies, get_currency_code
+from splitrank.tables.delimited import normalize_name
+
+_SHOP_FORMATS = (CatalogFormat.SHOPIFY, CatalogFormat.WIX, CatalogFormat.WOOCOMMERCE)
+_OPTIONAL_FEED_FIELDS = (
+    "sales_rank",
+    "popularity_rank",
+    "units_sold",
+    "vector",
+    "region",
+    "attributes.",
+    "offers.",
+)
+
+
+class PatchBuilder:
+    def __init__(
+        self,
+        catalog_format: CatalogFormat,
+        columns: Mapping[str, str],
+        price_table: PriceTable,
+        rows: Mapping[str, ProductRows],
+    ) -> None:
+        self._format = catalog_format
+        self._price_table = price_table
+        self._rows = rows
+        self._is_feed = catalog_format == CatalogFormat.MERCHANT_XML
+        self._columns = frozenset(() if self._is_feed else columns)
+        self._optional_fields = {"availability"} if "published" in columns else set()  # From a status.
+        if catalog_format == CatalogFormat.WOOCOMMERCE:
+            self._optional_fields = {"url"} & self._columns
+            self._columns -= {"url"}
+        # A product's only SKU may change, whereas another variant_id is another variant.
+        self._has_variant_ids = normalize_name(columns.get("variant_id", "")) == "variantid"
+
+    def create_update_patch(self, item: CatalogItem) -> ItemPatch:
+        rows = self._get_rows(item)
+        listings = [*rows.parents, *(variant.listing for variant in rows.variants)]
+        default_rows = [listing for listing in listings if not listing.region]
+        fields = self._find_fields(_join_row_fields(default_rows or listings))
+        values = _select_product_values(item, fields)
+        fallbacks = select_values(item, {*fields.fallback_names, "url"} - values.keys())
+        if not default_rows:  # A regional row leaves the description to the default row, if there is one.
+            attributes = {name: value for name, value in values.pop("attributes", {}).items() if value}
+            fallbacks, values = fallbacks | values, {"attributes": attributes} if attributes else {}
+            fallbacks.pop("skus", None)
+        variants = [self._create_variant_patch(variant, None) for variant in rows.variants]
+        patch = ItemPatch(
+            item.item_id,
+            values,
+            fallbacks={name: value for name, value in sorted(fallbacks.items()) if value},
+            added_skus=() if "skus" in values else item.skus,
+        )
+        (listing, _), *others = rows.variants
+        is_parent_row = fields.has_parent and not (
+            listing.has_parent or (listing.is_variant and self._format in _SHOP_FORMATS)
+        )
+        if not (others or rows.excluded_variants) and (is_parent_row or not listing.identifiers):
+            return replace(_merge_patches(patch, variants[0]), is_parent_row=is_parent_row)
+        if any(each.exclusion and not each.has_quantity for each in rows.parents):
+            values["available"] = False
+        return replace(
+            patch,
+            variants=(*variants, *_list_removals(item.item_id, rows)),
+            variant_mode=self._choose_mode(rows, fields),
+        )
+
+    def create_removal_patch(self, item_id: str) -> ItemPatch | None:
+        """Return the patch of a product whose listed variants are all left out, or None to remove it."""
+        if not (rows := self._rows.get(item_id)):
+            return None
+        fields = self._find_fields(_join_row_fields(rows.excluded_variants))
+        has_own_row = (
+            fields.has_parent
+            and self._format not in _SHOP_FORMATS
+            and not any(each.has_parent for each in rows.excluded_variants)
+        )
+        if has_own_row or (mode := self._choose_mode(rows, fields)) is VariantMode.REMOVE:
+            return None
+        return ItemPatch(item_id, {}, variants=_list_removals(item_id, rows), variant_mode=mode)
+
+    def create_import_patch(self, item: CatalogItem, stored: CatalogItem | None) -> ItemPatch:
+        rows = self._get_rows(item)
+        listings = [*rows.parents, *(variant.listing for variant in rows.variants)]
+        row_fields = _join_row_fields(listings)
+        row_fields = row_fields.union(
+            *(each.row_fields for listing in listings for each in listing.regional_listings)
+        )
+        stored_fields = set(stored.row_fields if stored else ())
+        optional_fields = self._select_optional_fields(stored_fields)
+        fields = self._find_fields(row_fields | optional_fields | (FEED_COLUMNS if self._is_feed else set()))
+        values = _select_product_values(item, fields) | select_values(item, fields.fallback_names)
+        if fields.has_parent:
+            values["skus"] = item.skus
+        if implied_fields := [name for name in self._find_fields(row_fields).fallback_names if values[name]]:
+            values["implied_fields"] = tuple(sorted(implied_fields))
+        if row_fields or stored_fields:
+            new_fields = self._select_optional_fields(row_fields)
+            if all(variant.item.available and not variant.item.offers for variant in rows.variants):
+                new_fields -= {"availability"}  # There is nothing to undo.
+            values["row_fields"] = tuple(sorted(stored_fields - optional_fields | new_fields))
+        patch = ItemPatch(
+            item.item_id, values, fallbacks={"url": item.url} if item.url and "url" not in values else {}
+        )
+        # A regional inventory feed supplements the default offers of a catalog from another file.
+        is_supplement = (
+            stored is not None
+            and has_description(stored)
+            and values.keys().isdisjoint(DESCRIPTIVE_FIELDS)
+            and all(listing.region for listing in listings)
+        )
+        variants = [self._create_variant_patch(each, fields, is_supplement) for each in rows.variants]
+        if stored and fields.has_region and not is_supplement and _has_earlier_regional_form(stored):
+            variants = [replace(each, values={"available": True, **each.values}) for each in variants]
+        names_variants = fields.has_variants and not (
+            is_supplement and not rows.variants[0].listing.identifiers
+        )
+        if len(variants) == 1 and not (stored and stored.variants and names_variants):
+            return _merge_patches(patch, variants[0])
+        mode = VariantMode.RENAME if is_supplement else VariantMode.REMOVE
+        return replace(patch, variants=tuple(variants), variant_mode=mode)
+
+    def _get_rows(self, item: CatalogItem) -> ProductRows:
+        return self._rows.get(item.item_id) or ProductRows(
+            [Variant(Listing(0, CatalogItem(""), is_variant=False), item)], [], []
+        )
+
+    def _find_fields(self, row_fields: frozenset[str]) -> RowFields:
+        return find_row_fields(self._format, self._columns | row_fields if row_fields else self._columns)
+
+    def _select_optional_fields(self, fields: Collection[str]) -> set[str]:
+        """Return those that this file can state for one product without stating them for all."""
+        if self._is_feed:
+            return {field for field in fields if field.startswith(_OPTIONAL_FEED_FIELDS)}
+        return self._optional_fields.intersection(fields)
+
+    def _choose_mode(self, rows: ProductRows, fields: RowFields) -> VariantMode:
+        """A shop's export has whole products. Rows without identifiers cannot name a part of one."""
+        listings = [*(variant.listing for variant in rows.variants), *rows.excluded_variants]
+        is_export = (
+            self._format in _SHOP_FORMATS
+            and "title" in fields.product_names
+            and "price" in fields.variant_names
+        )
+        if is_export or not all(listing.identifiers for listing in listings):
+            return VariantMode.REMOVE
+        has_variant_ids = self._has_variant_ids or any(listing.has_parent for listing in listings)
+        return VariantMode.KEEP if has_variant_ids else VariantMode.RENAME
+
+    def _create_variant_patch(
+        self, variant: Variant, import_fields: RowFields | None, is_supplement: bool = False
+    ) -> ItemPatch:
+        """`import_fields` is None in an update, where each row has its own."""
+        listing, item = variant
+        is_import = import_fields is not None
+        fields = import_fields or self._find_fields(listing.row_fields)
+        values: dict[str, Any] = {}
+        offers: dict[str, dict[str, Any]] = {}
+        if not listing.region or (is_import and not is_supplement):
+            candidates = self._list_candidates(listing.item, "", listing.compare_at_price) or find_currencies(
+                item.currency
+            )
+            values = _select_offer_values(item, fields.variant_names, candidates, is_import)
+            if listing.region and "regions" in values:
+                values["regions"] = listing.item.regions
+            if (
+                "price" in values
+                and "sale_price" not in values
+                and self._format in (CatalogFormat.SHOPIFY, CatalogFormat.WIX)
+            ):
+                values[IS_SELLING_PRICE] = True
+            for region, names in fields.offer_names.items():
+                offers[region] = _select_offer_values(Offer(region), names, frozenset(), is_import)
+        for regional in listing.regional_listings:
+            region = regional.offer.region
+            row_fields = import_fields or self._find_fields(regional.row_fields)
+            names = (
+                row_fields.variant_names - {"regions"}
+                if regional.is_row
+                else fields.offer_names.get(region, frozenset())
+            )
+            offer = item.get_offer(region)
+            if offer.available is False or (is_import and regional.is_row and fields.has_status):
+                names |= {"available"}  # A status can withdraw an offer, but it states no stock.
+            candidates = self._list_candidates(regional.offer, region, regional.compare_at_price)
+            offers[region] = _select_offer_values(offer, names, candidates, is_import)
+        row_regions = [each.offer.region for each in listing.regional_listings if each.is_row]
+        row_regions += [""] if not listing.region and (fields.has_region or row_regions) else []
+        patch = ItemPatch(
+            item.item_id,
+            values | {"skus": listing.identifiers} | ({"offers": offers} if offers else {}),
+            is_regional=bool(row_regions),
+            row_regions=tuple(sorted(row_regions)),
+        )
+        if not (is_import and fields.has_region):
+            return patch
+        cleared_names = fields.variant_names - {"regions"} | ({"available"} if fields.has_status else set())
+        if is_supplement:
+            patch = replace(patch, row_regions=())
+        return replace(patch, replaced_offer_fields=tuple(sorted(cleared_names)))
+
+    def _list_candidates(self, offer: CatalogItem | Offer, region: str, compare_at: str) -> Currencies:
+        if not (offer.price or offer.sale_price or offer.currency):
+            return frozenset()
+        return self._price_table.list_currency_candidates(offer, region, compare_at)
+
+
+def _join_row_fields(listings: Iterable[Listing]) -> frozenset[str]:
+    return frozenset[str]().union(*(listing.row_fields for listing in listings))
+
+
+def _has_earlier_regional_form(item: CatalogItem) -> bool:
+    """Release 0.3.0 stored a product with regional rows only as unavailable by default."""
+    has_regional_price = any(offer.available and offer.price for offer in item.offers)
+    return has_regional_price and not (item.available or item.price or item.regions or item.variants)
+
+
+def _merge_patches(patch: ItemPatch, variant: ItemPatch) -> ItemPatch:
+    values = {name: value for name, value in variant.values.items() if name != "skus"}
+    return replace(
+        variant, values={**values, **patch.values}, fallbacks=patch.fallbacks, added_skus=patch.added_skus
+    )
+
+
+def _list_removals(item_id: str, rows: ProductRows) -> tuple[ItemPatch, ...]:
+    return tuple(
+        ItemPatch(item_id, {"skus": each.identifiers}, is_removal=True) for each in rows.excluded_variants
+    )
+
+
+def _select_product_values(item: CatalogItem, fields: RowFields) -> dict[str, Any]:
+    values = select_values(item, fields.product_names)
+    if fields.attribute_names:
+        attributes = dict(item.attributes)
+        values["attributes"] = {name: attributes.get(name) for name in fields.attribute_names}
+    return values
+
+
+def _select_offer_values(
+    offer: CatalogItem | Offer, names: Collection[str], candidates: Currencies, is_import: bool
+) -> dict[str, Any]:
+    """A price's text can name its currency. Another amount's currency must be that of the stored price."""
+    values = select_values(offer, names)
+    if offer.has_derived_sale:
+        values |= select_values(offer, ("has_derived_sale", "sale_price", *SALE_DATES))
+    if "price" in names and (is_import or (offer.price and offer.currency)):
+        values["currency"] = offer.currency
+    elif isinstance(offer, Offer) and "price" not in names:
+        values.pop("currency", None)
+    if candidates and not values.get("currency"):
+        # "" keeps an unlisted symbol from counting as a code.
+        values[CURRENCY_CANDIDATES] = (*sorted(candidates), *([] if get_currency_code(candidates) else [""]))
+    return values

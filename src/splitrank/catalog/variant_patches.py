@@ -1,0 +1,177 @@
+"""Applying a patch to an item, and keeping the item and its stored variants in agreement."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from msgspec.structs import replace
+
+from splitrank.catalog.item import PRICE_FIELDS, SALE_FIELDS, CatalogItem
+from splitrank.catalog.patches import ItemPatch, VariantMode, apply_patch, complete_patch
+from splitrank.catalog.variants import (
+    AVAILABILITY_FIELDS,
+    VARIANT_FIELDS,
+    choose_prices,
+    find_choice_period,
+    fold_availability,
+    fold_variants,
+    select_values,
+)
+
+
+def patch_item(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem | None:
+    """Return `item` after `patch`, or None if that removes its last variant."""
+    if patch.variants:
+        if not (variants := _patch_variants(item, patch, unix_time)):
+            return None
+        implied_fields = {*item.implied_fields} - {"regions"}
+        if all(variant.regions for variant in variants) and any(each.implied_fields for each in variants):
+            implied_fields.add("regions")
+        item = replace(
+            fold_variants(item, variants, unix_time),
+            variants=tuple(variants) if len(variants) > 1 else (),
+            variant_period=(0, 0),
+            implied_fields=tuple(sorted(implied_fields)),
+        )
+    if item.variants and patch.is_parent_row and not patch.values.get("price"):
+        patch = replace(patch, values={k: v for k, v in patch.values.items() if k not in PRICE_FIELDS})
+    if (
+        item.variants
+        and patch.variant_mode is not VariantMode.REMOVE
+        and (patch.variants or patch.is_parent_row)
+    ):
+        patch = replace(patch, added_skus=(*patch.added_skus, *patch.values.get("skus", item.skus)))
+    patched = _apply_values(item, patch, unix_time)
+    return _copy_prices(item, patched, patch, unix_time) if item.variants else patched
+
+
+def refresh_prices(item: CatalogItem, unix_time: float) -> CatalogItem:
+    """Return `item` with the prices of the variants that are cheapest at `unix_time`."""
+    if (period := find_choice_period(item.variants, unix_time)) == item.variant_period:
+        return item
+    return replace(choose_prices(item, item.variants, unix_time), variant_period=period)
+
+
+def _apply_values(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem:
+    return apply_patch(item, complete_patch(item, patch, unix_time))
+
+
+def _extract_variant(item: CatalogItem) -> CatalogItem:
+    implied_fields = ("regions",) if "regions" in item.implied_fields else ()
+    values = select_values(item, VARIANT_FIELDS)
+    return CatalogItem("", **values, skus=item.skus, implied_fields=implied_fields)
+
+
+def _create_addition(product: CatalogItem) -> CatalogItem:
+    """Return a new variant before its patch. It is hidden wherever its product is."""
+    offers = {offer.region: select_values(offer, AVAILABILITY_FIELDS) for offer in product.offers}
+    values = select_values(product, (*AVAILABILITY_FIELDS, "currency")) | {"offers": offers}
+    return apply_patch(
+        CatalogItem("", regions=() if product.implied_fields else product.regions), ItemPatch("", values)
+    )
+
+
+def _has_price(values: Mapping[str, Any]) -> bool:
+    return any("price" in each for each in (values, *values.get("offers", {}).values()))
+
+
+def _patch_variants(item: CatalogItem, patch: ItemPatch, unix_time: float) -> list[CatalogItem]:
+    """A variant that is not stored starts with the product's values, except for prices if it adds one."""
+    product = _extract_variant(item)
+    stored = _copy_availability(item) if item.variants else []
+    identifiers = {name for each in patch.variants for name in each.values["skus"]}
+    if (
+        not stored
+        and item.skus
+        and patch.variant_mode is VariantMode.KEEP
+        and identifiers.isdisjoint(item.skus)
+    ):
+        stored = [product]
+    indexes = _match_variants(stored, [each.values["skus"] for each in patch.variants])
+    if indexes == [None] * len(stored) and patch.variant_mode is not VariantMode.KEEP:
+        indexes = list(range(len(stored)))  # The file identifies them by another column, or by none.
+    keeps_others = patch.variant_mode is not VariantMode.REMOVE
+    variants: dict[int, CatalogItem] = dict(enumerate(stored)) if keeps_others else {}
+    for new_index, (index, variant_patch) in enumerate(
+        zip(indexes, patch.variants, strict=True), len(stored)
+    ):
+        if variant_patch.is_removal:
+            variants.pop(new_index if index is None else index, None)
+            continue
+        base = product if index is None else stored[index]
+        if index is None and stored and _has_price(variant_patch.values):
+            base = _create_addition(product)
+            variant_patch = replace(
+                variant_patch, replaced_offer_fields=variant_patch.replaced_offer_fields or ()
+            )
+        variant = _apply_values(base, variant_patch, unix_time)
+        if index is not None and keeps_others:
+            variant = replace(variant, skus=tuple(sorted({*base.skus, *variant.skus})))
+        variants[new_index if index is None else index] = variant
+    return list(variants.values())
+
+
+def _match_variants(stored: Sequence[CatalogItem], identifiers: Sequence[Sequence[str]]) -> list[int | None]:
+    """Return the index in `stored` of the variant that shares most of each row's `identifiers`."""
+    indexes_by_name: dict[str, list[int]] = {}
+    for index, variant in enumerate(stored):
+        for name in variant.skus or [""]:
+            indexes_by_name.setdefault(name, []).append(index)
+    matches = [
+        (-len({*names} & {*stored[index].skus}), row_index, index)
+        for row_index, names in enumerate(identifiers)
+        for name in names or [""]
+        for index in indexes_by_name.get(name, ())
+    ]
+    indexes: list[int | None] = [None] * len(identifiers)
+    used_indexes: set[int] = set()
+    for _, row_index, index in sorted(matches):
+        if indexes[row_index] is None and index not in used_indexes:
+            indexes[row_index] = index
+            used_indexes.add(index)
+    return indexes
+
+
+def _copy_availability(item: CatalogItem) -> list[CatalogItem]:
+    """Return the variants with the availability that a change of the whole product has set since their own.
+
+    It is copied this late so that hiding and showing a product keeps the stock of each variant.
+    """
+
+    def list_changes(old: Any, new: Any, names: Sequence[str]) -> dict[str, Any]:
+        return {name: getattr(new, name) for name in names if getattr(old, name) != getattr(new, name)}
+
+    def patch_variants(variants: Sequence[CatalogItem], values: Mapping[str, Any]) -> list[CatalogItem]:
+        return [apply_patch(variant, ItemPatch("", values)) for variant in variants]
+
+    values = list_changes(fold_availability(item, item.variants), item, (*AVAILABILITY_FIELDS, "regions"))
+    if "regions" in values:
+        values["implied_fields"] = _extract_variant(item).implied_fields
+    variants = patch_variants(item.variants, values)
+    folded = fold_availability(item, variants)
+    offers = {
+        offer.region: list_changes(
+            folded.get_offer(offer.region), item.get_offer(offer.region), AVAILABILITY_FIELDS
+        )
+        for offer in (*item.offers, *folded.offers)
+    }
+    return patch_variants(variants, {"offers": offers})
+
+
+def _copy_prices(old: CatalogItem, item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem:
+    """A price or sale of the whole product becomes that of each variant."""
+    values: dict[str, Any] = {}
+    if "price" in patch.values or item.currency != old.currency:
+        values = select_values(item, PRICE_FIELDS)
+    elif any(name in patch.values for name in SALE_FIELDS):
+        values = select_values(item, SALE_FIELDS)
+    stated_offers = patch.values.get("offers", {})
+    for region in {offer.region for each in (item, *item.variants) for offer in each.offers}:
+        stated_values = None if stated_offers is None else stated_offers.get(region, {})
+        if stated_values is None or any(name in stated_values for name in PRICE_FIELDS):
+            values.setdefault("offers", {})[region] = select_values(item.get_offer(region), PRICE_FIELDS)
+    if not values:
+        return item
+    variants = tuple(
+        _apply_values(each, ItemPatch(item.item_id, values), unix_time) for each in item.variants
+    )
+    return replace(choose_prices(item, variants, unix_time), variants=variants, variant_period=(0, 0))

@@ -1,0 +1,162 @@
+"""How the prices and the availability of a product follow from those of its variants."""
+
+import math
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from msgspec.structs import replace
+
+from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem, Offer, get_current_price
+
+AVAILABILITY_FIELDS = ("available", "expiration_date")
+VARIANT_FIELDS = (*PRICE_FIELDS, *AVAILABILITY_FIELDS, "regions", "offers")
+
+
+def select_values(source: CatalogItem | Offer, names: Iterable[str]) -> dict[str, Any]:
+    return {name: getattr(source, name) for name in names}
+
+
+def fold_variants(product: CatalogItem, variants: Sequence[CatalogItem], unix_time: float) -> CatalogItem:
+    """Return `product` with the VARIANT_FIELDS that `variants` give it."""
+    if len(variants) == 1:
+        return replace(product, **select_values(variants[0], VARIANT_FIELDS))
+    return choose_prices(fold_availability(product, variants), variants, unix_time)
+
+
+def fold_availability(product: CatalogItem, variants: Sequence[CatalogItem]) -> CatalogItem:
+    """A product is available where one of its variants is, and expires with the last of them."""
+    defaults = _list_default_variants(variants)
+    is_available = any(variant.available for variant in defaults)
+    expiration_date = _find_last_date(
+        each.expiration_date for each in [each for each in defaults if each.is_listed] or defaults
+    )
+    regions = _list_regions(variants)
+    offers, regional_dates = [], []
+    for region in regions:
+        sellers = [each for each in variants if each.resolve_offer(region).available]
+        is_stated = any(variant.get_offer(region).available is not None for variant in variants)
+        date = _find_last_date(_get_expiration_date(each, region) for each in sellers or variants)
+        regional_dates += [date] if sellers else []
+        available = bool(sellers) if is_stated or bool(sellers) != is_available else None
+        offers.append(Offer(region, available=available, expiration_date=date))
+    # The item's own date also ends each offer.
+    expiration_date = _find_last_date([expiration_date, *regional_dates])
+    offers = [
+        replace(offer, expiration_date=None) if offer.expiration_date == expiration_date else offer
+        for offer in offers
+    ]
+    visible_regions = (code for variant in variants for code in variant.regions)
+    return replace(
+        product,
+        available=is_available,
+        expiration_date=expiration_date,
+        regions=tuple(dict.fromkeys(visible_regions)) if all(each.regions for each in variants) else (),
+        offers=tuple(offer for offer in offers if offer != Offer(offer.region)),
+    )
+
+
+def choose_prices(product: CatalogItem, variants: Sequence[CatalogItem], unix_time: float) -> CatalogItem:
+    """Return `product` with the prices of each region's cheapest available variant at `unix_time`."""
+    defaults = [
+        (variant, variant.available and not _has_expired(variant, "", unix_time))
+        for variant in _list_default_variants(variants)
+    ]
+    _check_currencies(product, (variant for variant, _ in defaults))
+    prices = _choose_cheapest(defaults, unix_time)
+    prices["currency"] = prices["currency"] or next(
+        (each.currency for each, _ in defaults if each.currency), ""
+    )
+    product = replace(product, **prices)
+    inherited_prices = select_values(replace(product, offers=()).resolve_offer(""), PRICE_FIELDS)
+    offers = []
+    for region in sorted({*_list_regions(variants), *(offer.region for offer in product.offers)}):
+        prices = _choose_regional_prices(product, variants, region, unix_time)
+        if prices == inherited_prices or not (prices["price"] or prices["sale_price"]):
+            prices = {}
+        elif not prices["price"]:
+            prices["currency"] = ""
+        offers.append(
+            Offer(region, **select_values(product.get_offer(region), AVAILABILITY_FIELDS), **prices)
+        )
+    return replace(product, offers=tuple(offer for offer in offers if offer != Offer(offer.region)))
+
+
+def find_choice_period(variants: Sequence[CatalogItem], unix_time: float) -> tuple[int, int]:
+    """Return the Unix times around `unix_time` at which a variant's price or availability changes, or 0."""
+    sales: list[CatalogItem | Offer] = [*variants, *(offer for each in variants for offer in each.offers)]
+    times = {
+        time for each in sales for time in (each.sale_start, each.sale_end, each.expiration_date) if time
+    }
+    return (
+        max((time for time in times if time <= unix_time), default=0),
+        min((time for time in times if time > unix_time), default=0),
+    )
+
+
+def _list_default_variants(variants: Sequence[CatalogItem]) -> Sequence[CatalogItem]:
+    return [variant for variant in variants if not variant.regions] or variants
+
+
+def _list_regions(variants: Sequence[CatalogItem]) -> list[str]:
+    """Return the regions in which the variants may have other prices or availability than by default."""
+    regions = {offer.region for variant in variants for offer in variant.offers}
+    if len({frozenset(variant.regions) for variant in variants}) > 1:
+        regions.update(code for variant in variants for code in variant.regions)
+    return sorted(regions)
+
+
+def _find_last_date(dates: Iterable[int | None]) -> int | None:
+    return max(dates, key=lambda date: date or math.inf)
+
+
+def _get_expiration_date(variant: CatalogItem, region: str) -> int | None:
+    return min(
+        filter(None, (variant.expiration_date, variant.get_offer(region).expiration_date)), default=None
+    )
+
+
+def _has_expired(variant: CatalogItem, region: str, unix_time: float) -> bool:
+    return (_get_expiration_date(variant, region) or math.inf) <= unix_time
+
+
+def _check_currencies(product: CatalogItem, offers: Iterable[CatalogItem | Offer]) -> None:
+    if len(currencies := {offer.currency for offer in offers if offer.currency}) > 1:
+        raise CatalogError(
+            f"item {product.item_id[:80]!r} has variants in {' and '.join(sorted(currencies))};"
+            " give each currency's rows a region column"
+        )
+
+
+def _choose_regional_prices(
+    product: CatalogItem, variants: Sequence[CatalogItem], region: str, unix_time: float
+) -> dict[str, Any]:
+    """Amounts in two currencies are not comparable, so the variants in the region's own currency win."""
+    _check_currencies(product, (variant.get_offer(region) for variant in variants))
+    offers = [variant.resolve_offer(region) for variant in variants]
+    candidates = [
+        (
+            replace(offer, currency=offer.currency or product.currency),
+            bool(offer.available) and not _has_expired(variant, region, unix_time),
+        )
+        for offer, variant in zip(offers, variants, strict=True)
+    ]
+    candidates = [each for each in candidates if each[1]] or [
+        (offer, variant.available) for (offer, _), variant in zip(candidates, variants, strict=True)
+    ]
+    regional_candidates = [each for each in candidates if each[0].currency != product.currency]
+    return _choose_cheapest(regional_candidates or candidates, unix_time)
+
+
+def _choose_cheapest(offers: Sequence[tuple[CatalogItem | Offer, bool]], unix_time: float) -> dict[str, Any]:
+    """Return PRICE_FIELDS of the available offer that is cheapest now or, among equals, in its coming sale.
+
+    They all come from one variant, so that a tile never shows a discount that no variant has.
+    """
+
+    def compute_order(candidate: tuple[CatalogItem | Offer, bool]) -> tuple[bool, float, float]:
+        offer, is_available = candidate
+        times = (unix_time, max(unix_time, offer.sale_start or 0))
+        current_price, coming_price = (float(get_current_price(offer, time) or "inf") for time in times)
+        return not is_available, current_price, coming_price
+
+    return select_values(min(offers, key=compute_order)[0], PRICE_FIELDS)

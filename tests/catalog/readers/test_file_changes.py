@@ -1,0 +1,430 @@
+"""What a sequence of files and requests leaves on the tiles."""
+
+import pytest
+
+from fixtures.catalog_files import StoredCatalog
+from splitrank.catalog.item import CatalogError, CatalogItem, Offer
+from splitrank.catalog.source import SourceEntry
+
+DAY = 86400
+SOFA = "item_id,variant_id,title,price,stock\nsofa,cover,Sofa,40,5\nsofa,full,Sofa,900,5\n"
+
+
+@pytest.fixture
+def catalog(tmp_path):
+    return StoredCatalog(tmp_path)
+
+
+def create_feed(*items):
+    entries = ("".join(f"<g:{name}>{text}</g:{name}>" for name, text in item.items()) for item in items)
+    content = "".join(f"<item>{entry}</item>" for entry in entries)
+    return f'<rss xmlns:g="http://base.google.com/ns/1.0"><channel>{content}</channel></rss>'
+
+
+@pytest.mark.parametrize(
+    "elements",
+    [
+        {"sale_price": "60 EUR"},
+        {"availability": "out of stock"},
+        {"expiration_date": "2090-01-01"},
+        {"item_group_id": "a"},
+        {"link": "/a", "brand": "Acme"},
+        {"popularity_rank": "90", "rating": "4", "regions": "DE"},
+        {"region_id": "DE"},
+    ],
+)
+def test_feed_import_clears_what_the_last_feed_alone_had(catalog, elements):
+    item = {"id": "a", "title": "A", "price": "100 EUR"}
+    catalog.import_file(create_feed(item | elements))
+    catalog.import_file(create_feed(item))
+    assert catalog["a"] == CatalogItem("a", "A", price="100", currency="EUR")
+
+
+def test_feed_import_keeps_the_fields_that_only_requests_have_set(catalog):
+    catalog.import_file(feed := create_feed({"id": "a", "title": "A", "price": "100 EUR"}))
+    catalog.send_upsert(
+        "a", sales_rank=3, regions=["DE"], attributes={"badge": "New"}, offers={"DE": {"price": "9"}}
+    )
+    assert not catalog.import_file(feed).change_count
+
+
+def test_feed_update_changes_only_the_elements_of_each_item(catalog):
+    catalog.import_file("id,title,price,stock\na,A,100 EUR,0\nb,B,50 EUR,0\n")
+    catalog.update_file(create_feed({"id": "a", "availability": "in stock"}, {"id": "b", "price": "55 EUR"}))
+    assert catalog.list_prices() == {"a": "100 EUR"}
+
+
+REGIONAL = "id,title,region,price,availability\na,A,,89 USD,in stock\n"
+REGIONAL_PRICES = "id,title,region,price\na,A,,89 USD\n"
+COMPARE_AT = "id,title,price,compare_at_price\na,A,80,100\n"
+
+
+@pytest.mark.parametrize(
+    ("steps", "region", "expected"),
+    [
+        pytest.param([REGIONAL + "a,,DE,70 EUR,in stock\n", REGIONAL], "DE", "89 USD", id="deleted region"),
+        pytest.param([REGIONAL + "a,,DE,,out of stock\n", REGIONAL], "DE", "89 USD", id="deleted stockout"),
+        pytest.param(
+            ["id,title,price\na,A,8 EUR\n", "id,title,price\na,A,9\nb,B,5 USD\n"],
+            "",
+            "9",
+            id="deleted currency",
+        ),
+        pytest.param(
+            ["id,title,price,sale_price\na,A,80 EUR,70\n", "+id,sale_price\na,\nb,8 USD\n"],
+            "",
+            "80 EUR",
+            id="ended sale",
+        ),
+        pytest.param([REGIONAL, "+id,price\na,7\nb,8 EUR\n"], "", "7 USD", id="currency of another row"),
+        pytest.param([REGIONAL, "+id,price\na,$7\n"], "", "7 USD", id="symbol of the stored currency"),
+        pytest.param(
+            [REGIONAL + "a,,DE,85 EUR,out of stock\n", "+id,region,price,status\na,DE,80 EUR,active\n"],
+            "DE",
+            None,
+            id="status states no stock",
+        ),
+        pytest.param(
+            [REGIONAL, {"available": False}, "+id,region,price,expiration_date\na,DE,80 EUR,2099-01-01\n"],
+            "DE",
+            None,
+            id="date states no stock",
+        ),
+        pytest.param(
+            [REGIONAL, {"available": False}, REGIONAL_PRICES + "b,B,DE,5 EUR\n"],
+            "",
+            None,
+            id="other product is regional",
+        ),
+        pytest.param(
+            ["id,title,region,price\na,A,JP,4500 JPY\n", "+id,availability\na,in stock\n"],
+            "US",
+            None,
+            id="regional product elsewhere",
+        ),
+        pytest.param(
+            ["id,title,region,price\na,A,JP,4500 JPY\n", "+id,stock\na,0\n", "+id,stock\na,1\n"],
+            "JP",
+            "4500 JPY",
+            id="regional product restocked",
+        ),
+        pytest.param(
+            ["id,title,region,price\na,A,JP,4500 JPY\n", "+id,region,price\na,US,30 USD\n"],
+            "US",
+            "30 USD",
+            id="regional product in a new region",
+        ),
+        pytest.param(
+            ["id,title,region,price\na,A,JP,4500 JPY\n", REGIONAL_PRICES],
+            "US",
+            "89 USD",
+            id="regional product gets a default row",
+        ),
+        pytest.param(
+            [REGIONAL, "id,region,price\na,DE,70 EUR\n"], "US", "89 USD", id="regional inventory feed"
+        ),
+        pytest.param([COMPARE_AT, "+id,price\na,90\n"], "", "90", id="selling price rises"),
+        pytest.param(
+            [COMPARE_AT, {"price": "110"}], "", "110", id="selling price exceeds the compare-at price"
+        ),
+        pytest.param(
+            [COMPARE_AT, {"sale_price": "70", "sale_start": 4_000_000_000}],
+            "",
+            "80",
+            id="selling price before a sale",
+        ),
+        pytest.param(
+            [COMPARE_AT, {"price": "120", "sale_price": "80"}, {"price": "90"}], "", "80", id="explicit sale"
+        ),
+        pytest.param(
+            ["Handle,Title,Variant Price,Variant Compare At Price\na,A,80,100\n", {"price": "90"}],
+            "",
+            "90",
+            id="Shopify price by request",
+        ),
+        pytest.param(
+            ["id,title,price,compare_at_price,sale_end\na,A,80,100,2020-01-01\n"],
+            "",
+            "100",
+            id="compare-at price with dates",
+        ),
+        pytest.param(
+            ["id,title,price,sale_price\na,A,80,70\n", "+id,sale_end\na,2020-01-01\n"],
+            "",
+            "80",
+            id="sale_end alone",
+        ),
+        pytest.param(
+            ["id,title,price,sale_price,sale_start\na,A,80,70,2090-01-01\n", "+id,sale_price\na,60\n"],
+            "",
+            "80",
+            id="corrected future sale",
+        ),
+        pytest.param(
+            [
+                "id,title,price,sale_price,sale_end\na,A,80,70,2020-01-01\n",
+                "id,title,price,sale_price\na,A,80,70.00\n",
+            ],
+            "",
+            "80",
+            id="repeated ended sale",
+        ),
+        pytest.param(
+            [
+                "id,title,price,offers.US.price,offers.US.sale_price\na,A,13000 JPY,89 USD,69\n",
+                "+id,offers.US.price\na,\n",
+            ],
+            "US",
+            "13000 JPY",
+            id="cleared regional price",
+        ),
+        pytest.param(
+            [
+                "id,title,price,offers.US.price,offers.US.sale_price\na,A,13000 JPY,89 USD,69\n",
+                {"offers": {"US": {"price": None}}},
+            ],
+            "US",
+            "13000 JPY",
+            id="cleared regional price by request",
+        ),
+        pytest.param(
+            [REGIONAL + "a,,DE,85 EUR,\n", "+id,region,sale_price,currency\na,DE,60,EUR\n"],
+            "DE",
+            "60 EUR",
+            id="regional sale with a currency column",
+        ),
+        pytest.param(
+            [
+                "sku,title,price,status\na,A,8,in stock\n",
+                "+sku,status\na,sold out\n",
+                "+sku,status\na,in stock\n",
+            ],
+            "",
+            "8",
+            id="stock status",
+        ),
+        pytest.param(
+            ["sku,title,price,status\na,A,8,sold out\n", "sku,title,price,status\na,A,8,active\n"],
+            "",
+            "8",
+            id="stock status of an earlier import",
+        ),
+        pytest.param(
+            ["id,parent_id,title,price,status\na,0,A,,draft\nb,a,B,20,publish\n"], "", None, id="draft parent"
+        ),
+        pytest.param(
+            ["id,parent_id,title,price,stock\na,0,A,,\nb,a,B,20,0\n"], "", None, id="sold-out variants"
+        ),
+        pytest.param(["id,parent_id,title,price,stock\na,a,A,,\nb,a,B,20,0\n"], "", None, id="own parent"),
+        pytest.param(
+            ["id,parent_id,title,price,stock\na,0,A,0,0\nb,a,B,20,3\n"], "", "20", id="parent without stock"
+        ),
+        pytest.param(
+            [
+                "id,parent_id,title,price\na,0,A,\nb,a,B,20\n",
+                "+id,parent_id,title,price\na,0,New,\nb,a,B,21\n",
+            ],
+            "",
+            "21",
+            id="parent in an update",
+        ),
+        pytest.param(["id,title,region,price\na,A,DE,30\nb,B,NULL,12\n"], "FR", None, id="NULL region"),
+        pytest.param(["id,title,price,offers.DE.available\na,A,5,NULL\n"], "DE", "5", id="NULL offer"),
+        pytest.param(
+            ["id,sku,title,region,price\na,S,A,,120 EUR\na,,,DE,135 EUR\n"],
+            "DE",
+            "135 EUR",
+            id="regional row without a SKU",
+        ),
+        pytest.param(
+            ["id,sku,title,region,stock\na,S,A,,1\na,M,A,,1\na,,,DE,0\n"],
+            "DE",
+            None,
+            id="regional row of all variants",
+        ),
+        pytest.param(
+            ["id,sku,title,region,price\na,,A,,120 EUR\na,S,,DE,135 EUR\n"],
+            "DE",
+            "135 EUR",
+            id="default row without a SKU",
+        ),
+        pytest.param(
+            ["id,sku,title,price,offers.JP.price\na,S,A,89,12000 JPY\na,M,A,99,\n"],
+            "JP",
+            "12000 JPY",
+            id="partial regional prices",
+        ),
+        pytest.param(
+            ["id,sku,title,price,regions\na,S,A,10,US\na,M,A,20,\n"],
+            "DE",
+            "20",
+            id="variant of another region",
+        ),
+        pytest.param(
+            ["id,sku,title,price,regions\na,S,A,10,US\na,M,A,20,DE\n"],
+            "DE",
+            "20",
+            id="variants of one region each",
+        ),
+        pytest.param(
+            ["id;title;region;price\na;A;;85,00 EUR\na;;JP;12,800 JPY\n"], "JP", "12800 JPY", id="yen"
+        ),
+        pytest.param(
+            ["id;title;region;price;currency\na;A;;15.00;USD\na;;CL;12.990;CLP\n"],
+            "CL",
+            "12990 CLP",
+            id="pesos in a column",
+        ),
+        pytest.param(
+            ["ID,Type,SKU,Name,Regular price,Parent\na,simple,J,A,120,\n11,variation,S,B,80,J\n"],
+            "",
+            "120",
+            id="leftover variation",
+        ),
+        pytest.param(["id,title,price,expiration_date\na,A,5,0001-01-01\n"], "", "5", id="placeholder date"),
+    ],
+)
+def test_displayed_price(catalog, steps, region, expected):
+    """A step is a request, an update if it starts with a plus sign, or an import."""
+    for step in steps:
+        if isinstance(step, dict):
+            catalog.send_upsert("a", **step)
+        elif step.startswith("+"):
+            catalog.update_file(step[1:])
+        else:
+            catalog.import_file(step)
+    assert catalog.list_prices(region).get("a") == expected
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "id,sale_price\na,70 EUR\n",
+        "id,sale_price,currency\na,70,EUR\n",
+        "id,region,sale_price\na,FR,70 EUR\n",
+        "id,offers.DE.sale_price\na,70 USD\n",
+        "id,currency\na,EUR\n",
+        "id,price\na,70 kr\n",
+    ],
+)
+def test_amount_in_another_currency_than_the_stored_price_is_refused(catalog, content):
+    catalog.import_file(REGIONAL + "a,,DE,85 EUR,\n")
+    with pytest.raises(CatalogError, match=r"item 'a': .* is in (USD|EUR)"):
+        catalog.update_file(content)
+
+
+def test_fallback_replaces_only_an_empty_field_or_an_earlier_fallback(catalog):
+    catalog.import_file("id,title,product_type,link\na,A,Jackets,/real\nb,B,,\n")
+    for name in ("first", "second"):
+        catalog.update_file(
+            f"id,google_product_category\na,{name}\nb,{name}\n", url_template=name + "/{item_id}"
+        )
+        assert [(catalog[each].category, catalog[each].url) for each in "ab"] == [
+            ("Jackets", "/real"),
+            (name, f"{name}/b"),
+        ]
+    catalog.import_file("Handle,Title,Variant Price,Image Src\na,A,120,/a.jpg\n")
+    catalog.update_file("Handle,Variant Price,Variant Image\na,125,\n")
+    assert catalog["a"].image == "/a.jpg"
+
+
+def test_external_url_affects_only_its_product(catalog):
+    header = "ID,Type,Name,Regular price,External URL\n"
+    catalog.import_file(header + "1,external,A,5,/external\n2,simple,B,5,\n")
+    catalog.send_upsert("2", url="/b")
+    catalog.update_file(header + "1,external,A,5,/moved\n2,simple,B,6,\n")
+    catalog.import_file(header + "1,simple,A,5,\n2,simple,B,6,\n")
+    assert (catalog["1"].url, catalog["2"].url) == ("", "/b")
+
+
+@pytest.mark.parametrize(
+    ("updates", "expected"),
+    [
+        (["item_id,variant_id,stock\nsofa,cover,0\nsofa,full,5\n"], "900"),
+        (
+            [
+                "item_id,variant_id,stock\nsofa,cover,0\n",
+                "item_id,variant_id,price\nsofa,cover,41\nsofa,full,901\n",
+            ],
+            "901",
+        ),
+        (["id,item_group_id,price\nfull,sofa,950\n"], "40"),
+        (["item_id,variant_id,published\nsofa,cover,0\n"], "900"),
+        (
+            ["item_id,variant_id,published\nsofa,cover,0\n", "item_id,variant_id,published\nsofa,full,0\n"],
+            None,
+        ),
+        (["item_id,variant_id,price\nsofa,leg,5\n"], "5"),
+        (["item_id,stock\nsofa,0\n", "item_id,variant_id,price\nsofa,leg,5\n"], None),
+        (
+            [
+                "item_id,variant_id,stock\nsofa,cover,0\n",
+                "item_id,stock\nsofa,0\n",
+                "item_id,stock\nsofa,1\n",
+            ],
+            "900",
+        ),
+        (["item_id,price\nsofa,500\n", "item_id,variant_id,stock\nsofa,cover,0\n"], "500"),
+        (["id,parent_id,title,price\nsofa,0,Couch,\n"], "40"),
+    ],
+)
+def test_update_of_some_variants(catalog, updates, expected):
+    catalog.import_file(SOFA)
+    for content in updates:
+        catalog.update_file(content)
+    assert catalog.list_prices().get("sofa") == expected
+
+
+def test_cheapest_variant_follows_sales_and_expirations(catalog):
+    now = catalog.unix_time
+    catalog.import_file(
+        "id,sku,title,price,sale_price,sale_end,expiration_date\n"
+        f"a,S,A,100,40,{now + DAY},\na,M,A,60,,,{now + 2 * DAY}\na,L,A,80,,,\n"
+    )
+    assert [catalog.list_prices("", now + count * DAY)["a"] for count in range(3)] == ["40", "60", "80"]
+
+
+def test_import_repairs_a_regional_product_of_an_earlier_release(catalog):
+    item = CatalogItem("a", "A", available=False, offers=(Offer("JP", "4500", "JPY", available=True),))
+    catalog.entries["a"] = SourceEntry("a", 0, item)
+    catalog.import_file(REGIONAL_PRICES)
+    assert catalog.list_prices("US") == {"a": "89 USD"}
+
+
+def test_units_sold_are_summed_over_variants(catalog):
+    catalog.import_file("id,sku,title,units_sold\na,S,A,60\na,M,A,60\nb,B,B,100\n")
+    assert catalog["a"].sales_rank < catalog["b"].sales_rank
+
+
+def test_null_is_no_attribute(catalog):
+    catalog.import_file("id,title,badge,rating\na,A,NULL,\\N\n")
+    assert catalog["a"].attributes == ()
+
+
+@pytest.mark.parametrize("description", ["One.\nTwo.", "One.\n\nTwo.\nThree."])
+def test_unquoted_line_break_is_refused(catalog, description):
+    with pytest.raises(CatalogError, match="line 3: the row continues on the next line"):
+        catalog.import_file(f"id\ttitle\tdescription\tprice\na\tA\tText\t5\nb\tB\t{description}\t6\n")
+
+
+def test_rows_may_omit_their_last_empty_cells(catalog):
+    catalog.import_file("id,title,price,sale_price,badge\na,A,5\nb,B,6\nc,C,7,6\nd,D,8,7\n")
+    assert len(catalog.entries) == 4
+
+
+@pytest.mark.parametrize("last_cell", ["129.95", "129.95 EUR", "in stock"])
+def test_file_that_is_cut_within_its_last_cell_is_refused(catalog, last_cell):
+    name = "availability" if last_cell == "in stock" else "price"
+    content = f"id,title,{name}\n" + "\n".join(f"item-{index},A,{last_cell}" for index in range(30))
+    for length in range(1, len(last_cell) + 1):
+        with pytest.raises(CatalogError, match=r"line 31: .* truncated"):
+            catalog.import_file(content[:-length])
+    catalog.import_file(content)
+
+
+def test_import_refuses_a_last_price_that_is_the_start_of_the_stored_one(catalog):
+    catalog.import_file("id,title,price\na,A,500\nb,B,1290\nc,C,70")
+    with pytest.raises(CatalogError, match="start of the stored price 1290"):
+        catalog.import_file("id,title,price\na,A,500\nb,B,12")
+    catalog.import_file("id,title,price\na,A,500\nb,B,12\n")
+    assert catalog.list_prices() == {"a": "500", "b": "12"}
