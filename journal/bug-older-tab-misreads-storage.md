@@ -6,4 +6,4 @@ format number.
 Fix: Format 3 closes the storage in older tabs, and a browser downloads its library again once. An older SDK cannot open
 the storage afterwards.
 
-Test: the scenario that found it passes on real processes. The repository has no regression test for it yet.
+Test: `test_older_sdk_cannot_open_the_storage`.

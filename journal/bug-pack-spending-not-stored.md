@@ -5,4 +5,4 @@ download.
 
 Fix: It is also stored between packs, at a session's end and in `close()`.
 
-Test: the scenario that found it passes on real processes. The repository has no regression test for it yet.
+Test: "the bytes of an unfinished download count" in `packs.test.ts`.

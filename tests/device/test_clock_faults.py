@@ -1,10 +1,13 @@
 """Suspensions and changes of the device's clock."""
 
+import time
+
 import pytest
 
-from fixtures.scripted_gateway import START_TIME, VirtualPhone
-from splitrank.device.runner import ClientRunner
-from splitrank.device.transport import Transport
+from fixtures.scripted_gateway import GATEWAYS, START_TIME, VirtualPhone
+from splitrank.device import Device
+from splitrank.device.exchange import Response
+from splitrank.device.scheduler import QUIET_PERIOD_SECONDS
 
 
 def get_sale_tile(phone, *, start, end):
@@ -55,10 +58,22 @@ def test_tile_whose_item_is_not_held_expires_offline():
 
 
 @pytest.mark.parametrize("suspended_seconds", [17, 300, 9000])
-async def test_suspension_during_an_install_delays_requests_by_at_most_16_seconds(suspended_seconds):
+def test_suspension_during_an_install_delays_requests_by_at_most_16_seconds(suspended_seconds):
     phone = VirtualPhone()
-    runner = ClientRunner(phone.device.client, Transport())
-    phone.clock.now += suspended_seconds
-    runner._hide_install_duration(0.0)
-    runner.close()
-    assert 0 <= phone.device.client.scheduler.quiet_until - phone.clock.now <= 16
+    client = phone.device.client
+    client.hides_durations = True
+    phone.observer.on_install = lambda cache: setattr(phone.clock, "now", phone.clock.now + suspended_seconds)
+    client.request_sync()
+    request = client.poll_request()
+    client.handle_response(request, Response(*phone.answer(request.path, request.body), request.gateways[0]))
+    assert 0 <= client.scheduler.quiet_until - phone.clock.now <= 16
+
+
+def test_training_takes_its_fixed_time_without_a_runner():
+    phone = VirtualPhone()
+    phone.open_feed()
+    device = Device(gateways=GATEWAYS, token=phone.token, storage=phone.storage, has_consent=True)
+    device.start_session()
+    start_time = time.monotonic()
+    device.end_session()
+    assert time.monotonic() - start_time >= QUIET_PERIOD_SECONDS and device.client.uploader.queue.queued

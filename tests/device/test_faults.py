@@ -389,3 +389,18 @@ def test_one_failed_commit_in_the_first_install_leaves_a_library():
     phone.open_feed()
     phone.run_for(30)
     assert phone.device.client.cache.library.block_count > 0
+
+
+def test_sync_that_timed_out_without_a_runner_is_retried_without_new_blocks():
+    phone = VirtualPhone()
+    phone.gateway.total_block_count, phone.gateway.blocks_per_sync = 30, 10
+    phone.open_feed()
+    client = phone.device.client
+    client.request_sync()
+    for _ in range(4):  # No request gets a response.
+        phone.clock.now = max(phone.clock.now, client.get_due_time())
+        client.poll_request()
+    phone.run_for(40)
+    assert (client.cache.state.slate_counter, client.cache.state.block_count) == (2, 10)
+    phone.sync_again()
+    assert client.cache.state.block_count == 20

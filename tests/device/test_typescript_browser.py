@@ -5,7 +5,7 @@ import asyncio
 import pytest
 import pytest_asyncio
 
-from fixtures.browser import launch_chromium
+from fixtures.browser import get_launch_options, launch_chromium
 from fixtures.cluster import run_cluster
 from fixtures.waiting import wait_until
 from splitrank.demo.storefront.server import serve_storefront
@@ -167,3 +167,61 @@ async def test_training_has_the_same_pauses_with_and_without_taps(open_tab, visi
     )
     for tap_count in (0, 33):
         assert await tab.evaluate(LIST_PAUSES, tap_count) == pytest.approx(expected_ms, abs=1)
+
+
+async def test_library_is_stored_again_after_an_eviction(open_tab):
+    tab = await open_tab()
+    parameters = {"origin": await tab.evaluate("origin"), "storageTypes": "indexeddb"}
+    await (await tab.context.new_cdp_session(tab)).send("Storage.clearDataForOrigin", parameters)
+    await tab.evaluate("events.length = 0, device.requestSync()")
+    await tab.wait_for_function("events.includes('install')")
+    await tab.evaluate("device.close()")
+    offline_tab = await open_tab(
+        "fetch = () => Promise.reject(new TypeError('offline')); WebSocket = undefined"
+    )
+    assert await offline_tab.evaluate("device.getNextTiles(8).length") == 8
+
+
+async def test_older_sdk_cannot_open_the_storage(open_tab):
+    tab = await open_tab()
+    script = """new Promise((resolve) => {
+      const opening = indexedDB.open("splitrank", 2);
+      opening.onsuccess = opening.onerror = () => resolve(opening.error?.name);
+    })"""
+    assert await tab.evaluate(script) == "VersionError"
+
+
+async def test_record_whose_file_is_lost_does_not_prevent_loading(site, tmp_path):
+    browser, url, _ = site
+
+    async def call_storage(expression):
+        async with await browser.browser_type.launch_persistent_context(
+            tmp_path, **get_launch_options()
+        ) as context:
+            tab = await context.new_page()
+            await tab.goto(url + "storefront.css")
+            await tab.evaluate(
+                "import('/splitrank.js').then((sdk) => void (storage = new sdk.IndexedDbStorage()))"
+            )
+            return await tab.evaluate(f"storage.load().then((records) => {expression})")
+
+    # Chromium keeps a value of over 64 KB in a file of its own.
+    large_value = "Uint8Array.from({ length: 200_000 }, () => 256 * Math.random())"
+    await call_storage(f"storage.commit({{ large: {large_value}, small: Uint8Array.of(1) }})")
+    blob_paths = [path for path in tmp_path.glob("**/*.indexeddb.blob/**/*") if path.is_file()]
+    if not blob_paths:
+        pytest.skip("this Chromium keeps large values inside its database")
+    blob_paths[0].unlink()
+    assert await call_storage("[records.large.length, records.small.length]") == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, reason="a tab overwrites a history that it has not yet been notified of")
+async def test_tabs_that_save_at_once_keep_each_others_hidden_items(open_tab):
+    tabs = [await open_tab(isNotified=False) for _ in range(2)]
+    item_ids = await tabs[0].evaluate("device.getNextTiles(2).map((tile) => tile.itemId)")
+    for tab, item_id in zip(tabs, item_ids, strict=True):
+        await tab.evaluate("(id) => (device.hideItem(id), device.client.runner.saveHistory())", item_id)
+    next_tab = await open_tab()
+    assert not {*item_ids} & {
+        *await next_tab.evaluate("device.getNextTiles(1000).map((tile) => tile.itemId)")
+    }

@@ -62,7 +62,7 @@ async def test_imported_views_validate_weights_also_after_a_reencoding(tmp_path)
 
 
 async def test_devices_of_the_cohort_validate_weights_and_the_others_train(tmp_path, monkeypatch):
-    monkeypatch.setattr("splitrank.device.runner.TRAINING_TIMEOUT_SECONDS", 120)
+    monkeypatch.setattr("splitrank.device.client.TRAINING_TIMEOUT_SECONDS", 120)
     async with run_cluster(tmp_path, ITEMS) as (cluster, operator):
 
         async def end_round():

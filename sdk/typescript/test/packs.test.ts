@@ -90,3 +90,16 @@ test("a gateway that refuses the compact fields gets a plain request at once", a
   await runFor(0.1);
   expect([phone.sent.length, phone.countEvents("install")]).toEqual([2, 1]);
 });
+
+test("the bytes of an unfinished download count against the metered budget of the next run", async () => {
+  const options = { meteredDailyPackBytes: PACK.length + 500 };
+  await openFeed(
+    phone,
+    (url, offset) => (offset ? refuse(503, "unavailable") : interruptOnce(url, 0)),
+    options,
+  );
+  await runFor(3);
+  await openFeed(phone, () => new Response(PACK), options);
+  await runFor(100);
+  expect(phone.device.libraryFraction).toBe(0.5);
+});

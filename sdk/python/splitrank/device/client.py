@@ -1,12 +1,13 @@
 """The protocol state machine, without the re-ranker. The caller performs all network I/O."""
 
 import logging
-import operator
+import time
 from collections.abc import Callable, Mapping, Sequence
 from http import HTTPStatus
 from typing import NamedTuple
 
 from splitrank.device.cache import Cache, apply_sync_response_in_steps
+from splitrank.device.clock import Clock
 from splitrank.device.exchange import USE_HTTPS_STATUS, DatagramAttempt, Request, Response
 from splitrank.device.gateways import STALE_GATEWAYS_KEY, GatewayList, StaleGateways
 from splitrank.device.installer import Installer
@@ -16,10 +17,10 @@ from splitrank.device.observer import guard_observer
 from splitrank.device.options import DEFAULT_OPTIONS, DeviceOptions
 from splitrank.device.packs import MAX_CDN_FAILURE_COUNT, PACK_SPENDING_KEY, PackDownloads, PackSpending
 from splitrank.device.records import FORMAT_KEY, FORMAT_RECORD, REVOCATION_MESSAGE, RecordStore, read_record
-from splitrank.device.scheduler import Attempt, RequestType, Route, Scheduler
+from splitrank.device.scheduler import QUIET_PERIOD_SECONDS, Attempt, RequestType, Route, Scheduler
 from splitrank.device.storage import Changes, Storage, StorageError
 from splitrank.device.tickets import TICKETS_KEY, TicketsRecord, TicketStore
-from splitrank.device.trainers import Trainer
+from splitrank.device.trainers import TimeLimitedTrainer, Trainer
 from splitrank.device.uploader import Uploader
 from splitrank.device.uploads import PendingReceipt, UploadQueue
 from splitrank.protocol.datagrams import MAX_REQUEST_MESSAGE_BYTES, PROBE_QUERY, TICKETS_QUERY
@@ -27,6 +28,7 @@ from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message, ProtocolError, encode_frame
 from splitrank.protocol.messages import (
     MAX_RECEIPTS_PER_SYNC,
+    MIN_BLOCK_COUNT,
     SYNC_PATH,
     UPLOADS_PATH,
     GatewayAddress,
@@ -42,6 +44,9 @@ from splitrank.protocol.sync_body import decode_sync_body, decode_sync_head
 from splitrank.protocol.token_format import get_device_id, parse_token
 from splitrank.protocol.wire import decode_response, encode_message
 
+TRAINING_TIMEOUT_SECONDS = 0.8 * QUIET_PERIOD_SECONDS  # The rest is for randomizing and the commit.
+_INSTALL_SECONDS_FACTOR = 4
+_MAX_INSTALL_STEP_SECONDS = 16  # Bounds the wait after an app was suspended during an install.
 _GATEWAYS_KEY = "gateways"
 _LOGOUT_KEY = "logout"
 _MAX_RECEIPT_BYTES = 128
@@ -95,7 +100,8 @@ class ProtocolClient:
         self.last_error = ""  # Why the latest failed request failed; for diagnostics.
         self.on_change: Callable[[], None] = _ignore_call
         self.on_install: Callable[[Cache], None] = _ignore_call
-        self.run_training: Callable[[Callable[[Trainer], None], Trainer], None] = operator.call
+        # Training and installs take fixed durations. A simulated clock would not advance during that wait.
+        self.hides_durations = type(options.clock) is Clock
         self.supports_datagrams = False  # Set by a runner whose transport sends `Request.datagram`.
         self.tickets = TicketStore(options.clock, read_record(records, TICKETS_KEY, TicketsRecord))
         networks = NetworkHistory(options.clock, read_record(records, NETWORKS_KEY, NetworksRecord))
@@ -109,6 +115,7 @@ class ProtocolClient:
         self._hiding_sync_count = 0  # Consecutive responses with hidden blocks.
         self.supports_downloads = False  # Set by a runner.
         self._is_compact_refused = False
+        self._has_sync_timed_out = False  # Since the latest install.
         self._installer = Installer(records, options)
         self.gateways.stale = read_record(records, STALE_GATEWAYS_KEY, StaleGateways) or StaleGateways()
         if format_1_gateways := load_format_1_gateways(records):
@@ -166,7 +173,7 @@ class ProtocolClient:
             return
         self.scheduler.end_session()
         if self.can_train():
-            self.run_training(self._queue_session, trainer)
+            (self._queue_session_in_fixed_time if self.hides_durations else self._queue_session)(trainer)
         self._save_tickets()
         self._handle_change()
 
@@ -264,6 +271,7 @@ class ProtocolClient:
             if not self.is_in_flight(request):
                 del self._sent[request]
                 if sent.attempt.has_timed_out:
+                    self._has_sync_timed_out |= request.path == SYNC_PATH
                     self._log_error(f"no response from {request.gateways[0].url} in time")
         self._run_sync_callbacks()
         return self._create_request(attempt) if attempt else None
@@ -277,7 +285,17 @@ class ProtocolClient:
 
     def handle_response(self, request: Request, response: Response) -> None:
         """Apply `response`. A corrupt, outdated or refused one changes nothing and schedules a retry."""
+        arrival_time = self.clock.get_monotonic_time()
         run_steps(self.handle_response_in_steps(request, response))
+        self.hide_install_duration(arrival_time)
+
+    def hide_install_duration(self, arrival_time: float) -> None:
+        """The app's work lengthens an install, so a long one ends at the next of a few fixed durations."""
+        seconds = QUIET_PERIOD_SECONDS * self.clock.time_scale
+        max_step_seconds = _MAX_INSTALL_STEP_SECONDS * self.clock.time_scale
+        while self.hides_durations and arrival_time + seconds < self.clock.get_monotonic_time():
+            seconds = min(seconds * _INSTALL_SECONDS_FACTOR, seconds + max_step_seconds)
+            self.scheduler.quiet_until = max(self.scheduler.quiet_until, arrival_time + seconds)
 
     def handle_response_in_steps(self, request: Request, response: Response) -> Steps[None]:
         """Any method may be called between the steps. Only the last step commits and activates an install."""
@@ -335,6 +353,13 @@ class ProtocolClient:
 
     def _queue_session(self, trainer: Trainer) -> None:
         self._run_logged(lambda: self.uploader.queue_session(trainer, self.cache))
+
+    def _queue_session_in_fixed_time(self, trainer: Trainer) -> None:
+        """A server can measure how long this thread leaves a socket unread or open."""
+        self._queue_session(TimeLimitedTrainer(trainer, TRAINING_TIMEOUT_SECONDS))
+        time.sleep(
+            max(self.scheduler.quiet_until - self.clock.get_monotonic_time(), 0) / self.clock.time_scale
+        )
 
     def _request_uploads(self) -> None:
         if self.uploader.queue.queued:
@@ -398,10 +423,14 @@ class ProtocolClient:
         return request
 
     def _create_sync_request(self, receipts: Sequence[PendingReceipt]) -> SyncRequest:
+        max_block_count = self._installer.get_max_block_count()
+        # An app's own I/O may report no progress. New blocks would then keep removals from arriving in time.
+        if self._has_sync_timed_out and not self.supports_downloads:
+            max_block_count = min(max_block_count, max(self.cache.state.block_count, MIN_BLOCK_COUNT))
         return self.cache.create_request(
             self._token,
             accepts_compact=self._accepts_compact,
-            max_block_count=self._installer.get_max_block_count(),
+            max_block_count=max_block_count,
             max_feature_schema=self._options.max_feature_schema,
             receipts=tuple(each.receipt for each in receipts),
             downloaded_pack_count=len(self.packs.contents) * self._accepts_compact,
@@ -493,6 +522,7 @@ class ProtocolClient:
             raise
         self.gateways.stale = stale
         self.gateways.set_listed(gateways, response.gateway)
+        self._has_sync_timed_out = False
         self.scheduler.record_sync_success(
             sent.attempt,
             arrival_time=arrival_time,

@@ -7,22 +7,16 @@ import math
 import ssl
 import threading
 import time
-from collections.abc import Callable
 from typing import Self
 
 from splitrank.device.client import ProtocolClient
 from splitrank.device.device import Device, call_now
 from splitrank.device.exchange import Request
 from splitrank.device.preview_downloader import download_previews
-from splitrank.device.scheduler import QUIET_PERIOD_SECONDS
-from splitrank.device.trainers import TimeLimitedTrainer, Trainer
 from splitrank.device.transport import Transport, TransportError
 from splitrank.protocol.messages import SYNC_PATH
 from splitrank.protocol.steps import Steps, run_steps
 
-TRAINING_TIMEOUT_SECONDS = 0.8 * QUIET_PERIOD_SECONDS  # The rest is for randomizing and the commit.
-_INSTALL_SECONDS_FACTOR = 4
-_MAX_INSTALL_STEP_SECONDS = 16  # Bounds the wait after an app was suspended during an install.
 _SLICE_SECONDS = 0.002
 _GIL_RELEASE_SECONDS = 0.00002
 
@@ -39,12 +33,10 @@ class ClientRunner:
     def __init__(
         self, client: ProtocolClient, transport: Transport, *, has_fixed_training_time: bool = True
     ) -> None:
-        if has_fixed_training_time:
-            client.run_training = self._train_in_fixed_time
+        client.hides_durations = has_fixed_training_time
         client.supports_downloads = True
         client.supports_datagrams = transport.supports_datagrams
         self._client = client
-        self._hides_durations = has_fixed_training_time
         self._transport = transport
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.Handle | None = None
@@ -66,20 +58,6 @@ class ClientRunner:
         self._is_closed = True
         self._handle_change()
         self._transport.close_idle_connection()
-
-    def _train_in_fixed_time(self, train: Callable[[Trainer], None], trainer: Trainer) -> None:
-        """A server can measure how long this thread leaves a socket unread or open."""
-        train(TimeLimitedTrainer(trainer, TRAINING_TIMEOUT_SECONDS))
-        clock = self._client.clock
-        time.sleep(max(self._client.scheduler.quiet_until - clock.get_monotonic_time(), 0) / clock.time_scale)
-
-    def _hide_install_duration(self, arrival_time: float) -> None:
-        """The app's work lengthens an install, so a long one ends at the next of a few fixed durations."""
-        scheduler, seconds = self._client.scheduler, QUIET_PERIOD_SECONDS * self._client.clock.time_scale
-        max_step_seconds = _MAX_INSTALL_STEP_SECONDS * self._client.clock.time_scale
-        while arrival_time + seconds < self._client.clock.get_monotonic_time():
-            seconds = min(seconds * _INSTALL_SECONDS_FACTOR, seconds + max_step_seconds)
-            scheduler.quiet_until = max(scheduler.quiet_until, arrival_time + seconds)
 
     def _cancel_tasks(self) -> None:
         for request in list(self._tasks):
@@ -154,8 +132,7 @@ class ClientRunner:
                 del self._tasks[request]
                 arrival_time = self._client.clock.get_monotonic_time()
                 await self._run_steps(self._client.handle_response_in_steps(request, response))
-            if self._hides_durations:
-                self._hide_install_duration(arrival_time)
+            self._client.hide_install_duration(arrival_time)
             self._handle_change()
         except Exception as error:  # A request that stayed in flight would block all later ones.
             if not isinstance(error, TransportError):
