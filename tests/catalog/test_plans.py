@@ -1,14 +1,17 @@
 """Which items a library holds after changes of stock."""
 
+import asyncio
 import random
 from collections import Counter
 
 import numpy as np
 import pytest
 
-from fixtures.catalog import IndexClient, create_item, create_items
+from fixtures.catalog import IndexClient, create_item, create_items, open_catalog
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.plans import plan_libraries
+from splitrank.catalog.writer import CatalogWriter
 
 ITEM_COUNT, SLOT_COUNT, CATEGORY_SIZE = 9000, 5120, 200
 
@@ -80,3 +83,22 @@ def test_stockout_of_the_first_slots_and_its_end_cause_no_refill():
         set_availability(catalog, range(2500), is_available)
         assert client.sync(catalog.get_index()).response.kept_block_count == 12
         assert len(fetch_indexes(catalog, IndexClient(4))) >= 500
+
+
+async def test_plan_that_a_concurrent_commit_invalidates_is_made_again(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.catalog.plans._MAX_PLANNING_COST", 0)
+    async with open_catalog(tmp_path, create_items(10)) as catalog:
+        await catalog.writer.apply_changes([create_item(10)], [])
+        other_writer, loop = CatalogWriter(catalog.store, tmp_path / "other"), asyncio.get_running_loop()
+        tables = [{"item-1": ["item-2"]}]
+
+        def plan_during_commit(*arguments, **options):
+            if tables:
+                asyncio.run_coroutine_threadsafe(
+                    other_writer.import_related_items(tables.pop()), loop
+                ).result()
+            return plan_libraries(*arguments, **options)
+
+        monkeypatch.setattr("splitrank.catalog.planner.plan_libraries", plan_during_commit)
+        await catalog.writer.plan_libraries()
+        assert len((await catalog.writer.load_view())[1].get_plan("")[0]) == 11

@@ -190,9 +190,11 @@ class _Indexer:
         start_time = get_monotonic_time()
         has_swaps = start_time >= self._swaps_due_at
         if start_time >= self._plans_due_at and (has_swaps or input_revision != self._planned_revision):
-            await self._writer.plan_libraries(SWAPS_PER_INTERVAL * has_swaps, self._swap_revisions[0])
-            self._planned_revision = input_revision
+            head = await self._writer.plan_libraries(SWAPS_PER_INTERVAL * has_swaps, self._swap_revisions[0])
             self._plans_due_at = start_time + (get_monotonic_time() - start_time) / _MAX_PLANNING_DUTY_CYCLE
+            if head is None:
+                return
+            self._planned_revision = input_revision
             if has_swaps:
                 self._swap_revisions.append(input_revision)
                 self._swaps_due_at = start_time + SWAP_INTERVAL_SECONDS / self._time_scale

@@ -32,6 +32,8 @@ from splitrank.store.compatibility import ProtocolVersion, list_outdated_nodes
 from splitrank.store.interface import Store
 from splitrank.store.quota import allow_reserved_space, wait_for_space
 
+_MAX_ATTEMPT_COUNT = 3
+
 
 class Planner:
     def __init__(
@@ -42,8 +44,8 @@ class Planner:
         self._committer = committer
         self._rebuilder = rebuilder
 
-    async def plan_libraries(self, swap_count: int = 0, stock_revision: int = 0) -> CatalogHead:
-        """See `plans.plan_libraries`."""
+    async def plan_libraries(self, swap_count: int = 0, stock_revision: int = 0) -> CatalogHead | None:
+        """See `plans.plan_libraries`. Return None if concurrent commits invalidated every attempt."""
         is_upgraded = not await list_outdated_nodes(self._store, ProtocolVersion.RELEASE_0_3)
         return await self._append_plans(
             lambda view, revision: plan_libraries(
@@ -57,7 +59,8 @@ class Planner:
         segment = await asyncio.to_thread(relate_items, base_view, PENDING_REVISION, is_exact=is_exact)
         if segment:
             await wait_for_space(self._store, estimate_size(segment))
-        return await self._append_segment(base_head, base_view, segment, (PAIRS,))
+        head = await self._append_segment(base_head, base_view, segment, (PAIRS,))
+        return head or (await self._committer.require_head())[1]
 
     async def apply_model(self, feature_space: bytes, weights: Weights) -> None:
         """Plan the pages for the current libraries and the model with `weights`."""
@@ -92,24 +95,32 @@ class Planner:
 
         await self._committer.update_head(advance_numbers)
 
-    async def _append_plans(self, create_segment: Callable[[CatalogView, int], Segment]) -> CatalogHead:
-        """A plan stays valid through changes of items. It is discarded if plans or related items changed."""
-        base_head, base_view = await self._rebuilder.load_view()
-        segment = await asyncio.to_thread(create_segment, base_view, PENDING_REVISION)
-        with allow_reserved_space():  # The slots of removed items must be reassigned in a full store too.
-            return await self._append_segment(base_head, base_view, segment, (PLANS, RETIREMENTS, RELATED))
+    async def _append_plans(
+        self, create_segment: Callable[[CatalogView, int], Segment]
+    ) -> CatalogHead | None:
+        """A plan stays valid through changes of items. It is redone if plans or related items changed."""
+        input_names = PLANS, RETIREMENTS, RELATED
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            base_head, base_view = await self._rebuilder.load_view()
+            segment = await asyncio.to_thread(create_segment, base_view, PENDING_REVISION)
+            with allow_reserved_space():  # The slots of removed items must be reassigned in a full store too.
+                if head := await self._append_segment(base_head, base_view, segment, input_names):
+                    return head
+        return None
 
     async def _append_segment(
         self, base_head: CatalogHead, base_view: CatalogView, segment: Segment, input_names: tuple[str, ...]
-    ) -> CatalogHead:
-        """Discard `segment` if the tables `input_names` have changed since `base_view`."""
+    ) -> CatalogHead | None:
+        """Discard `segment` and return None if the tables `input_names` have changed since `base_view`."""
+        is_discarded = False
 
         async def append_segment(head: CatalogHead) -> CatalogHead:
+            nonlocal is_discarded
             revisions = {
                 view.get_max_revision(*input_names)
                 for view in (base_view, await self._builder.load_view(head))
             }
-            if len(revisions) > 1 or head.catalog_id != base_head.catalog_id:
+            if is_discarded := len(revisions) > 1 or head.catalog_id != base_head.catalog_id:
                 return head
             head = replace(
                 head,
@@ -118,4 +129,5 @@ class Planner:
             )
             return await self._builder.append_segment(head, assign_revision(segment, head.revision))
 
-        return await self._committer.update_head(append_segment) if segment else base_head
+        head = await self._committer.update_head(append_segment) if segment else base_head
+        return None if is_discarded else head
