@@ -1,10 +1,13 @@
-import asyncio
-from unittest.mock import AsyncMock
+import time
 
-from fixtures.catalog import create_item, open_catalog, start_epoch
+import pytest
+
+from fixtures.catalog import IndexClient, create_item, open_catalog, start_epoch
 from fixtures.clocks import override_clock
+from fixtures.waiting import wait_until
 from splitrank.candidates.replica import ADOPTION_INTERVAL_SECONDS, CatalogReplica
 from splitrank.catalog.head import HEAD_KEY, decode_head
+from splitrank.catalog.patches import ItemPatch
 
 
 async def test_replica_skips_the_older_head_that_precedes_a_new_epoch(tmp_path):
@@ -21,13 +24,38 @@ async def test_replica_skips_the_older_head_that_precedes_a_new_epoch(tmp_path):
         assert replica.get_index(feature_space).revision > lost_revision
 
 
-async def test_stream_of_changes_is_read_at_multiples_of_the_interval(tmp_path, monkeypatch):
+async def test_stream_of_changes_is_read_at_multiples_of_the_interval(tmp_path):
     async with open_catalog(tmp_path, list(map(create_item, range(50)))) as catalog:
         replica = CatalogReplica(catalog.store, tmp_path)
         for _ in range(20):
             await replica.refresh()
-        unix_time = 100 * ADOPTION_INTERVAL_SECONDS - 1
-        with override_clock(get_unix_time=lambda: unix_time), monkeypatch.context() as patch:
-            patch.setattr(asyncio, "sleep", sleep := AsyncMock())
+        start_time, offset_seconds = time.monotonic(), 100 * ADOPTION_INTERVAL_SECONDS - 1
+        await catalog.writer.apply_changes([ItemPatch("item-1", {"available": False})], [])
+        with override_clock(get_unix_time=lambda: time.monotonic() - start_time + offset_seconds):
             await replica._wait_until_read_due()
-        sleep.assert_awaited_once_with(1)
+        assert 0.98 < time.monotonic() - start_time < ADOPTION_INTERVAL_SECONDS / 2
+
+
+@pytest.mark.parametrize("kind", ["recall", "removal", "import"])
+async def test_withdrawal_does_not_wait_for_the_interval(tmp_path, monkeypatch, kind):
+    monkeypatch.setattr("splitrank.catalog.prepared.SMALL_DELTA_BYTES", 0)
+    monkeypatch.setattr("splitrank.candidates.replica.ADOPTION_INTERVAL_SECONDS", 1e9)
+    monkeypatch.setattr("splitrank.candidates.replica._ADOPTION_BURST_COUNT", 0)
+    items = list(map(create_item, range(50)))
+    async with open_catalog(tmp_path, items) as catalog:
+        writer = catalog.writer
+        await catalog.wait_for_index()
+        match kind:
+            case "recall":
+                await writer.set_recalls(["item-0"], is_recalled=True)
+            case "removal":
+                await writer.apply_changes([], ["item-0"])
+            case "import":
+                await writer.import_items(items[1:])
+        (feature_space,) = (await writer.get_summary()).feature_spaces
+
+        def is_withdrawn():
+            (client := IndexClient()).sync(catalog.replica.get_index(feature_space))
+            return "item-0" not in client.get_items()
+
+        await wait_until(is_withdrawn)

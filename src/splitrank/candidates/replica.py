@@ -14,10 +14,12 @@ from splitrank.candidates.steps import compute_steps
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.environment import get_monotonic_time, get_unix_time
-from splitrank.store.follower import KeyFollower
+from splitrank.store.follower import CONFIRMATION_INTERVAL_SECONDS, KeyFollower
 from splitrank.store.interface import Store
 
 ADOPTION_INTERVAL_SECONDS = 6.0  # Each adopted revision costs every worker a few overlays to encode.
+WITHDRAWAL_INTERVAL_SECONDS = 0.4  # A removal or recall waits only this long. It divides the other interval.
+_MIN_POLL_SECONDS = 0.01  # A timer may fire just before a multiple of an interval.
 _ADOPTION_BURST_COUNT = 8
 _MAX_WARMING_CPU_SECONDS = 0.5  # No further cache is warmed after this time.
 
@@ -40,6 +42,7 @@ class CatalogReplica(KeyFollower):
         self._has_head = False
         # A token bucket: a few changes are adopted at once, and a stream of them once in an interval.
         self._next_adoption_time = 0.0
+        self._withdrawal_revision = 0
         self._builder = RevisionBuilder(store, cache_directory)
         self._adoption_interval = ADOPTION_INTERVAL_SECONDS / time_scale
         self._budget = EncodingBudget()
@@ -63,14 +66,26 @@ class CatalogReplica(KeyFollower):
                 return
             earliest_time = get_monotonic_time() - _ADOPTION_BURST_COUNT * self._adoption_interval
             await self._adopt_head(head)
-            self._next_adoption_time = max(self._next_adoption_time, earliest_time) + self._adoption_interval
+            self._withdrawal_revision = head.withdrawal_revision
+            due_time = min(max(self._next_adoption_time, earliest_time), get_monotonic_time())
+            self._next_adoption_time = due_time + self._adoption_interval
 
     async def _wait_until_read_due(self) -> None:
         for index in self._indexes.values() if self._has_head else ():
             index.confirmed_at = self.confirmed_at
         if self._next_adoption_time > get_monotonic_time():
             # All workers read at the same times, because each refuses a device that has a later revision.
-            await asyncio.sleep(-get_unix_time() % self._adoption_interval)
+            deadline = get_monotonic_time() + -get_unix_time() % self._adoption_interval
+            while (remaining_seconds := deadline - get_monotonic_time()) > 0:
+                poll_seconds = WITHDRAWAL_INTERVAL_SECONDS - get_unix_time() % WITHDRAWAL_INTERVAL_SECONDS
+                await asyncio.sleep(min(max(poll_seconds, _MIN_POLL_SECONDS), remaining_seconds))
+                if poll_seconds + _MIN_POLL_SECONDS >= remaining_seconds or await self._has_new_withdrawal():
+                    return
+
+    async def _has_new_withdrawal(self) -> bool:
+        self._read_deadline = get_monotonic_time() + 2 * CONFIRMATION_INTERVAL_SECONDS
+        value = await self._store.get_value(HEAD_KEY)
+        return value is not None and decode_head(value).withdrawal_revision != self._withdrawal_revision
 
     async def _adopt_head(self, head: CatalogHead) -> None:
         view = await self._builder.load_view(head)

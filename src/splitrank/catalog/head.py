@@ -55,6 +55,8 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
     spaces: tuple[Space, ...]  # Newest first. Every one is at `revision`.
     served_feature_spaces: tuple[bytes, ...] = ()  # The served space, then the one served before it.
     recalls: BlobReference | None = None  # See recalls.py.
+    # The last revision with a removal or recall, which gateways adopt at once. Earlier releases reset it.
+    withdrawal_revision: int = 0
     imports: tuple[RunningImport, ...] = ()
     journal: tuple[BlobReference, ...] = ()  # The changes since the oldest of `imports`; see journal.py.
     journal_length: int = 0  # In records.

@@ -12,7 +12,7 @@ from splitrank.catalog.differences import count_listing_changes
 from splitrank.catalog.head import CatalogHead
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.rebuilds import RebuildBase, ReportProgress, ignore_progress
-from splitrank.catalog.revisions import SMALL_DELTA_BYTES, RevisionBuilder, upgrade_format
+from splitrank.catalog.revisions import SMALL_DELTA_BYTES, RevisionBuilder, mark_withdrawals, upgrade_format
 from splitrank.catalog.segments import Segment, estimate_size, merge_segments
 from splitrank.catalog.source import SourceEntry, encode_source
 from splitrank.store.interface import Store
@@ -71,8 +71,8 @@ class PreparedDelta:
             return merge_segments([self.segment, *corrections])
 
         if self.source_blob:
-            unchanged = (entry for item_id, entry in self.entries.items() if item_id not in conflicts)
-            head = await self.builder.bind_recalls(head, unchanged)
+            unchanged = [entry for item_id, entry in self.entries.items() if item_id not in conflicts]
+            head = await self.builder.bind_recalls(mark_withdrawals(head, unchanged), unchanged)
             head = replace(
                 upgrade_format(head, self.entries.values()), source=(*head.source, self.source_blob)
             )

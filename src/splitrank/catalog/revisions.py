@@ -56,6 +56,12 @@ def upgrade_format(head: CatalogHead, entries: Iterable[SourceEntry]) -> Catalog
     return raise_format(head, RELEASE_0_3_FORMAT_VERSION) if needs_format_5 else head
 
 
+def mark_withdrawals(head: CatalogHead, entries: Iterable[SourceEntry]) -> CatalogHead:
+    """`entries` belong to the revision after `head`."""
+    has_withdrawal = any(entry.item is None or entry.item.is_recalled for entry in entries)
+    return replace(head, withdrawal_revision=head.revision + 1) if has_withdrawal else head
+
+
 def find_merge_start(sizes: Sequence[int], max_size: float = float("inf")) -> int:
     """Return the index from which on the deltas of a chain with these `sizes` should be merged."""
     start = len(sizes) - 1
@@ -161,7 +167,7 @@ class RevisionBuilder:
             complete_delta, view, segment, revision, head.item_count, allows_retirement
         )
         if entries:
-            head = await self.bind_recalls(head, entries)
+            head = await self.bind_recalls(mark_withdrawals(head, entries), entries)
             content = await asyncio.to_thread(encode_source, entries)
             head = replace(
                 upgrade_format(head, entries),
