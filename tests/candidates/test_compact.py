@@ -439,3 +439,15 @@ def test_details_arrive_as_rows_if_no_pack_does(catalog, client, max_pack_bytes,
         if not client.sync_catalog(catalog, download_count=download_count).detail_lag:
             break
     check_equals_new_library(catalog, client)
+
+
+@pytest.mark.slow
+def test_first_response_fits_although_its_slate_lies_behind_many_large_items():
+    rng, catalog, client = random.Random(1), LocalCatalog(create_items(2600)), CompactClient()
+    images = ("".join(map(chr, rng.choices(range(33, 127), k=2800))) for _ in range(2600))
+    items = [create_item(index, image=image, available=index >= 2200) for index, image in enumerate(images)]
+    catalog.apply_changes(items, plans_libraries=False)
+    assert client.sync_catalog(catalog).block_count == 2 and client.response_size < 4 << 20
+    catalog.plan_libraries()
+    client.catch_up(catalog)
+    assert len(client.get_slate()) >= 300

@@ -94,8 +94,9 @@ def test_related_items_from_the_orders_of_release_0_2_0_are_kept():
 
 
 def test_a_product_page_gets_the_offers_of_its_region():
-    offers = (Offer("DE", "9", "EUR", "7"), Offer("FR", available=False))
+    offers = (Offer("DE", "9", "EUR", "7", None, 4_000_000_000), Offer("FR", available=False))
     view = LocalCatalog([CatalogItem("1", TITLES[1], price="10", offers=offers), ITEMS[0], *ITEMS[3:]]).view
     (item,) = describe_related_items(view, "0", "DE")
     assert (item.title, item.regular_price, item.sale_price, item.currency) == (TITLES[1], "9", "7", "EUR")
+    assert (item.sale_end, item.catalog_revision) == (4_000_000_000, 1)
     assert list_related_ids(view, "0", "FR") == list_related_ids(view, "unknown") == []

@@ -1,8 +1,18 @@
 """Views outside the feed, and the related items that come with a product page."""
 
+import random
+
+import msgspec
 import pytest
 
-from fixtures.scripted_gateway import VirtualPhone
+from fixtures.catalog import create_claims, create_items, create_model
+from fixtures.scripted_gateway import START_TIME, VirtualPhone
+from splitrank.candidates.local import LocalCatalog
+from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.product_pages import describe_related_items
+from splitrank.catalog.view import CatalogView, compact_segments
+from splitrank.protocol.messages import SyncRequest
+from splitrank.protocol.wire import decode_request
 
 LAMP = {"item_id": "lamp", "item_number": 900_000, "title": "Lamp", "regular_price": "30", "sale_price": "25"}
 
@@ -60,3 +70,68 @@ def test_a_related_item_is_dropped_after_a_timeout_a_reset_or_hiding(phone, with
 def test_malformed_related_items_are_refused(phone, items):
     with pytest.raises(ValueError, match="items must be"):
         phone.device.set_related_items(items)
+
+
+def test_sale_of_a_related_item_ends_on_the_servers_clock(phone):
+    phone.clock.unix_offset += 1000
+    phone.sync_again()
+    lamp = LAMP | {"sale_end": START_TIME + int(phone.clock.now) + 20}
+    phone.device.set_related_items([lamp, lamp | {"item_id": "other", "item_number": 900_001}])
+    (tile,) = phone.device.get_next_tiles(1)
+    assert phone.device.refresh_tile(tile).price == "25"
+    phone.run_for(21)
+    (later_tile,) = phone.device.get_next_tiles(1)
+    assert (phone.device.refresh_tile(tile), later_tile.item_id, later_tile.price) == (None, "other", "30")
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_sync_withdraws_exactly_the_unavailable_tiles_outside_the_library(seed):
+    rng, region = random.Random(seed), ["", "DE"][seed % 2]
+    outside_ids = [f"item-{index}" for index in range(1500, 1508)]
+    catalog = LocalCatalog(create_items(1600), related_items={"item-1": outside_ids}, slot_count=1024)
+    model, phone = create_model(catalog.feature_space), VirtualPhone()
+
+    def answer_sync(path, body):
+        return 200, catalog.answer_sync(
+            decode_request(body, SyncRequest), create_claims(region=region), model
+        )
+
+    def withdraw_items(item_ids):
+        if (values := rng.choice([None, {"available": False}, {"regions": ("JP",)}])) is None:
+            catalog.apply_changes([], item_ids)
+        else:
+            catalog.apply_changes([ItemPatch(item_id, values) for item_id in item_ids])
+        if rng.random() < 0.5:
+            catalog.view = CatalogView([compact_segments(catalog.view.segments, [catalog.feature_space])])
+
+    phone.answer = answer_sync
+    catalog.apply_changes([ItemPatch("item-2", {"offers": {"DE": {"available": False}}})])
+    phone.open_feed()
+    phone.device.set_related_items(
+        msgspec.to_builtins(describe_related_items(catalog.view, "item-1", region))
+    )
+    tiles = phone.device.get_next_tiles(3)
+    assert [tile.item_id for tile in tiles] == outside_ids[:3] and not any(
+        each.is_in_library for each in tiles
+    )
+    for count in (1, 2):
+        withdraw_items([outside_ids[count - 1], outside_ids[count + 2]])
+        withdraw_items([f"item-{1100 + 100 * count + index}" for index in range(60)])
+        phone.sync_again()
+        assert [bool(phone.device.refresh_tile(tile)) for tile in tiles] == [False, count < 2, True]
+    assert list_next_ids(phone, 1) == [outside_ids[5]]
+    # A response lists only the latest 64 items.
+    withdraw_items([outside_ids[2]])
+    withdraw_items([f"item-{1400 + index}" for index in range(70)])
+    phone.sync_again()
+    assert phone.device.refresh_tile(tiles[2]) is None
+
+
+def test_restocked_item_is_no_longer_withdrawn(phone):
+    phone.gateway.change_price(0, "1.00")
+    phone.gateway.change_price(0, "2.00")
+    phone.gateway.response_overrides = {"withdrawn_item_numbers": (900_000).to_bytes(4, "little")}
+    phone.sync_again()
+    for revision, expected in [(1, False), (3, True)]:
+        phone.device.set_related_items([LAMP | {"catalog_revision": revision}])
+        assert ("lamp" in list_next_ids(phone, 4)) == expected

@@ -1,6 +1,7 @@
 /** Views outside the feed, and the related items that come with a product page. */
 
 import { expect, test } from "vitest";
+import { createSlate } from "./gateway.js";
 import { phone, runFor } from "./phone.js";
 
 const LAMP = { item_id: "lamp", item_number: 900_000, title: "Lamp", regular_price: "30", sale_price: "25" };
@@ -30,4 +31,38 @@ test("four related items lead the feed, unless they are hidden, repeated or outd
   await runFor(301);
   expect(listNextIds(4)).not.toContain("lamp-5");
   expect(() => phone.device.setRelatedItems([{ ...LAMP, sale_price: "free" }])).toThrow("items must be");
+});
+
+test("the sale of a related item ends", async () => {
+  await phone.listOrder();
+  const lamp = { ...LAMP, sale_end: Math.floor(Date.now() / 1000) + 20 };
+  phone.device.setRelatedItems([lamp, { ...lamp, item_id: "other", item_number: 900_001 }]);
+  const [tile] = phone.device.getNextTiles(1);
+  expect(phone.device.refreshTile(tile)?.price).toBe("25");
+  await runFor(21);
+  expect(phone.device.refreshTile(tile)).toBeUndefined();
+  expect(phone.device.getNextTiles(1)).toMatchObject([{ itemId: "other", price: "30" }]);
+});
+
+test("a sync withdraws the unavailable tiles outside the library", async () => {
+  const createLamp = (index: number, catalog_revision = 1) => ({
+    item_id: `lamp-${index}`,
+    item_number: 900_000 + index,
+    catalog_revision,
+  });
+  const sync = async (catalogRevision: number, withdrawalStartRevision: number, indexes: number[]) => {
+    const withdrawnItemNumbers = new Uint8Array(Uint32Array.from(indexes, (each) => 900_000 + each).buffer);
+    phone.slate = createSlate({ catalogRevision, withdrawalStartRevision, withdrawnItemNumbers });
+    await runFor(76);
+    return tiles.filter((tile) => phone.device.refreshTile(tile)).map((tile) => tile.itemId);
+  };
+  await phone.listOrder();
+  phone.device.setRelatedItems([1, 2, 3, 4, 5].map((index) => createLamp(index)));
+  const tiles = phone.device.getNextTiles(3);
+  expect(await sync(2, 0, [1, 4])).toEqual(["lamp-2", "lamp-3"]);
+  expect(await sync(3, 2, [2])).toEqual(["lamp-3"]);
+  expect(listNextIds(1)).toEqual(["lamp-5"]);
+  expect(await sync(9, 5, [])).toEqual([]); // The list omits revisions 4 and 5.
+  phone.device.setRelatedItems([createLamp(4, 9)]);
+  expect(listNextIds(1)).toEqual(["lamp-4"]);
 });

@@ -257,6 +257,7 @@ class CandidateIndex:
         """Return a body that exceeds `max_bytes` only if the model, the rules and the first blocks do."""
         region = self._current_regions.get(claims.region) or self._follow_region(claims.region)
         sent, directory_code = decode_continuation(request.continuation), zlib.crc32(gateways_field)
+        shared_fields = other_fields
         if not sent or sent.directory_code != directory_code:
             other_fields += gateways_field
         has_library = request.library_id == region.library_id
@@ -287,7 +288,22 @@ class CandidateIndex:
         while len(slate := b"".join(groups)) > free_bytes - _PACK_REFERENCE_BYTES and len(groups) > 1:
             groups.remove(max(groups[1:], key=len))
         rest = update.encode_rest(lister, step, directory_code, free_bytes - len(slate))
-        return b"".join([create_frame(b"".join([fields, offers, slate, rest])), *update.frames])
+        body = b"".join([create_frame(b"".join([fields, offers, slate, rest])), *update.frames])
+        if len(body) < MAX_RESPONSE_BYTES or request.max_block_count <= _FALLBACK_BLOCK_COUNT:
+            return body
+        request = replace(request, block_count=0, max_block_count=_FALLBACK_BLOCK_COUNT, continuation=b"")
+        return self.answer_compact_sync(
+            request,
+            claims,
+            model,
+            shared_fields,
+            server_time,
+            lister,
+            max_bytes,
+            gateways_field,
+            False,
+            variant,
+        )
 
     def _list_fields(
         self,
@@ -310,7 +326,8 @@ class CandidateIndex:
             self._versions_with_weights.add(model.version)
             self._model = model
         has_space = request.feature_space == self.feature_space
-        fields = [self._version_field, region.encoded_fields]
+        withdrawals = region.library.withdrawals.get_fields(request.catalog_revision)
+        fields = [self._version_field, region.encoded_fields, withdrawals]
         if not has_space or request.model_version < model.version:
             is_asked = is_in_cohort(
                 claims.device_id, model.version, model.cohort_seed, model.comparison_fraction

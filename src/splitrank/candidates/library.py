@@ -32,6 +32,7 @@ from splitrank.candidates.frames import (
 from splitrank.candidates.offers import OfferOverlay, list_offer_overlays
 from splitrank.candidates.overlays import OverlayCache, OverlayKey, share_encoding
 from splitrank.candidates.steps import LibraryStep, summarize_slots
+from splitrank.candidates.withdrawals import WithdrawalList
 from splitrank.catalog.pages import PREFIX_BLOCK_COUNTS, SLATE_SIZE
 from splitrank.environment import get_monotonic_time
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT
@@ -76,6 +77,7 @@ class RegionLibrary:
         self._vector_overlays = OverlayCache[Frames](budget)
         self._offers = OverlayCache[OfferOverlay](budget)
         self._rows: RowCache = {}
+        self.withdrawals = WithdrawalList(step.encoder.region)
         self._fill_revision, self._fill_revision_expiry = 0, 0.0
         self.apply_step(step)
 
@@ -91,6 +93,7 @@ class RegionLibrary:
         # The previous encoder would keep the files of its view mapped.
         self.last_step = step._replace(previous=None, changed_items=np.zeros(0, np.uint32))
         self.encoder = step.encoder
+        self.withdrawals.follow_view(step.encoder.view)
         plan, summary = step.encoder.plan, step.summary
         self._full_updates: dict[tuple[int, int], Updates] = {}  # For full libraries, at this revision.
         self._offer_chains: dict[int, list[OfferOverlay]] = {}  # By starting revision.

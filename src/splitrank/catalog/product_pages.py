@@ -6,6 +6,7 @@ import numpy as np
 
 from splitrank.catalog.source import compute_item_keys
 from splitrank.catalog.view import (
+    AVAILABILITIES,
     ITEMS,
     KEY_DTYPE,
     KEYS,
@@ -40,6 +41,8 @@ def describe_related_items(view: CatalogView, item_id: str, region: str = "") ->
                 regular_price=offer["price"].decode(),
                 sale_price=offer["sale_price"].decode() if is_on_sale else "",
                 currency=offer["currency"].decode(),
+                sale_end=int(offer["end"]) if is_on_sale else 0,
+                catalog_revision=view.get_max_revision(AVAILABILITIES),
             )
         )
     return items

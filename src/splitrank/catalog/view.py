@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from splitrank.catalog.segments import Segment, TableChain, group_tables, merge_segments
 from splitrank.protocol.items import ITEM_DTYPE, NO_ITEM_NUMBER, ItemArray
+from splitrank.protocol.messages import MAX_WITHDRAWAL_COUNT
 from splitrank.protocol.tables import MAX_RELATED_COUNT, PRIOR_DTYPE
 
 DEFAULT_REGION = ""  # Stands for every region that has no row of its own.
@@ -242,7 +243,12 @@ def compact_segments(segments: Sequence[Segment], feature_spaces: Collection[byt
         elif (
             name == AVAILABILITIES
         ):  # A device of any age must learn that an item of its library was removed.
-            merged[name] = table.select_rows(np.isin(table.keys, np.concatenate([stored_numbers, *planned])))
+            is_kept = np.isin(table.keys, np.concatenate([stored_numbers, *planned]))
+            # Responses list the latest removals of other items, and the revision of the one before them.
+            others = np.flatnonzero(~is_kept)
+            order = np.argsort(table.columns["revision"][others], kind="stable")
+            is_kept[others[order[-MAX_WITHDRAWAL_COUNT - 1 :]]] = True
+            merged[name] = table.select_rows(is_kept)
         elif name != PAIRS and not name.startswith((PLANS, RETIREMENTS, PAGES, DICTIONARY, HELD_OUT)):
             merged[name] = table.select_rows(np.isin(table.keys, stored_numbers))
     return merged

@@ -58,6 +58,9 @@ class Cache:
     library: Library = EMPTY_LIBRARY  # The blocks that may be shown.
     slate: Slate | None = None
     library_with_hidden_blocks: Library | None = None  # None unless it has more blocks than `library`.
+    # Of the last response. They are not stored, so a loaded cache has no start revision.
+    withdrawn_item_numbers: bytes = b""
+    withdrawal_start_revision: int | None = None
 
     @property
     def held_library(self) -> Library:
@@ -179,8 +182,9 @@ def _validate_response(cache: Cache, body: SyncBody, promoted_updates: list[Item
             raise ProtocolError(f"a table's vectors lack the feature_space of version {model.version}")
     if response.kept_block_count > state.block_count:
         raise ProtocolError(f"kept_block_count {response.kept_block_count} exceeds {state.block_count}")
-    if len(response.ordered_item_numbers) % 4:
-        raise ProtocolError("the length of ordered_item_numbers must be a multiple of 4")
+    for name in ("ordered_item_numbers", "withdrawn_item_numbers"):
+        if len(getattr(response, name)) % 4:
+            raise ProtocolError(f"the length of {name} must be a multiple of 4")
     return model
 
 
@@ -241,4 +245,11 @@ def apply_sync_response_in_steps(
         is_reranking_disabled_by_arm=response.is_reranking_disabled_by_arm,
     )
     weights = get_usable_weights(rules.frozen_model or model, model.feature_space, max_feature_schema)
-    return Cache(state=state, model=model, weights=weights, slate=slate).replace_library(library)
+    return Cache(
+        state=state,
+        model=model,
+        weights=weights,
+        slate=slate,
+        withdrawn_item_numbers=response.withdrawn_item_numbers,
+        withdrawal_start_revision=response.withdrawal_start_revision,
+    ).replace_library(library)

@@ -21,6 +21,7 @@ from splitrank.device.observer import Observer, Ranking
 from splitrank.device.product_page import ProductPage, is_withheld
 from splitrank.device.tiles import Tile, read_catalog_fields
 from splitrank.device.trainers import SessionExamples
+from splitrank.device.withdrawals import Withdrawals
 from splitrank.model.arrays import MaskArray, has_true_element
 from splitrank.model.examples import MAX_SESSION_EVENT_COUNT
 from splitrank.model.history import EventArray, EventKind, create_event
@@ -65,6 +66,7 @@ class Feed:
         self._viewed_items: deque[ExcludedItem] = deque(maxlen=MAX_VIEWED_COUNT)
         self._page = ProductPage()
         self._campaigns = CampaignPlanner()
+        self._withdrawals = Withdrawals()
         self._verified_items: set[ExcludedItem] = set()  # Their numbers are right in the adopted library.
         self._clear_displayed()
 
@@ -75,6 +77,7 @@ class Feed:
             self._clock_origin = unix_time - self._clock.get_monotonic_time() / self._clock.time_scale
         candidates = build_candidate_set(cache, self._get_sale_time(), self.candidates)
         self._images.set_candidates(candidates)
+        self._withdrawals = self._withdrawals.follow_cache(cache)
         self.candidates = candidates
 
     def remove_personalization(self) -> None:
@@ -214,7 +217,8 @@ class Feed:
                 has_sale_ended = (
                     tile.sale_end_time is not None and tile.sale_end_time <= self._get_sale_time()
                 )
-                is_expired = has_sale_ended or age_seconds > MAX_UNCONFIRMED_SECONDS
+                is_withdrawn = self._withdrawals.may_be_withdrawn(tile.item_number, tile.catalog_revision)
+                is_expired = has_sale_ended or is_withdrawn or age_seconds > MAX_UNCONFIRMED_SECONDS
                 return None if (tile.is_in_library and not state.hidden_block_count) or is_expired else tile
             library, slot = candidates.locate_row(row)
             is_available = library.columns["availability"][slot] == 1
@@ -250,6 +254,7 @@ class Feed:
         fields = read_catalog_fields(self._adopted, row, self._get_sale_time())
         fields["can_show_image"] = self._images.can_show_image(fields["image"])
         fields["preview"] = self._images.get_preview(fields["image"])
+        fields["catalog_revision"] = self._adopted.cache.state.catalog_revision
         fields["is_in_library"] = row < self._adopted.cache.library.slot_count
         return fields
 
@@ -301,8 +306,15 @@ class Feed:
                     placement.is_available[self._adopted.find_rows([tile.item_number])]
                 )
             else:
-                tile = self._complete_tile(self._page.read_fields(item), position)
-                is_allowed = not is_withheld(item, self._adopted.cache)
+                cache, withdrawals = self._adopted.cache, self._withdrawals
+                fields = self._page.read_fields(
+                    item, self._clock.get_unix_time(), cache.state.clock_offset_seconds
+                )
+                revision = item.catalog_revision or withdrawals.start_revision
+                tile = self._complete_tile(fields | {"catalog_revision": revision}, position)
+                is_allowed = not (
+                    is_withheld(item, cache) or withdrawals.may_be_withdrawn(item.item_number, revision)
+                )
             if is_allowed and not self._is_excluded(compute_item_key(item.item_id)):
                 self._page.tile_count += 1
                 self._remove_rows(self._find_item_rows([tile.item_number], [tile.item["identifier_code"]]))

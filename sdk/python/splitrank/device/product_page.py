@@ -12,7 +12,7 @@ from splitrank.protocol.related_item import RelatedItem
 
 MAX_RELATED_TILE_COUNT = 4
 _MAX_RELATED_ITEM_COUNT = 32
-_PAGE_TIMEOUT_SECONDS = 300  # No sync corrects the price or reports the removal of such an item.
+_PAGE_TIMEOUT_SECONDS = 300  # No sync corrects the price of such an item.
 
 
 def parse_related_items(values: Sequence[str | Mapping[str, Any]]) -> list[RelatedItem]:
@@ -36,14 +36,18 @@ class ProductPage:
         is_current = abs(unix_time - self._unix_time) < _PAGE_TIMEOUT_SECONDS
         return self._items if is_current and self.tile_count < MAX_RELATED_TILE_COUNT else iter(())
 
-    def read_fields(self, item: RelatedItem) -> dict[str, Any]:
+    def read_fields(self, item: RelatedItem, unix_time: float, clock_offset_seconds: float) -> dict[str, Any]:
         """Return the fields of a Tile that describe an item outside the library."""
-        fields, price = msgspec.structs.asdict(item), item.sale_price or item.regular_price
+        fields = msgspec.structs.asdict(item)
+        sale_end_time = fields.pop("sale_end") - clock_offset_seconds
+        sale_price = "" if item.sale_end and sale_end_time <= unix_time else item.sale_price
+        price = sale_price or item.regular_price
         record = create_external_item(item.item_id, item.category, item.brand, price)
         record["item_number"] = fields.pop("item_number")
         return fields | {
             "price": price,
-            "sale_end_time": None,
+            "sale_price": sale_price,
+            "sale_end_time": sale_end_time if sale_price and item.sale_end else None,
             "price_time": self._unix_time,
             "can_show_image": bool(item.image),
             "preview": "",

@@ -36,6 +36,7 @@ class Tile:
     server_score: int = field(repr=False)
     feature_space: bytes = field(repr=False)
     is_in_library: bool = field(repr=False)  # False if only a slate or a campaign carried the item.
+    catalog_revision: int = field(default=0, repr=False)  # At which the item was last known to be available.
     reset_count: int = field(repr=False)  # Of the feed, when it returned this tile.
 
     @property

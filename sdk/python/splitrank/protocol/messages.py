@@ -20,6 +20,7 @@ MAX_RESPONSE_BYTES = 4 << 20
 MAX_RECEIPTS_PER_SYNC = 16
 MAX_DICTIONARY_BYTES = 1 << 15
 UPLOAD_ID_SIZE = 16
+MAX_WITHDRAWAL_COUNT = 64
 MAX_PACK_COUNT = 32
 MAX_PACK_BYTES = 4 << 20
 
@@ -149,6 +150,8 @@ class SyncResponse(Message, frozen=True, kw_only=True):
     pack_url: str = ""
     half_weights: bytes = b""
     is_reranking_disabled_by_arm: bool = False
+    withdrawn_item_numbers: Annotated[bytes, msgspec.Meta(max_length=4 * MAX_WITHDRAWAL_COUNT)] = b""
+    withdrawal_start_revision: UInt53 = 0
 
 
 class UploadKind(IntEnum):

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from splitrank.protocol.framing import UInt32
+from splitrank.protocol.framing import UInt32, UInt53
 from splitrank.protocol.items import NO_ITEM_NUMBER
 
 _Price = Annotated[str, msgspec.Meta(pattern=r"^([0-9]{1,12}(\.[0-9]{1,6})?)?$")]
@@ -24,3 +24,5 @@ class RelatedItem(msgspec.Struct, frozen=True, kw_only=True):
     regular_price: _Price = ""
     sale_price: _Price = ""
     currency: str = ""
+    sale_end: UInt32 = 0  # The Unix time at which `sale_price` ends; 0 is unbounded.
+    catalog_revision: UInt53 = 0  # At which the item was available; 0 if unknown.

@@ -41,6 +41,7 @@ import { BURY } from "../protocol/messages.js";
 import { ProductPage, isWithheld } from "./product-page.js";
 import { type RowFilter, findRelatives, listServerOrder, retrieveRows } from "../model/retrieval.js";
 import { hashText, readOrSkip, text, uint32 } from "../protocol/framing.js";
+import { Withdrawals } from "./withdrawals.js";
 import { Scorer } from "../model/scoring.js";
 import { MAX_RESERVED_TILE_GAP, TileSelector } from "../model/ranking.js";
 import type { DisplayFields } from "../protocol/displays.js";
@@ -67,6 +68,7 @@ export interface Tile extends DisplayFields, Offer {
   position: number; // Index in the result of `getNextTiles`.
   isInLibrary: boolean; // False if only a slate or a campaign carried the item.
   saleStartTime?: number; // Of a future sale. Unix time on the server's clock, like `saleEndTime`.
+  catalogRevision: number; // At which the item was last known to be available.
   item: Item;
   featureSpace: string;
   historyId: number;
@@ -104,6 +106,7 @@ export class Feed {
   private unsavedChanges: BehaviourChange[] = []; // To apply again to what another tab stores.
   private session: Omit<Session, "pool"> = { history: EMPTY_HISTORY, events: [] };
   private selector = new TileSelector();
+  private readonly withdrawals = new Withdrawals();
   private readonly displayed = new Set<number>(); // Hashes of identifiers, because an item's number can change.
   private readonly mayBeDisplayed = new Uint8Array(HASH_MASK + 1);
   private leadingNumbers: number[] = []; // Of the session's first UNREPEATED_TILE_COUNT tiles.
@@ -167,6 +170,7 @@ export class Feed {
     if (pool.cache.priceTime !== this.pool.cache.priceTime)
       this.clockOrigin = Math.max(getUnixTime(), pool.cache.priceTime) - getMonotonicTime();
     this.pool = pool;
+    this.withdrawals.followCursor(pool.cache.cursor);
     if (this.setFeatureSpace(hashFeatureSpace(pool.cache.featureSpace))) this.takeSession();
   }
 
@@ -257,6 +261,7 @@ export class Feed {
       return pool.columns.availability[row] === 1
         ? { ...tile, ...this.readCurrentFields(row), label: tile.label && this.findLabel(row, tile.label) }
         : undefined;
+    if (this.withdrawals.mayBeWithdrawn(tile.item.itemNumber, tile.catalogRevision ?? 0)) return undefined;
     const hasLeftLibrary = tile.isInLibrary && pool.cache.cursor.hiddenBlockCount === 0;
     const hasSaleEnded = (tile.saleEndTime ?? Infinity) <= this.serverTime;
     const ageSeconds = Math.max(
@@ -284,6 +289,7 @@ export class Feed {
   private takePageTile(isAvailable: RowFilter): TileContent | undefined {
     const { page, pool } = this;
     for (let related; (related = page.takeItem());) {
+      related.catalog_revision ||= this.withdrawals.startRevision;
       const [row, hash] = [findRow(pool, related.item_id), hashText(related.item_id)];
       const [anchor] = findAnchors(this.behaviour.history.interests);
       if (anchor && findRelatives(pool, anchor.item).relatedSlots.includes(row ?? -1)) continue; // The model ranks it.
@@ -295,10 +301,15 @@ export class Feed {
       ];
       const isAllowed =
         row === undefined
-          ? !isWithheld(related, pool.cache) && !exclusions.some((each) => each.has(hash))
+          ? !isWithheld(related, pool.cache) &&
+            !this.withdrawals.mayBeWithdrawn(related.item_number, related.catalog_revision) &&
+            !exclusions.some((each) => each.has(hash))
           : isAvailable(row);
       if (!isAllowed) continue;
-      const content = row === undefined ? { ...page.readFields(related), label: "" } : this.readRow(row);
+      const content =
+        row === undefined
+          ? { ...page.readFields(related, pool.cache.clockOffset), label: "" }
+          : this.readRow(row);
       page.tileCount++;
       this.selector.addTile(content.item.category);
       return content;
@@ -337,6 +348,7 @@ export class Feed {
     const [start] = readValues(this.pool.blocks, COLUMNS.saleStart, row);
     const own = Object.assign(this.images.getPictureFields(display.image), {
       isInLibrary: row < this.pool.slotCount,
+      catalogRevision: this.pool.cache.cursor.catalogRevision,
       saleStartTime: start > this.serverTime ? start : undefined,
     });
     return Object.assign(

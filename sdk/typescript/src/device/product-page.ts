@@ -4,10 +4,11 @@ import type { Cache } from "./cache.js";
 import { NO_ITEM_NUMBER, createExternalItem } from "../protocol/items.js";
 import { readOrSkip, text, uint32 } from "../protocol/framing.js";
 import { getUnixTime } from "./clock.js";
+import { isWithinPeriod } from "./candidates.js";
 
 const MAX_RELATED_TILE_COUNT = 4;
 const MAX_RELATED_ITEM_COUNT = 32;
-const PAGE_TIMEOUT_SECONDS = 300; // No sync corrects the price or reports the removal of such an item.
+const PAGE_TIMEOUT_SECONDS = 300; // No sync corrects the price of such an item.
 const PRICE_PATTERN = /^(\d{1,12}(\.\d{1,6})?)?$/;
 const EMPTY_FIELDS = {
   item_number: NO_ITEM_NUMBER,
@@ -20,6 +21,8 @@ const EMPTY_FIELDS = {
   regular_price: "",
   sale_price: "",
   currency: "",
+  sale_end: 0,
+  catalog_revision: 0,
 };
 
 /** As the admin API describes it. */
@@ -29,7 +32,8 @@ type CompleteItem = Required<RelatedItem>;
 function parseRelatedItem(value: string | RelatedItem): CompleteItem {
   const item = { ...EMPTY_FIELDS, ...(typeof value === "string" ? { item_id: value } : value) };
   const isValid = readOrSkip(() => {
-    uint32.parse(item.item_number);
+    [item.item_number, item.sale_end].forEach(uint32.parse);
+    if (!Number.isSafeInteger(item.catalog_revision) || item.catalog_revision < 0) return false;
     [item.item_id, item.title, item.category, item.brand, item.image, item.url, item.currency].forEach(
       text.parse,
     );
@@ -54,14 +58,16 @@ export class ProductPage {
   }
 
   /** Return the fields of a tile that describe an item outside the library. */
-  readFields(related: CompleteItem) {
-    const { item_id: itemId, regular_price: regularPrice, sale_price: salePrice } = related;
+  readFields(related: CompleteItem, clockOffset: number) {
+    const { item_id: itemId, regular_price: regularPrice, sale_end: saleEnd } = related;
+    const salePrice = isWithinPeriod(getUnixTime() + clockOffset, 0, saleEnd) ? related.sale_price : "";
     const { title, category, brand, image, url, attributes, currency } = related;
     const price = salePrice || regularPrice;
     const item = createExternalItem(itemId, category, brand, price);
     return {
       ...{ itemId, title, category, brand, image, url, attributes, price, regularPrice, salePrice, currency },
-      saleEndTime: null,
+      saleEndTime: (salePrice !== "" && saleEnd) || null,
+      catalogRevision: related.catalog_revision,
       priceTime: this.unixTime,
       canShowImage: image !== "",
       preview: "",

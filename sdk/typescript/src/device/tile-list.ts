@@ -95,7 +95,8 @@ export class TileList {
     for (const tile of staleTiles.slice(-TILES_PER_TASK)) {
       this.staleKeys.delete(tile.key);
       const current = this.device.refreshTile(tile) as ListedTile | undefined;
-      tile.priceTime = current?.priceTime ?? tile.priceTime; // Every sync changes it, which needs no redraw.
+      // Every sync changes these, which needs no redraw.
+      if (current) [tile.priceTime, tile.catalogRevision] = [current.priceTime, current.catalogRevision];
       if (JSON.stringify(current) !== JSON.stringify(tile)) changes.set(tile, current ? [current] : []);
     }
     if (changes.size > 0) this.setTiles(this.tiles.flatMap((tile) => changes.get(tile) ?? tile));

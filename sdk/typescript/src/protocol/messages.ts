@@ -181,6 +181,8 @@ export const SyncResponse = defineMessage("SyncResponse", {
   packUrl: [32, STRING],
   halfWeights: [33, BYTES],
   isRerankingDisabledByArm: [34, BOOL],
+  withdrawnItemNumbers: [35, BYTES],
+  withdrawalStartRevision: [36, UINT64],
 });
 export type SyncResponse = Decoded<typeof SyncResponse>;
 

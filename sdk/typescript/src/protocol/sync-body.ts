@@ -46,6 +46,7 @@ function checkLimits(response: SyncResponse, downloadedPackCount: number): void 
     ["the length of display_dictionary", response.displayDictionary.length, MAX_DICTIONARY_BYTES],
     ["the length of library_id", response.libraryId.length, 64],
     ["the length of ordered_item_numbers", response.orderedItemNumbers.length, 256],
+    ["the length of withdrawn_item_numbers", response.withdrawnItemNumbers.length, 256],
     ["the length of the rules' digest", digest.length, 8],
     ["the number of campaigns", campaigns.length, MAX_RULE_COUNT],
     [
@@ -63,6 +64,7 @@ function checkLimits(response: SyncResponse, downloadedPackCount: number): void 
   ])
     check(value <= maximum, `${name} must be at most ${maximum}, got ${value}`);
   check(response.orderedItemNumbers.length % 4 === 0, "ordered_item_numbers has a partial number");
+  check(response.withdrawnItemNumbers.length % 4 === 0, "withdrawn_item_numbers has a partial number");
   check(
     listSizes.every((size) => size % 4 === 0),
     "item_numbers has a partial number",
