@@ -14,9 +14,9 @@ demo: .venv/installed
 	.venv/bin/splitrank demo $(ARGS)
 
 test: .venv/installed-dev etcd
-	-@scripts/install-program promtool prometheus prometheus
-	-@$(MAKE) nginx
-	-@$(MAKE) go
+	@scripts/install-program promtool prometheus prometheus
+	@$(MAKE) nginx
+	@$(MAKE) go
 	.venv/bin/pytest --numprocesses auto --maxprocesses 12 --dist worksteal $(ARGS)
 
 test-quick: .venv/installed-dev etcd
