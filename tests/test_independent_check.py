@@ -24,7 +24,7 @@ async def test_promises_hold_under_faults_and_every_planted_violation_is_detecte
 
 
 async def test_hostile_server_learns_nothing_and_exceeds_no_limit():
-    cases = [*product(SDK_NAMES, ["privacy parameters"]), *product(DATAGRAM_SDK_NAMES, ["tags and versions"])]
+    cases = list(product(SDK_NAMES, ("privacy parameters", "tags and versions")))
     results = await asyncio.gather(
         *(find_violations(sdk_name, SCENARIOS[name], 1) for sdk_name, name in cases)
     )

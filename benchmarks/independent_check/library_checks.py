@@ -168,7 +168,7 @@ def _apply_updates(items, updates, slot_count):
         for slot, row in zip(table.slots, table.rows, strict=True):
             if "attributes" in row and slot < slot_count:
                 items[slot] = wire.Item(**row)
-                if not row["display"].item_id:
+                if not row["display"].item_id and not items[slot].is_available:  # An empty slot.
                     del items[slot]
             elif "display_edit" in row and slot in items:
                 kept_length, suffix, dictionary = row["display_edit"]
