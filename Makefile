@@ -36,7 +36,7 @@ example-app: sdk/typescript/node_modules/.package-lock.json
 	cd sdk/typescript && npm run prepack
 	cd examples/expo && npm ci --no-audit --no-fund
 
-# conda-forge's kotlinc needs CONDA_PREFIX, and brings Java. Without kotlinc, one test skips itself.
+# conda-forge's kotlinc needs CONDA_PREFIX, and brings Java.
 test-react-native: export CONDA_PREFIX := $(CURDIR)/.tools/kotlinc/conda
 test-react-native: export PATH := $(PATH):$(CURDIR)/.tools/kotlinc/conda/bin
 test-react-native: .venv/installed-dev example-app kotlin
@@ -73,7 +73,7 @@ go:
 		DEBIAN_SUITES=trixie scripts/install-program go 'go-nocgo>=1.24' golang-go golang-1.24-go golang-1.24-src
 
 kotlin:
-	-@scripts/install-program kotlinc kotlin
+	@scripts/install-program kotlinc kotlin
 
 nginx:
 	@scripts/install-program nginx nginx nginx libpcre2-8-0 libnginx-mod-stream
