@@ -10,13 +10,15 @@ from splitrank.candidates.local import LocalCatalog
 from splitrank.device.cache import Cache, apply_sync_response
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import read_frame
-from splitrank.protocol.messages import PACKS_PATH, SYNC_PATH, SyncRequest, SyncResponse
+from splitrank.protocol.messages import PACKS_PATH, SYNC_PATH, PackReference, SyncRequest, SyncResponse
 from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.protocol.token_format import TOKEN_SIZE
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.protocol.versions import VersionKind
 from splitrank.protocol.wire import decode_request, decode_response, encode_message
-from splitrank.simulation.checker import records
+from splitrank.simulation.checker import disclosure, records
+from splitrank.simulation.checker.devices import DeviceState
+from splitrank.simulation.checker.findings import Check, Findings
 from splitrank.simulation.checker.observer import DeviceRecorder
 from splitrank.simulation.checker.reference_library import ReferenceLibrary
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
@@ -149,6 +151,34 @@ def test_hedge_that_is_answered_during_an_install_is_not_replayed(session):
         history += [record, change_hedge(record)] if is_sync else [record]
     run = RecordedRun(records.RunSettings(0, 10), history, session.cluster.manifests)
     assert not run.evaluate().checks["S5"].violation_count
+
+
+@pytest.mark.parametrize(
+    ("new_digest", "skipped_count", "expected_count"), [(None, 0, 0), (None, 1, 2), (bytes(16), 0, 2)]
+)
+def test_downloaded_pack_is_identified_by_its_digest(new_digest, skipped_count, expected_count):
+    """A second response renames the downloaded first pack. The device then requests and reports another."""
+    device, findings = DeviceState(records.Registration(0), None), Findings()
+    packs = [PackReference(name=f"1-{index}", digest=bytes([index]) * 16, size=1) for index in (1, 2, 3)]
+
+    def sync(slate_counter, downloaded_count):
+        request = SyncRequest(
+            token=b"", slate_counter=slate_counter, downloaded_pack_count=downloaded_count, max_pack_bytes=9
+        )
+        response = SyncResponse(model_version=0, packs=tuple(packs))
+        disclosure.check_sync_fields(device, request, response, findings)
+
+    def download_pack(pack):
+        disclosure.check_pack_request(device, records.Exchange(0, pack.path, b"", 1, 1, 200, b""), findings)
+
+    sync(0, 0)
+    download_pack(packs[0])
+    packs = [replace(pack, name=f"2-{index}") for index, pack in enumerate(packs)]
+    packs[0] = replace(packs[0], digest=new_digest or packs[0].digest)
+    sync(1, 0)
+    download_pack(packs[1 + skipped_count])
+    sync(2, 2)
+    assert findings.violation_counts.get(Check.P2.name, 0) == expected_count
 
 
 @pytest.mark.parametrize("name", VIOLATIONS)

@@ -79,7 +79,7 @@ class DeviceState:
     sync_timer: RequestTimer | None = None
     cursors: tuple[Cursor, ...] = ()  # Of the last request, then of its responses.
     capabilities: tuple[int, int] | None = None  # Of the last request.
-    downloaded_paths: tuple[str, ...] = ()  # Of the packs in `cursors`.
+    downloaded_digests: frozenset[str] = frozenset()  # Of the packs in `cursors`.
     deliveries: tuple[Delivery, ...] = ()  # Of the latest round, until one is installed.
     region: str = ""
     replacement_time: float = -math.inf  # When the harness last replaced its cache.

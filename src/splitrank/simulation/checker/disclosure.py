@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from scipy import stats
@@ -61,6 +61,11 @@ def read_request(exchange: Exchange, findings: Findings) -> SyncRequest | Upload
     return request
 
 
+def _list_digests(paths: Iterable[str]) -> list[str]:
+    """A response may list a downloaded pack under a new name, so only the digest identifies it."""
+    return [path.rpartition("/")[2] for path in paths]
+
+
 def check_pack_request(device: DeviceState, exchange: Exchange, findings: Findings) -> None:
     """Check that the GET has no token, and names a listed pack whose predecessors have all arrived."""
     head = _PACK_REQUEST_HEAD.fullmatch(exchange.request_head)
@@ -75,7 +80,7 @@ def check_pack_request(device: DeviceState, exchange: Exchange, findings: Findin
         findings.expect(
             Check.P2,
             any(
-                set(paths[: paths.index(exchange.path)]) <= set(device.downloaded_paths)
+                set(_list_digests(paths[: paths.index(exchange.path)])) <= device.downloaded_digests
                 for paths in path_lists
                 if paths and exchange.path in paths
             ),
@@ -83,8 +88,9 @@ def check_pack_request(device: DeviceState, exchange: Exchange, findings: Findin
             *(exchange.device, exchange.path),
         )
     if exchange.status in (200, 206):
-        listed_paths = {path for paths in path_lists for path in paths or ()}
-        device.downloaded_paths = (*listed_paths.intersection(device.downloaded_paths), exchange.path)
+        listed_digests = _list_digests(path for paths in path_lists for path in paths or ())
+        kept_digests = device.downloaded_digests.intersection(listed_digests)
+        device.downloaded_digests = kept_digests.union(_list_digests([exchange.path]))
 
 
 def _is_cursor_sent(cursor: Cursor, known: Cursor, *, accepts_compact: bool) -> bool:
@@ -134,13 +140,14 @@ def check_sync_fields(
     ]
     cursor = matches[-1] if matches else cursor
     if request.max_pack_bytes or request.downloaded_pack_count:
-        claimed_paths = set((cursor.pack_paths or ())[: request.downloaded_pack_count])
+        claimed_digests = _list_digests((cursor.pack_paths or ())[: request.downloaded_pack_count])
         findings.expect(
             Check.P2,
             request.max_pack_bytes <= _MAX_PACK_BYTES
             and (
                 cursor.pack_paths is None
-                or len(claimed_paths.intersection(device.downloaded_paths)) == request.downloaded_pack_count
+                or sum(each in device.downloaded_digests for each in claimed_digests)
+                == request.downloaded_pack_count
             ),
             "device %d sent downloaded_pack_count %d and max_pack_bytes %d, which follow from no download",
             *(device.registration.device, request.downloaded_pack_count, request.max_pack_bytes),
