@@ -1,6 +1,7 @@
 """Checks on the traces of idle and active devices in one scenario, and a planted violation for each."""
 
-from itertools import zip_longest
+from collections import defaultdict
+from itertools import chain, zip_longest
 
 from benchmarks.independent_check import wire
 
@@ -9,21 +10,42 @@ _MAX_SENT_BYTES = 24 << 20  # The response limit of 4 MiB, and the socket buffer
 _MAX_REQUEST_BYTES = 8192
 
 
-def _list_visible_values(trace):
+def _mask_upload(body):
+    upload = wire.decode_request(wire.UPLOADS_PATH, body)
+    return upload._replace(upload_id=len(upload.upload_id), payload=len(upload.payload))
+
+
+def _list_contents(trace):
+    """A retry with the same bytes is omitted."""
     for each in trace.rounds:
         yield each.request.head, each.request.body, each.feed["image_urls"]
-    for each in trace.uploads:
-        upload = wire.decode_request(wire.UPLOADS_PATH, each.body)
-        yield each.head, upload._replace(upload_id=len(upload.upload_id), payload=len(upload.payload))
+    yield from map(_mask_upload, dict.fromkeys(each.body for each in trace.uploads))
 
 
-def check_content(scenario, traces):
-    """Apart from upload identifiers and payloads, every device sends the same requests."""
-    for trace in traces[1:]:
-        for expected, actual in zip_longest(*map(_list_visible_values, (traces[0], trace))):
+def _list_upload_attempts(trace):
+    return [(each.head, _mask_upload(each.body)) for each in trace.uploads]
+
+
+def _list_differences(sequences):
+    for sequence in sequences[1:]:
+        for expected, actual in zip_longest(sequences[0], sequence):
             if actual != expected:
                 yield f"one device sent {actual!r:.900}, and another {expected!r:.900}"
                 break
+
+
+def check_content(scenario, traces):
+    """Apart from upload identifiers and payloads, every device sends the same requests.
+
+    Where the server has blocked a WebSocket, an upload may be repeated, and may use POST.
+    """
+    yield from _list_differences([list(_list_contents(each)) for each in traces])
+    yield from _list_differences([_list_upload_attempts(each) for each in traces if not each.is_blocked])
+    heads = defaultdict(list)
+    for each in chain.from_iterable(trace.uploads for trace in traces):
+        heads[type(each.channel), len(each.body)].append([each.head])
+    for sequences in heads.values():
+        yield from _list_differences(sequences)
 
 
 def check_times(scenario, traces):
@@ -94,6 +116,17 @@ def list_mutations(traces):
     first = traces[0].rounds[0]
     yield check_content, "event in a header", change_round(request=first.request._replace(head=b"Seen: 1"))
     yield check_content, "image of a tile", change_round(feed=first.feed | {"image_urls": ["sku-1"]})
+    if traces[0].uploads:
+        upload = traces[0].uploads[0]
+        decoded = wire.decode_request(wire.UPLOADS_PATH, upload.body)
+        other_body = wire.encode_frame(decoded._replace(payload=bytes(each ^ 1 for each in decoded.payload)))
+        for name, is_blocked, retry in (
+            ("retry without a cause", False, upload),
+            ("event in a retry's header", True, upload._replace(head=b"Seen: 1")),
+            ("retry with another payload", True, upload._replace(body=other_body)),
+        ):
+            idle = traces[0]._replace(is_blocked=is_blocked)
+            yield check_content, name, [idle, idle._replace(uploads=[*idle.uploads, retry])]
     yield check_times, "visible training time", change_round(reaction_seconds=10)
     yield check_installs, "wrong verdict", change_round(is_accepted=False)
     yield (

@@ -24,12 +24,14 @@ _STALE_REFUSAL = b'{"code": "stale", "message": "", "retry_after_ms": 0}'
 _ONLINE_NOTICE_SECONDS = 4  # After this long without a request, the app ends the SDK's backoff.
 _BROWSING_SECONDS = 0.8  # The same on every device, and below the delay of a hedge.
 _MAX_HEDGE_COUNT = 2
+_UPLOAD_HEDGE_SECONDS = 1
 
 Request = namedtuple("Request", "head body time channel")
 # `request` is the sync that follows the step, and `delays` the seconds until the next request of each kind.
 # `reaction_seconds` is how long the device took to react to a probe just after its session had ended.
 Round = namedtuple("Round", "step sent_bytes request is_accepted delays feed reaction_seconds")
-Trace = namedtuple("Trace", "is_active rounds uploads")
+# `is_blocked` is true if the server delayed a sync on a WebSocket until a later upload may time out.
+Trace = namedtuple("Trace", "is_active rounds uploads is_blocked")
 
 
 def create_disk_prefix(directory, disk_bytes):
@@ -43,6 +45,7 @@ class _Server(Listener):
         super().__init__()
         self.syncs, self.uploads, self.call_app, self._tasks = asyncio.Queue(), [], None, []
         self.used_tickets, self._scenario, self._pack_requests = asyncio.Queue(), scenario, []
+        self.is_blocked = False
 
     async def _refuse_upload(self, channel):
         await channel.wait_for_turn()
@@ -115,6 +118,8 @@ class _Server(Listener):
             previous = request if is_open else await self.wait_for_sync(session_start)
             start = time.monotonic()
             sent_bytes = await previous.channel.send_response(step.status, step.body, step.is_complete)
+            if request and isinstance(request.channel, WebSocketChannel):
+                self.is_blocked |= time.monotonic() - request.time > _UPLOAD_HEDGE_SECONDS
             request = await self.wait_for_sync(start)
             for _ in range(_MAX_HEDGE_COUNT):  # A hedge may cross the response, or supersede its connection.
                 if step.is_accepted and request.body == previous.body:
@@ -147,4 +152,4 @@ async def record_trace(sdk_name, scenario, is_active, barrier):
             prefix = create_disk_prefix(directory, scenario.disk_bytes) if scenario.disk_bytes else ()
             async with start_app(sdk_name, options, prefix) as server.call_app:
                 rounds = await server.run_rounds(scenario.create_steps(), is_active, barrier)
-                return Trace(is_active, rounds, server.uploads)
+                return Trace(is_active, rounds, server.uploads, server.is_blocked)
