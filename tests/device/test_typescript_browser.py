@@ -1,6 +1,7 @@
 """The TypeScript SDK in Chromium: tabs that share IndexedDB, and the pause of training."""
 
 import asyncio
+import math
 
 import pytest
 import pytest_asyncio
@@ -22,6 +23,7 @@ OPEN_DEVICE = """async ({ isNotified, ...options }) => {
   if (!isNotified) storage.onChange = undefined;  // As in a frozen tab.
   device.startSession();
 }"""
+MAX_TRIAL_COUNT = 30
 RUN_SESSIONS = """async (count) => {
   for (let index = 0; index < count; index++) await (device.startSession(), device.endSession());
   return events.filter((type) => type === "queued").length;
@@ -36,6 +38,22 @@ LIST_PAUSES = """async (tapCount) => {
     if (pauseMs === 0) queueMicrotask(() => (pausesMs.push(Math.round(pauseMs)), (pauseMs = 0)));
     pauseMs += 1 / 16;
     return (time += 1 / 16);
+  };
+  await device.endSession();
+  delete performance.now;
+  return pausesMs.filter((each) => each > 10);
+}"""
+# The real time from the first reading of the clock in each task to the end of that task's synchronous work.
+MEASURE_PAUSES = """async (tapCount) => {
+  device.startSession();
+  device.getNextTiles(tapCount).forEach((tile) => device.recordTap(tile));
+  const [pausesMs, getTime] = [[], performance.now.bind(performance)];
+  let startTime;
+  performance.now = () => {
+    if (startTime === undefined)
+      queueMicrotask(() => (pausesMs.push(getTime() - startTime), (startTime = undefined)));
+    startTime ??= getTime();
+    return getTime();
   };
   await device.endSession();
   delete performance.now;
@@ -167,6 +185,14 @@ async def test_training_has_the_same_pauses_with_and_without_taps(open_tab, visi
     )
     for tap_count in (0, 33):
         assert await tab.evaluate(LIST_PAUSES, tap_count) == pytest.approx(expected_ms, abs=1)
+        # Other processes can only lengthen a pause, so the minimum over the trials converges from above.
+        min_pauses_ms = [math.inf] * len(expected_ms)
+        for _ in range(MAX_TRIAL_COUNT):
+            if len(pauses_ms := await tab.evaluate(MEASURE_PAUSES, tap_count)) == len(expected_ms):
+                min_pauses_ms = list(map(min, min_pauses_ms, pauses_ms))
+            if max(min_pauses_ms) < expected_ms[0] + 2:
+                break
+        assert min_pauses_ms == pytest.approx(expected_ms, abs=2)
 
 
 async def test_library_is_stored_again_after_an_eviction(open_tab):

@@ -17,8 +17,8 @@ METRIC_NAMES = (
     # From session start to an installed slate, on any online device with an empty cache, network included. A
     # session that ends after more than 2 s without one is infinite.
     "first_slate_p99_ms",
-    # Thread CPU time from a viewport's last event to the next tiles, times the slow-device factor, plus the
-    # rest of an install in progress.
+    # Wall time from a viewport's last event to the next tiles, without waits for the host's cores, times the
+    # slow-device factor, plus the rest of an install in progress.
     "rerank_p99_ms",
     "candidate_count_p1",  # Distinct items of a slate that the device may show.
     # At display online, the time since the last successful sync, or since the first catalog change that it

@@ -1,7 +1,6 @@
 """One run of the app on a simulated device, from launch until it is idle or killed."""
 
 import asyncio
-import time
 from collections.abc import Callable, Mapping
 
 import numpy as np
@@ -28,6 +27,7 @@ from splitrank.protocol.token_format import get_device_id, parse_token
 from splitrank.protocol.versions import Model
 from splitrank.simulation.checker.observer import DeviceRecorder
 from splitrank.simulation.fleet.context import PartContext
+from splitrank.simulation.fleet.device_clock import get_device_time
 from splitrank.simulation.fleet.network import AccessLink
 from splitrank.simulation.fleet.traits import DeviceTraits
 from splitrank.simulation.fleet.transport import SimulatedTransport
@@ -181,9 +181,9 @@ class App(DeviceRecorder):
             self.client.end_session(SampledTrainer(self._context, is_inverted=self._traits.is_inverted))
 
     def _time_install(self, cache: Cache) -> None:
-        start_time, start_cpu_seconds = get_unix_time(), time.thread_time()
+        start_time, start_counter = get_unix_time(), get_device_time()
         self._install_pool(cache)
-        self.install_interval = (start_time, time.thread_time() - start_cpu_seconds)
+        self.install_interval = (start_time, get_device_time() - start_counter)
 
     def on_rank(self, ranking: Ranking) -> None:
         self.last_ranking = ranking

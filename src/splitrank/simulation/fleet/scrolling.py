@@ -1,7 +1,6 @@
 """A full client's scrolling, and the tile and quality measurements made on it."""
 
 import itertools
-import time
 from collections.abc import Iterator
 
 import numpy as np
@@ -13,6 +12,7 @@ from splitrank.device.tiles import Tile
 from splitrank.environment import get_unix_time
 from splitrank.protocol.items import compute_bucket
 from splitrank.simulation.fleet.app import App
+from splitrank.simulation.fleet.device_clock import get_device_time
 from splitrank.simulation.fleet.network import AccessLink
 from splitrank.simulation.fleet.reaction import check_reaction
 from splitrank.simulation.fleet.traits import DeviceTraits
@@ -98,13 +98,12 @@ class Scroller:
         self._timer = context.call_at(next_time, self._show_viewport, next_time)
         is_measured = context.is_measured(intended_time) and not self._is_accelerated
         previous_ranking, previous_visible = app.last_ranking, self._visible
-        # CPU time, because a phone does not share its core with the servers and a thousand other devices.
-        start_counter = time.thread_time()
+        start_counter = get_device_time()
         for tile, reaction in previous_visible:
-            start_counter = time.thread_time()  # The order follows the last event.
+            start_counter = get_device_time()  # The order follows the last event.
             record_reaction(self._device, tile, reaction)
         tiles = self._device.get_next_tiles(VIEWPORT_TILE_COUNT)
-        rerank_seconds = time.thread_time() - start_counter
+        rerank_seconds = get_device_time() - start_counter
         app.record_tiles(tiles)
         ranking = app.last_ranking if tiles else None
         if ranking is not None:
