@@ -58,9 +58,13 @@ class UpsertBody(OfferBody, kw_only=True):
     skus: tuple[str, ...] | UnsetType | None = UNSET
     attributes: dict[str, str | int | float | None] | UnsetType | None = UNSET
     offers: dict[str, OfferBody | None] | UnsetType | None = UNSET
+    is_recalled: Annotated[
+        bool, msgspec.Meta(description="Ignored, so that a stored item can be sent back.")
+    ] = False
 
     def create_patch(self) -> ItemPatch:
         values = self.get_present_values()
+        del values["is_recalled"]
         if isinstance(self.offers, dict):
             values["offers"] = {
                 region: offer and offer.get_present_values() for region, offer in self.offers.items()

@@ -23,6 +23,7 @@ CURRENCY_CANDIDATES = "currency_candidates"  # The codes of which the amounts' c
 IS_SELLING_PRICE = "is_selling_price"  # `price` already includes any sale without dates.
 
 _FORMAT_6_KEYS = frozenset({CURRENCY_CANDIDATES, IS_SELLING_PRICE, *INTERNAL_FIELDS})
+_KEEPS_STATED_DATES = "keeps_stated_dates"  # Only in a completed patch.
 _EMPTY_ITEM = CatalogItem("")
 _NO_SALE_PERIOD = dict.fromkeys(SALE_DATES)
 
@@ -165,6 +166,7 @@ def _complete_sale(
     if values.pop(IS_SELLING_PRICE, False) and not (sale.has_derived_sale or is_scheduled):
         values.setdefault("sale_price", None)
     if old_currency != currency and old_currency and (currency or not values.get("price", sale.price)):
+        values[_KEEPS_STATED_DATES] = "sale_price" not in values  # A repetition would store them.
         values.setdefault("sale_price", None)
     if sale.has_derived_sale and "has_derived_sale" not in values:
         _complete_derived_sale(sale, values)
@@ -232,10 +234,12 @@ def apply_patch(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
 
 def _fill_defaults(values: Mapping[str, Any], defaults: CatalogItem | Offer) -> dict[str, Any]:
     filled = {name: getattr(defaults, name) if value is None else value for name, value in values.items()}
+    keeps_stated_dates = filled.pop(_KEEPS_STATED_DATES, False)
     if filled.get("sale_price") != "":
         return filled
     # Dates that outlived their sale would silently limit the next one.
-    return filled | {name: getattr(defaults, name) for name in (*SALE_FIELDS, "has_derived_sale")}
+    no_sale = {name: getattr(defaults, name) for name in (*SALE_FIELDS, "has_derived_sale")}
+    return no_sale | filled if keeps_stated_dates else filled | no_sale
 
 
 def describe_item(item: CatalogItem) -> dict[str, Any]:

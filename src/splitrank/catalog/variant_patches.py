@@ -5,8 +5,9 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from splitrank.catalog.item import PRICE_FIELDS, SALE_FIELDS, CatalogItem
-from splitrank.catalog.patches import ItemPatch, VariantMode, apply_patch, complete_patch
+from splitrank.catalog.item import PRICE_FIELDS, SALE_FIELDS, CatalogItem, Offer
+from splitrank.catalog.patches import CURRENCY_CANDIDATES, ItemPatch, VariantMode, apply_patch, complete_patch
+from splitrank.catalog.validation import check_item
 from splitrank.catalog.variants import (
     AVAILABILITY_FIELDS,
     VARIANT_FIELDS,
@@ -41,7 +42,7 @@ def patch_item(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Catalog
     ):
         patch = replace(patch, added_skus=(*patch.added_skus, *patch.values.get("skus", item.skus)))
     patched = _apply_values(item, patch, unix_time)
-    return _copy_prices(item, patched, patch, unix_time) if item.variants else patched
+    return _copy_prices(check_item(patched), patch, unix_time) if item.variants else patched
 
 
 def refresh_prices(item: CatalogItem, unix_time: float) -> CatalogItem:
@@ -104,6 +105,7 @@ def _patch_variants(item: CatalogItem, patch: ItemPatch, unix_time: float) -> li
                 variant_patch, replaced_offer_fields=variant_patch.replaced_offer_fields or ()
             )
         variant = _apply_values(base, variant_patch, unix_time)
+        check_item(replace(variant, item_id=item.item_id))
         if index is not None and keeps_others:
             variant = replace(variant, skus=tuple(sorted({*base.skus, *variant.skus})))
         variants[new_index if index is None else index] = variant
@@ -157,18 +159,28 @@ def _copy_availability(item: CatalogItem) -> list[CatalogItem]:
     return patch_variants(variants, {"offers": offers})
 
 
-def _copy_prices(old: CatalogItem, item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem:
+def _select_prices(source: CatalogItem | Offer, stated: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the fields of `source` that a variant takes after a change of its product."""
+    if "price" in stated:
+        return select_values(source, PRICE_FIELDS)
+    values = {name: value for name, value in stated.items() if name in PRICE_FIELDS}
+    return values | select_values(source, SALE_FIELDS) if stated.get("sale_price") else values
+
+
+def _copy_prices(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem:
     """A price or sale of the whole product becomes that of each variant."""
-    values: dict[str, Any] = {}
-    if "price" in patch.values or item.currency != old.currency:
-        values = select_values(item, PRICE_FIELDS)
-    elif any(name in patch.values for name in SALE_FIELDS):
-        values = select_values(item, SALE_FIELDS)
+    values = _select_prices(item, patch.values)
+    if CURRENCY_CANDIDATES in patch.values:
+        values["currency"] = item.currency
     stated_offers = patch.values.get("offers", {})
-    for region in {offer.region for each in (item, *item.variants) for offer in each.offers}:
-        stated_values = None if stated_offers is None else stated_offers.get(region, {})
-        if stated_values is None or any(name in stated_values for name in PRICE_FIELDS):
-            values.setdefault("offers", {})[region] = select_values(item.get_offer(region), PRICE_FIELDS)
+    for region in sorted({offer.region for each in (item, *item.variants) for offer in each.offers}):
+        stated = None if stated_offers is None else stated_offers.get(region, {})
+        currencies = {each.resolve_offer(region).currency for each in item.variants}
+        # A sale in the region's currency needs a price in it.
+        if stated is None or (len(currencies) > 1 and stated.get("sale_price")) or "currency" in stated:
+            stated = {"price": None}
+        if offer_values := _select_prices(item.get_offer(region), stated):
+            values.setdefault("offers", {})[region] = offer_values
     if not values:
         return item
     variants = tuple(

@@ -57,27 +57,25 @@ def fold_availability(product: CatalogItem, variants: Sequence[CatalogItem]) -> 
 
 def choose_prices(product: CatalogItem, variants: Sequence[CatalogItem], unix_time: float) -> CatalogItem:
     """Return `product` with the prices of each region's cheapest available variant at `unix_time`."""
-    defaults = [
-        (variant, variant.available and not _has_expired(variant, "", unix_time))
-        for variant in _list_default_variants(variants)
-    ]
-    _check_currencies(product, (variant for variant, _ in defaults))
-    prices = _choose_cheapest(defaults, unix_time)
-    prices["currency"] = prices["currency"] or next(
-        (each.currency for each, _ in defaults if each.currency), ""
+    defaults = _list_default_variants(variants)
+    _check_currencies(product, defaults)
+    cheapest = min(
+        defaults,
+        key=lambda each: (
+            not each.available or _has_expired(each, "", unix_time),
+            _rank_price(each, unix_time),
+        ),
     )
-    product = replace(product, **prices)
-    inherited_prices = select_values(replace(product, offers=()).resolve_offer(""), PRICE_FIELDS)
+    currency = cheapest.currency or next((each.currency for each in defaults if each.currency), "")
+    product = replace(product, **select_values(cheapest, PRICE_FIELDS) | {"currency": currency})
     offers = []
     for region in sorted({*_list_regions(variants), *(offer.region for offer in product.offers)}):
-        prices = _choose_regional_prices(product, variants, region, unix_time)
-        if prices == inherited_prices or not (prices["price"] or prices["sale_price"]):
-            prices = {}
-        elif not prices["price"]:
-            prices["currency"] = ""
-        offers.append(
-            Offer(region, **select_values(product.get_offer(region), AVAILABILITY_FIELDS), **prices)
-        )
+        variant = _choose_regional_variant(product, variants, region, unix_time)
+        offer = variant.get_offer(region)
+        if not offer.price and variant.price and _list_prices(variant) != _list_prices(cheapest):
+            offer = variant.resolve_offer(region)  # The region does not inherit the product's prices.
+        availability = select_values(product.get_offer(region), AVAILABILITY_FIELDS)
+        offers.append(Offer(region, **select_values(offer, PRICE_FIELDS), **availability))
     return replace(product, offers=tuple(offer for offer in offers if offer != Offer(offer.region)))
 
 
@@ -127,36 +125,35 @@ def _check_currencies(product: CatalogItem, offers: Iterable[CatalogItem | Offer
         )
 
 
-def _choose_regional_prices(
+def _list_prices(variant: CatalogItem) -> list[Any]:
+    return [getattr(variant, name) for name in PRICE_FIELDS if name != "currency"]
+
+
+def _choose_regional_variant(
     product: CatalogItem, variants: Sequence[CatalogItem], region: str, unix_time: float
-) -> dict[str, Any]:
+) -> CatalogItem:
     """Amounts in two currencies are not comparable, so the variants in the region's own currency win."""
     _check_currencies(product, (variant.get_offer(region) for variant in variants))
-    offers = [variant.resolve_offer(region) for variant in variants]
-    candidates = [
-        (
-            replace(offer, currency=offer.currency or product.currency),
-            bool(offer.available) and not _has_expired(variant, region, unix_time),
+
+    def compute_order(variant: CatalogItem) -> tuple[bool, bool, bool, tuple[float, float]]:
+        offer = variant.resolve_offer(region)
+        is_hidden = not offer.available or _has_expired(variant, region, unix_time)
+        has_default_currency = offer.currency in ("", product.currency)
+        return (
+            is_hidden,
+            is_hidden and not variant.available,
+            has_default_currency,
+            _rank_price(offer, unix_time),
         )
-        for offer, variant in zip(offers, variants, strict=True)
-    ]
-    candidates = [each for each in candidates if each[1]] or [
-        (offer, variant.available) for (offer, _), variant in zip(candidates, variants, strict=True)
-    ]
-    regional_candidates = [each for each in candidates if each[0].currency != product.currency]
-    return _choose_cheapest(regional_candidates or candidates, unix_time)
+
+    return min(variants, key=compute_order)
 
 
-def _choose_cheapest(offers: Sequence[tuple[CatalogItem | Offer, bool]], unix_time: float) -> dict[str, Any]:
-    """Return PRICE_FIELDS of the available offer that is cheapest now or, among equals, in its coming sale.
+def _rank_price(offer: CatalogItem | Offer, unix_time: float) -> tuple[float, float]:
+    """Return the price now and, to decide among equals, in the coming sale.
 
-    They all come from one variant, so that a tile never shows a discount that no variant has.
+    All price fields come from the winner, so that a tile never shows a discount that no variant has.
     """
-
-    def compute_order(candidate: tuple[CatalogItem | Offer, bool]) -> tuple[bool, float, float]:
-        offer, is_available = candidate
-        times = (unix_time, max(unix_time, offer.sale_start or 0))
-        current_price, coming_price = (float(get_current_price(offer, time) or "inf") for time in times)
-        return not is_available, current_price, coming_price
-
-    return select_values(min(offers, key=compute_order)[0], PRICE_FIELDS)
+    times = (unix_time, max(unix_time, offer.sale_start or 0))
+    current_price, coming_price = (float(get_current_price(offer, time) or "inf") for time in times)
+    return current_price, coming_price

@@ -21,6 +21,9 @@ _TIME_OF_DAY = re.compile(r":|[0-9]T[0-9]|[0-9] ?[AP]M|^[0-9]{9}|^[0-9]{5}[.,]",
 _NAMED_OFFSET = re.compile(
     r"(?:UTC|GMT|(?<=:[0-9]{2} )(?![AP]M)[A-Z]{1,5}) ?([-+][0-9:]+)(?: \(.*\))?", re.IGNORECASE
 )
+_DATE_WITH_OFFSET = re.compile(r"([0-9]{4}-[0-9]{2}-[0-9]{2})(Z|[-+][0-9]{2}:?[0-9]{2})")  # As in XML Schema.
+_TWO_DATES = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}.*[0-9]{4}-[0-9]{2}-[0-9]{2}")
+_SHORT_DATE = re.compile(r"[0-3][0-9]-[0-9]{2}-[0-3][0-9](?![0-9])")  # Its year may be first or last.
 _MONTH_COUNT = 12
 _SPREADSHEET_EPOCH = datetime(1899, 12, 30)
 _DAY_SECONDS = 86400.0
@@ -44,6 +47,12 @@ class TimeParser:
         if _NO_DATE.fullmatch(text):
             return None
         try:
+            if _TWO_DATES.search(text) or _SHORT_DATE.match(text):
+                raise ValueError(text)
+            if match := _DATE_WITH_OFFSET.fullmatch(text):
+                return int(
+                    datetime.fromisoformat(f"{match[1]}T00:00{match[2]}").timestamp() + is_end * _DAY_SECONDS
+                )
             moment = self._parse_date(text, is_day_first=True if "." in text[:3] else None)
             if is_end and not _TIME_OF_DAY.search(text) and moment.year < datetime.max.year:
                 moment += timedelta(days=1)

@@ -1,9 +1,14 @@
 """What a sequence of files and requests leaves on the tiles."""
 
+from datetime import datetime
+from random import Random
+
 import pytest
+from msgspec.structs import replace
 
 from fixtures.catalog_files import StoredCatalog
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
+from splitrank.catalog.patches import describe_item
 from splitrank.catalog.source import SourceEntry
 
 DAY = 86400
@@ -365,6 +370,7 @@ def test_external_url_affects_only_its_product(catalog):
             "900",
         ),
         (["item_id,price\nsofa,500\n", "item_id,variant_id,stock\nsofa,cover,0\n"], "500"),
+        (["item_id,currency\nsofa,EUR\n", "item_id,variant_id,stock\nsofa,cover,0\n"], "900 EUR"),
         (["id,parent_id,title,price\nsofa,0,Couch,\n"], "40"),
     ],
 )
@@ -428,3 +434,76 @@ def test_import_refuses_a_last_price_that_is_the_start_of_the_stored_one(catalog
         catalog.import_file("id,title,price\na,A,500\nb,B,12")
     catalog.import_file("id,title,price\na,A,500\nb,B,12\n")
     assert catalog.list_prices() == {"a": "500", "b": "12"}
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "expected_end"),
+    [
+        ("sale_price_effective_date", "2027-01-01 - 2027-01-05", "2027-01-06T00:00Z"),
+        ("sale_price_effective_date", "2027-01-01-2027-01-05", "2027-01-06T00:00Z"),
+        ("sale_price_effective_date", "2027-01-01T09:00-0800,2027-01-05T09:00-0800", "2027-01-05T17:00Z"),
+        ("sale_price_effective_date", "2027-01-01 09:00 to 2027-01-05 10:00", "2027-01-05T10:00Z"),
+        ("sale_end", "2027-02-01+01:00", "2027-02-01T23:00Z"),
+        ("sale_end", "2027-02-01-05:00", "2027-02-02T05:00Z"),
+    ],
+)
+def test_sale_period_spellings(catalog, name, text, expected_end):
+    catalog.import_file(f'id,title,price,sale_price,{name}\na,A,9,5,"{text}"\n')
+    assert catalog["a"].sale_end == datetime.fromisoformat(expected_end).timestamp()
+
+
+@pytest.mark.parametrize("text", ['"[""US"", ""CA""]"', '"{US,CA}"', "\"['US', 'CA']\""])
+def test_regions_may_be_an_array(catalog, text):
+    catalog.import_file(f"id,title,regions\na,A,{text}\n")
+    assert catalog["a"].regions == ("US", "CA")
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        ("id,title,price,sale_price,sale_end\na,A,9,5,27-01-30\n", "ambiguous"),
+        ("id,title,price,sale_price,sale_end\na,A,9,5,2027-01-01 - 2027-01-05\n", "ambiguous"),
+        ("id,title,price_usd,price_eur,currency\na,A,100,90,EUR\n", "'price_usd' is in USD"),
+        ("Item,ID,Name,SKU,Price\nProduct,1,A,S,5\nVariant,2,,S-1,6\nImage,3,,,\n", "BigCommerce"),
+    ],
+)
+def test_ambiguous_file_is_refused(catalog, content, cause):
+    with pytest.raises(CatalogError, match=cause):
+        catalog.import_file(content)
+
+
+def test_woocommerce_type_may_have_full_width_letters(catalog):
+    kind = "".join(chr(ord(letter) + 0xFEE0) for letter in "variation")
+    catalog.import_file(
+        f"ID,Type,Name,Regular price,Parent\n1,variable,A,,\n2,{kind},B,5,id:1\n", format="woocommerce"
+    )
+    assert catalog.list_prices() == {"1": "5"}
+
+
+def test_repeated_upsert_changes_nothing(catalog):
+    choices = {
+        "price": [None, "70", "90", "130"],
+        "currency": [None, "USD", "JPY"],
+        "sale_price": [None, "60", "85"],
+        "sale_start": [None, catalog.unix_time - 2 * DAY],
+        "sale_end": [None, catalog.unix_time - DAY, catalog.unix_time + DAY],
+        "available": [False, True],
+    }
+    for seed in range(150):
+        random = Random(seed)
+        catalog.entries.clear()
+        rows = "a,S,A,88 USD,100 USD,95 EUR\n" + random.choice(["", "a,M,A,89 USD,,94 EUR\n"])
+        catalog.import_file("id,sku,title,price,compare_at_price,offers.DE.price\n" + rows)
+        for _ in range(6):
+            values = {name: random.choice(choices[name]) for name in random.sample(sorted(choices), 3)}
+            values = random.choice([values, {"offers": {"DE": values}}])
+            try:
+                catalog.send_upsert("a", **values)
+            except CatalogError:
+                continue
+            assert not catalog.send_upsert("a", **values).change_count, (seed, values)
+
+
+def test_recalled_item_can_be_sent_back(catalog):
+    catalog.import_file(REGIONAL)
+    assert not catalog.send_upsert(**describe_item(replace(catalog["a"], is_recalled=True))).change_count

@@ -18,6 +18,7 @@ from splitrank.catalog.validation import (
     clean_url,
 )
 from splitrank.tables.columns import ColumnNames, Row
+from splitrank.tables.currencies import CURRENCY_CODES
 from splitrank.tables.delimited import TableError, normalize_name
 from splitrank.tables.timestamps import TimeParser
 
@@ -89,6 +90,11 @@ class ReadContext:
 
     def has_column(self, field: str, *names: str) -> bool:
         return normalize_name(self.columns.get(field, "")) in map(normalize_name, names)
+
+    def find_header_currency(self) -> str:
+        """Return the code in a column name such as "Price (EUR)", or ""."""
+        code = normalize_name(self.columns.get("price", "")).upper()[len("price") :]
+        return code if code in CURRENCY_CODES else ""
 
     def convert_rows(
         self, rows: Iterable[tuple[int, Row]], convert_row: Callable[[int, Row], Sequence[Listing]]

@@ -23,7 +23,6 @@ from splitrank.catalog.readers.options import CatalogFormat, CatalogOptions
 from splitrank.catalog.readers.pricing import PriceTable
 from splitrank.catalog.readers.woocommerce_columns import check_unknown_columns
 from splitrank.tables.columns import Row, select_columns
-from splitrank.tables.currencies import CURRENCY_CODES
 from splitrank.tables.delimited import TableError, normalize_name, open_table
 
 _MAX_UNRANKED_ITEM_COUNT = 20_000  # A device holds all of a smaller catalog within a day.
@@ -202,8 +201,8 @@ def _read_table(path: Path, options: CatalogOptions, overrides: dict[str, str]) 
 def _create_catalog(
     listings: Iterable[Listing], context: ReadContext, options: CatalogOptions, ignored_names: Iterable[str]
 ) -> CatalogFile:
-    header_code = normalize_name(context.columns.get("price", "")).upper()[len("price") :]  # "Price (EUR)"
-    currencies = ({"": header_code} if header_code in CURRENCY_CODES else {}) | dict(options.currencies)
+    header_code = context.find_header_currency()
+    currencies = ({"": header_code} if header_code else {}) | dict(options.currencies)
     price_table = PriceTable(options.decimal_separator, currencies)
     products = fold_listings(listings, price_table, context.times.current_time)
     return CatalogFile(

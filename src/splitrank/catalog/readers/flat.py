@@ -29,6 +29,7 @@ from splitrank.catalog.validation import clean_image, clean_skus, clean_text, cl
 from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.items import CATEGORY_SEPARATOR
 from splitrank.tables.columns import ColumnNames, Row
+from splitrank.tables.currencies import find_currencies
 
 # fmt: off
 COLUMN_NAMES: ColumnNames = {
@@ -84,6 +85,9 @@ COLUMN_NAMES: ColumnNames = {
 _STATE_INDEX = list(COLUMN_NAMES).index("published")
 STATE_FIELDS = list(COLUMN_NAMES)[_STATE_INDEX:]
 _STOCK_FIELDS = frozenset({"availability"})
+_ISO_PERIOD = re.compile(
+    r"([0-9]{4}-\S+?(?: [0-9]+:\S+?)?) ?(?:[-,;\N{EN DASH}]|to) ?([0-9]{4}-[0-9]{2}-[0-9]{2}.*)"
+)
 _STATUS_CODE = re.compile(r"0*([2-9]|[1-9][0-9]+)([.,]0+)?")
 _DIGITAL_SOURCE_TYPE = re.compile(r'^\s*"?(default|trained_algorithmic_media)?"?:', re.IGNORECASE)
 
@@ -98,6 +102,8 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         STATE_FIELDS
     )
 
+    # A currency column may belong to another price than `price_usd`.
+    header_currency = context.find_header_currency()
     parse_popularity_rank = parse_sales_rank if context.format == CatalogFormat.CSV else convert_percentile
 
     @lru_cache(maxsize=1 << 12)
@@ -121,6 +127,15 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             title = title[1:-1].replace('""', '"') if title.startswith('"') and title.endswith('"') else title
         if has_category_lists:
             category = _parse_first_value(category)
+        if (
+            header_currency
+            and price.strip()
+            and header_currency not in (find_currencies(currency) or header_currency)
+        ):
+            raise CatalogError(
+                f"the column {context.columns['price']!r} is in {header_currency}, but currency is"
+                f" {currency[:40]!r}; pass --column price=NAME, or --column currency= to ignore that column"
+            )
         parent_id = group_id and _parse_group_id(group_id)
         stated_rank = parse_sales_rank(sales_rank) or parse_popularity_rank(popularity_rank)
         unit_count = parse_units_sold(units_sold) if units_sold and not stated_rank else None
@@ -146,7 +161,7 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             else sale_period or sale_start or sale_end
         ):
             if sale_period.strip():
-                sale_start, _, sale_end = sale_period.partition("/")
+                sale_start, sale_end = _split_period(sale_period)
             sale_price, start_time, end_time = context.parse_sale(sale_price, sale_start, sale_end)
             item = replace(item, sale_price=sale_price, sale_start=start_time, sale_end=end_time)
         exclusion, is_in_stock = read_state(row[_STATE_INDEX:]) if has_state else (None, None)
@@ -205,6 +220,13 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         return [listing]
 
     return context.convert_rows(rows, convert_row)
+
+
+def _split_period(text: str) -> tuple[str, str]:
+    if match := _ISO_PERIOD.fullmatch(text.strip()):
+        return match[1], match[2]
+    start, _, end = text.partition("/")
+    return start, end
 
 
 def _find_exclusion(cells: Row, context: ReadContext) -> Exclusion | None:

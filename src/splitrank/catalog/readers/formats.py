@@ -7,6 +7,7 @@ from splitrank.catalog.item import CatalogError
 from splitrank.catalog.readers import flat, shopify, wix, woocommerce, woocommerce_columns
 from splitrank.catalog.readers.context import DATABASE_NULLS
 from splitrank.catalog.readers.options import CatalogFormat
+from splitrank.catalog.readers.values import split_regions
 from splitrank.tables.columns import ColumnNames, find_columns
 from splitrank.tables.delimited import Table, normalize_name
 
@@ -51,6 +52,7 @@ _REQUIRED_FIELDS = {
     "compare_at_price": "price",
     "on_sale": "sale_price",
 }
+_BIGCOMMERCE_ROW_KINDS = frozenset({"product", "variant", "image", "video", "sku", "rule"})
 _COUNTRY_CODE = re.compile(r"[A-Za-z]{2}(-\w+)?")
 
 
@@ -59,17 +61,26 @@ def _find_known_columns(table: Table, column_names: ColumnNames) -> set[str]:
     return names.intersection(table.normalized_header)
 
 
+def _create_export_error(column_name: str, system: str) -> CatalogError:
+    return CatalogError(
+        f"the column {column_name!r} marks a {system} export, which is not supported; use a Google Merchant"
+        " feed, or pass --format csv if the file has one row for each product"
+    )
+
+
 def detect_format(table: Table) -> CatalogFormat:
     header = set(table.normalized_header)
     for catalog_format, signature in _SIGNATURES:
         if all(not header.isdisjoint(map(normalize_name, names)) for names in signature):
             return catalog_format
+    for index, column_name in enumerate(table.normalized_header):
+        if column_name in ("item", "itemtype"):  # BigCommerce exports any subset of its columns.
+            kinds = {row[index].strip().casefold() for row in table.first_rows}
+            if "product" in kinds and len(kinds) > 1 and kinds <= _BIGCOMMERCE_ROW_KINDS:
+                raise _create_export_error(table.header[index], "BigCommerce")
     for system, names in _UNSUPPORTED_EXPORTS.items():
         if name := next((name for name in names if normalize_name(name) in header), None):
-            raise CatalogError(
-                f"the column {name!r} marks a {system} export, which is not supported; use a Google Merchant"
-                " feed, or pass --format csv if the file has one row for each product"
-            )
+            raise _create_export_error(name, system)
     # WooCommerce exports any subset of its columns.
     plain_names = _find_known_columns(table, flat.COLUMN_NAMES) - {"stock"}
     woocommerce_names = _find_known_columns(table, _WOOCOMMERCE_NAMES)
@@ -94,8 +105,6 @@ def find_catalog_columns(
         # Beside a product's description, the column may hold its origin, such as Bordeaux.
         cells = (row[indexes["region"]] for row in table.first_rows)
         cells = (cell for cell in cells if cell not in DATABASE_NULLS)
-        if not all(
-            _COUNTRY_CODE.fullmatch(code) for cell in cells for code in re.findall(r"[^\s,;|]+", cell)
-        ):
+        if not all(_COUNTRY_CODE.fullmatch(code) for cell in cells for code in split_regions(cell)):
             del indexes["region"]
     return {field: index for field, index in indexes.items() if _REQUIRED_FIELDS.get(field, field) in indexes}

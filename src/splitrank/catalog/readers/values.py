@@ -48,6 +48,7 @@ _DEFAULT_CATEGORIES = frozenset(map(normalize_name, (
 # fmt: on
 _NUMBER = re.compile(r"'?([-+]?[0-9]+(?:[.,'\s][0-9]+)*)")  # Exports put an apostrophe before a minus sign.
 _GROUPED_INTEGER = re.compile(r"([0-9]{1,3}(?:[.,'\s][0-9]{3})+|[0-9]{1,12})(?:[.,]0{1,2})?")
+_REGION = re.compile(r"""[^\s,;|"'\[\]{}()]+""")  # A list may be a JSON or PostgreSQL array.
 _PERCENTILE = re.compile(r"[0-9]{1,2}([.,][0-9]+)?|100([.,]0+)?")
 _NOMINAL_ITEM_COUNT = 100_000  # A fixed scale, so that a partial file gives the same ranks as a whole one.
 
@@ -141,9 +142,13 @@ def parse_vector(text: str) -> bytes:
         raise CatalogError(f"vector must be a list of numbers, got {text[:40]!r}") from None
 
 
+def split_regions(text: str) -> list[str]:
+    return _REGION.findall(text)
+
+
 @lru_cache(maxsize=1 << 12)
 def parse_regions(text: str) -> tuple[str, ...]:
-    return clean_regions(tuple(re.findall(r"[^\s,;|]+", text)))
+    return clean_regions(tuple(split_regions(text)))
 
 
 @lru_cache(maxsize=1 << 10)

@@ -13,6 +13,7 @@ from splitrank.catalog.readers.values import choose_category, parse_flag, parse_
 from splitrank.catalog.readers.woocommerce_columns import COLUMN_NAMES
 from splitrank.catalog.validation import clean_image, clean_skus, clean_text, clean_url
 from splitrank.tables.columns import Row
+from splitrank.tables.delimited import normalize_name
 
 _FORMULA_ESCAPE = re.compile(r"^'(?=[=+\-@])")
 _LIST_SEPARATOR = re.compile(r"(?<!\\),")
@@ -34,14 +35,15 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         cells = dict(
             zip(COLUMN_NAMES, (cell and _FORMULA_ESCAPE.sub("", cell.strip()) for cell in row), strict=True)
         )
-        if "variation" in cells["type"].casefold() or (cells["parent"] and not cells["type"]):
+        kind = normalize_name(cells["type"])
+        if "variation" in kind or (cells["parent"] and not kind):
             return [
                 _create_listing(line_number, cells["parent"] or f"line {line_number}", True, cells, context)
             ]
         product_id = _ZERO_FRACTION.sub("", cells["item_id"])
         item_id = parse_item_id(product_id or cells["sku"], "ID")
         item_ids.update({cells["sku"]: item_id, f"id:{product_id}": item_id})
-        if cells["type"].casefold().startswith(("simple", "external", "grouped")):
+        if kind.startswith(("simple", "external", "grouped")):
             simple_ids.add(item_id)
         return [_create_listing(line_number, item_id, False, cells, context)]
 
