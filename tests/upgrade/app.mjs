@@ -6,7 +6,8 @@ const settings = JSON.parse(process.argv[2]);
 const { Device } = await import(`data:text/javascript;base64,${readFileSync(settings.bundlePath, "base64")}`);
 const eventTypes = new Set();
 const drawUniform = Math.random;
-Math.random = () => 0.1 + 0.9 * drawUniform(); // See NonComparingRandom in app.py.
+const [minDraw, maxDraw] = settings.drawRange; // See BoundedRandom in app.py.
+Math.random = () => minDraw + (maxDraw - minDraw) * drawUniform();
 
 function printEvent({ uploadId, error, ...event }) {
   const values = { uploadId: uploadId && Buffer.from(uploadId).toString("hex"), error: error && `${error}` };

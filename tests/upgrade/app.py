@@ -43,11 +43,12 @@ class EventPrinter(Observer):
         print_event("outcome", uploadId=upload_id.hex(), status=status, version=outcome.version)
 
 
-class NonComparingRandom(Random):
-    """With a model of 0.1.0, a draw below 0.1 selects a comparison. The server refuses unrequested ones."""
+class BoundedRandom(Random):
+    """With a model of 0.1.0, a draw below 0.1 selects a comparison. Each test chooses one of the cases."""
 
     def random(self):
-        return 0.1 + 0.9 * super().random()
+        min_draw, max_draw = settings["drawRange"]
+        return min_draw + (max_draw - min_draw) * super().random()
 
 
 def wait_until(is_complete):
@@ -64,7 +65,7 @@ device = Device(
     storage=SqliteStorage(settings["storagePath"]),
     has_consent=True,
     options=DeviceOptions(
-        random_source=NonComparingRandom(),
+        random_source=BoundedRandom(),
         observer=EventPrinter(),
         privacy_limits=PrivacyLimits(daily_epsilon=settings["dailyEpsilon"]),
     ),

@@ -272,6 +272,31 @@ def test_single_node_under_up(shop):
     shop.check_restored_backup()
 
 
+@pytest.mark.parametrize("released_version", ["0.1.0"])
+@pytest.mark.xfail(strict=True, reason="the server applies a cohort to a version of 0.1.0, which had none")
+def test_comparison_that_an_app_queued_before_the_upgrade_is_acknowledged(shop):
+    cluster_directory = shop.directory / "splitrank-data"
+    shop.machines.append(machine := shop.add_machine("machine", cluster_directory / "node-1"))
+    command = ["up", "--directory", cluster_directory, "--catalog", shop.catalog_path]
+    machine.start(*command, "--base-port", shop.reserve_base_port(), "--set", "gateway.worker_count=1")
+    machine.wait_until_ready()
+    shop.upload_from_new_phone("python")
+    machine.run_command("publish")
+    phones = list(map(shop.create_phone, LANGUAGES))
+    for phone in phones:
+        phone.settings |= {"drawRange": (0, 0.1), "timeoutSeconds": 20}
+        phone.run_app("sync")
+        assert list_values(phone.run_app("browse", is_online=False), "queued", "uploadId")
+
+    machine.stop()
+    machine.install_wheel()
+    machine.start(*command)
+    machine.wait_until_ready()
+    for phone in phones:
+        phone.is_upgraded = True
+        phone.run_app("upload")
+
+
 def prepare_three_nodes(shop):
     deployment = shop.directory / "deployment"
     run_process(shop.release.python, "-c", CREATE_CLUSTER, deployment)
