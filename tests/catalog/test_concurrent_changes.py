@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import time
 from contextlib import asynccontextmanager
 from functools import partial
 from random import Random
@@ -87,8 +88,41 @@ async def test_changes_while_the_file_is_read_take_precedence_too(tmp_path):
             await catalog.writer.compact()
             await catalog.writer.import_items(create_items(2))
         served = await catalog.get_served_items()
-        assert not (await read_head(catalog.store)).journal
+        assert not (await read_head(catalog.store)).imports
     assert {item_id: item.offer.price for item_id, item in served.items()} == {"item-1": "1.00"}
+
+
+@pytest.fixture
+def set_journal_time(monkeypatch):
+    return lambda unix_time: monkeypatch.setattr("splitrank.catalog.journal.get_unix_time", lambda: unix_time)
+
+
+@pytest.mark.parametrize("startup_seconds", [1, 50])
+async def test_changes_while_the_process_starts_take_precedence(tmp_path, set_journal_time, startup_seconds):
+    start_time = time.time() + 1000
+    async with open_catalog(tmp_path, create_items(30)) as catalog:
+        for index, offset in enumerate([*range(-200, 0, 20), 0.5, startup_seconds]):
+            set_journal_time(start_time + offset)
+            await catalog.writer.apply_changes([], [f"item-{index}"])
+        assert (await read_head(catalog.store)).journal_length <= 7
+        async with catalog.writer.start_import(start_time):
+            await catalog.writer.import_items(create_items(30))
+        assert {*ITEM_IDS[:30]} - (await catalog.writer.find_items(ITEM_IDS)).keys() == {"item-10", "item-11"}
+
+
+@pytest.mark.parametrize("cause", ["import", "changes"])
+async def test_import_fails_if_it_registers_too_late(tmp_path, set_journal_time, cause):
+    async with open_catalog(tmp_path, create_items(4)) as catalog:
+        start_time = time.time()
+        for index in range(3):
+            set_journal_time(start_time + 1 + 100 * index)
+            if cause == "changes":
+                await catalog.writer.apply_changes([], [f"item-{index}"])
+        if cause == "import":
+            await catalog.writer.import_items(create_items(3))
+        with pytest.raises(CatalogBusyError, match="repeat it"):
+            async with catalog.writer.start_import(start_time):
+                pass
 
 
 async def test_import_fails_if_its_journal_was_discarded(tmp_path, monkeypatch):

@@ -39,6 +39,15 @@ class RunningImport(msgspec.Struct, frozen=True, kw_only=True):
     journal_start: int  # The index in the journal of the first record since then.
 
 
+class JournalWindow(msgspec.Struct, frozen=True, array_like=True):
+    """The journal has an older and a newer part, so that the older can be dropped unread."""
+
+    start_time: float = 0.0  # Unix time. Earlier changes may be missing.
+    split_time: float = 0.0
+    older_blob_count: int = 0
+    older_record_count: int = 0
+
+
 class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = _COMPATIBLE_FORMAT_VERSION
     revision: int
@@ -58,8 +67,10 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
     # The last revision with a removal or recall, which gateways adopt at once. Earlier releases reset it.
     withdrawal_revision: int = 0
     imports: tuple[RunningImport, ...] = ()
-    journal: tuple[BlobReference, ...] = ()  # The changes since the oldest of `imports`; see journal.py.
+    journal: tuple[BlobReference, ...] = ()  # Recent changes, and all since the oldest of `imports`.
     journal_length: int = 0  # In records.
+    journal_window: JournalWindow = JournalWindow()  # Earlier releases reset it, and the next field.
+    last_import_time: float = 0.0  # The `start_time` of the last import that finished.
 
     @property
     def feature_spaces(self) -> tuple[bytes, ...]:

@@ -150,6 +150,7 @@ def check_catalog(
 @app.command("import")
 @add_catalog_options
 def import_catalog(
+    context: typer.Context,
     path: FileArgument,
     allow_shrink: Annotated[
         bool, typer.Option("--allow-shrink", help="Accept a file with under half of the current item count.")
@@ -176,7 +177,7 @@ def import_catalog(
                     "`splitrank catalog update` for a partial file, or pass --allow-shrink"
                 )
 
-        async with (await operator.start_command()).catalog.start_import():
+        async with (await operator.start_command()).catalog.start_import(context.obj):
             catalog = await asyncio.to_thread(_read_file, path, catalog_options, report_progress)
             items, previous_count = catalog.items + catalog.unavailable_items, len(catalog.items)
             result = await operator.import_catalog(

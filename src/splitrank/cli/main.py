@@ -53,9 +53,10 @@ def _declare_options(
     pass
 
 
-def main() -> None:
+def main(start_time: float | None = None) -> None:
+    """`start_time` is the Unix time at which the process began. Commands get it as their context's `obj`."""
     try:
-        app()
+        app(obj=start_time)
     except (SplitRankError, OSError) as error:
         error_console.print(f"error: {error}")
         sys.exit(1)
