@@ -53,6 +53,7 @@ class ItemPatch(msgspec.Struct, frozen=True, omit_defaults=True):
     added_skus: tuple[str, ...] = ()
     variants: "tuple[ItemPatch, ...]" = ()  # Each names its variant by the identifiers in `values["skus"]`.
     variant_mode: VariantMode = VariantMode.KEEP
+    has_other_rows: bool = False  # Beside those of `variants`. If true, a single variant is stored too.
     is_removal: bool = False  # Of a variant.
     is_parent_row: bool = False  # If true, an empty `price` says nothing about the prices of variants.
 

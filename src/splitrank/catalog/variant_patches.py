@@ -24,12 +24,16 @@ def patch_item(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Catalog
     if patch.variants:
         if not (variants := _patch_variants(item, patch, unix_time)):
             return None
+        keeps_others = patch.variant_mode is not VariantMode.REMOVE
+        is_stored = len(variants) > 1 or patch.has_other_rows or (keeps_others and item.variants)
+        if keeps_others and len(variants) > sum(not each.is_removal for each in patch.variants):
+            patch = replace(patch, values=_drop_empty_values(patch.values))
         implied_fields = {*item.implied_fields} - {"regions"}
         if all(variant.regions for variant in variants) and any(each.implied_fields for each in variants):
             implied_fields.add("regions")
         item = replace(
             fold_variants(item, variants, unix_time),
-            variants=tuple(variants) if len(variants) > 1 else (),
+            variants=tuple(variants) if is_stored else (),
             variant_period=(0, 0),
             implied_fields=tuple(sorted(implied_fields)),
         )
@@ -56,6 +60,14 @@ def _apply_values(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Cata
     return apply_patch(item, complete_patch(item, patch, unix_time))
 
 
+def _drop_empty_values(values: Mapping[str, Any]) -> dict[str, Any]:
+    """An empty cell of some variants does not clear what the others may have given the product."""
+    kept = {name: value for name, value in values.items() if value or name == "available"}
+    if "attributes" in kept:
+        kept["attributes"] = _drop_empty_values(kept["attributes"])
+    return kept
+
+
 def _extract_variant(item: CatalogItem) -> CatalogItem:
     implied_fields = ("regions",) if "regions" in item.implied_fields else ()
     values = select_values(item, VARIANT_FIELDS)
@@ -80,17 +92,15 @@ def _patch_variants(item: CatalogItem, patch: ItemPatch, unix_time: float) -> li
     product = _extract_variant(item)
     stored = _copy_availability(item) if item.variants else []
     identifiers = {name for each in patch.variants for name in each.values["skus"]}
-    if (
-        not stored
-        and item.skus
-        and patch.variant_mode is VariantMode.KEEP
-        and identifiers.isdisjoint(item.skus)
-    ):
+    keeps_others = patch.variant_mode is not VariantMode.REMOVE
+    is_rename = patch.variant_mode is not VariantMode.KEEP and not all(
+        each.is_removal for each in patch.variants
+    )
+    if not (stored or is_rename) and item.skus and identifiers.isdisjoint(item.skus):
         stored = [product]
     indexes = _match_variants(stored, [each.values["skus"] for each in patch.variants])
-    if indexes == [None] * len(stored) and patch.variant_mode is not VariantMode.KEEP:
+    if is_rename and indexes == [None] * len(stored) and (len(stored) > 1 or not keeps_others):
         indexes = list(range(len(stored)))  # The file identifies them by another column, or by none.
-    keeps_others = patch.variant_mode is not VariantMode.REMOVE
     variants: dict[int, CatalogItem] = dict(enumerate(stored)) if keeps_others else {}
     for new_index, (index, variant_patch) in enumerate(
         zip(indexes, patch.variants, strict=True), len(stored)

@@ -507,3 +507,36 @@ def test_repeated_upsert_changes_nothing(catalog):
 def test_recalled_item_can_be_sent_back(catalog):
     catalog.import_file(REGIONAL)
     assert not catalog.send_upsert(**describe_item(replace(catalog["a"], is_recalled=True))).change_count
+
+
+@pytest.mark.parametrize(
+    ("contents", "expected"),
+    [
+        (["id,sku,title,price,status\na,S,A,10,active\na,M,A,5,draft\n", "id,sku,status\na,M,draft\n"], "10"),
+        (["id,sku,title,price,status\na,S,A,10,active\na,M,A,5,draft\n", "id,sku,price\na,M,20\n"], "10"),
+        (["id,sku,title,price\na,S,A,10\n", "id,sku,status\na,OTHER,draft\n"], "10"),
+        (["id,sku,title,price\na,S,A,10\n", "id,sku,price\na,RENAMED,20\n"], "20"),
+        (
+            [
+                "id,sku,title,price\na,S,A,10\na,M,A,20\n",
+                "id,sku,status\na,S,draft\n",
+                "id,sku,price\na,S,30\n",
+            ],
+            "20",
+        ),
+        (["id,sku,title,price\na,S,A,10\na,M,,20\n", "id,sku,title,price\na,M,,9\n"], "9"),
+        (["id,parent_id,title,price\na,0,A,\nb,a,B,20\n", "id,parent_id,title,price\na,0,New,\n"], "20"),
+        (
+            [
+                "ID,Type,Name,Regular price,Parent\na,variable,A,,\n11,variation,B,80,id:a\n",
+                "ID,Type,Name,Regular price,Parent\na,variable,New,,\n",
+            ],
+            "80",
+        ),
+    ],
+)
+def test_update_keeps_the_variant_that_it_does_not_name(catalog, contents, expected):
+    catalog.import_file(contents[0])
+    for content in contents[1:]:
+        catalog.update_file(content)
+    assert catalog.list_prices() == {"a": expected}

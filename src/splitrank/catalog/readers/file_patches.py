@@ -88,6 +88,7 @@ class PatchBuilder:
             patch,
             variants=(*variants, *_list_removals(item.item_id, rows)),
             variant_mode=self._choose_mode(rows, fields),
+            has_other_rows=_has_other_rows(rows, fields),
         )
 
     def create_removal_patch(self, item_id: str) -> ItemPatch | None:
@@ -140,10 +141,11 @@ class PatchBuilder:
         names_variants = fields.has_variants and not (
             is_supplement and not rows.variants[0].listing.identifiers
         )
-        if len(variants) == 1 and not (stored and stored.variants and names_variants):
+        has_other_rows = _has_other_rows(rows, fields)
+        if len(variants) == 1 and not (has_other_rows or (stored and stored.variants and names_variants)):
             return _merge_patches(patch, variants[0])
         mode = VariantMode.RENAME if is_supplement else VariantMode.REMOVE
-        return replace(patch, variants=tuple(variants), variant_mode=mode)
+        return replace(patch, variants=tuple(variants), variant_mode=mode, has_other_rows=has_other_rows)
 
     def _get_rows(self, item: CatalogItem) -> ProductRows:
         return self._rows.get(item.item_id) or ProductRows(
@@ -232,6 +234,12 @@ class PatchBuilder:
 
 def _join_row_fields(listings: Iterable[Listing]) -> frozenset[str]:
     return frozenset[str]().union(*(listing.row_fields for listing in listings))
+
+
+def _has_other_rows(rows: ProductRows, fields: RowFields) -> bool:
+    """Whether the product has an excluded variant or a row of its own, which an update may have alone."""
+    has_own_row = fields.has_parent and rows.parents and rows.variants[0].listing.is_variant
+    return bool(rows.excluded_variants or has_own_row)
 
 
 def _has_earlier_regional_form(item: CatalogItem) -> bool:
