@@ -31,6 +31,7 @@ async def flip_bit(cluster, index, field, rng):
     offsets = {
         "key": rng.randrange(len(STORED_KEY)),
         "revision": len(STORED_KEY) + 3,
+        "version": len(STORED_KEY) + 5,
         "value": -rng.randrange(1, len(VALUE)),
     }
     flipped = bytearray(record)
@@ -62,14 +63,15 @@ async def test_flipped_bit_changes_no_answer_and_its_member_is_rebuilt(tmp_path,
         assert await wait_until(list_new_voters) == [cluster.configs[index].name]
 
 
-async def test_rebuild_does_not_copy_a_corrupt_leader(tmp_path):
+@pytest.mark.parametrize("field", ["value", "revision", "version"])
+async def test_rebuild_does_not_copy_a_corrupt_leader(tmp_path, field):
     async def is_follower_removed():
         return len((await cluster.fetch_reports())[leader].members) == 2
 
     async with EtcdCluster(tmp_path, settings={"store": {"absent_member_timeout_seconds": 2}}) as cluster:
         await write_value(cluster, KEY, VALUE)
         leader = await cluster.find_leader()
-        await flip_bit(cluster, leader, "value", Random(0))
+        await flip_bit(cluster, leader, field, Random(0))
         await cluster.kill(follower := (leader + 1) % 3)
         await wait_until(is_follower_removed)
         cluster.start(follower)
@@ -78,7 +80,7 @@ async def test_rebuild_does_not_copy_a_corrupt_leader(tmp_path):
             report = (await cluster.fetch_reports())[follower]
             return report and (report.is_running or "differ" in report.state) and report.state
 
-        assert "differ" in await wait_until(get_decision)
+        assert ("differ" in await wait_until(get_decision)) == (field != "version")  # No client reads it.
         await cluster.wait_until_healthy()
         assert await cluster.stores.control.get_value(KEY) == VALUE
 

@@ -1,6 +1,7 @@
-"""Reads how much of its Raft log a stopped member has applied, from etcd's database in bbolt's format."""
+"""Reads what etcd's API does not show from a member's database, in bbolt's format."""
 
 import mmap
+import re
 import struct
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,6 +12,10 @@ _BRANCH_ELEMENT = struct.Struct("<8xQ")  # Child page.
 _LEAF_ELEMENT = struct.Struct("<4xIII")  # The key's offset from the element, key size and value size.
 _BUCKET_HEADER = struct.Struct("<Q8x")  # Root page. If it is 0, the bucket's only page follows the header.
 _BRANCH_FLAG = 1
+_KEY_PREFIX = b"splitrank/"
+_KEY_OFFSET = 19  # A record follows its revision of 17 bytes, and its key follows a tag and a length.
+_RECORD_HEAD = re.compile(rb"(.{8})_.{8}\x0a([\x00-\x7f])", re.DOTALL)
+_REVISION_FIELDS = re.compile(rb"\x10[\x80-\xff]*[\x00-\x7f]\x18([\x80-\xff]*[\x00-\x7f])")
 
 
 def _read_entries(data: mmap.mmap, page_offset: int, page_size: int) -> Iterator[tuple[bytes, int]]:
@@ -45,3 +50,24 @@ def read_applied_index(member_directory: Path) -> int:
             return int.from_bytes(data[value_offset : value_offset + 8], "big")
     except (FileNotFoundError, KeyError, OverflowError, RecursionError, ValueError, struct.error):
         return 0
+
+
+def has_corrupt_revision(member_directory: Path) -> bool:
+    """Return whether a record's `mod_revision`, which has no checksum, is not the one that it is filed under.
+
+    The member may be running, so this searches the pages instead of following the tree.
+    """
+    with (
+        (member_directory / "member" / "snap" / "db").open("rb") as file,
+        mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data,
+    ):
+        offset, page_size = _KEY_OFFSET, _META_PAGE.unpack_from(data)[0]
+        while (offset := data.find(_KEY_PREFIX, offset + 1)) >= 0:
+            head = _RECORD_HEAD.fullmatch(data[offset - _KEY_OFFSET : offset])
+            fields = head and _REVISION_FIELDS.match(data, offset + head[2][0])
+            # Two adjacent free pages may be from different transactions.
+            if head and fields and (offset - _KEY_OFFSET) // page_size == fields.end() // page_size:
+                mod_revision = sum((byte & 0x7F) << 7 * index for index, byte in enumerate(fields[1]))
+                if mod_revision != int.from_bytes(head[1], "big"):
+                    return True
+    return False

@@ -1,6 +1,7 @@
 """The supervisor's operations on a running etcd group."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 from aetcd import rpc
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 
 from splitrank.cluster.etcd.decision_table import GroupMember
 from splitrank.cluster.etcd.history import VoterMark, continues_history
-from splitrank.cluster.etcd.integrity import are_copies_equal, is_copy_corrupt
+from splitrank.cluster.etcd.integrity import are_copies_equal, have_equal_records, is_copy_corrupt
 from splitrank.config.node import NodeConfig
 from splitrank.membership.connections import create_group_client
 from splitrank.membership.placement import get_client_url, get_group_nodes, get_peer_url
@@ -135,9 +136,9 @@ class EtcdGroup:
         request = rpc.DeleteRangeRequest(key=WRITE_BARRIER_KEY)
         await self.local_member.kv.DeleteRange(request, timeout=REQUEST_TIMEOUT_SECONDS)
 
-    async def is_local_copy_corrupt(self) -> bool | None:
+    async def is_local_copy_corrupt(self, directory: Path) -> bool | None:
         """Return None if that is undecided."""
-        return await is_copy_corrupt(self.local_member, self._client.members[1:])
+        return await is_copy_corrupt(self.local_member, self._client.members[1:], directory)
 
     async def require_equal_copies(self, members: Sequence[GroupMember]) -> None:
         """Raise unless the other voters among `members` that answer, at least two, hold the same records.
@@ -153,7 +154,7 @@ class EtcdGroup:
         if len(voters) < 2:
             raise DivergedCopyError(f"two of {', '.join(sorted(names))} must answer, to compare their copies")
         for other in voters[1:]:
-            if not await are_copies_equal(voters[0], other):
+            if not (await are_copies_equal(voters[0], other) or await have_equal_records(voters[0], other)):
                 await self.store.request_integrity_check(other)
                 raise DivergedCopyError(
                     f"the copies of {names_by_url[voters[0].url]} and {names_by_url[other.url]} differ; "

@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any
 
 from aetcd import rpc
 
+from splitrank.cluster.etcd.database import has_corrupt_revision
 from splitrank.store.etcd import has_corrupt_record
 from splitrank.store.etcd_client import (
     PROBE_KEY,
@@ -50,39 +52,40 @@ async def are_copies_equal(first: MemberConnection, second: MemberConnection) ->
     raise StoreUnavailableError(f"{first.url} and {second.url} gave no hashes of the same revisions")
 
 
-async def _fetch_revisions(
+async def _fetch_records(
     member: MemberConnection, start_key: bytes, end_key: bytes, limit: int = 0
-) -> dict[bytes, int]:
-    request = rpc.RangeRequest(key=start_key, range_end=end_key, limit=limit, keys_only=True)
+) -> dict[bytes, tuple[int, bytes]]:
+    request = rpc.RangeRequest(key=start_key, range_end=end_key, limit=limit)
     response = await member.kv.Range(request, timeout=REQUEST_TIMEOUT_SECONDS, metadata=REQUIRE_LEADER)
-    return {item.key: item.mod_revision for item in response.kvs}
+    return {item.key: (item.mod_revision, item.value) for item in response.kvs}
 
 
 async def _count_extra_records(first: MemberConnection, second: MemberConnection) -> int | None:
-    """Return how many records of `first` are absent on `second`, or None if one has another revision there.
+    """Return how many records of `first` are absent on `second`, or None if one differs there.
 
     A record that changes during the comparison is skipped.
     """
     start_key, extra_count = b"\0", 0
-    while page := await _fetch_revisions(first, start_key, b"\xff", SNAPSHOT_PAGE_SIZE):
+    while page := await _fetch_records(first, start_key, b"\xff", SNAPSHOT_PAGE_SIZE):
         end_key = max(page) + b"\0"
-        other_page = await _fetch_revisions(second, start_key, end_key)
-        for key, revision in page.items() & (await _fetch_revisions(first, start_key, end_key)).items():
-            if other_page.get(key, revision) != revision:
+        other_page = await _fetch_records(second, start_key, end_key)
+        for key, record in page.items() & (await _fetch_records(first, start_key, end_key)).items():
+            if other_page.get(key, record) != record:
                 return None
             extra_count += key not in other_page
         start_key = end_key
     return extra_count
 
 
-async def _find_incomplete_copy(first: MemberConnection, second: MemberConnection) -> MemberConnection | None:
-    """Return the member whose only difference is that it lacks records of the other."""
-    counts = await _count_extra_records(first, second), await _count_extra_records(second, first)
-    return first if counts[0] == 0 and counts[1] else second if counts[1] == 0 and counts[0] else None
+async def have_equal_records(first: MemberConnection, second: MemberConnection) -> bool:
+    """Unlike `are_copies_equal`, this ignores the fields that no client reads."""
+    return await _count_extra_records(first, second) == 0 == await _count_extra_records(second, first)
 
 
-async def is_copy_corrupt(member: MemberConnection, others: Sequence[MemberConnection]) -> bool | None:
-    """Return None if that is undecided.
+async def is_copy_corrupt(
+    member: MemberConnection, others: Sequence[MemberConnection], directory: Path
+) -> bool | None:
+    """Return None if that is undecided. `directory` has the files of `member`.
 
     Checksums and additional valid records outrank a majority, since etcd sends the leader's database
     unverified to a voter that is far behind.
@@ -97,10 +100,15 @@ async def is_copy_corrupt(member: MemberConnection, others: Sequence[MemberConne
     valid_members = [other for other in different_members if not await has_corrupt_record(other)]
     if await has_corrupt_record(member):
         return True if valid_members else None
-    incomplete_members = [await _find_incomplete_copy(member, other) for other in valid_members]
-    if member in incomplete_members:
+    extra_counts = {
+        other: (await _count_extra_records(member, other), await _count_extra_records(other, member))
+        for other in valid_members
+    }
+    if any(own_count == 0 and other_count for own_count, other_count in extra_counts.values()):
         return True
-    valid_members = [other for other in valid_members if other not in incomplete_members]
+    valid_members = [other for other, counts in extra_counts.items() if not (counts[0] and counts[1] == 0)]
     if not valid_members or equal_members:
         return False
-    return True if len(valid_members) > 1 and await are_copies_equal(*valid_members[:2]) else None
+    if len(valid_members) > 1 and await are_copies_equal(*valid_members[:2]):
+        return True
+    return await asyncio.to_thread(has_corrupt_revision, directory) or None

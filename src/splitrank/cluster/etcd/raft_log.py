@@ -18,6 +18,7 @@ from google.protobuf.message import DecodeError
 
 VERIFIED_ETCD_SERIES = ("3.4", "3.5")  # Add one only when `make test-store` passes with it.
 _RESEED_TERM_STEP = 1 << 20
+_MAX_TERM = 1 << 44
 _FRAME_HEADER = struct.Struct("<Q")  # The low 56 bits are the length; the next 3 are the padding.
 
 
@@ -112,6 +113,8 @@ def read_raft_log(member_directory: Path) -> RaftLog | None:
     if metadata is None:
         return None
     last_entry = Entry.FromString(entry or b"")
+    if last_entry.term > _MAX_TERM:  # The checksum omits a record's type, so this may be a state's vote.
+        return None
     position = max((last_entry.term, last_entry.index), snapshot_position)
     return RaftLog(metadata.cluster_id, metadata.member_id, position)
 

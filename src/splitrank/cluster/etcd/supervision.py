@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 import signal
@@ -491,7 +492,8 @@ class MemberSupervisor:
         trigger = self._group.check_request_revision, self._process.get_database_inode()
         if get_monotonic_time() < self._check_time and trigger == self._checked_trigger:
             return _MONITOR_INTERVAL_SECONDS
-        is_corrupt = await self._group.is_local_copy_corrupt() and await self._group.is_local_copy_corrupt()
+        check_copy = functools.partial(self._group.is_local_copy_corrupt, self._process.directory)
+        is_corrupt = await check_copy() and await check_copy()
         if is_corrupt:
             self._exit_count = (
                 _DAMAGED_EXIT_COUNT  # Reported first, so that two corrupt members see each other.
