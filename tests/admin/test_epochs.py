@@ -1,16 +1,19 @@
 """Whatever may lose writes starts an epoch that was never used, and every receipt keeps a true outcome."""
 
+import shutil
 import time
 
 import pytest
 
 from fixtures.aggregation import DAY_SECONDS, create_upload, erase_stores
 from fixtures.cluster import create_items
+from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.etcd.recovery import _has_lost_log
 from splitrank.cluster.launcher import LocalCluster
+from splitrank.errors import SplitRankError
 from splitrank.gateway.sync import SyncService
 from splitrank.protocol.messages import OutcomeStatus, SyncResponse
 from splitrank.protocol.receipts import LogPosition, sign_receipt
@@ -138,3 +141,35 @@ async def test_receipts_keep_their_outcome_after_a_move_to_other_keys(operator, 
             assert statuses == [OutcomeStatus.LOST if has_other_keys else invalid, invalid]
             await create_backup(new_operator, tmp_path / next_name, ignore_progress)
             await erase_stores(new_operator.stores)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("second_floor", [50, 10_000_050])
+async def test_restore_passes_a_lost_one_that_raised_its_floor(operator, tmp_path, second_floor):
+    await operator.import_catalog(create_items())
+    await create_backup(operator, tmp_path / "first", ignore_progress)
+    await erase_machines(operator)
+    await restore_backup(operator, tmp_path / "first", 100, ignore_progress)
+    await create_backup(operator, tmp_path / "second", ignore_progress)
+    epochs = []
+    for floor in (50, second_floor):
+        await erase_machines(operator)
+        epochs.append((await restore_backup(operator, tmp_path / "second", floor, ignore_progress)).epoch)
+        time.sleep(1.1)
+    assert epochs[1] > epochs[0]
+
+
+@pytest.mark.slow
+async def test_import_into_an_erased_store_is_refused(tmp_path):
+    async with LocalCluster.create(tmp_path) as cluster:
+        async with open_operator(cluster.config) as operator:
+            await operator.import_catalog(create_items())
+        await wait_until(cluster.secret_files.epoch.exists)
+        await cluster.nodes[0].kill()
+        shutil.rmtree(cluster.config.data_directory)
+        async with open_operator(cluster.config) as operator:
+            with pytest.raises(SplitRankError, match="store restore"):
+                await operator.import_catalog(create_items())
+            cluster.secret_files.epoch.unlink()
+            await operator.import_catalog(create_items())
+            assert await operator.get_latest_version() == 1

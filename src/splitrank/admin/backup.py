@@ -1,7 +1,6 @@
 """Backup of every store group to one SQLite file, and its restore as a new epoch."""
 
 import sys
-import tempfile
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -26,6 +25,7 @@ from splitrank.membership.heartbeats import CONTROLS_KEY, is_node_record, merge_
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.files import sync_directory
 from splitrank.runtime.secrets import SecretFiles, compute_receipt_key_digest
+from splitrank.runtime.staging import create_staging_directory
 from splitrank.store.compatibility import ProtocolVersion, require_upgraded_nodes
 from splitrank.store.fencing import (
     FENCE_PREFIX,
@@ -103,8 +103,8 @@ async def create_backup(operator: Operator, path: Path, report_progress: Progres
     usages = [await store.get_usage_fraction() for store in stores.groups]
     expected_bytes = sum(usages) * config.store.quota_bytes
     record_count = byte_count = 0
-    with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as directory:
-        temporary_path = Path(directory) / "backup"
+    with create_staging_directory(path.parent) as directory:
+        temporary_path = directory / "backup"
         async with SqliteStore(temporary_path) as backup:
             # The control group goes first, so that the logs hold every upload that its versions count.
             for store in stores.groups:
@@ -177,7 +177,9 @@ async def _raise_version_floor(
     _check_version_floor(version_floor, known_version)
     if version_floor < parent.model.version + _VERSION_HEADROOM // 2:
         return version_floor
-    return max(version_floor, await compute_clock_version(backup, parent) + _VERSION_HEADROOM // 2)
+    # After an epoch, a lost restore of this backup may have added the whole headroom by itself.
+    headroom = _VERSION_HEADROOM if parent.epoch else _VERSION_HEADROOM // 2
+    return max(version_floor, await compute_clock_version(backup, parent) + headroom)
 
 
 async def _merge_settings(store: Store, backup: Store) -> dict[str, bytes]:

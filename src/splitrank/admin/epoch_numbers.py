@@ -2,6 +2,7 @@
 
 import contextlib
 
+from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
@@ -20,9 +21,9 @@ def has_saved_epoch(config: NodeConfig) -> bool:
     return SecretFiles(config.secrets_directory).epoch.exists()
 
 
-def require_new_cluster(config: NodeConfig) -> None:
-    """Call this before the first import, which would reuse a lost store's versions and receipts."""
-    if has_saved_epoch(config):
+async def require_restored_store(config: NodeConfig, store: Store) -> None:
+    """Call this before an import, which would reuse the versions and receipts of an erased store."""
+    if has_saved_epoch(config) and await store.get_value(LATEST_KEY) is None:
         raise SplitRankError(
             "this cluster has had versions, but its store is empty; run `splitrank store restore`. To start "
             f"again without a backup, delete {SecretFiles(config.secrets_directory).epoch} on this node"

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from splitrank.access import credentials, gateway_nodes, revocations
 from splitrank.access.change_log import ChangeLog
 from splitrank.access.records import AccessRecords
+from splitrank.admin.epoch_numbers import require_restored_store
 from splitrank.admin.preloading import wait_for_preloading
 from splitrank.admin.status import ClusterStatus, StatusReader
 from splitrank.aggregation.version_records import read_latest_record
@@ -103,6 +104,7 @@ class Operator:
     ) -> ChangeResult:
         """See `Importer.import_items`. The first import also publishes version 1."""
         async with self.run_command("catalog import", f"{len(items)} items") as (stores, catalog, _):
+            await require_restored_store(self.config, stores.control)
             result = await catalog.import_items(
                 items, report_progress, create_patch=create_patch, check_replacement=check_replacement
             )

@@ -1,6 +1,7 @@
 """Commands that show, resize, back up, restore and recover the store."""
 
 import asyncio
+import signal
 from pathlib import Path
 from typing import Annotated
 
@@ -154,6 +155,7 @@ def back_up_store(
     """
     from splitrank.admin.backup import create_backup
 
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Deletes the unfinished copy.
     with show_progress() as report_progress:
         summary = run_operator(config, lambda operator: create_backup(operator, file, report_progress))
     record_change(config, "store backup", f"version {summary.version}")
