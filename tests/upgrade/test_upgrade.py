@@ -189,10 +189,11 @@ class Shop:
         """A change through one release reaches a device through the other."""
 
         def get_shown_prices():
-            (tiles,) = list_values(phone.run_app("sync", "list_tiles"), "tiles", "tiles")
+            events = phone.run_app("sync", "list_tiles", daily_epsilon=0.01)  # Too little for an upload.
+            (tiles,) = list_values(events, "tiles", "tiles")
             return [price for item_id, _, price, _ in tiles if item_id == "item-3"]
 
-        phone = self.upload_from_new_phone("python", [gateway])
+        phone = self.create_phone("python", machines=[gateway])
         poll_until(lambda: self.upsert_item(writer, self.items["item-3"] | {"price": price}) == 200)
         poll_until(lambda: get_shown_prices() == [price])
 
