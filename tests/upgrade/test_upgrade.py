@@ -132,6 +132,7 @@ class Shop:
             assert list_values(phone.run_app("browse", is_online=False), "queued", "uploadId")
         self.outdated_phones = list(map(self.copy_phone, self.returning_phones))
         machine.run_command("store", "backup", self.backup_path)
+        self.first_manifest = machine.fetch_manifest(1)
         self.released_items, self.released_versions = dict(self.items), self.list_versions()
 
     def list_versions(self):
@@ -213,6 +214,7 @@ class Shop:
 
     def check_upgraded_cluster(self):
         machine = self.machines[0]
+        assert machine.fetch_manifest(1) == self.first_manifest
         poll_until(self.is_converted_model_served)
         run_in_parallel(self.upgrade_returning_phone, self.returning_phones)
         run_in_parallel(self.upgrade_outdated_phone, self.outdated_phones)

@@ -5,14 +5,20 @@ import contextlib
 from bisect import bisect_left
 
 from splitrank.aggregation.encoding import decode_versioned
-from splitrank.aggregation.version_records import LATEST_KEY, PAGE_LENGTH, RecordCache, VersionRecord
+from splitrank.aggregation.version_records import (
+    LATEST_KEY,
+    PAGE_LENGTH,
+    RecordCache,
+    VersionError,
+    VersionRecord,
+)
 from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import Outcome, OutcomeStatus
 from splitrank.protocol.receipts import LogPosition
 from splitrank.protocol.versions import Manifest
 from splitrank.store.follower import KeyFollower
 from splitrank.store.stores import Stores
-from splitrank.versions.manifests import read_manifest, require_manifest
+from splitrank.versions.manifests import require_manifest, require_manifest_and_frame
 
 # The last epoch whose receipts may have been signed with the key of another cluster. A restore writes it.
 UNVERIFIED_EPOCH_KEY = f"{LATEST_KEY}/unverified-epoch"
@@ -31,6 +37,7 @@ class VersionFollower(KeyFollower):
         self.latest_record: VersionRecord | None = None
         self.records = RecordCache(stores.control)
         self.unverified_epoch = -1
+        self._latest_frame = b""
         self._changed = asyncio.Event()
         self._page_loads: dict[int, asyncio.Task[None]] = {}
 
@@ -49,7 +56,7 @@ class VersionFollower(KeyFollower):
         record = None if value is None else decode_versioned(value, VersionRecord)
         if record is None or record.version <= self.latest_version:
             return
-        manifest = await require_manifest(self._store, record.version)
+        manifest, frame = await require_manifest_and_frame(self._store, record.version)
         records, known_version = self.records, self.latest_version
         if self.latest_record and self.latest_record.epoch != record.epoch:
             records, known_version = RecordCache(self._store), 0  # The old one may hold lost versions.
@@ -58,6 +65,7 @@ class VersionFollower(KeyFollower):
         await self._preload_records(records, record, known_version)
         if record.version > self.latest_version:
             self.latest, self.latest_record, self.records = manifest, record, records
+            self._latest_frame = frame
             self._changed.set()
             self._changed = asyncio.Event()
 
@@ -81,11 +89,14 @@ class VersionFollower(KeyFollower):
             await self._changed.wait()
         return self.latest
 
-    async def get_manifest(self, version: int) -> Manifest | None:
+    async def get_manifest_frame(self, version: int) -> bytes | None:
         """Return None only if a linearizable read finds `version` unpublished."""
         if version == self.latest_version:
-            return self.latest
-        return await read_manifest(self._store, version)
+            return self._latest_frame or None
+        try:
+            return (await require_manifest_and_frame(self._store, version))[1]
+        except VersionError:
+            return None
 
     def _find_outcome(self, position: LogPosition) -> Outcome | int:
         """Return the outcome, or a version whose page must be loaded first."""

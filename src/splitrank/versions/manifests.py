@@ -15,12 +15,17 @@ async def read_manifest(store: StoreReader, version: int) -> Manifest | None:
     return None if value is None else decode_versioned(value, Manifest)
 
 
-async def require_manifest(store: StoreReader, version: int) -> Manifest:
-    if (manifest := await read_manifest(store, version)) is None:
+async def require_manifest_and_frame(store: StoreReader, version: int) -> tuple[Manifest, bytes]:
+    """The frame has the published bytes, to which a new encoding would add later releases' fields."""
+    if (value := await store.get_value(get_manifest_key(version))) is None:
         raise VersionError(
             f"version {version} was never published; `splitrank versions` lists those that were"
         )
-    return manifest
+    return decode_versioned(value, Manifest), value[1:]
+
+
+async def require_manifest(store: StoreReader, version: int) -> Manifest:
+    return (await require_manifest_and_frame(store, version))[0]
 
 
 async def read_manifests(store: StoreReader, first_version: int, limit: int) -> list[Manifest]:

@@ -22,7 +22,6 @@ from splitrank.protocol.datagrams import (
     TICKETS_QUERY,
     format_tickets,
 )
-from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import (
     CONTENT_TYPE,
     MAX_RESPONSE_BYTES,
@@ -178,10 +177,10 @@ class HttpRoutes:
             if name == "latest":
                 await self._versions.refresh()
             version = self._versions.latest_version if name == "latest" else int(name)
-            manifest = await self._versions.get_manifest(version)
-            if manifest is None:
+            frame = await self._versions.get_manifest_frame(version)
+            if frame is None:
                 raise RefusalError(RefusalCode.NOT_FOUND, f"version {version} has not been published")
             head = _LATEST_MANIFEST_HEAD if name == "latest" else _MANIFEST_HEAD
-            return Response(head, encode_frame(manifest))
+            return Response(head, frame)
         except Exception as error:
             return format_refusal(convert_error(error))
