@@ -30,7 +30,7 @@ from splitrank.model.quality_signal import is_in_cohort
 from splitrank.privacy.randomizer import validate_payload
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import UploadKind
-from splitrank.protocol.versions import PrivacyParameters
+from splitrank.protocol.versions import ModelShape, PrivacyParameters
 
 
 class UploadStatus(IntEnum):
@@ -120,7 +120,8 @@ def _classify_comparisons(
     unpacked_rows = ROW_STRUCT.iter_unpack(rows[row_indices].tobytes())
     for index, (device_id, upload_id, version, _) in zip(row_indices.tolist(), unpacked_rows, strict=True):
         base = policy.record_by_version[version]
-        if not is_in_cohort(device_id, version, base.cohort_seed, base.cohort_fraction):
+        has_cohort = base.cohort_seed or base.shape != ModelShape(1)  # Apps of 0.1.0 drew by themselves.
+        if has_cohort and not is_in_cohort(device_id, version, base.cohort_seed, base.cohort_fraction):
             verdicts[index] = UploadStatus.MALFORMED
         elif base.round_version and (
             last_base_versions[index] >= base.round_version
