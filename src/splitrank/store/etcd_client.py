@@ -211,6 +211,7 @@ class EtcdClient:
         deadline, idle_members = get_monotonic_time() + timeout, list(members)
         attempts: dict[asyncio.Future[_Result], MemberConnection] = {}
         failure_count, cause = 0, "no answer"
+        copy_error: Exception | None = None
         try:
             while (remaining_seconds := deadline - get_monotonic_time()) > 0:
                 if idle_members:
@@ -226,7 +227,7 @@ class EtcdClient:
                     try:
                         result = attempt.result()
                     except (CorruptRecordError, DivergedCopyError) as error:
-                        cause = str(error)
+                        copy_error = error
                         if not attempts and not idle_members:
                             raise
                     except (RpcError, UnconfirmedAnswerError) as error:
@@ -242,6 +243,8 @@ class EtcdClient:
                 discard_future(attempt)
         self._responsive_member = None
         self._retry_delay_seconds = _OUTAGE_RETRY_DELAY_SECONDS
+        if copy_error:  # It explains more than the silence of the other members.
+            raise StoreUnavailableError(str(copy_error))
         raise StoreUnavailableError(f"no etcd member answered ({cause}); run `splitrank store status`")
 
     async def call_once(self, member: MemberConnection, request: Any, raft_term: int) -> Any:

@@ -71,6 +71,7 @@ class Cluster:
         self.ledger, self.positions, self.backups = copy.deepcopy(records)
         self._version_floor = 0
         shutil.rmtree(SecretFiles(self.config.secrets_directory).access_directory, ignore_errors=True)
+        SecretFiles(self.config.secrets_directory).epoch.unlink(missing_ok=True)
         for store, entries in zip(self.stores.groups, entries_by_group, strict=True):
             for start in range(0, len(entries), 20):
                 await store.commit(expected={}, puts=dict(entries[start : start + 20]))

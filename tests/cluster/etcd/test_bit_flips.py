@@ -1,5 +1,6 @@
 """One seeded bit flips in the database of a running member."""
 
+import asyncio
 import contextlib
 import os
 import struct
@@ -130,3 +131,43 @@ async def test_two_copies_of_one_corrupt_database_are_rebuilt_from_the_intact_on
         await wait_until(are_rebuilt)
         await cluster.wait_until_healthy()
         assert await cluster.stores.control.get_value(KEY) == VALUE
+
+
+async def test_rebuild_does_not_copy_a_tree_whose_searches_miss_a_record(tmp_path):
+    """The hash of such a database equals that of an intact one."""
+
+    async def is_follower_removed():
+        return len((await cluster.fetch_reports())[leader].members) == 2
+
+    async with EtcdCluster(tmp_path, settings={"store": {"absent_member_timeout_seconds": 2}}) as cluster:
+        for index in range(40):
+            await write_value(cluster, f"record/{index}", bytes(500))
+        leader = await cluster.find_leader()
+        member_id = next(
+            each.member_id
+            for each in (await cluster.fetch_reports())[leader].members
+            if each.name == cluster.configs[leader].name
+        )
+        await asyncio.sleep(12)  # Past the check that follows a start.
+        await cluster.kill(follower := (leader + 1) % 3)
+        await wait_until(is_follower_removed)
+        (process,) = cluster.list_processes(leader)
+        process.suspend()
+        with (cluster.get_store_directory(leader) / "group-0/member/snap/db").open("r+b") as file:
+            content, page_size = bytearray(file.read()), os.sysconf("SC_PAGE_SIZE")
+            for start in range(0, len(content), page_size):
+                if struct.unpack_from("<QH", content, start) == (start // page_size, 1):  # A branch page.
+                    element = start + 16 * 3
+                    content[element + struct.unpack_from("<I", content, element)[0] + 6] ^= 0x40
+            file.seek(0)
+            file.write(content)
+        process.resume()
+        cluster.start(follower)
+
+        async def is_leader_rebuilt():
+            report = (await cluster.fetch_reports())[leader]
+            return report.has_leader and all(each.member_id != member_id for each in report.members)
+
+        await wait_until(is_leader_rebuilt)
+        await cluster.wait_until_healthy()
+        assert len(await cluster.stores.control.get_range("record/", "record0", 99)) == 40

@@ -6,6 +6,7 @@ import pytest
 
 from fixtures.etcd import EtcdCluster, write_value
 from fixtures.waiting import wait_until
+from splitrank.cluster.etcd.recovery import override_waiting_members
 from splitrank.membership.connections import open_stores
 from splitrank.runtime.secrets import SecretFiles
 
@@ -52,3 +53,20 @@ async def test_node_that_ran_alone_on_files_from_before_a_growth_is_rebuilt(tmp_
         cluster.start(1, 2)
         await wait_until(SecretFiles(cluster.configs[0].secrets_directory).topology.exists)
         await assert_value_survives(cluster)
+
+
+async def test_node_that_missed_a_restore_names_the_cause(tmp_path):
+    async def get_cause():
+        report = (await cluster.fetch_reports())[2]
+        return report and "waiting" in report.state and "no answer from" not in report.state and report.state
+
+    async with EtcdCluster(tmp_path) as cluster:
+        await wait_until((cluster.get_store_directory(2) / "group-0/member/voter").exists)
+        await cluster.kill(0, 1, 2)
+        for index in (0, 1):
+            cluster.erase_disk(index)
+        cluster.start(0, 1)
+        await override_waiting_members(cluster.configs[0])
+        await cluster.wait_until_healthy()
+        cluster.start(2)
+        assert "lacks writes that node-3 holds" in await wait_until(get_cause)

@@ -14,7 +14,13 @@ from splitrank.config.node import NodeConfig
 from splitrank.membership.connections import create_group_client
 from splitrank.membership.placement import get_client_url, get_group_nodes, get_peer_url
 from splitrank.membership.topology import get_topology
-from splitrank.store.etcd import CHECK_REQUEST_KEY, WRITE_BARRIER_KEY, EtcdStore, read_internal_keys
+from splitrank.store.etcd import (
+    CHECK_REQUEST_KEY,
+    WRITE_BARRIER_KEY,
+    EtcdStore,
+    has_corrupt_record,
+    read_internal_keys,
+)
 from splitrank.store.etcd_client import (
     REQUEST_TIMEOUT_SECONDS,
     REQUIRE_LEADER,
@@ -150,9 +156,13 @@ class EtcdGroup:
         names_by_url = {get_client_url(node, self.index): node.name for node in nodes if node.name in names}
         if len(names) < 2:
             return
-        voters = [member for member in await self._client.fetch_statuses() if member.url in names_by_url]
+        statuses = await self._client.fetch_statuses()
+        voters = [member for member in statuses if member.url in names_by_url]
         if len(voters) < 2:
             raise DivergedCopyError(f"two of {', '.join(sorted(names))} must answer, to compare their copies")
+        for voter in voters:
+            if statuses[voter].leader == statuses[voter].header.member_id:
+                await has_corrupt_record(voter)  # It exits if its tree is corrupt, which no hash shows.
         for other in voters[1:]:
             if not (await are_copies_equal(voters[0], other) or await have_equal_records(voters[0], other)):
                 await self.store.request_integrity_check(other)

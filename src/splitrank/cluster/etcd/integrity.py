@@ -90,6 +90,8 @@ async def is_copy_corrupt(
     Checksums and additional valid records outrank a majority, since etcd sends the leader's database
     unverified to a voter that is far behind.
     """
+    # A hash covers only the leaves of the database. If its tree is corrupt, this makes etcd exit.
+    is_invalid = bool(others) and await has_corrupt_record(member)
     equal_members, different_members = list[MemberConnection](), list[MemberConnection]()
     for other in others:
         with contextlib.suppress(RpcError, StoreUnavailableError):
@@ -98,7 +100,7 @@ async def is_copy_corrupt(
     if not different_members:
         return False if equal_members or not others else None
     valid_members = [other for other in different_members if not await has_corrupt_record(other)]
-    if await has_corrupt_record(member):
+    if is_invalid:
         return True if valid_members else None
     extra_counts = {
         other: (await _count_extra_records(member, other), await _count_extra_records(other, member))

@@ -79,7 +79,7 @@ class MemberSupervisor:
         self._members = self._process.load_members()  # Always equal to what the disk holds.
         self._group.voter_mark = self._process.load_voter_mark()
         self._state = "starting"
-        self._check_time, self._checked_trigger, self._is_corrupt = 0.0, (0, 0), False
+        self._check_time, self._checked_trigger = 0.0, (0, 0)
         self._is_admitted = self._has_leader = self._is_leader = self._is_reseeding = False
         self._progress_count = self._exit_count = self._member_id = self._commit_index = 0
         self._status_time = self._probe_time = -math.inf
@@ -239,7 +239,7 @@ class MemberSupervisor:
             self._set_state(f"waiting: {reason}", logging.WARNING)
             return False
         if action is Action.REBUILD:
-            if self._is_corrupt and await self._leave_group(members):
+            if self._exit_count >= _DAMAGED_EXIT_COUNT and await self._leave_group(members):
                 return False  # It no longer counts as a copy, even if another corrupt one delays the rebuild.
             await self._require_equal_copies(members)
             if await self._group.list_members() != members:
@@ -282,7 +282,7 @@ class MemberSupervisor:
             raise
 
     async def _run_member(self) -> None:
-        self._is_admitted, self._is_corrupt = True, False
+        self._is_admitted = True
         try:
             while await self._monitor_until_exit() and not self._is_stopping:
                 await self._process.start(self._group.peer_urls)
@@ -504,7 +504,6 @@ class MemberSupervisor:
                     "store group %d: this copy is corrupt, but the quorum needs it", self._group_index
                 )
                 return get_random().uniform(_MONITOR_INTERVAL_SECONDS, _INTEGRITY_RETRY_SECONDS)
-            self._is_corrupt = True
             self._set_state("this copy differs from the majority's", logging.ERROR)
             return None
         self._exit_count = 0
