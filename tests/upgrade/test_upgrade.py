@@ -276,7 +276,6 @@ def test_single_node_under_up(shop):
 
 
 @pytest.mark.parametrize("released_version", ["0.1.0"])
-@pytest.mark.xfail(strict=True, reason="the server applies a cohort to a version of 0.1.0, which had none")
 def test_comparison_that_an_app_queued_before_the_upgrade_is_acknowledged(shop):
     cluster_directory = shop.directory / "splitrank-data"
     shop.machines.append(machine := shop.add_machine("machine", cluster_directory / "node-1"))
