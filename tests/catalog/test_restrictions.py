@@ -18,6 +18,7 @@ from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key, send_heartbeat
+from splitrank.store.compatibility import OutdatedNodeError
 
 
 async def test_recall_outlasts_every_write_until_it_is_lifted(tmp_path):
@@ -238,3 +239,20 @@ async def test_import_replays_an_update_of_one_variant(tmp_path):
             file = read_file("id,sku,title,price,stock\na,S,A,41 EUR,1\na,M,A,61 EUR,1\n")
             await catalog.writer.import_items(file.items, create_patch=file.create_import_patch)
         assert (await catalog.get_served_items())["a"].offer.price == "61"
+
+
+async def test_variants_are_stored_only_once_every_node_reads_them(tmp_path):
+    (path := tmp_path / "products.csv").write_text("id,sku,title,price\na,S,A,40\na,M,A,60\n")
+    async with open_catalog(tmp_path, create_items(1)) as catalog:
+        store, patches = catalog.store, read_catalog(path).create_patches()
+        head = msgspec.structs.replace(await read_head(store), format_version=5)
+        heartbeat = msgspec.msgpack.encode(Heartbeat(0.0, True, protocol_version=3))
+        await store.commit(
+            expected={}, puts={HEAD_KEY: encode_head(head), get_heartbeat_key("old"): heartbeat}
+        )
+        await catalog.writer.apply_changes([ItemPatch("item-0", {"price": "1.00"})], [])
+        with pytest.raises(OutdatedNodeError):
+            await catalog.writer.apply_changes(patches, [])
+        await send_heartbeat(store, "old", is_ready=True)
+        await catalog.writer.apply_changes(patches, [])
+        assert (await read_head(store)).format_version == 6

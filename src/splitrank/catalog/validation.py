@@ -141,6 +141,11 @@ def clean_skus(texts: Iterable[str]) -> tuple[str, ...]:
     return tuple(sorted(skus))
 
 
+def check_variant_count(item_id: str, count: int) -> None:
+    if count > MAX_SKU_COUNT:
+        raise CatalogError(f"item {item_id[:80]!r} must have at most {MAX_SKU_COUNT} variants, got {count}")
+
+
 def clean_attributes(attributes: Mapping[str, object]) -> dict[str, str]:
     """An empty value clears the attribute."""
     cleaned = {

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from splitrank.catalog.item import PRICE_FIELDS, SALE_FIELDS, CatalogItem, Offer
 from splitrank.catalog.patches import CURRENCY_CANDIDATES, ItemPatch, VariantMode, apply_patch, complete_patch
-from splitrank.catalog.validation import check_item
+from splitrank.catalog.validation import check_item, check_variant_count
 from splitrank.catalog.variants import (
     AVAILABILITY_FIELDS,
     VARIANT_FIELDS,
@@ -24,6 +24,7 @@ def patch_item(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Catalog
     if patch.variants:
         if not (variants := _patch_variants(item, patch, unix_time)):
             return None
+        check_variant_count(item.item_id, len(variants))
         keeps_others = patch.variant_mode is not VariantMode.REMOVE
         is_stored = len(variants) > 1 or patch.has_other_rows or (keeps_others and item.variants)
         if keeps_others and len(variants) > sum(not each.is_removal for each in patch.variants):
@@ -126,15 +127,16 @@ def _match_variants(stored: Sequence[CatalogItem], identifiers: Sequence[Sequenc
     """Return the index in `stored` of the variant that shares most of each row's `identifiers`."""
     indexes_by_name: dict[str, list[int]] = {}
     for index, variant in enumerate(stored):
-        for name in variant.skus or [""]:
+        for name in variant.skus:
             indexes_by_name.setdefault(name, []).append(index)
     matches = [
         (-len({*names} & {*stored[index].skus}), row_index, index)
         for row_index, names in enumerate(identifiers)
-        for name in names or [""]
+        for name in names
         for index in indexes_by_name.get(name, ())
     ]
-    indexes: list[int | None] = [None] * len(identifiers)
+    unnamed_indexes = (index for index, variant in enumerate(stored) if not variant.skus)
+    indexes = [None if names else next(unnamed_indexes, None) for names in identifiers]
     used_indexes: set[int] = set()
     for _, row_index, index in sorted(matches):
         if indexes[row_index] is None and index not in used_indexes:

@@ -540,3 +540,16 @@ def test_update_keeps_the_variant_that_it_does_not_name(catalog, contents, expec
     for content in contents[1:]:
         catalog.update_file(content)
     assert catalog.list_prices() == {"a": expected}
+
+
+def test_product_with_too_many_variants_is_refused(catalog):
+    with pytest.raises(CatalogError, match="at most 4096 variants, got 4097"):
+        catalog.import_file("Handle,Title,Variant Price\n" + "a,A,5\n" * 4097)
+
+
+@pytest.mark.xfail(strict=True, reason="A plain file that is cut after a row equals a complete one.")
+def test_file_that_is_cut_exactly_after_a_row_is_refused(catalog):
+    lines = ["id,title,price\n", *(f"item-{index},A,5.00\n" for index in range(30))]
+    catalog.import_file("".join(lines))
+    with pytest.raises(CatalogError):
+        catalog.import_file("".join(lines[:-5]))

@@ -10,7 +10,7 @@ from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem, Offe
 from splitrank.catalog.readers.listings import MAX_ROW_COUNT, Exclusion, Listing
 from splitrank.catalog.readers.pricing import PriceTable
 from splitrank.catalog.readers.values import convert_units_sold
-from splitrank.catalog.validation import clean_skus
+from splitrank.catalog.validation import check_variant_count, clean_skus
 from splitrank.catalog.variants import fold_variants, select_values
 
 _LISTED = (None, Exclusion.OUT_OF_STOCK)
@@ -65,7 +65,9 @@ def fold_listings(listings: Iterable[Listing], price_table: PriceTable, unix_tim
             if listing.identifiers or listing.row_fields or has_symbol:
                 products.rows[item_id] = ProductRows([Variant(listing, item)], [], [])
             continue
-        parents, variants = _split_group(_merge_rows(groups.pop(item_id, [listing])))
+        group = groups.pop(item_id, [listing])
+        check_variant_count(item_id, len({each.row_id or id(each) for each in group if each.is_variant}))
+        parents, variants = _split_group(_merge_rows(group))
         excluded_variants = [each for each in variants if each.exclusion not in _LISTED]
         if exclusion := next((each.exclusion for each in parents if each.exclusion not in _LISTED), None):
             products.exclusions[item_id] = exclusion
