@@ -17,7 +17,7 @@ and saturated at 3,900 syncs a second instead of 6,900. Overloading the correcte
 | The node's own readiness probe was shed like any new connection. Every node was reported as unresponsive, and left the directory | A gateway that answers syncs keeps its last state | Not measured |
 | Forged datagrams of the highest `kind` filled every round | Only authentic requests end a round | In a test with 500 forgeries for each sync, all syncs are answered |
 
-A load balancer's health check is still shed. It comes from another address, and nothing identifies it before the handshake.
+A load balancer's health check was still shed, until it got [a port of its own](bug-health-check-shed.md).
 
 ## Three times the capacity for 60 s
 

@@ -50,6 +50,7 @@ async def run_locally(arguments: argparse.Namespace) -> None:
             item_count=arguments.items,
             node_count=arguments.nodes,
             release_python=arguments.release and arguments.release.absolute(),
+            slowdown=arguments.slowdown,
         )
         await benchmark.prepare_cluster()
         print(json.dumps(await benchmark.run_scenario(msgspec.convert(vars(arguments), Scenario))))
@@ -140,6 +141,7 @@ def main() -> None:
         each.add_argument("--output", type=Path, required=True)
     local.add_argument("--nodes", type=int, default=4, help="each has one core")
     local.add_argument("--release", type=Path, help="the interpreter of 0.2.0, with --transport https")
+    local.add_argument("--slowdown", type=float, default=1.0, help="slows the workers by this factor")
     local.add_argument("--directory", type=Path, help="keeps the prepared cluster between runs")
     load.add_argument("--population", type=Path, required=True, help="the output of `prepare`")
     load.add_argument("--machines", type=int, default=1, help="the number of generator machines")

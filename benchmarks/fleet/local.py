@@ -40,6 +40,11 @@ LocalCluster.create(pathlib.Path(sys.argv[1]), node_count=int(sys.argv[2]), sett
 """
 
 
+def get_slowdown_environment(factor: float) -> dict[str, str]:
+    """Return the variables that make a node's gateway workers run `factor` times as slowly."""
+    return {"PYTHONPATH": str(Path(__file__).with_name("slowdown")), "SPLITRANK_SLOWDOWN": str(factor)}
+
+
 def read_cpu_seconds(node: LocalNode) -> Counter[str]:
     cpu_seconds: Counter[str] = Counter()
     for process in node.list_processes():
@@ -65,19 +70,26 @@ class LocalBenchmark:
     item_count: int = 1_000_000
     node_count: int = 4
     release_python: Path | None = None  # The interpreter of another release, to measure that instead.
+    slowdown: float = 1.0  # Above 1, workers run this many times as slowly, and no process is pinned.
 
     def __post_init__(self) -> None:
         cores = get_available_cores()[::-1]
         # On a small machine the nodes share cores, so that the generator keeps up.
         core_count = min(self.node_count, max(len(cores) // 2, 1))
         self.server_cores, self.client_cores = cores[:core_count], cores[core_count:] or cores
+        if self.slowdown > 1:
+            self.server_cores = self.client_cores = []
         self._population_path = self.directory / "population.json"
         self._python = self.release_python or Path(sys.executable)
 
     def _open_cluster(self, name: str) -> LocalCluster:
         cluster = LocalCluster(self.directory / name)
         for index, node in enumerate(cluster.nodes):
-            cores = [self.server_cores[index % len(self.server_cores)]] if name == "run" else []
+            cores = []
+            if name == "run" and self.slowdown > 1:
+                node.environment = get_slowdown_environment(self.slowdown)
+            elif name == "run":
+                cores = [self.server_cores[index % len(self.server_cores)]]
             # The shell replaces the interpreter that the launcher appends.
             node.command_prefix = pin_command(["sh", "-c", 'shift; exec "$0" "$@"', self._python], cores)
         return cluster
@@ -102,7 +114,9 @@ class LocalBenchmark:
         shutil.rmtree(self.directory / "run", ignore_errors=True)
         shutil.copytree(self.directory / "template", self.directory / "run")
         for path in (self.directory / "run").glob("*/node.toml"):
-            path.write_text(path.read_text().replace("worker_count = 1", f"worker_count = {worker_count}"))
+            text = path.read_text().replace("worker_count = 1", f"worker_count = {worker_count}")
+            # An unpinned worker would yield to every other program of the machine.
+            path.write_text(text.replace("niceness = 10", "niceness = 0") if self.slowdown > 1 else text)
 
     async def run_scenario(self, scenario: Scenario) -> dict[str, Any]:
         plan, directory = scenario.create_plan(), self.directory / "run"

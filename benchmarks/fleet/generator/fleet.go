@@ -57,12 +57,9 @@ func newFleet(p plan) *fleet {
 		f.sockets = append(f.sockets, f.openSocket())
 	}
 	// A ticket is not bound to a device, so one set serves all returning devices.
-	var response httpResponse
-	for deadline := time.Now().Add(time.Minute); !response.isSuccess && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		c := must(f.connect(context.Background(), f.configuredGateways[0], true)) // A node is ready before all of its workers are.
-		response = must(c.post("/v2/sync"+p.TicketsQuery, f.fullCursor.encodeSync(f.drawToken(), ""), func() {}))
-		c.socket.Close()
-	}
+	c := must(f.connect(context.Background(), f.configuredGateways[0], true))
+	defer c.socket.Close()
+	response := must(c.post("/v2/sync"+p.TicketsQuery, f.fullCursor.encodeSync(f.drawToken(), ""), func() {}))
 	require(response.isSuccess, wrongAnswer(response.body))
 	current := verifySync(f.fullCursor, 0, response.body).cursor
 	f.latestVersion.Store(current.modelVersion)

@@ -85,6 +85,7 @@ async def _run_local_cluster(cluster: "LocalCluster", catalog: "CatalogFile | No
             if has_catalog:
                 report_progress("Waiting for gateways", 1)
                 await cluster.wait_until_ready()
+            await cluster.wait_until_listening()
         for node, url in zip(cluster.nodes, cluster.gateway_urls, strict=True):
             console.print(f"{node.config.name}  gateway {url}  log {node.log_path}")
         console.print(f"Dashboard: {cluster.config.admin_url} (any user name)")

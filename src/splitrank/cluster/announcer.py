@@ -54,7 +54,6 @@ class NodeAnnouncer:
         )
 
     def _assess_gateway(self, answer: GatewayHealth | None) -> GatewayHealth:
-        # A probe reaches only one worker.
         if answer is not None and Role.GATEWAY not in self._inspector.list_stalled_roles():
             self._start_deadline = 0.0
             return answer
@@ -67,7 +66,7 @@ class NodeAnnouncer:
         address = replace(
             config.address, weight=min(max(self._controller.announced_weight, MIN_WEIGHT), MAX_WEIGHT)
         )
-        # An overloaded gateway sheds the probe with other new connections, but still answers syncs.
+        # A gateway that answers syncs keeps its state if its probe times out.
         answer = await probe_gateway(config, config.address) or (
             self._answer if self._load.sync_rate else None
         )

@@ -57,6 +57,12 @@ def get_heartbeat_progress_path(config: NodeConfig) -> Path:
     return get_metrics_directory(config) / "heartbeat.progress"
 
 
+def list_readiness_paths(config: NodeConfig) -> list[Path]:
+    """Return one path for each gateway worker."""
+    directory = get_metrics_directory(config)
+    return [directory / f"{Role.GATEWAY}-{index}.ready" for index in range(get_worker_count(config.gateway))]
+
+
 class ProcessSlot(NamedTuple):
     """One process of a node, across its restarts."""
 

@@ -24,6 +24,7 @@ from splitrank.cluster.children import (
     get_heartbeat_progress_path,
     get_metrics_directory,
     get_process_slot,
+    list_readiness_paths,
     set_batch_policy,
 )
 from splitrank.config.node import NodeConfig, load_node_config
@@ -80,24 +81,28 @@ async def _run_follower(config: NodeConfig, stores: Stores, relay_path: Path) ->
 
 
 async def _run_role(
-    role: Role, config: NodeConfig, config_path: Path, worker_type: "type[GatewayWorker] | None"
+    slot: ProcessSlot, config: NodeConfig, config_path: Path, worker_type: "type[GatewayWorker] | None"
 ) -> None:
+    role = slot.role
     if role is Role.SUPERVISOR:
         from splitrank.cluster.supervisor import run_node
 
         return await run_node(config, config_path)
     relay_path = get_metrics_directory(config) / "store.sock"
     if role is Role.GATEWAY:
+        from splitrank.gateway.readiness import SharedReadiness
         from splitrank.gateway.worker import GatewayWorker, run_gateway_worker
 
         _lower_thread_priority(config)
         while not relay_path.exists():
             await asyncio.sleep(0.05)
+        readiness_paths = list_readiness_paths(config)
         return await run_gateway_worker(
             config,
             Stores((RelayedStore(relay_path),)),
             _get_forwarder_path(config),
             functools.partial(get_progress_time, get_heartbeat_progress_path(config)),
+            SharedReadiness(readiness_paths, slot.role_index) if len(readiness_paths) > 1 else None,
             worker_type or GatewayWorker,
         )
     async with contextlib.AsyncExitStack() as stack:
@@ -125,7 +130,7 @@ async def run_process(
     is_child = slot.role is not Role.SUPERVISOR  # `run_node`, which commands call too, records its own.
     recorder = asyncio.create_task(record_loop_progress(slot.progress_path)) if is_child else None
     try:
-        service = _run_role(slot.role, config, config_path, worker_type)
+        service = _run_role(slot, config, config_path, worker_type)
         await run_until_terminated(service, watch_parent=not get_environment().is_virtual)
     except Exception as error:
         logger.error("%s", error, exc_info=not isinstance(error, SplitRankError))

@@ -7,7 +7,7 @@ import os
 import shutil
 import signal
 import socket
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
 
@@ -39,6 +39,18 @@ _STOP_TIMEOUT_SECONDS = 30.0
 _DRAIN_TIMEOUT_SECONDS = 300.0
 _POLL_INTERVAL_SECONDS = 0.1
 _DEFAULT_SETTINGS = {"gateway": {"worker_count": 1, "tls_enabled": False}}
+
+
+async def _is_listening(config: NodeConfig) -> bool:
+    address = config.address
+    admin_host = address.host if config.is_admin_tls_enabled else config.admin_listen_host
+    try:
+        for host, port in (admin_host, address.admin_port), (address.host, address.gateway_port):
+            _, writer = await asyncio.open_connection(host, port)
+            writer.close()
+    except OSError:
+        return False
+    return True
 
 
 class LocalNode:
@@ -288,9 +300,18 @@ class LocalCluster:
 
     async def wait_until_ready(self, timeout: float = 120.0) -> None:
         """Wait until every started node serves slates, which requires an imported catalog."""
+        await self._wait_for_nodes(is_gateway_ready, timeout)
+
+    async def wait_until_listening(self, timeout: float = 120.0) -> None:
+        """Wait until the admin port and the gateway port of every started node accept connections."""
+        await self._wait_for_nodes(_is_listening, timeout)
+
+    async def _wait_for_nodes(
+        self, predicate: Callable[[NodeConfig], Awaitable[bool]], timeout: float
+    ) -> None:
         deadline = asyncio.get_running_loop().time() + timeout
         for node in self.nodes:
-            while node.process is not None and not await is_gateway_ready(node.config):
+            while node.process is not None and not await predicate(node.config):
                 for other_node in self.nodes:  # A new store waits for all its members.
                     other_node.check_running()
                 with contextlib.suppress(FileNotFoundError):

@@ -41,9 +41,14 @@ class NodeAddress(Section, frozen=True):
         return self.base_port
 
     @property
-    def alias_ports(self) -> tuple[int, int]:
-        """They serve like `gateway_port`, and are never announced. Devices of 0.2.0 may have stored them."""
-        return self.base_port + 1, self.base_port + PORTS_PER_NODE - 1
+    def health_port(self) -> int:
+        """For health checks. It serves like `gateway_port`, because devices of 0.2.0 may have stored it."""
+        return self.base_port + 1
+
+    @property
+    def alias_port(self) -> int:
+        """It serves like `gateway_port`, and is never announced. Devices of 0.2.0 may have stored it."""
+        return self.base_port + PORTS_PER_NODE - 1
 
     @property
     def admin_port(self) -> int:

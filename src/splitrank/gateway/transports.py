@@ -14,7 +14,11 @@ from splitrank.gateway.https.tls import TlsTerminator
 from splitrank.gateway.service import DeviceService
 from splitrank.runtime.resources import raise_open_file_limit
 
-_RESERVED_DESCRIPTORS = 200  # For the store, the aggregators and the catalog's files.
+_MAX_HEALTH_CONNECTIONS = 64
+_HEALTH_HANDSHAKES_PER_ROUND = 3  # So a flood gains nothing from that port.
+_RESERVED_DESCRIPTORS = (
+    200 + _MAX_HEALTH_CONNECTIONS
+)  # For the store, the aggregators and the catalog's files.
 _COALESCING_SECONDS = 0.003  # For one worker on a core. See journal/node-cpu.md.
 
 
@@ -39,10 +43,19 @@ async def run_transports(
     )
     udp_socket = open_udp_socket(host, port) if gateway.datagrams_enabled else None
     server = HttpServer(routes.handle_request, load_monitor, limits, tls)
-    for tcp_port in (port, *config.address.alias_ports):
+    for tcp_port in (port, config.address.alias_port):
         server.listen(host, tcp_port)
+    # Before its handshake, a health check differs from a device only in its port. So it has its own queues.
+    health_limits = ServerLimits(
+        max_connections=_MAX_HEALTH_CONNECTIONS,
+        idle_timeout_seconds=limits.idle_timeout_seconds,
+        handshakes_per_round=_HEALTH_HANDSHAKES_PER_ROUND,
+    )
+    health_server = HttpServer(routes.handle_request, LoadMonitor(), health_limits, tls)
+    health_server.listen(host, config.address.health_port)
     async with asyncio.TaskGroup() as group:
         group.create_task(server.run())
+        group.create_task(health_server.run())
         if udp_socket:
             group.create_task(
                 DatagramServer(
@@ -50,4 +63,4 @@ async def run_transports(
                 ).run()
             )
         await draining.wait()
-        server.table.is_draining = True
+        server.table.is_draining = health_server.table.is_draining = True

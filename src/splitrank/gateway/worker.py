@@ -28,6 +28,7 @@ from splitrank.gateway.certificate import GatewayCertificate, export_expiry_time
 from splitrank.gateway.datagram.tickets import TicketSealer
 from splitrank.gateway.https.downloads import DownloadService
 from splitrank.gateway.https.routes import HttpRoutes
+from splitrank.gateway.readiness import READINESS_INTERVAL_SECONDS, SharedReadiness
 from splitrank.gateway.service import DeviceService
 from splitrank.gateway.staleness import StalenessDetector
 from splitrank.gateway.sync import Release, SyncService
@@ -88,8 +89,10 @@ class GatewayWorker:
         stores: Stores,
         forwarder_path: Path | None = None,
         get_heartbeat_time: Callable[[], float] = lambda: 0.0,
+        shared_readiness: SharedReadiness | None = None,
     ) -> None:
         self._config = config
+        self._shared_readiness = shared_readiness  # None if the node has no other worker.
         self._secret_files = SecretFiles(config.secrets_directory)
         self._versions = VersionFollower(stores)
         self._catalog = CatalogReplica(stores.control, get_cache_directory(config), config.time_scale)
@@ -175,8 +178,11 @@ class GatewayWorker:
         asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, self._start_draining)
         self._update_readiness()
         self._export_expiry_times()
+        self._share_readiness()  # A crashed predecessor may have left its record.
         try:
             async with asyncio.TaskGroup() as group:
+                if self._shared_readiness:
+                    group.create_task(_call_periodically(self._share_readiness, READINESS_INTERVAL_SECONDS))
                 group.create_task(self.serve_transports())
                 group.create_task(self.run_services())
                 if certificate:
@@ -199,7 +205,15 @@ class GatewayWorker:
         )
 
     def get_unready_reason(self) -> str:
-        """Return why this worker should get no traffic, or an empty string."""
+        """Return why this node should get no traffic, or an empty string."""
+        shared = self._shared_readiness
+        return self._get_own_unready_reason() or (shared.get_unready_reason() if shared else "")
+
+    def _share_readiness(self) -> None:
+        if self._shared_readiness:
+            self._shared_readiness.record_readiness(not self._get_own_unready_reason())
+
+    def _get_own_unready_reason(self) -> str:
         try:
             self._sync_service.get_release()
         except RefusalError as error:
@@ -282,8 +296,9 @@ async def run_gateway_worker(
     stores: Stores,
     forwarder_path: Path | None,
     get_heartbeat_time: Callable[[], float],
+    shared_readiness: SharedReadiness | None,
     worker_type: type[GatewayWorker] = GatewayWorker,
 ) -> None:
-    worker = worker_type(config, stores, forwarder_path, get_heartbeat_time)
+    worker = worker_type(config, stores, forwarder_path, get_heartbeat_time, shared_readiness)
     gc.freeze()  # Imported modules are permanent; excluding them shortens every full collection.
     await worker.run()

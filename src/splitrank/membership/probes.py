@@ -32,11 +32,12 @@ _STATE_BY_PHRASE = {"catching up": NodeState.STARTING, "draining": NodeState.DRA
 
 
 async def probe_gateway(config: NodeConfig, node: NodeAddress) -> GatewayHealth | None:
-    """Return None without an answer.
+    """Return None without an answer. Another node's `health_port` may be closed by a firewall.
 
     The certificate is not verified: the probe sends no secret, and it may name only the shop's public host.
     """
-    url = f"{config.gateway_scheme}://{node.host}:{node.gateway_port}/readyz"
+    port = node.health_port if node.name == config.name else node.gateway_port
+    url = f"{config.gateway_scheme}://{node.host}:{port}/readyz"
     timeout = aiohttp.ClientTimeout(total=_TIMEOUT_SECONDS)
     try:
         async with (

@@ -24,7 +24,6 @@ from splitrank.gateway.https.tls import TlsTerminator
 from splitrank.gateway.rounds import RoundScheduler
 
 _EVENTS_PER_ROUND = 64
-_HANDSHAKES_PER_ROUND = 16
 _BUSY_HANDSHAKES_PER_ROUND = 3  # While established connections or urgent datagrams have a backlog.
 _ACCEPTS_PER_ROUND = 64  # Bounds the time spent on connections that are shed. The kernel drops further SYNs.
 _BUSY_ACCEPTS_PER_ROUND = 4  # While urgent datagrams have a backlog.
@@ -143,7 +142,7 @@ class HttpServer:
         if self._tls:
             queue.shed_sockets(now - self._limits.max_burst_seconds)
             is_busy = is_busy or self._load_monitor.has_urgent_datagrams
-            max_count = _BUSY_HANDSHAKES_PER_ROUND if is_busy else _HANDSHAKES_PER_ROUND
+            max_count = _BUSY_HANDSHAKES_PER_ROUND if is_busy else self._limits.handshakes_per_round
         connections: list[TableEntry] = []
         while queue and len(connections) < max_count:
             queued = queue.take_socket(now) if self._tls else queue.popleft()

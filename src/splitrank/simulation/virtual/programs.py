@@ -46,6 +46,7 @@ class _VirtualGatewayWorker(GatewayWorker):
     async def serve_transports(self) -> None:
         address = self._config.listen_host, self._config.address.gateway_port
         await asyncio.start_server(self._serve_connection, *address)
+        await asyncio.start_server(self._serve_connection, address[0], self._config.address.health_port)
         await get_current_process().create_datagram_endpoint(lambda: _DatagramServer(self), address)
 
     async def _serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

@@ -1,0 +1,13 @@
+# A node was ready before all of its processes were
+
+**Found by** the load generator, whose first sync was refused by a node that had passed `/readyz`. A model-run test also saw
+`splitrank up` print "Running." while the admin port refused connections.
+
+**Cause.** A check reaches one worker, which answered for itself. `up` waited only for the gateways, and without a catalog for nothing.
+
+**Fix.** Each ready worker renews a file in the node's shared memory directory four times a second. `/readyz` fails if another worker's file
+is absent or 5 s old. `up` also waits until the admin port and the gateway port of each node accept. The generator no longer repeats its first sync.
+
+**Cost.** While one crashed worker reloads the catalog, its node leaves the balancer and the directory. Its other workers still answer.
+
+**Tests.** The other tests of `tests/cluster/test_readiness.py`, which hold a process back at its start, or kill a worker.

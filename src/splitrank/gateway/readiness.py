@@ -1,0 +1,36 @@
+"""The readiness of a node's other workers, because a health check reaches only one of them."""
+
+import contextlib
+from collections.abc import Sequence
+from pathlib import Path
+
+from splitrank.environment import get_monotonic_time
+from splitrank.runtime.progress import get_progress_time, record_progress
+
+READINESS_INTERVAL_SECONDS = 0.25
+_MAX_RECORD_AGE_SECONDS = 5.0
+
+
+class SharedReadiness:
+    """Each worker has one of `paths`. It records progress there while ready, and otherwise deletes it."""
+
+    def __init__(self, paths: Sequence[Path], worker_index: int) -> None:
+        self._own_path = paths[worker_index]
+        self._other_paths = [path for path in paths if path != self._own_path]
+
+    def record_readiness(self, is_ready: bool) -> None:
+        with contextlib.suppress(OSError):  # The other workers then report this one.
+            if is_ready:
+                record_progress(self._own_path)
+            else:
+                self._own_path.unlink(missing_ok=True)
+
+    def get_unready_reason(self) -> str:
+        """Return why another worker should get no traffic, or an empty string."""
+        now = get_monotonic_time()
+        for record_time in map(get_progress_time, self._other_paths):
+            if not record_time:
+                return "a worker of this gateway is catching up with the store"
+            if now - record_time > _MAX_RECORD_AGE_SECONDS:
+                return "a worker of this gateway does not answer"
+        return ""

@@ -1,0 +1,130 @@
+"""A node reports that it is ready only while all of it is, and also during an overload."""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+
+import aiohttp
+import pytest
+
+from benchmarks.fleet.local import get_slowdown_environment
+from fixtures.cluster import create_items, run_cluster
+from fixtures.waiting import wait_until
+from splitrank.admin.operator import open_operator
+from splitrank.cli.cluster import _run_local_cluster
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.membership.probes import NodeState, is_gateway_ready, probe_gateway
+from splitrank.simulation.harness.resources import get_process_role
+
+pytestmark = pytest.mark.slow
+
+# The process neither listens nor records progress until `path` exists.
+START_BARRIER = """
+import os, sys, time
+if sys.orig_argv[-2] == {role!r} and os.environ["SPLITRANK_ROLE_INDEX"] == {role_index!r}:
+    while not os.path.exists({path!r}):
+        time.sleep(0.05)
+"""
+
+
+def block_process_start(cluster, directory, role, role_index):
+    """Return the path whose creation lets the process start."""
+    path = directory / "start"
+    source = START_BARRIER.format(role=role, role_index=str(role_index), path=str(path))
+    (directory / "sitecustomize.py").write_text(source)
+    cluster.nodes[0].environment = {"PYTHONPATH": str(directory)}
+    return path
+
+
+async def import_catalog(cluster):
+    async with open_operator(cluster.config) as operator:
+        await operator.import_catalog(create_items(40))
+
+
+async def test_node_is_not_ready_before_its_last_worker(tmp_path):
+    cluster = LocalCluster.create(tmp_path / "cluster", settings={"gateway": {"worker_count": 2}})
+    start_path = block_process_start(cluster, tmp_path, "gateway", 1)
+    await import_catalog(cluster)
+
+    async def is_first_worker_ready():
+        health = await probe_gateway(cluster.config, cluster.config.address)
+        return health and "no catalog was imported" not in health.detail and health
+
+    async with cluster:
+        assert (await wait_until(is_first_worker_ready)).state is NodeState.STARTING
+        start_path.touch()
+        await cluster.wait_until_ready()
+
+
+async def test_node_is_not_ready_while_a_worker_is_absent(tmp_path):
+    async with run_cluster(tmp_path, settings={"gateway": {"worker_count": 2}}) as (cluster, _):
+        supervisor, *children = cluster.nodes[0].list_processes()
+        supervisor.suspend()
+        next(each for each in children if get_process_role(each) == "gateway").kill()
+
+        async def is_reported():
+            health = await probe_gateway(cluster.config, cluster.config.address)
+            return health and "does not answer" in health.detail
+
+        await wait_until(is_reported)
+        supervisor.resume()
+        await cluster.wait_until_ready()
+
+
+@pytest.mark.parametrize("has_catalog", [False, True])
+async def test_up_reports_running_only_once_the_admin_port_accepts(tmp_path, capsys, has_catalog):
+    cluster = LocalCluster.create(tmp_path / "cluster")
+    start_path = block_process_start(cluster, tmp_path, "control", 0)
+    if has_catalog:
+        await import_catalog(cluster)
+    command = asyncio.create_task(_run_local_cluster(cluster, None))
+    try:
+        await wait_until(lambda: probe_gateway(cluster.config, cluster.config.address))
+        await wait_until(lambda: not has_catalog or is_gateway_ready(cluster.config))
+        await asyncio.sleep(0.5)
+        assert "Running." not in capsys.readouterr().out
+        start_path.touch()
+        await wait_until(lambda: "Running." in capsys.readouterr().out)
+        socket.create_connection(("127.0.0.1", cluster.config.address.admin_port)).close()
+    finally:
+        start_path.touch()
+        command.cancel()
+        await asyncio.wait([command])
+
+
+def create_client_hello():
+    outgoing = ssl.MemoryBIO()
+    session = ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname="localhost")
+    with contextlib.suppress(ssl.SSLWantReadError):
+        session.do_handshake()
+    return outgoing.read()
+
+
+async def test_health_checks_succeed_while_connections_of_devices_are_reset(tmp_path):
+    cluster = LocalCluster.create(tmp_path, settings={"gateway": {"tls_enabled": True}})
+    cluster.nodes[0].environment = get_slowdown_environment(50)
+    await import_catalog(cluster)
+    address, client_hello, reset_counts = cluster.config.address, create_client_hello(), [0] * 400
+
+    async def repeat_handshake(index):
+        while True:
+            try:
+                reader, writer = await asyncio.open_connection(address.host, address.gateway_port)
+                with contextlib.closing(writer):
+                    writer.write(client_hello)
+                    await reader.read(1)
+            except ConnectionResetError:
+                reset_counts[index] += 1
+
+    async with cluster:
+        await cluster.wait_until_ready()
+        async with asyncio.TaskGroup() as group:
+            floods = [group.create_task(repeat_handshake(index)) for index in range(len(reset_counts))]
+            await wait_until(lambda: sum(reset_counts) > 100)
+            for _ in range(10):
+                url = f"https://{address.host}:{address.health_port}/readyz"
+                async with aiohttp.ClientSession() as session, session.get(url, ssl=False) as response:
+                    assert response.status == 200
+            for flood in floods:
+                flood.cancel()
