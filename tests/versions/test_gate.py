@@ -129,6 +129,33 @@ def test_trial_does_not_replace_better_weights_that_were_validated_during_it():
     )
 
 
+@pytest.mark.parametrize("is_release_0_3", [False, True])
+def test_loss_in_the_weight_of_related_items_does_not_block_the_other_weights(is_release_0_3):
+    """Half of the visitors view a related item next, and the others the eighth following one."""
+    first_indexes = np.random.default_rng(0).integers(len(ITEMS) - 8, size=6000)
+    next_indexes = np.where(np.arange(6000) % 2, first_indexes + 8, (first_indexes + 300) % len(ITEMS))
+    related_items = {item.item_id: [ITEMS[index - 300].item_id] for index, item in enumerate(ITEMS)}
+    catalog = LocalCatalog(ITEMS, related_items=related_items)
+    item_numbers = np.column_stack([first_indexes, next_indexes]).ravel()
+    segment, _ = hold_out_sequences("views", np.arange(6000).repeat(2), item_numbers)
+    view = CatalogView([*catalog.view.segments, assign_revision(segment, 1)])
+    validator = Validator(build_validation_set(view, catalog.feature_space))
+    served_weights, related_index = FIRST_WEIGHTS.copy(), FEATURE_INDEXES["anchor_related"]
+    served_weights[related_index] = 4
+    weights = served_weights + NEXT_ITEM_DELTA / 2
+    weights[related_index] = 0
+    gate = advance_gate(
+        open_gate(1, served_weights),
+        2,
+        weights,
+        (),
+        validator,
+        ends_round=False,
+        is_release_0_3=is_release_0_3,
+    )
+    assert np.array_equal(gate.weights, served_weights + NEXT_ITEM_DELTA / 2 * (not is_release_0_3))
+
+
 @pytest.mark.parametrize("has_trial", [False, True])
 def test_orders_decide_only_without_a_trial(has_trial):
     gate = open_gate(1, FIRST_WEIGHTS)._replace(candidate=2 * FIRST_WEIGHTS if has_trial else None)

@@ -192,7 +192,7 @@ async def run_demo(
     options = LocalOptions(
         shop_items=None if shop_items is None else items,
         imports_views=True,
-        # Views of mostly best sellers make the gate reject the training of a catalog without sales ranks.
+        # Views of mostly best sellers make the gate serve less of the training of a catalog without sales ranks.
         has_uniform_web_pages=True,
         holdout_session_count=500,
         max_sessions_per_held_out_user=6 if expects_gain else 1,
@@ -220,6 +220,8 @@ async def run_demo(
             )
         console.print(
             "  Phones rank with new weights once those win on held-out views from the shop's web site.\n"
+            "  Its pages show all items of a category equally often. With mostly best sellers on them,\n"
+            "  less of the gain passes validation. This run does not estimate a real shop's gain.\n"
         )
         with show_progress() as report_progress:
             report = await simulation.run(report_progress)

@@ -71,7 +71,9 @@ async def _recompute_weights(
     return FoldResult(weights, INITIAL_OPTIMIZER_STATE)
 
 
-async def _check_gate(store: Store, manifest: Manifest, parent: Manifest, training: FoldResult) -> bool:
+async def _check_gate(
+    store: Store, manifest: Manifest, parent: Manifest, training: FoldResult, *, is_release_0_3: bool
+) -> bool:
     """Return whether the model and the recorded decision follow from `training`."""
     if isinstance(manifest.training_state, bytes):  # Earlier releases served every fold.
         return True
@@ -89,9 +91,17 @@ async def _check_gate(store: Store, manifest: Manifest, parent: Manifest, traini
     if kind in (VersionKind.FOLD, VersionKind.RESTORE):
         ends_round = validation.round_version == manifest.model.version
         expected = await asyncio.to_thread(
-            apply_fold, expected, parent, training, validator, ends_round=ends_round
+            apply_fold,
+            expected,
+            parent,
+            training,
+            validator,
+            ends_round=ends_round,
+            is_release_0_3=is_release_0_3,
         )
     elif kind is VersionKind.FEATURE_SPACE:
+        if is_release_0_3:  # It dropped the reference.
+            parent = replace(parent, model=replace(parent.model, reference_weights=b""))
         expected = carry_over_training(expected, parent)
     if expected.model.candidate_weights and not validation.trial_version:
         expected = cancel_trial(expected)
@@ -106,22 +116,10 @@ async def _check_gate(store: Store, manifest: Manifest, parent: Manifest, traini
 async def _check_gate_of_any_release(
     store: Store, manifest: Manifest, parent: Manifest, training: FoldResult
 ) -> bool:
-    """Release 0.3.0 let stale comparisons vote and a trial replace newer weights, and dropped references."""
-    if await _check_gate(store, manifest, parent, training):
-        return True
-    if manifest.kind is VersionKind.FEATURE_SPACE:
-        parent = replace(parent, model=replace(parent.model, reference_weights=b""))
-    else:
-        if manifest.training.validation.validated_version == manifest.model.version:
-            validation = replace(parent.training.validation, validated_version=0)
-            parent = replace(parent, training_state=replace(parent.training, validation=validation))
-        trial_version, floor = parent.training.validation.trial_version, parent.min_base_version
-        tallies = (each for each in manifest.tallies if each.base_version >= trial_version)
-        manifest = replace(
-            manifest,
-            tallies=tuple(replace(each, base_version=max(each.base_version, floor)) for each in tallies),
-        )
-    return await _check_gate(store, manifest, parent, training)
+    """A manifest does not name the release that published it."""
+    return await _check_gate(store, manifest, parent, training, is_release_0_3=False) or await _check_gate(
+        store, manifest, parent, training, is_release_0_3=True
+    )
 
 
 async def audit_version(

@@ -12,13 +12,20 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from splitrank.model.weights import FEATURE_COUNT, Weights, create_starting_weights, round_weights
+from splitrank.model.weights import (
+    FEATURE_COUNT,
+    FEATURE_INDEXES,
+    Weights,
+    create_starting_weights,
+    round_weights,
+)
 from splitrank.protocol.versions import BaseTally, Validation
 from splitrank.versions.validation_set import Gain, Validator
 
 ATTACKER_FRACTION = 0.06  # 5%, and a reserve for honest comparisons that arrive after their round.
 _Z_SCORE = 3.0
 _MAX_LOSS = 0.002
+_RELATED_INDEX = FEATURE_INDEXES["anchor_related"]
 # Of wins minus losses, as a share of the reports. With the attackers' votes, a candidate that improves low
 # ranks at the cost of hits reaches about 0.08. A trial that stays above this ends by 10,000 reports.
 _MIN_NET_VOTE = 0.09
@@ -60,6 +67,20 @@ def _is_superseded(gate: Gate, candidate: Weights, validator: Validator | None) 
     )
 
 
+def _list_proposals(
+    weights: Weights, training_weights: Weights, validator: Validator, is_release_0_3: bool
+) -> list[Weights]:
+    """The second proposal keeps the weight of related items.
+
+    Those are derived from the set's own log, so the set may value them far above what taps in the feed do.
+    That one weight would then block all others for good. See journal/bug-related-weight-blocks-training.md.
+    """
+    proposal = np.where(validator.is_observed, training_weights, weights)
+    if is_release_0_3 or validator.source != "views" or proposal[_RELATED_INDEX] >= weights[_RELATED_INDEX]:
+        return [proposal]
+    return [proposal, np.where(np.arange(len(weights)) == _RELATED_INDEX, weights, proposal)]
+
+
 def advance_gate(
     parent: Gate,
     version: int,
@@ -68,8 +89,9 @@ def advance_gate(
     validator: Validator | None,
     *,
     ends_round: bool,
+    is_release_0_3: bool = False,
 ) -> Gate:
-    """Return the gate of the fold `version`, which covers `tallies`."""
+    """Return the gate of the fold `version`, which covers `tallies`. An audit may need an earlier rule."""
     (weights, candidate, previous), training_weights = parent, round_weights(training_weights)
     reports = [
         each for each in tallies if candidate is not None and each.base_version >= previous.trial_version
@@ -90,7 +112,7 @@ def advance_gate(
         # An attacker turns an even vote into a win, so the attackers add at most their number to the lead.
         lead = net_win_count - ATTACKER_FRACTION * validation.report_count
         if candidate is not None and lead > _Z_SCORE * math.sqrt(validation.report_count):
-            if _is_superseded(parent, candidate, validator):
+            if not is_release_0_3 and _is_superseded(parent, candidate, validator):
                 candidate = None
             else:
                 weights = candidate
@@ -104,18 +126,21 @@ def advance_gate(
     if validator and (validator.is_decisive or validation.accepted_by != "comparisons"):
         # Every change raises the value on one fixed set, so tolerated losses cannot add up. Small steps
         # could still follow the set's noise, so each must exceed it, and be harmless against version 1.
-        proposal = np.where(validator.is_observed, training_weights, weights)
-        gain = validator.measure_gain(proposal, weights)
-        validation = replace(validation, gain=gain.mean, standard_error=gain.standard_error)
-        if (
-            gain.mean > gain.standard_error
-            and _is_harmless(gain)
-            and _is_harmless(validator.measure_gain(proposal, create_starting_weights()))
+        for index, proposal in enumerate(
+            _list_proposals(weights, training_weights, validator, is_release_0_3)
         ):
-            weights, validation = (
-                proposal,
-                replace(validation, validated_version=version, accepted_by=validator.source),
+            gain = validator.measure_gain(proposal, weights)
+            is_accepted = (
+                gain.mean > gain.standard_error
+                and _is_harmless(gain)
+                and _is_harmless(validator.measure_gain(proposal, create_starting_weights()))
             )
+            if is_accepted or not index:
+                validation = replace(validation, gain=gain.mean, standard_error=gain.standard_error)
+            if is_accepted:
+                weights = proposal
+                validation = replace(validation, validated_version=version, accepted_by=validator.source)
+                break
 
     if candidate is not None and validator and validator.is_decisive:
         candidate = np.where(validator.is_observed, weights, candidate)

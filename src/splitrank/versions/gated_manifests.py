@@ -64,6 +64,7 @@ def apply_fold(
     validator: Validator | None,
     *,
     ends_round: bool,
+    is_release_0_3: bool = False,
 ) -> Manifest:
     """Return `manifest`, which has its tallies, with `training` and the gate's decision on it."""
     version, previous = manifest.model.version, parent.model
@@ -71,9 +72,14 @@ def apply_fold(
         _decode_gate(parent),
         previous.version + 1,
         training.weights,
-        [tally for tally in manifest.tallies if tally.base_version >= parent.min_base_version],
+        [
+            tally
+            for tally in manifest.tallies
+            if is_release_0_3 or tally.base_version >= parent.min_base_version
+        ],
         validator,
         ends_round=ends_round,
+        is_release_0_3=is_release_0_3,
     )
     if ends_round:
         cohort_seed = create_cohort_seed(version, encode_weights(training.weights))
