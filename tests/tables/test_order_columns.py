@@ -105,6 +105,8 @@ def test_order_files_give_the_net_revenue(write_file, text):
         ("device,revenue,currency\na,1,USD\nb,NT$2,\n", "one currency"),
         ("device,revenue,paid_in\n" + "a,1,\n" * 200 + "a,1,USD\nb,2,JPY\n", "one currency"),
         ("device,revenue,placed\n" + "a,1,\n" * 200 + "b,2,2020-01-01\n", "'placed'"),
+        ("device,total,lifecycle_status\na,1,complete\nb,2,closed\n", "'lifecycle_status' is unknown"),
+        ("device,total,phase\na,1,paid\nb,2,closed\n", "'phase' is unknown"),
         ("id,customer_id,total\n2,a,100\n2,a,100\n", "'id'"),
         ("customer_id,order_total,sku\na,100,x\na,100,y\n", "'order_total'"),
         ("transaction_id,user_id,value\n1,a,5\n1,b,5\n", "several rows"),

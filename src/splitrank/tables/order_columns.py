@@ -55,6 +55,10 @@ UNSET_VALUE = re.compile(r"[-0:., ]*|\D{0,4}0[-0., ]*\D{0,4}|false|f|no|n|nat|ne
 _NEGATED_VALUE = re.compile(r"(no|not|non)[-_ ].*", re.IGNORECASE)
 _STATUS_NAME = re.compile(r"status|statut|estado|stato|state$|stage$")
 _ORDER_STATUS_NAMES = ("state", "stage", "orderstage", "statut", "estado", "stato")
+_TYPICAL_STATUSES = frozenset({"cancelled", "canceled", "refunded", "completed", "paid", "failed"})
+_OTHER_SUBJECT_NAME = re.compile(
+    r"customer|user|account|mail|sms|marketing|product|stock|review|coupon|subscription|dispute|sync|export"
+)
 _REVERSAL_NAME = re.compile(
     r"(cancel+|refund|return|void|chargeback|storn|erstatt|retour|delet|rembours|annul)"
     r"(?!ing|able|.*(url|link|policy|address|window|period|deadline|until|eligible|allowed))"
@@ -91,17 +95,14 @@ def assign_status_columns(table: StoredTable, validities: dict[str, bool]) -> di
             # `state` may be a part of the address, in which OK is Oklahoma.
             is_status = bool(statuses & validities.keys() - {"", "ok"})
         else:
-            is_status = all(normalize_status(value) in validities for value in values) and not {
-                *("cancelled", "canceled", "refunded", "completed", "paid", "failed")
-            }.isdisjoint(map(normalize_status, values))
+            words = (each for each in values if len(each) <= _MAX_STATUS_CHARACTERS and each[-1].isalpha())
+            statuses = [status for each in words if (status := normalize_status(each)) in validities]
+            is_status = 2 * len(statuses) >= len(values) and not _TYPICAL_STATUSES.isdisjoint(statuses)
         # A column such as `email_status` need not describe the order, so a void value in it is refused.
-        if is_status and (name in _ORDER_STATUS_NAMES or (is_first and not _STATUS_NAME.search(name))):
-            if is_first:
-                table.indexes["status"] = index
-            else:
-                extra_indexes["status"].append(index)
-        elif is_status and is_first and re.match("order|payment|transaction|current|charge", name):
+        if is_status and is_first and not _OTHER_SUBJECT_NAME.search(name):
             table.indexes["status"] = index
+        elif is_status and name in _ORDER_STATUS_NAMES:
+            extra_indexes["status"].append(index)
     return extra_indexes
 
 
