@@ -21,6 +21,7 @@ from splitrank.tables.order_statuses import (
 from splitrank.tables.rows import TableOptions, clean_cell, parse_identifier, parse_user_id
 from splitrank.tables.stored_table import StoredTable
 
+_WITHDRAWN_STATUSES = ("cancelled", "canceled", "void", "voided", "reversed")  # Of a refund.
 _QUANTITY = re.compile(r"'?([-+(\N{MINUS SIGN}]?)([0-9][0-9.,' ]*)\)?")
 _NEGATIVE_AMOUNT = re.compile(r"'?([^0-9]*?)[-\N{MINUS SIGN}](.*[0-9].*)|\((.*[0-9].*)\)|(.*[0-9])-")
 
@@ -43,6 +44,8 @@ class OrderRow(msgspec.Struct, gc=False):
     statuses: frozenset[str]  # Empty if the row has none.
     void_statuses: frozenset[str]
     is_refund: bool
+    is_negative: bool
+    has_parent: bool  # A column of its own names the refunded order.
     currency: str = ""
     timestamp: str = ""
 
@@ -120,16 +123,23 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
         refund = "" if UNSET_VALUE.fullmatch(refund) else refund
         is_refund = event in REFUND_EVENTS or signed_quantity < 0 or is_negative
         is_refund |= bool(refund and "revenue" in table.indexes and UNSET_VALUE.fullmatch(revenue))
+        has_parent = is_refund and bool(parent_id.strip("0"))
+        statuses, void_statuses = parse_statuses(*cells[:5], *cells[len(cells) - len(status_indexes) :])
+        if "refund" in event and not void_statuses.isdisjoint(_WITHDRAWN_STATUSES):
+            void_statuses |= {"failed"}
         return OrderRow(
             line_number,
             parse_user_id("the buyer", buyer),
-            parse_identifier("order_id", parent_id if is_refund and parent_id.strip("0") else order_id),
+            parse_identifier("order_id", parent_id if has_parent else order_id),
             item_id if "device" in table.indexes else parse_identifier("item_id", item_id),
             abs(signed_quantity),
             revenue,
             refund,
-            *parse_statuses(*cells[:5], *cells[len(cells) - len(status_indexes) :]),
+            statuses,
+            void_statuses,
             is_refund,
+            is_negative or signed_quantity < 0,
+            has_parent,
             *own_cells,
         )
 

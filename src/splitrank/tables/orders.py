@@ -1,6 +1,5 @@
 """The purchases and the revenues of an order file."""
 
-import math
 import re
 import unicodedata
 from collections import Counter, defaultdict
@@ -20,6 +19,7 @@ from splitrank.tables.order_columns import (
     check_device_column,
     check_void_columns,
 )
+from splitrank.tables.order_refunds import match_refunds
 from splitrank.tables.order_rows import OrderOptions, OrderRow, OrderRows, is_same_amount, read_order_rows
 from splitrank.tables.order_statuses import FAILURE_STATUSES
 from splitrank.tables.prices import parse_prices
@@ -247,37 +247,6 @@ def _check_currency(rows: Iterable[OrderRow]) -> None:
         raise TableError(f"the orders include {sorted(meanings)[:5]}; convert revenue to one currency")
 
 
-def _match_refunds(
-    table: StoredTable, rows: OrderRows, times: Mapping[str, float]
-) -> list[tuple[OrderRow, list[OrderRow]]]:
-    """Return each refund with the sales that it may reduce: its order, or else its buyer's earlier ones."""
-    if not rows.refunds:
-        return []
-    by_order: dict[str, list[OrderRow]] = {row.order_id: [] for row in (*rows.sales, *rows.void_sales)}
-    by_order.pop("", None)
-    by_buyer: dict[str, list[OrderRow]] = defaultdict(list)
-    for row in sorted(rows.sales, key=lambda row: (-times.get(row.timestamp, 0), -row.line_number)):
-        if row.buyer and row.revenue:
-            by_order.get(row.order_id, []).append(row)
-            by_buyer[row.buyer].append(row)
-    # A credit note has a number of its own. An analytics event, or a refund amount, names its order.
-    event_index = table.indexes.get("event")
-    names_orders = any(row.order_id in by_order for row in rows.refunds) or (
-        event_index is not None and table.normalized_header[event_index] == "eventname"
-    )
-    matches = []
-    for refund in rows.refunds:
-        is_credit_note = not refund.order_id or not names_orders
-        if refund.order_id in by_order or not is_credit_note:
-            sales = by_order.get(refund.order_id, [])
-        else:
-            refund_time = times.get(refund.timestamp, math.inf)
-            sales = [row for row in by_buyer[refund.buyer] if times.get(row.timestamp, 0) <= refund_time]
-            sales.sort(key=lambda row: not refund.item_id or row.item_id != refund.item_id)
-        matches.append((refund, sales))
-    return matches
-
-
 def _sum_revenues(
     table: StoredTable,
     rows: OrderRows,
@@ -286,7 +255,7 @@ def _sum_revenues(
     decimal_separator: str | None,
 ) -> dict[str, float]:
     order_lines = {row.line_number for row in orders}
-    matches = _match_refunds(table, rows, times)
+    matches = match_refunds(table, rows, times)
     matches = [each for each in matches if any(row.line_number in order_lines for row in each[1])]
     rows.ignored_counts["refund no order that counts"] = len(rows.refunds) - len(matches)
     sales = {row.line_number: row for row in (*orders, *(row for _, each in matches for row in each))}

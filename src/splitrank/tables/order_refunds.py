@@ -1,0 +1,64 @@
+"""Which sales a refund in a row of its own reduces."""
+
+import math
+import re
+from collections import defaultdict
+from collections.abc import Mapping
+
+from splitrank.tables.delimited import TableError
+from splitrank.tables.order_rows import OrderRow, OrderRows, is_same_amount
+from splitrank.tables.order_statuses import FAILURE_STATUSES
+from splitrank.tables.stored_table import StoredTable
+
+
+def _get_prefix(order_id: str) -> str:
+    """Credit notes often have a series of their own, such as C17 beside the order 16."""
+    return re.sub(r"\d.*", "", order_id)
+
+
+def match_refunds(
+    table: StoredTable, rows: OrderRows, times: Mapping[str, float]
+) -> list[tuple[OrderRow, list[OrderRow]]]:
+    """Return each refund with the sales that it may reduce: its order, or else its buyer's earlier ones."""
+    if not rows.refunds:
+        return []
+    by_order: dict[str, list[OrderRow]] = {row.order_id: [] for row in (*rows.sales, *rows.void_sales)}
+    by_order.pop("", None)
+    by_buyer: dict[str, list[OrderRow]] = defaultdict(list)
+    for row in sorted(rows.sales, key=lambda row: (-times.get(row.timestamp, 0), -row.line_number)):
+        if row.buyer and row.revenue:
+            by_order.get(row.order_id, []).append(row)
+            by_buyer[row.buyer].append(row)
+    recorded_amounts: dict[str, list[str]] = defaultdict(list)  # The refunds that orders' own rows show.
+    for row in (*rows.sales, *rows.void_sales):
+        if amount := row.revenue if row.void_statuses - FAILURE_STATUSES else row.refund:
+            recorded_amounts[row.buyer].append(amount)
+    order_prefixes = set(map(_get_prefix, by_order))
+    matched_prefixes = {
+        _get_prefix(row.order_id) for row in rows.refunds if row.order_id in by_order and not row.has_parent
+    }
+    first_key = min(((len(order_id), order_id) for order_id in by_order), default=(0, ""))
+    is_analytics = "event" in table.indexes and table.normalized_header[table.indexes["event"]] == "eventname"
+
+    def list_sales(refund: OrderRow) -> list[OrderRow]:
+        order_id, prefix = refund.order_id, _get_prefix(refund.order_id)
+        names_order = order_id in by_order or is_analytics or prefix in matched_prefixes
+        if refund.has_parent or (order_id and names_order):
+            return by_order.get(order_id, [])
+        amounts = recorded_amounts[refund.buyer]
+        for amount in amounts:
+            if is_same_amount(amount, refund.refund or refund.revenue):
+                amounts.remove(amount)
+                return []
+        refund_time = times.get(refund.timestamp, math.inf)
+        sales = [row for row in by_buyer[refund.buyer] if times.get(row.timestamp, 0) <= refund_time]
+        is_credit_note = refund.is_negative and (len(order_id), order_id) > first_key
+        if sales and order_id and prefix in order_prefixes and not is_credit_note:
+            raise TableError(
+                f"line {refund.line_number}: the refund's {order_id[:40]!r} in the column"
+                f" {table.header[table.indexes['order_id']][:60]!r} is no order of the file; remove the row"
+                " if it refunds an earlier order, or pass --column order_id= to subtract it from the buyer's"
+            )
+        return sorted(sales, key=lambda row: not refund.item_id or row.item_id != refund.item_id)
+
+    return [(refund, list_sales(refund)) for refund in rows.refunds]
