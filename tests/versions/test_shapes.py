@@ -14,7 +14,7 @@ from fixtures.aggregation import create_upload, erase_stores
 from splitrank.model import shapes
 from splitrank.model.shapes import ShapeError, convert_weights, decode_manifest_weights, get_layout
 from splitrank.model.weights import WeightSpec
-from splitrank.protocol.messages import Outcome, OutcomeStatus
+from splitrank.protocol.messages import Outcome, OutcomeStatus, UploadKind
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.versions import ModelShape, VersionKind
 from splitrank.versions.audit import audit_version
@@ -177,3 +177,8 @@ async def test_model_with_a_network_becomes_linear_and_its_uploads_are_counted(s
     reports = [await audit_version(stores, version) for version in range(1, 10)]
     assert [report.mismatches for report in reports] == [[]] * 9
     assert [report.counted_upload_count for report in reports] == [0, 8, 0, 16, 9, 0, 0, 9, 0]
+
+
+async def test_training_delta_on_a_version_without_training_weights_is_refused(start_harness):
+    harness = await open_released_store(start_harness, GROWN_RECORDS_PATH)
+    assert await harness.submit(create_upload(6, kind=UploadKind.TRAINING_DELTA)) is RefusalCode.MALFORMED

@@ -192,7 +192,7 @@ async def run_demo(
     options = LocalOptions(
         shop_items=None if shop_items is None else items,
         imports_views=True,
-        # Views of mostly best sellers make the gate serve less of the training of a catalog without sales ranks.
+        # With views of mostly best sellers, the gate serves less of the training.
         has_uniform_web_pages=True,
         holdout_session_count=500,
         max_sessions_per_held_out_user=6 if expects_gain else 1,

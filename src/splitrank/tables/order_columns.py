@@ -96,8 +96,8 @@ def assign_status_columns(table: StoredTable, validities: dict[str, bool]) -> di
             is_status = bool(statuses & validities.keys() - {"", "ok"})
         else:
             words = (each for each in values if len(each) <= _MAX_STATUS_CHARACTERS and each[-1].isalpha())
-            statuses = [status for each in words if (status := normalize_status(each)) in validities]
-            is_status = 2 * len(statuses) >= len(values) and not _TYPICAL_STATUSES.isdisjoint(statuses)
+            known = [status for each in words if (status := normalize_status(each)) in validities]
+            is_status = 2 * len(known) >= len(values) and not _TYPICAL_STATUSES.isdisjoint(known)
         # A column such as `email_status` need not describe the order, so a void value in it is refused.
         if is_status and is_first and not _OTHER_SUBJECT_NAME.search(name):
             table.indexes["status"] = index
