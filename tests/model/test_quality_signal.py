@@ -39,6 +39,12 @@ def test_equal_quality_raises_no_alert_at_any_volume(report_count):
     assert not any(lineage.publish(report_count=report_count).alert for _ in range(1000))
 
 
+@pytest.mark.xfail(strict=True, reason="evidence below the threshold expires after QUALITY_WINDOW versions")
+def test_sparse_reports_raise_an_alert():
+    lineage = Lineage()
+    assert any(lineage.publish(win_rate=0, report_count=int(index % 4 == 0)).alert for index in range(400))
+
+
 def test_alert_names_a_version_from_before_the_defect_and_a_rollback_clears_it():
     lineage = Lineage()
     for _ in range(20):

@@ -87,6 +87,8 @@ def test_void_order_in_any_row_is_excluded_or_names_its_column(write_file, row_c
         "order_id,device,total,refunded_amount\n2,a,90,30\nC2,a,-30,0\n",
         "order_id,device,type,status,amount\n2,a,charge,succeeded,60\n2,a,refund,canceled,60\n",
         "order_id,device,total\n1,a,95\nC9,a,-30\n1,a,-5\n",
+        "device,total,cancelled_at\na,30,0001-01-01T00:00:00Z\na,30,1970-01-01 00:00:00\nb,7,1 Feb 2027\n",
+        "device,total,cancelled\na,30,not cancelled\na,30,Non\nb,7,Oui\n",
         "device,total,refund\na,60,0\nb,7,7\n",
         "device,total,status,order_status\na,60,active,completed\nb,7,active,cancelled\n",
         "device,total,payment_state,state\na,60,paid,complete\nb,7,paid,canceled\n",
@@ -113,6 +115,8 @@ def test_order_files_give_the_net_revenue(write_file, text):
         ("device,total,lifecycle_status\na,1,complete\nb,2,closed\n", "'lifecycle_status' is unknown"),
         ("device,total,phase\na,1,paid\nb,2,closed\n", "'phase' is unknown"),
         ("order_id,device,event,total\n1002,a,purchase,50\n900,a,refund,40\n", "'900' in the column"),
+        ("device,total,test\na,1,\nb,2,checkout\n", "'test'"),
+        ("device,total,return_reason\na,1,\nb,2,not as described\n", "'return_reason'"),
         ("id,customer_id,total\n2,a,100\n2,a,100\n", "'id'"),
         ("customer_id,order_total,sku\na,100,x\na,100,y\n", "'order_total'"),
         ("transaction_id,user_id,value\n1,a,5\n1,b,5\n", "several rows"),
@@ -144,6 +148,8 @@ def test_time_zone_does_not_shift_a_utc_column(write_file):
 @pytest.mark.parametrize(
     "text",
     [
+        "user_id,order_id,sku,qty,status\na,1,x,1,paid\na,2,x,1,refunded\na,2,x,-1,refunded\n",
+        "user_id,order_id,sku,total\na,1,x,10\na,1,x,-2\na,1,y,5\na,1,y,-5\n",
         "user_id,sku,quantity\na,x,5\na,x,-2\na,y,1\na,y,-1\n",
         "user_id,order_id,sku,status\na,1,x,paid\na,1,y,paid\na,1,y,returned\n",
         "user_id,order_id,sku,event\na,1,x,purchase\na,2,y,purchase\na,2,,refund\n",

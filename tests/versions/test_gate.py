@@ -164,6 +164,15 @@ def test_orders_decide_only_without_a_trial(has_trial):
     assert gate.validation.accepted_by == ("" if has_trial else "orders")
 
 
+@pytest.mark.xfail(strict=True, reason="orders do not decide during a trial, and apps of 0.2.0 send no votes")
+def test_orders_keep_deciding_in_a_fleet_that_sends_no_votes():
+    validator = create_validator("orders", 5000)
+    gate = finish_round(open_gate(1, FIRST_WEIGHTS), FIRST_WEIGHTS - NEXT_ITEM_DELTA, validator)
+    for _ in range(5):
+        gate = finish_round(gate, FIRST_WEIGHTS + NEXT_ITEM_DELTA, validator)
+    assert gate.validation.accepted_by == "orders"
+
+
 async def fold_uploads(harness, base_version, delta, **options):
     await harness.submit_all(create_directed_uploads(base_version, delta, 300, **options))
     return await harness.publish()

@@ -51,8 +51,12 @@ REVENUE_COLUMNS: ColumnNames = {
 }
 _DEVICE_TYPES = frozenset({"mobile", "desktop", "tablet", "smartphone", "ios", "android", "web"})
 # fmt: on
-UNSET_VALUE = re.compile(r"[-0:., ]*|\D{0,4}0[-0., ]*\D{0,4}|false|f|no|n|nat|nein|falsch", re.IGNORECASE)
-_NEGATED_VALUE = re.compile(r"(no|not|non)[-_ ].*", re.IGNORECASE)
+UNSET_VALUE = re.compile(
+    r"[-0:., ]*|\D{0,4}0[-0., ]*\D{0,4}|false|f|n|nat|nein|nee|nej|nie|falsch|faux|falso"
+    r"|(no|not|non)([-_ ](cancel|refund|return|void|test|delet|annul|applic)\w*)?"
+    r"|(0000-00-00|(0001|1753|1900|1970)-01-01|1969-12-31|1899-12-30).*",
+    re.IGNORECASE,
+)
 _STATUS_NAME = re.compile(r"status|statut|estado|stato|state$|stage$")
 _ORDER_STATUS_NAMES = ("state", "stage", "orderstage", "statut", "estado", "stato")
 _TYPICAL_STATUSES = frozenset({"cancelled", "canceled", "refunded", "completed", "paid", "failed"})
@@ -120,9 +124,7 @@ def check_void_columns(
             continue
         name, values, lines = table.normalized_header[index], table.read_values(index), line_numbers
         if _REVERSAL_NAME.search(name) or _TEST_NAME.fullmatch(name):
-            values = {
-                each for each in values if not (UNSET_VALUE.fullmatch(each) or _NEGATED_VALUE.fullmatch(each))
-            }
+            values = {each for each in values if not UNSET_VALUE.fullmatch(each)}
             lines = lines - refunded_line_numbers  # Their refund is known, and this column describes it.
             is_amount = "cancel" not in name and all(
                 re.fullmatch(r"\D{0,4}[\d., ]+\D{0,4}", v) for v in values

@@ -22,6 +22,9 @@ from splitrank.tables.rows import TableOptions, clean_cell, parse_identifier, pa
 from splitrank.tables.stored_table import StoredTable
 
 _WITHDRAWN_STATUSES = ("cancelled", "canceled", "void", "voided", "reversed")  # Of a refund.
+_SET_VALUE = re.compile(
+    r"true|t|yes|y|x|ja|wahr|oui|vrai|s[ií]|-?1(\.0)?|(?=.*\d{4}|\d\d?[-./]\d).*", re.IGNORECASE
+)
 _QUANTITY = re.compile(r"'?([-+(\N{MINUS SIGN}]?)([0-9][0-9.,' ]*)\)?")
 _NEGATIVE_AMOUNT = re.compile(r"'?([^0-9]*?)[-\N{MINUS SIGN}](.*[0-9].*)|\((.*[0-9].*)\)|(.*[0-9])-")
 
@@ -45,6 +48,7 @@ class OrderRow(msgspec.Struct, gc=False):
     void_statuses: frozenset[str]
     is_refund: bool
     is_negative: bool
+    is_return: bool  # By its event or its quantity. Otherwise a refund may be a discount.
     has_parent: bool  # A column of its own names the refunded order.
     currency: str = ""
     timestamp: str = ""
@@ -98,7 +102,17 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
         for field, index, text in zip(status_fields, column_indexes, cells, strict=True):
             status = normalize_status(text)
             if field in ("cancelled_at", "is_test"):
-                void_statuses |= set() if UNSET_VALUE.fullmatch(text) else {"cancelled"}
+                if UNSET_VALUE.fullmatch(text):
+                    continue
+                if not (
+                    field in options.columns or _SET_VALUE.fullmatch(text) or validities.get(status) is False
+                ):
+                    description = f"another value than a flag or a date, such as {text[:40]!r}"
+                    raise TableError(
+                        f"the column {table.header[index or 0][:60]!r} has {description}; pass --column"
+                        f" {field}=NAME if that voids an order, or --column {field}= to ignore it"
+                    )
+                void_statuses.add("cancelled")
             elif validities.get(status) is False:
                 void_statuses.add(status)
             elif field != "fulfillment_status" and text:
@@ -139,6 +153,7 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
             void_statuses,
             is_refund,
             is_negative or signed_quantity < 0,
+            event in REFUND_EVENTS or signed_quantity < 0,
             has_parent,
             *own_cells,
         )

@@ -82,11 +82,20 @@ def read_purchases(path: Path, options: OrderOptions) -> list[tuple[str, str]]:
         _check_void_columns(table, rows, sales)
         purchases = list(map(get_purchase, sales))
         quantities: dict[tuple[str, str], float] = defaultdict(float)
+        amounts: dict[tuple[str, str], list[str]] = defaultdict(list)
         for row, purchase in zip(sales, purchases, strict=True):
             quantities[purchase] += row.quantity
+            amounts[purchase].append(row.revenue)
+        void_quantities: dict[tuple[str, str], float] = defaultdict(float)  # A return may repeat these.
+        for row in rows.void_sales:
+            void_quantities[get_purchase(row)] += row.quantity * bool(row.void_statuses - FAILURE_STATUSES)
         for row in rows.refunds:
-            if not row.refund and row.order_id not in refunded_orders:  # A partial refund returns no item.
-                quantities[get_purchase(row)] -= row.quantity
+            purchase = get_purchase(row)
+            is_return = row.is_return or any(is_same_amount(row.revenue, each) for each in amounts[purchase])
+            if is_return and not row.refund and row.order_id not in refunded_orders:
+                repeated_quantity = min(row.quantity, void_quantities[purchase])
+                void_quantities[purchase] -= repeated_quantity
+                quantities[purchase] -= row.quantity - repeated_quantity
         purchases = [purchase for purchase in purchases if quantities[purchase] > 0]
         if not purchases:
             row_count = len(rows.sales) + len(rows.refunds) + rows.ignored_counts.total()
