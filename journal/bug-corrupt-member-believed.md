@@ -12,7 +12,7 @@ checksums, and a rebuild requires equal copies.
 **Failed attempt.** A nonce in every commit made a full store refuse removals after a compaction, so an unconditional commit
 records only a failure.
 
-**Cost.** One more read for each read and commit, which has not been measured. With one corrupt and one stopped member, the
+**Cost.** One more read for each read and commit, which [lowers a shard's upload rate by a quarter](../docs/results.md#faults). With one corrupt and one stopped member, the
 affected records are unavailable.
 
 **Test.** `tests/cluster/etcd/test_bit_flips.py`.
