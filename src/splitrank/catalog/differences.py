@@ -7,10 +7,11 @@ import msgspec
 
 from splitrank.catalog.encoder import compute_numbering_key
 from splitrank.catalog.item import CatalogError, CatalogItem
-from splitrank.catalog.patches import Upsert
+from splitrank.catalog.patches import ItemPatch, Upsert
 from splitrank.catalog.rules import ChangeRules
 from splitrank.catalog.source import SourceEntry, apply_entries
 from splitrank.catalog.validation import check_item, check_unique_ids, clean_item_id
+from splitrank.catalog.variant_patches import list_skipped_variants
 
 _MAX_ITEM_NUMBER = 2**32 - 1
 
@@ -124,6 +125,8 @@ def resolve_changes(
             else:
                 differences.unknown_item_ids.append(upsert.item_id)
             continue
+        if entry and entry.item and isinstance(upsert, ItemPatch) and upsert.variants:
+            differences.unknown_item_ids += list_skipped_variants(entry.item, upsert)
         if item.is_recalled:
             differences.recalled_item_ids.append(item.item_id)
         if not entry:

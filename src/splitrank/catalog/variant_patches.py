@@ -1,11 +1,11 @@
 """Applying a patch to an item, and keeping the item and its stored variants in agreement."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 from msgspec.structs import replace
 
-from splitrank.catalog.item import PRICE_FIELDS, SALE_FIELDS, CatalogItem, Offer
+from splitrank.catalog.item import PRICE_FIELDS, SALE_FIELDS, CatalogError, CatalogItem, Offer
 from splitrank.catalog.patches import CURRENCY_CANDIDATES, ItemPatch, VariantMode, apply_patch, complete_patch
 from splitrank.catalog.validation import check_item, check_variant_count
 from splitrank.catalog.variants import (
@@ -21,13 +21,20 @@ from splitrank.catalog.variants import (
 
 def patch_item(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem | None:
     """Return `item` after `patch`, or None if that removes its last variant."""
+    if patch.variants and _stays_hidden(item, patch):
+        shown = patch_item(_copy_stock(fold_availability(item, item.variants), item), patch, unix_time)
+        return shown and _copy_stock(item, shown, keeps_stockouts=True)
     if patch.variants:
         if not (variants := _patch_variants(item, patch, unix_time)):
             return None
         check_variant_count(item.item_id, len(variants))
         keeps_others = patch.variant_mode is not VariantMode.REMOVE
-        is_stored = len(variants) > 1 or patch.has_other_rows or (keeps_others and item.variants)
-        if keeps_others and len(variants) > sum(not each.is_removal for each in patch.variants):
+        has_others = keeps_others and (item.variants or _list_single_variant(item, patch))
+        is_stored = len(variants) > 1 or patch.has_other_rows or has_others
+        named_count = sum(not each.is_removal for each in patch.variants) - len(
+            list_skipped_variants(item, patch)
+        )
+        if keeps_others and len(variants) > named_count:
             patch = replace(patch, values=_drop_empty_values(patch.values))
         implied_fields = {*item.implied_fields} - {"regions"}
         if all(variant.regions for variant in variants) and any(each.implied_fields for each in variants):
@@ -50,6 +57,15 @@ def patch_item(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Catalog
     return _copy_prices(check_item(patched), patch, unix_time) if item.variants else patched
 
 
+def list_skipped_variants(item: CatalogItem, patch: ItemPatch) -> list[str]:
+    """Return an identifier of each variant that `patch` cannot add to `item`, for lack of a price."""
+    stored = item.variants or _list_single_variant(item, patch)
+    pairs = zip(_find_indexes(stored, patch), patch.variants, strict=True)
+    return [
+        each.values["skus"][0] for index, each in pairs if index is None and _is_skipped(stored, patch, each)
+    ]
+
+
 def refresh_prices(item: CatalogItem, unix_time: float) -> CatalogItem:
     """Return `item` with the prices of the variants that are cheapest at `unix_time`."""
     if (period := find_choice_period(item.variants, unix_time)) == item.variant_period:
@@ -59,6 +75,25 @@ def refresh_prices(item: CatalogItem, unix_time: float) -> CatalogItem:
 
 def _apply_values(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem:
     return apply_patch(item, complete_patch(item, patch, unix_time))
+
+
+def _stays_hidden(item: CatalogItem, patch: ItemPatch) -> bool:
+    """Whether a change has hidden the whole product, and `patch` restocks none of its variants."""
+    if item.available or not (item.variants and fold_availability(item, item.variants).available):
+        return False
+    stated = (
+        values for each in patch.variants for values in (each.values, *each.values.get("offers", {}).values())
+    )
+    return not any(values.get("available") for values in stated)
+
+
+def _copy_stock(source: CatalogItem, item: CatalogItem, *, keeps_stockouts: bool = False) -> CatalogItem:
+    offers = {
+        region: {"available": source.get_offer(region).available}
+        for region in {offer.region for offer in (*source.offers, *item.offers)}
+        if not (keeps_stockouts and item.get_offer(region).available is False)
+    }
+    return apply_patch(item, ItemPatch("", {"available": source.available, "offers": offers}))
 
 
 def _drop_empty_values(values: Mapping[str, Any]) -> dict[str, Any]:
@@ -88,26 +123,58 @@ def _has_price(values: Mapping[str, Any]) -> bool:
     return any("price" in each for each in (values, *values.get("offers", {}).values()))
 
 
-def _patch_variants(item: CatalogItem, patch: ItemPatch, unix_time: float) -> list[CatalogItem]:
-    """A variant that is not stored starts with the product's values, except for prices if it adds one."""
-    product = _extract_variant(item)
-    stored = _copy_availability(item) if item.variants else []
-    identifiers = {name for each in patch.variants for name in each.values["skus"]}
-    keeps_others = patch.variant_mode is not VariantMode.REMOVE
+def _list_kinds(identifiers: Iterable[Sequence[str]]) -> set[str]:
+    """Return the columns that `identifiers` come from: option values, a WooCommerce ID, or a SKU."""
+    names = (name for each in identifiers for name in each)
+    return {name.partition(":")[0] if name.startswith(("option:", "id:")) else "sku" for name in names}
+
+
+def _list_single_variant(item: CatalogItem, patch: ItemPatch) -> list[CatalogItem]:
+    """Return `item`, which stores no variants, as a variant if `patch` names only other SKUs."""
+    identifiers = [each.values["skus"] for each in patch.variants]
     is_rename = patch.variant_mode is not VariantMode.KEEP and not all(
         each.is_removal for each in patch.variants
     )
-    if not (stored or is_rename) and item.skus and identifiers.isdisjoint(item.skus):
-        stored = [product]
-    indexes = _match_variants(stored, [each.values["skus"] for each in patch.variants])
-    if is_rename and indexes == [None] * len(stored) and (len(stored) > 1 or not keeps_others):
-        indexes = list(range(len(stored)))  # The file identifies them by another column, or by none.
+    is_named = any(name in item.skus for each in identifiers for name in each)
+    is_other = item.skus and "sku" in _list_kinds(identifiers) and not (is_rename or is_named)
+    return [_extract_variant(item)] if is_other else []
+
+
+def _find_indexes(stored: Sequence[CatalogItem], patch: ItemPatch) -> list[int | None]:
+    identifiers = [each.values["skus"] for each in patch.variants]
+    if not stored or _list_kinds(identifiers) & _list_kinds(each.skus for each in stored):
+        return _match_variants(stored, identifiers)
+    if len(stored) == len(identifiers) and (len(stored) == 1 or patch.variant_mode is VariantMode.REMOVE):
+        return list(range(len(stored)))
+    if patch.variant_mode is VariantMode.REMOVE:
+        return [None] * len(identifiers)
+    raise CatalogError(
+        f"item {patch.item_id[:80]!r}: the rows name its variants by another column than its import did; add"
+        " that column, or import a file with both"
+    )
+
+
+def _is_skipped(stored: Sequence[CatalogItem], patch: ItemPatch, addition: ItemPatch) -> bool:
+    """Another variant's price would be wrong for `addition`, and a tile without one too."""
+    is_partial = patch.variant_mode is not VariantMode.REMOVE and addition.values["skus"]
+    has_prices = any(each.price or any(offer.price for offer in each.offers) for each in stored)
+    return bool(is_partial and has_prices and not (addition.is_removal or _has_price(addition.values)))
+
+
+def _patch_variants(item: CatalogItem, patch: ItemPatch, unix_time: float) -> list[CatalogItem]:
+    """A variant that is not stored starts with the product's values, except for prices if it adds one."""
+    product = _extract_variant(item)
+    stored = _copy_availability(item) if item.variants else _list_single_variant(item, patch)
+    indexes = _find_indexes(stored, patch)
+    keeps_others = patch.variant_mode is not VariantMode.REMOVE
     variants: dict[int, CatalogItem] = dict(enumerate(stored)) if keeps_others else {}
     for new_index, (index, variant_patch) in enumerate(
         zip(indexes, patch.variants, strict=True), len(stored)
     ):
         if variant_patch.is_removal:
             variants.pop(new_index if index is None else index, None)
+            continue
+        if index is None and _is_skipped(stored, patch, variant_patch):
             continue
         base = product if index is None else stored[index]
         if index is None and stored and _has_price(variant_patch.values):

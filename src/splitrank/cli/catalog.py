@@ -85,7 +85,10 @@ def _print_result(result: "ChangeResult") -> None:
 
 def _print_skipped_ids(item_ids: list[str]) -> None:
     if item_ids:
-        console.print(f"Skipped {_describe_ids(item_ids)}: a new item needs a title, category or image.")
+        console.print(
+            f"Skipped {_describe_ids(item_ids)}: a new item needs a title, category or image, and a new"
+            " variant a price."
+        )
 
 
 def _describe_ids(item_ids: list[str]) -> str:

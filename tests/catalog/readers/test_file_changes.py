@@ -515,7 +515,17 @@ def test_recalled_item_can_be_sent_back(catalog):
         (["id,sku,title,price,status\na,S,A,10,active\na,M,A,5,draft\n", "id,sku,status\na,M,draft\n"], "10"),
         (["id,sku,title,price,status\na,S,A,10,active\na,M,A,5,draft\n", "id,sku,price\na,M,20\n"], "10"),
         (["id,sku,title,price\na,S,A,10\n", "id,sku,status\na,OTHER,draft\n"], "10"),
-        (["id,sku,title,price\na,S,A,10\n", "id,sku,price\na,RENAMED,20\n"], "20"),
+        (["id,sku,title,price\na,S,A,10\n", "id,sku,title,price\na,RENAMED,A,20\n"], "20"),
+        (["id,sku,title,price\na,S,A,10\n", "id,sku,price\na,M,20\n"], "10"),
+        (["id,sku,title,price\na,S,A,10\na,M,A,20\n", "id,sku,title,price\na,L,A,30\na,XL,A,40\n"], "10"),
+        (["id,sku,title,price\na,S,A,10\na,M,A,20\n", *["id,sku,published\na,M,0\n"] * 2], "10"),
+        (
+            [
+                "Handle,Title,Variant SKU,Variant Price\na,A,S,10\n",
+                "Handle,Option1 Value,Variant Price\na,One,20\n",
+            ],
+            "20",
+        ),
         (
             [
                 "id,sku,title,price\na,S,A,10\na,M,A,20\n",
@@ -553,3 +563,27 @@ def test_file_that_is_cut_exactly_after_a_row_is_refused(catalog):
     catalog.import_file("".join(lines))
     with pytest.raises(CatalogError):
         catalog.import_file("".join(lines[:-5]))
+
+
+@pytest.mark.parametrize("other_row", ["", "a,M,A,55\n"])
+def test_unknown_variant_without_a_price_is_skipped_and_named(catalog, other_row):
+    catalog.import_file("id,sku,title,price\na,S,A,50\n" + other_row)
+    assert catalog.update_file("id,sku,stock\na,L,1\n").unknown_item_ids == ["L"]
+    catalog.update_file("id,sku,price\na,S,80\na,M,85\n")
+    assert catalog.list_prices() == {"a": "80"}
+
+
+@pytest.mark.parametrize("content", ["id,sku,price\na,M,60\n", "id,sku,stock\na,S,0\n"])
+def test_variants_keep_their_stock_while_the_product_is_hidden(catalog, content):
+    catalog.import_file("id,sku,title,price,stock,offers.DE.available\na,S,A,20,0,\na,M,A,60,1,yes\n")
+    catalog.send_upsert("a", available=False)
+    catalog.update_file(content)
+    assert catalog.list_prices() == catalog.list_prices("DE") == {}
+    catalog.send_upsert("a", available=True)
+    assert catalog.list_prices() == catalog.list_prices("DE") == {"a": "60"}
+
+
+def test_variants_that_another_column_names_are_refused(catalog):
+    catalog.import_file("Handle,Title,Option1 Value,Variant Price\na,A,S,10\na,,M,20\n")
+    with pytest.raises(CatalogError, match="by another column"):
+        catalog.update_file("Handle,Variant SKU,Variant Inventory Qty\na,A-M,0\na,A-S,1\n")

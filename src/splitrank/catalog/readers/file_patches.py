@@ -172,7 +172,9 @@ class PatchBuilder:
         if is_export or not all(listing.identifiers for listing in listings):
             return VariantMode.REMOVE
         has_variant_ids = self._has_variant_ids or any(listing.has_parent for listing in listings)
-        return VariantMode.KEEP if has_variant_ids else VariantMode.RENAME
+        return (
+            VariantMode.KEEP if has_variant_ids or "title" not in fields.product_names else VariantMode.RENAME
+        )
 
     def _create_variant_patch(
         self, variant: Variant, import_fields: RowFields | None, is_supplement: bool = False
