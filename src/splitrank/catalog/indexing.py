@@ -192,14 +192,15 @@ def _list_availabilities(item: CatalogItem) -> _RegionalRows:
 
 def _list_expirations(item: CatalogItem) -> _RegionalRows:
     dates = [date for date in item.list_expiration_dates() if date > item.passed_expiration_date]
-    next_date = min(filter(None, (*dates, item.variant_period[1])), default=0)
-    passed_date = max(item.passed_expiration_date, item.variant_period[0])
+    period_start, period_end = item.variant_period or (0, 0)
+    next_date = min(filter(None, (*dates, period_end)), default=0)
+    passed_date = max(item.passed_expiration_date, period_start)
     by_suffix = {"": next_date, PASSED_DATES.removeprefix(EXPIRATIONS): passed_date}
     return {suffix: (date,) for suffix, date in by_suffix.items() if date}
 
 
 def _has_dates(item: CatalogItem | None) -> bool:
-    return item is not None and bool(item.list_expiration_dates() or any(item.variant_period))
+    return item is not None and bool(item.list_expiration_dates() or item.variant_period)
 
 
 def _index_regional_rows(

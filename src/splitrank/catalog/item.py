@@ -69,7 +69,9 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
     has_derived_sale: bool = False  # `sale_price` was given as the price, and `price` as a compare-at price.
     # Each has offer fields, `regions`, and its identifiers in `skus`. The item has the cheapest one's prices.
     variants: "tuple[CatalogItem, ...]" = ()
-    variant_period: tuple[int, int] = (0, 0)  # Unix times between which that choice holds; 0 is unbounded.
+    # Unix times between which that choice holds; 0 is unbounded. An equal tuple would not count as the
+    # default, and so be encoded, which earlier releases refuse.
+    variant_period: tuple[int, int] | None = None
     implied_fields: tuple[str, ...] = ()  # Those with a value from a fallback, which another may replace.
     # Reader fields that the last import's rows had without a column. The next import counts them as columns.
     row_fields: tuple[str, ...] = ()

@@ -42,7 +42,7 @@ def patch_item(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Catalog
         item = replace(
             fold_variants(item, variants, unix_time),
             variants=tuple(variants) if is_stored else (),
-            variant_period=(0, 0),
+            variant_period=None,
             implied_fields=tuple(sorted(implied_fields)),
         )
     if item.variants and patch.is_parent_row and not patch.values.get("price"):
@@ -265,4 +265,4 @@ def _copy_prices(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Catal
     variants = tuple(
         _apply_values(each, ItemPatch(item.item_id, values), unix_time) for each in item.variants
     )
-    return replace(choose_prices(item, variants, unix_time), variants=variants, variant_period=(0, 0))
+    return replace(choose_prices(item, variants, unix_time), variants=variants, variant_period=None)

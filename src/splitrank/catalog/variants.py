@@ -79,12 +79,14 @@ def choose_prices(product: CatalogItem, variants: Sequence[CatalogItem], unix_ti
     return replace(product, offers=tuple(offer for offer in offers if offer != Offer(offer.region)))
 
 
-def find_choice_period(variants: Sequence[CatalogItem], unix_time: float) -> tuple[int, int]:
+def find_choice_period(variants: Sequence[CatalogItem], unix_time: float) -> tuple[int, int] | None:
     """Return the Unix times around `unix_time` at which a variant's price or availability changes, or 0."""
     sales: list[CatalogItem | Offer] = [*variants, *(offer for each in variants for offer in each.offers)]
     times = {
         time for each in sales for time in (each.sale_start, each.sale_end, each.expiration_date) if time
     }
+    if not times:
+        return None
     return (
         max((time for time in times if time <= unix_time), default=0),
         min((time for time in times if time > unix_time), default=0),

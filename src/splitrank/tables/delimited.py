@@ -107,7 +107,7 @@ class Table:
                                 f"line {line_number}: the file ends after {len(cells)} of {column_count}"
                                 " fields; if it is not truncated, add a final line break"
                             )
-                        short_rows.add_row(line_number, len(cells))
+                        short_rows.add_row(line_number, cells)
                     elif not cells:
                         short_rows.add_empty_line(line_number)
                     cells = (cells + [""] * column_count)[:column_count]
@@ -129,15 +129,21 @@ class _ShortRows:
         self._column_count = column_count
         self._part_count = 0  # The short rows that add up to whole rows.
         self._first_split_line = 0
+        self._number_flags: list[bool] = []  # Of the last short row.
         self._run_line = self._next_line = self._run_row_count = self._run_cell_count = 0
 
-    def add_row(self, line_number: int, cell_count: int) -> None:
+    def add_row(self, line_number: int, cells: Sequence[str]) -> None:
         self.count += 1
-        if line_number != self._next_line:
+        # Rows that have their numbers in the same columns are not parts of one.
+        number_flags = [cell.strip(" $€£")[:1].isdigit() for cell in cells]
+        pairs = list(zip(number_flags, self._number_flags, strict=False))
+        is_alike = (True, True) in pairs and all(flag == other for flag, other in pairs)
+        self._number_flags = number_flags
+        if line_number != self._next_line or is_alike:
             self._run_line, self._run_row_count, self._run_cell_count = line_number, 0, 1
         self._next_line = line_number + 1
         self._run_row_count += 1
-        self._run_cell_count += cell_count - 1  # Each line break splits one cell in two.
+        self._run_cell_count += len(cells) - 1  # Each line break splits one cell in two.
         if self._run_cell_count == self._column_count:
             self._first_split_line = self._first_split_line or self._run_line
             self._part_count += self._run_row_count

@@ -3,11 +3,12 @@
 from datetime import datetime
 from random import Random
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from fixtures.catalog_files import StoredCatalog
-from splitrank.catalog.item import CatalogError, CatalogItem, Offer
+from splitrank.catalog.item import INTERNAL_FIELDS, CatalogError, CatalogItem, Offer
 from splitrank.catalog.patches import describe_item
 from splitrank.catalog.source import SourceEntry
 
@@ -587,3 +588,32 @@ def test_variants_that_another_column_names_are_refused(catalog):
     catalog.import_file("Handle,Title,Option1 Value,Variant Price\na,A,S,10\na,,M,20\n")
     with pytest.raises(CatalogError, match="by another column"):
         catalog.update_file("Handle,Variant SKU,Variant Inventory Qty\na,A-M,0\na,A-S,1\n")
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "id,title,price,sale_price,sale_end\na,A,10\nb,B,11\nc,C,14,9,2099-01-01\n",
+        "sku,parent_sku,title,price\na,,A,10\ns,a,S,\nxl,a,XL,12\n",
+        "sku,parent_sku,title,price,sale_price\na,,A,20,10\ns,a,S,20,\nm,a,M,20,\n",
+        "sku,parent_sku,title,price,stock\na,,S,10,5\nm,a,M,12,0\n",
+    ],
+    ids=["short rows", "variant without a price", "sale of the parent", "parent is a variant"],
+)
+def test_ordinary_file_is_read(catalog, content):
+    catalog.import_file(content)
+    assert catalog.list_prices()["a"] == "10"
+
+
+def test_import_replaces_the_url_of_an_earlier_releases_template(catalog):
+    catalog.entries["a"] = SourceEntry("a", 0, CatalogItem("a", "A", url="/old/a"))
+    catalog.import_file("id,title\na,A\n", url_template="/new/{item_id}")
+    assert catalog["a"].url == "/new/a"
+
+
+@pytest.mark.parametrize("content", ["id,sku,price\na,S,12\n", "id,sku,region,price\na,S,DE,12 EUR\n"])
+def test_item_that_needs_no_new_format_is_encoded_without_new_fields(catalog, content):
+    catalog.import_file("id,sku,title,price\na,S,A,10\n")
+    catalog.update_file(content)
+    assert not catalog["a"].needs_format_6
+    assert not any(name.encode() in msgspec.msgpack.encode(catalog["a"]) for name in INTERNAL_FIELDS)

@@ -118,16 +118,18 @@ class PatchBuilder:
         values = _select_product_values(item, fields) | select_values(item, fields.fallback_names)
         if fields.has_parent:
             values["skus"] = item.skus
-        if implied_fields := [name for name in self._find_fields(row_fields).fallback_names if values[name]]:
+        implied_fields = [name for name in self._find_fields(row_fields).fallback_names if values[name]]
+        if item.url and "url" not in values:  # From `url_template`.
+            values["url"] = item.url
+            implied_fields.append("url")
+        if implied_fields:
             values["implied_fields"] = tuple(sorted(implied_fields))
         if row_fields or stored_fields:
             new_fields = self._select_optional_fields(row_fields)
             if all(variant.item.available and not variant.item.offers for variant in rows.variants):
                 new_fields -= {"availability"}  # There is nothing to undo.
             values["row_fields"] = tuple(sorted(stored_fields - optional_fields | new_fields))
-        patch = ItemPatch(
-            item.item_id, values, fallbacks={"url": item.url} if item.url and "url" not in values else {}
-        )
+        patch = ItemPatch(item.item_id, values)
         # A regional inventory feed supplements the default offers of a catalog from another file.
         is_supplement = (
             stored is not None

@@ -216,7 +216,7 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         listing.has_parent, listing.units_sold = has_parent, unit_count
         if is_available is False and not exclusion:
             listing.exclusion = Exclusion.OUT_OF_STOCK
-            listing.has_quantity = is_in_stock is not False and any(map(str.isdigit, availability))
+        listing.has_quantity = is_in_stock is not False and availability.strip().lstrip("'-")[:1].isdigit()
         return [listing]
 
     return context.convert_rows(rows, convert_row)

@@ -141,6 +141,9 @@ def _split_group(group: list[Listing]) -> tuple[list[Listing], list[Listing]]:
         is_shared_offer = listing.region and not listing.identifiers and len(group) > 1
         is_parent = not listing.is_variant or is_shared_offer or (has_children and not listing.has_parent)
         (parents if is_parent else variants).append(listing)
+        if is_parent and listing.has_quantity and not listing.exclusion and _is_price(listing.item.price):
+            # Some shops make the first variant the parent of the others.
+            variants.append(replace(listing, identifiers=(*listing.identifiers, listing.item.item_id)))
     default_rows = [listing for listing in variants if not listing.region]
     if len(default_rows) == 1 < len(variants) and not default_rows[0].identifiers and default_rows[0].row_id:
         # Only the regional rows name variants, so the other row applies to each of them.
@@ -187,7 +190,7 @@ def _inherit_values(variants: list[Listing], parents: list[Listing]) -> list[Lis
         for name in ("regions", "expiration_date"):
             value = next(filter(None, (getattr(each.item, name) for each in (variant, *parents))), None)
             listing.item = replace(listing.item, **{name: value}) if value else listing.item
-        if priced_parent and not has_prices:
+        if priced_parent and (not has_prices or _has_parent_price(variant, priced_parent)):
             listing.item = replace(listing.item, **select_values(priced_parent.item, PRICE_FIELDS))
             listing.compare_at_price, listing.adjustment = (
                 priced_parent.compare_at_price,
@@ -198,6 +201,19 @@ def _inherit_values(variants: list[Listing], parents: list[Listing]) -> list[Lis
             listing.exclusion = Exclusion.OUT_OF_STOCK
         results.append(listing)
     return results
+
+
+def _has_parent_price(variant: Listing, parent: Listing) -> bool:
+    """Whether `variant` omits or repeats its parent's price, and has no sale of its own. 0 is no price."""
+    price = parent.item.price.strip()
+    is_plain = variant.has_parent and not (
+        variant.region or variant.item.sale_price or variant.compare_at_price
+    )
+    return is_plain and _is_price(price) and variant.item.price.strip() in ("", price)
+
+
+def _is_price(text: str) -> bool:
+    return any(digit in "123456789" for digit in text)
 
 
 def _create_variant(listing: Listing, price_table: PriceTable) -> Variant:
