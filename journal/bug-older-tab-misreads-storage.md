@@ -3,7 +3,11 @@
 An independent model-run test of the TypeScript SDK found it. The cursor and the queue changed their meaning under one
 format number.
 
-Fix: Format 3 closes the storage in older tabs, and a browser downloads its library again once. An older SDK cannot open
-the storage afterwards.
+Fix: Format 3 has other block checksums, so an older tab trusts no block whose cursor it would misread. The queue has its earlier
+fields again, and the cohort's seed a record of its own. A browser downloads its library again once. An open tab of 0.3.0 does not
+see that seed, and may send a second comparison, which the gateway refuses.
 
-Test: `test_older_sdk_cannot_open_the_storage`.
+Failed attempt: a higher IndexedDB version. A model-run review showed that open tabs of 0.3.0 then kept recalled items, and that a
+frozen one made `Device.open` hang in every new tab.
+
+Tests: `test_connection_of_an_older_tab_stays_open` and `faults.test.ts`.

@@ -24,6 +24,7 @@ OPEN_DEVICE = """async ({ isNotified, ...options }) => {
   device.startSession();
 }"""
 MAX_TRIAL_COUNT = 30
+GO_OFFLINE = "fetch = () => Promise.reject(new TypeError('offline')); WebSocket = undefined"
 RUN_SESSIONS = """async (count) => {
   for (let index = 0; index < count; index++) await (device.startSession(), device.endSession());
   return events.filter((type) => type === "queued").length;
@@ -202,19 +203,32 @@ async def test_library_is_stored_again_after_an_eviction(open_tab):
     await tab.evaluate("events.length = 0, device.requestSync()")
     await tab.wait_for_function("events.includes('install')")
     await tab.evaluate("device.close()")
-    offline_tab = await open_tab(
-        "fetch = () => Promise.reject(new TypeError('offline')); WebSocket = undefined"
-    )
+    offline_tab = await open_tab(GO_OFFLINE)
     assert await offline_tab.evaluate("device.getNextTiles(8).length") == 8
 
 
-async def test_older_sdk_cannot_open_the_storage(open_tab):
+async def test_eviction_before_another_tab_opens_keeps_the_budget_and_the_library(open_tab):
     tab = await open_tab()
-    script = """new Promise((resolve) => {
-      const opening = indexedDB.open("splitrank", 2);
-      opening.onsuccess = opening.onerror = () => resolve(opening.error?.name);
-    })"""
-    assert await tab.evaluate(script) == "VersionError"
+    assert await tab.evaluate(RUN_SESSIONS, 2) == 2
+    parameters = {"origin": await tab.evaluate("origin"), "storageTypes": "indexeddb"}
+    await (await tab.context.new_cdp_session(tab)).send("Storage.clearDataForOrigin", parameters)
+    other_tab = await tab.context.new_page()
+    await other_tab.goto(tab.url)
+    options = await tab.evaluate("({ ...device.client.runner.options, storage: 0, onEvent: 0 })")
+    await other_tab.evaluate(OPEN_DEVICE.replace("device.startSession()", "await device.close()"), options)
+    await tab.evaluate("device.setConsent(true)")
+    assert await tab.evaluate(RUN_SESSIONS, 2) == 2
+    offline_tab = await open_tab(GO_OFFLINE)
+    assert await offline_tab.evaluate("device.getNextTiles(8).length") == 8
+
+
+async def test_connection_of_an_older_tab_stays_open(open_tab):
+    script = """const opening = indexedDB.open("splitrank", 2);
+      opening.onupgradeneeded = () =>
+        ["records", "commits"].map((name) => opening.result.createObjectStore(name));
+      opening.onsuccess = () => (window.olderConnection = opening.result);"""
+    tab = await open_tab(script)  # That connection ignores `versionchange`, like a frozen tab's.
+    assert await tab.evaluate("[storage.database.version, olderConnection.version]") == [2, 2]
 
 
 async def test_record_whose_file_is_lost_does_not_prevent_loading(site, tmp_path):

@@ -2,6 +2,7 @@
 
 import { expect, test, vi } from "vitest";
 import { computeChecksum } from "../src/device/library.js";
+import { UploadQueue } from "../src/device/uploads.js";
 import { UploadRequest } from "../src/protocol/messages.js";
 import { decodeMessage } from "../src/protocol/wire.js";
 import type { Records } from "../src/index.js";
@@ -172,3 +173,8 @@ test.each(createRange(0, 40))(
   },
   30_000,
 );
+
+test("the queue's record has the three fields that release 0.2.0 reads", () => {
+  const queue = { deviceId: Uint8Array.of(1), queued: [], receipts: [], cohortSeed: Uint8Array.of(2) };
+  expect(UploadQueue.format(queue)).toHaveLength(3);
+});

@@ -37,6 +37,8 @@ export const UNREPEATED_TILE_COUNT = 40; // This many tiles of a session avoid t
 export const TILE_BITMAP_LENGTH = 65536 / 32;
 
 // Offsets in the record's 32-bit words. Words 0 and 1 are identifiers, and 3 and 4 are numbers of events.
+const RESERVATION_OFFSET = 5;
+const SHORT_SESSION_OFFSET = RESERVATION_OFFSET + 3; // A count, and fewer than UNREPEATED_TILE_COUNT item numbers.
 const HIDDEN_OFFSET = 48;
 const ORDERED_OFFSET = HIDDEN_OFFSET + MAX_HIDDEN_COUNT;
 const IMPRESSIONS_OFFSET = ORDERED_OFFSET + MAX_ORDERED_COUNT;
@@ -44,9 +46,9 @@ const TILES_OFFSET = IMPRESSIONS_OFFSET + 3 * MAX_RULE_COUNT;
 const EVENTS_OFFSET = TILES_OFFSET + TILE_BITMAP_LENGTH;
 const MAX_EVENT_COUNT = MAX_INTEREST_COUNT + MAX_SKIP_COUNT;
 const LOG_OFFSET = EVENTS_OFFSET + MAX_EVENT_COUNT * EVENT_LENGTH;
-const RESERVATION_OFFSET = LOG_OFFSET + MAX_LOG_LENGTH * EVENT_LENGTH; // A record of format 2 ends here.
-const SHORT_SESSION_OFFSET = RESERVATION_OFFSET + 3; // A count, and that many item numbers.
-const WORD_COUNT = SHORT_SESSION_OFFSET + UNREPEATED_TILE_COUNT;
+const WORD_COUNT = LOG_OFFSET + MAX_LOG_LENGTH * EVENT_LENGTH;
+// In word 2. With any other value, the words up to HIDDEN_OFFSET are zero or the personal weights of release 0.2.0.
+const FORMAT_3_MARKER = 0xffffffff;
 
 const BehaviourRecord = defineRecord({ featureSpace: text, seed: bytes, words: bytes });
 
@@ -99,7 +101,7 @@ export function encodeBehaviour(behaviour: Behaviour): Uint8Array {
   const events = listEvents(behaviour.history);
   const words = new Uint32Array(WORD_COUNT);
   const { historyId, trainingId, log } = behaviour;
-  words.set([historyId, trainingId, 0, events.length, log.length]);
+  words.set([historyId, trainingId, FORMAT_3_MARKER, events.length, log.length]);
   words.set([...behaviour.hiddenItems], HIDDEN_OFFSET);
   words.set([...behaviour.orderedItems], ORDERED_OFFSET);
   words.set(behaviour.impressions.flat(), IMPRESSIONS_OFFSET);
@@ -128,7 +130,7 @@ const createHistory = (events: BehaviourEvent[]) =>
 /** Return undefined if `encoded` is corrupt. */
 export function decodeBehaviour(encoded: Uint8Array): Behaviour | undefined {
   const record = readOrSkip(() => decodeFrame(BehaviourRecord, encoded));
-  if (!record || ![WORD_COUNT, RESERVATION_OFFSET].includes(record.words.length / 4)) {
+  if (record?.words.length !== 4 * WORD_COUNT) {
     const old = readOrSkip(() => decodeFormat1History(encoded));
     return (
       old && {
@@ -138,8 +140,8 @@ export function decodeBehaviour(encoded: Uint8Array): Behaviour | undefined {
       }
     );
   }
-  const words = new Uint32Array(WORD_COUNT);
-  words.set(new Uint32Array(applyMask(new Uint8Array(record.words).buffer, record.seed)));
+  const words = new Uint32Array(applyMask(new Uint8Array(record.words).buffer, record.seed));
+  if (words[2] !== FORMAT_3_MARKER) words.fill(0, RESERVATION_OFFSET, HIDDEN_OFFSET);
   const [historyId, trainingId, , eventCount, logLength] = words;
   const readEvents = (offset: number, length: number) =>
     Array.from({ length }, (_, index) =>
@@ -160,7 +162,7 @@ export function decodeBehaviour(encoded: Uint8Array): Behaviour | undefined {
     impressions: impressions.filter(([, , tileCount]) => tileCount > 0),
     previousTiles: new Int32Array(words.buffer, 4 * TILES_OFFSET, TILE_BITMAP_LENGTH),
     shortSessionNumbers: [
-      ...words.subarray(SHORT_SESSION_OFFSET + 1).subarray(0, words[SHORT_SESSION_OFFSET]),
+      ...words.subarray(SHORT_SESSION_OFFSET + 1, HIDDEN_OFFSET).subarray(0, words[SHORT_SESSION_OFFSET]),
     ],
     reservation: [...words.subarray(RESERVATION_OFFSET, SHORT_SESSION_OFFSET)] as Reservation,
   };

@@ -3,7 +3,8 @@
 import { NO_BYTES } from "../protocol/framing.js";
 import { HISTORY_KEY, type Records, type SharedStorage } from "./storage.js";
 
-const DATABASE_VERSION = 3; // Raising it closes the storage in tabs with an older SDK.
+// Raising it would stop the syncs of tabs with an older SDK, and a frozen one would block every newer tab.
+const DATABASE_VERSION = 2;
 const RECORDS = "records";
 const COMMITS = "commits"; // The keys that each conditional commit wrote, by its sequence number.
 const RECORDS_PER_READ = 32; // The browser deserializes each result in a task of its own.
@@ -95,20 +96,23 @@ export class IndexedDbStorage implements SharedStorage {
       this.database.close();
       this.database = await this.openDatabase();
       this.sequence = 0; // The browser may also have evicted the database, with its sequence numbers.
+      await this.restoreRecords(this.database);
       return task(this.database);
     }
   }
 
+  /** Later commits write only what changes, so add the records that an eviction removed and no other tab replaced. */
+  private async restoreRecords(database: IDBDatabase): Promise<void> {
+    const store = database.transaction(RECORDS, "readwrite").objectStore(RECORDS);
+    const keys = new Set(await awaitRequest(store.getAllKeys()));
+    for (const [key, value] of Object.entries(this.getRecords?.() ?? {}))
+      if (!keys.has(key)) store.put(value.slice(), key);
+  }
+
   private async openDatabase() {
     const opening = indexedDB.open(this.name, DATABASE_VERSION);
-    opening.onupgradeneeded = ({ oldVersion }) => {
-      const [store] = [RECORDS, COMMITS]
-        .slice(oldVersion)
-        .map((name) => opening.result.createObjectStore(name));
-      // The browser evicted the database of an open device, whose later commits write only what changes.
-      if (this.database && oldVersion === 0)
-        for (const [key, value] of Object.entries(this.getRecords?.() ?? {})) store.put(value.slice(), key);
-    };
+    opening.onupgradeneeded = ({ oldVersion }) =>
+      [RECORDS, COMMITS].slice(oldVersion).forEach((name) => opening.result.createObjectStore(name));
     const database = await new Promise<IDBDatabase>((resolve, reject) => {
       const message = `the storage "${this.name}" is open in a tab with an older SDK; close that tab`;
       opening.onblocked = () => setTimeout(() => reject(new Error(message)), UPGRADE_TIMEOUT_MS);

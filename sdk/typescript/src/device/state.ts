@@ -12,7 +12,7 @@ import { NetworkHistory, NetworksRecord } from "./networks.js";
 import type { Settings } from "./options.js";
 import { decodeOrders } from "../model/library-index.js";
 import { type Pool, createPool } from "./candidates.js";
-import { Budget } from "../privacy/randomizer.js";
+import { Budget, DAY_SECONDS } from "../privacy/randomizer.js";
 import {
   NO_BYTES,
   type Parsed,
@@ -31,7 +31,7 @@ import { TicketStore, TicketsRecord } from "./tickets.js";
 import { SYSTEM_CLOCK, type Steps, getUnixTime, runInLongSlices, runSteps } from "./clock.js";
 import { UploadQueue } from "./uploads.js";
 
-const STORAGE_FORMAT = 3; // It has the records of format 2, some of which release 0.2.0 would misread.
+const STORAGE_FORMAT = 3; // Its block checksums differ, so an open tab of an older release trusts no such block.
 
 const Account = defineRecord({
   deviceId: bytes,
@@ -148,6 +148,7 @@ export class DeviceState {
       if (!update) return undefined;
       this.checkOpen();
       const { account, unsavedAccount, unsavedLogout } = this;
+      const { queue = this.queue } = update;
       const isCacheUnsaved = unsavedLogout && !update.pool && this.cache.slate;
       const changes = {
         ...(isCacheUnsaved && runSteps(encodeCacheChanges(this.store.records, this.cache))),
@@ -157,7 +158,8 @@ export class DeviceState {
         networks: encodeFrame(NetworksRecord, this.networks.record),
         format: encodeFrame(uint32, STORAGE_FORMAT),
         account: encodeFrame(Account, account),
-        uploads: encodeFrame(UploadQueue, update.queue ?? this.queue),
+        uploads: encodeFrame(UploadQueue, queue),
+        ...(queue.cohortSeed && { cohortSeed: queue.cohortSeed }),
         [BUDGET_KEY]: encodeFrame(Budget, update.budget ?? this.budget),
       };
       return { update, changes, account, unsavedAccount, unsavedLogout };
@@ -215,13 +217,27 @@ export class DeviceState {
 
   private readonly adoptCommit = async (changes: Records): Promise<void> => {
     const steps = changes.cursor && loadPool(this.store.records, this.feed.pool);
-    this.adoptChanges(changes, steps && (await runInLongSlices(steps)));
+    const pool = steps && (await runInLongSlices(steps));
+    const { budget } = this;
+    this.adoptChanges(changes, pool);
+    // After an eviction, another tab starts as a new installation. No debit expires within a day.
+    const lostDebits = budget.filter(({ deviceTime }) => {
+      const ageSeconds = getUnixTime() - deviceTime;
+      return (
+        ageSeconds >= 0 &&
+        ageSeconds < DAY_SECONDS &&
+        !this.budget.some((each) => each.deviceTime === deviceTime)
+      );
+    });
+    this.budget = [...lostDebits, ...this.budget];
   };
 
   private adoptChanges(changes: Records, pool?: Pool): void {
     const { historyId, trainingId } = this.storedAccount;
     this.storedAccount = readRecord(changes, "account", Account) ?? this.storedAccount;
-    this.queue = readRecord(changes, "uploads", UploadQueue) ?? this.queue;
+    const queue = readRecord(changes, "uploads", UploadQueue);
+    const cohortSeed = queue?.cohortSeed ?? changes.cohortSeed ?? this.queue.cohortSeed;
+    this.queue = { ...(queue ?? this.queue), cohortSeed };
     this.storedLogout = changes.logout ?? this.storedLogout;
     this.budget = readRecord(changes, BUDGET_KEY, Budget) ?? this.budget;
     this.applyAccount();

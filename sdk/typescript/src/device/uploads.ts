@@ -35,14 +35,17 @@ const QueueEntries = defineRecord({
   queued: defineList(defineRecord({ uploadId: bytes, baseVersion: uint32, kind: uint32, payload: bytes })),
   receipts: defineList(defineRecord({ uploadId: bytes, receipt: bytes })),
 });
-/** `cohortSeed` is that of the latest comparison of a candidate. Before the first, the record lacks it. */
+/**
+ * `cohortSeed` is that of the latest comparison of a candidate. Release 0.3.0 stored it as a fourth field. It now has
+ * a record of its own, because a tab of release 0.2.0 discards a queue with that field.
+ */
 export type UploadQueue = Parsed<typeof QueueEntries> & { cohortSeed?: Uint8Array };
 export const UploadQueue: Schema<UploadQueue> = {
   parse: (value) =>
     Array.isArray(value) && value.length === 4
       ? { ...QueueEntries.parse(value.slice(0, 3)), cohortSeed: bytes.parse(value[3]) }
       : QueueEntries.parse(value),
-  format: (queue) => [QueueEntries.format(queue), queue.cohortSeed ?? []].flat(),
+  format: QueueEntries.format,
 };
 export type QueuedUpload = UploadQueue["queued"][number];
 
