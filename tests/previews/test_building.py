@@ -45,6 +45,11 @@ def test_preview_keeps_the_aspect_ratio(mode, image_format):
     assert convert_image(Image.new(mode, (200, 400)), image_format).size == (48, 96)
 
 
+@pytest.mark.parametrize(("size", "expected"), [((1200, 6), (96, 1)), ((1, 5000), (1, 96)), ((1, 1), (1, 1))])
+def test_thin_image_keeps_one_pixel_on_each_side(size, expected):
+    assert convert_image(Image.new("RGB", size), "PNG").size == expected
+
+
 def test_preview_is_upright_on_white_and_small_even_for_noise():
     exif = Image.Exif()
     exif[0x0112] = 6  # Rotated by 90 degrees.

@@ -22,12 +22,19 @@ class ImageError(SplitRankError):
     """An image cannot have a preview. The message is the same for all images with this cause."""
 
 
+def _fit_image(image: Image.Image, side: int) -> Image.Image:
+    """`Image.thumbnail` can round the shorter side to 0, which the encoder refuses."""
+    scale = min(side / max(image.size), 1)
+    size = max(round(image.width * scale), 1), max(round(image.height * scale), 1)
+    return image.resize(size, reducing_gap=2.0)
+
+
 def _shrink_image(image: Image.Image, side: int) -> Image.Image:
     """Return an upright thumbnail on white, and free the pixels of `image`."""
     with contextlib.closing(image):
         thumbnail = image.convert("RGBA")
         orientation = image.getexif().get(ExifTags.Base.Orientation)
-    thumbnail.thumbnail((side, side))
+    thumbnail = _fit_image(thumbnail, side)
     upright = Image.alpha_composite(Image.new("RGBA", thumbnail.size, "white"), thumbnail).convert("RGB")
     # `exif_transpose` rewrites every EXIF field of its argument, and fails on one that has a wrong type.
     upright.getexif()[ExifTags.Base.Orientation] = orientation
@@ -52,7 +59,7 @@ def _read_thumbnail(content: bytes, max_pixel_count: int, side: int) -> Image.Im
 def encode_preview(content: bytes, max_pixel_count: int) -> bytes:
     image = _read_thumbnail(content, max_pixel_count, _ENCODINGS[0][0])
     for side, quality in _ENCODINGS:
-        image.thumbnail((side, side))
+        image = _fit_image(image, side)
         image.save(output := io.BytesIO(), "WEBP", quality=quality, method=6)
         if output.tell() <= MAX_PREVIEW_BYTES:
             break
