@@ -61,6 +61,7 @@ class _Candidates(NamedTuple):
 
     item_numbers: NDArray[np.unsignedinteger]
     is_available: MaskArray
+    is_lapsed: MaskArray  # Out of stock since `stock_revision`.
     capacity: int  # In slots.
     required_count: int  # Of the leading ones, which get a slot at once.
 
@@ -197,20 +198,24 @@ def _select_candidates(
     is_retained = (availabilities == Availability.OUT_OF_STOCK) & np.isin(item_numbers, old_plan)
     order = order_items(np.flatnonzero(is_available))
     required_count = count_required_items(records["category"][order])
+    is_lapsed = np.zeros(len(records), np.bool_)
     if is_retained.any():
         rows = view.get_regional_rows(AVAILABILITIES, region, item_numbers[is_retained], _STOCK_DTYPE)
-        penalties = np.minimum(records["popularity"], _OUT_OF_STOCK_PENALTY) * is_retained
-        penalties[is_retained] *= rows["revision"] <= stock_revision
+        is_lapsed[is_retained] = rows["revision"] <= stock_revision
+        penalties = np.minimum(records["popularity"], _OUT_OF_STOCK_PENALTY) * is_lapsed
         mixed_order = order_items(np.flatnonzero(is_available | is_retained), penalties)
         capacity, ranks = count_slots(order), np.flatnonzero(is_retained[mixed_order])
         if len(order) <= capacity:  # Only the slots that no available item needs are retained.
             order = np.concatenate([order, mixed_order[ranks]])
             order = order[: max(count_slots(order), len(old_plan))]
         else:
-            ranks = ranks[: int(_MAX_UNAVAILABLE_FRACTION * capacity)]
-            indexes = np.maximum(ranks - np.arange(len(ranks)), min(required_count, capacity))
-            order = np.insert(order, indexes, mixed_order[ranks])
-    return _Candidates(item_numbers[order], is_available[order], count_slots(order), required_count)
+            # Behind the required items, a short stock-out must not promote others of its category and brand.
+            required = order[: min(required_count, capacity)]
+            others = np.delete(mixed_order, ranks[int(_MAX_UNAVAILABLE_FRACTION * capacity) :])
+            order = np.concatenate([required, others[~np.isin(others, required)]])
+    return _Candidates(
+        item_numbers[order], is_available[order], is_lapsed[order], count_slots(order), required_count
+    )
 
 
 def _assign_slots(
@@ -233,8 +238,8 @@ def _assign_slots(
     free_count = min(int(np.sum(ranks == free_rank)), len(missing_ranks))
     admitted_count = int(np.sum(missing_ranks < _ADMISSION_FRACTION * capacity))
     required_count = int(np.sum(missing_ranks < candidates.required_count))
-    # An unavailable item beyond the cutoff is displaced without hysteresis.
-    lapsed_count = int(np.sum((is_held & ~candidates.is_available)[capacity:]))
+    # A lasting stock-out beyond the cutoff is displaced without hysteresis.
+    lapsed_count = int(candidates.is_lapsed[capacity:].sum())
     swapped_count = min(free_count + swap_count, max(admitted_count, free_count + lapsed_count))
     count = max(free_count, min(swapped_count, len(missing_ranks)), min(admitted_count, required_count))
     ranks[np.sort(np.argsort(-ranks, kind="stable")[:count])] = missing_ranks[:count]
