@@ -404,3 +404,18 @@ def test_sync_that_timed_out_without_a_runner_is_retried_without_new_blocks():
     assert (client.cache.state.slate_counter, client.cache.state.block_count) == (2, 10)
     phone.sync_again()
     assert client.cache.state.block_count == 20
+
+
+@pytest.mark.parametrize("file_name", ["feed.db", "feed.db.budget"])
+@pytest.mark.parametrize("content", [None, b"", b"corrupt" * 1000], ids=["deleted", "truncated", "corrupt"])
+def test_file_that_is_lost_while_the_app_runs_is_written_again(tmp_path, file_name, content):
+    phone, path = VirtualPhone(SqliteStorage(tmp_path / "feed.db")), tmp_path / file_name
+    phone.run_session()
+    phone.open_feed()
+    path.unlink() if content is None else path.write_bytes(content)
+    phone.gateway.publish()
+    phone.sync_again()
+    phone.restart()
+    client = phone.device.client
+    assert (client.cache.model_version, client.cache.library.block_count) == (2, 2)
+    assert [debit.epsilon for debit in client.uploader.budget.debits] == [4]

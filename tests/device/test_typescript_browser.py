@@ -265,3 +265,17 @@ async def test_tabs_that_save_at_once_keep_each_others_hidden_items(open_tab):
     assert not {*item_ids} & {
         *await next_tab.evaluate("device.getNextTiles(1000).map((tile) => tile.itemId)")
     }
+
+
+async def test_frozen_tab_reads_the_storage_only_after_it_resumes(open_tab):
+    frozen_tab, tab = await open_tab(), await open_tab()
+    await frozen_tab.evaluate("""() => {
+      window.callCount = window.messageCount = 0;
+      storage.onChange = () => callCount++;
+      storage.channel.addEventListener("message", () => messageCount++);
+      document.dispatchEvent(new Event("freeze"));
+    }""")
+    await tab.evaluate("device.setConsent(false)")
+    await frozen_tab.wait_for_function("messageCount > 0")
+    script = "[callCount, (document.dispatchEvent(new Event('resume')), callCount)]"
+    assert await frozen_tab.evaluate(script) == [0, 1]

@@ -78,6 +78,8 @@ class SqliteStorage:
         self.path = Path(path).resolve()
         self._paths = {"main": self.path, "budget": Path(budget_path or f"{path}.budget").resolve()}
         self._release_locks: Callable[[], object] | None = None
+        self._records: dict[str, bytes] = {}  # As committed, to refill a file that is lost while it is open.
+        self._is_incomplete = False
 
     @cached_property
     def previews(self) -> "SqliteStorage":
@@ -90,6 +92,7 @@ class SqliteStorage:
             for path in self._paths.values():
                 _lock_file(path, locks)
             records = {key: value for path in self._paths.values() for key, value in _load_file(path)}
+            self._records = dict(records)
             records |= {key: b"" for key in ERASURE_KEYS if self._get_marker_path(key).exists()}
             self._release_locks = finalize(self, locks.pop_all().close)
         _lock_holders[os.getpid(), self.path] = self
@@ -110,7 +113,31 @@ class SqliteStorage:
 
     def commit(self, changes: Changes) -> None:
         self._check_open()
-        with self._translate_errors(), closing(sqlite3.connect(self._paths["main"])) as connection:
+        with self._translate_errors():
+            self._is_incomplete |= not all(
+                path.exists() and path.stat().st_size for path in self._paths.values()
+            )
+            if not self._is_incomplete:
+                try:
+                    self._write_records(changes)
+                except sqlite3.DatabaseError as error:
+                    if error.sqlite_errorcode & 0xFF not in _CORRUPTION_ERROR_CODES:
+                        raise
+                    self._is_incomplete = True
+            if self._is_incomplete:
+                for path in self._paths.values():
+                    _load_file(path)  # It replaces a file that is missing or corrupt.
+                self._write_records({**self._records, **changes})
+                self._is_incomplete = False
+            self._records = {
+                key: value for key, value in {**self._records, **changes}.items() if value is not None
+            }
+            for key in ERASURE_KEYS:
+                if key in changes and changes[key] is None:
+                    self._get_marker_path(key).unlink(missing_ok=True)
+
+    def _write_records(self, changes: Changes) -> None:
+        with closing(sqlite3.connect(self._paths["main"])) as connection:
             # A transaction over attached files is atomic with the default rollback journal, not with WAL.
             connection.execute("ATTACH DATABASE ? AS budget", (str(self._paths["budget"]),))
             connection.execute("PRAGMA secure_delete = ON")
@@ -124,9 +151,6 @@ class SqliteStorage:
                         connection.execute(f"DELETE FROM {table} WHERE key = ?", (key,))
                     else:
                         connection.execute(f"REPLACE INTO {table} VALUES (?, ?)", (key, value))
-            for key in ERASURE_KEYS:
-                if key in changes and changes[key] is None:
-                    self._get_marker_path(key).unlink(missing_ok=True)
 
     def _get_marker_path(self, key: str) -> Path:
         return Path(f"{self.path}.{key}")

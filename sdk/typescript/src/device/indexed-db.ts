@@ -11,6 +11,7 @@ const RECORDS_PER_READ = 32; // The browser deserializes each result in a task o
 const PREVIEW_PACKS_PER_READ = 4;
 const REQUESTS_PER_TASK = 64; // Only an install has more records, so a closing tab can commit all others.
 const UPGRADE_TIMEOUT_MS = 3000;
+const LIFECYCLE_EVENTS = ["freeze", "resume"];
 const LOST_CONNECTION_ERRORS = ["InvalidStateError", "UnknownError", "AbortError"];
 
 export function awaitRequest<T>(request: IDBRequest<T>): Promise<T> {
@@ -44,6 +45,7 @@ export class IndexedDbStorage implements SharedStorage {
   private releaseLock?: () => void;
   private previews?: IndexedDbStorage;
   private sequence = 0;
+  private isFrozen = false;
   private holdsPreviews = false;
 
   constructor(private readonly name = "splitrank") {}
@@ -82,6 +84,7 @@ export class IndexedDbStorage implements SharedStorage {
     this.database?.close();
     this.channel?.close();
     this.releaseLock?.();
+    for (const type of LIFECYCLE_EVENTS) globalThis.document?.removeEventListener(type, this.handleLifecycle);
     this.database = this.channel = undefined;
   }
 
@@ -134,8 +137,15 @@ export class IndexedDbStorage implements SharedStorage {
     });
     this.database = database;
     this.channel = new BroadcastChannel(`splitrank/${this.name}`);
-    this.channel.onmessage = () => this.onChange?.();
+    this.channel.onmessage = () => this.isFrozen || this.onChange?.();
+    for (const type of LIFECYCLE_EVENTS) globalThis.document?.addEventListener(type, this.handleLifecycle);
   }
+
+  /** A frozen tab may still get messages. A transaction that it started would never end, and block the other tabs. */
+  private readonly handleLifecycle = ({ type }: Event) => {
+    this.isFrozen = type === "freeze";
+    if (!this.isFrozen) this.onChange?.();
+  };
 
   private async readRecords(database: IDBDatabase): Promise<Records> {
     const transaction = database.transaction([RECORDS, COMMITS]);
