@@ -1,9 +1,9 @@
-# An upload read `counted` although no version tallied it
+# An upload read `counted` although no version tallied it (open)
 
 - **Found by** an independent model-run test of upgrades.
 - **Symptom.** During an upgrade from 0.2.0, 39 scripted uploads of the kind `TRAINING_DELTA` were missing from the tallies. No SDK sends
   that kind on such a version.
 - **Cause.** From reading: an upgraded aggregator accepted the kind, and a publisher of 0.2.0 does not sum it.
-- **Fix.** The kind is `malformed` on a version from before 0.3.0.
-- **Cost.** None.
-- **Test.** `test_training_delta_on_a_version_without_training_weights_is_refused` in `tests/versions/test_shapes.py`.
+- **Failed attempt.** The kind was refused on a version without a cohort seed. Folds inherit that absence from 0.2.0 although they have training weights,
+  so the upgrade test lost uploads of real SDKs, and the change was withdrawn.
+- **Test.** `test_training_delta_on_a_version_without_training_weights_is_refused` in `tests/versions/test_shapes.py` is expected to fail.

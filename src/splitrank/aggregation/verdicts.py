@@ -57,7 +57,6 @@ class Quota(NamedTuple):
 class PayloadFormat(NamedTuple):
     privacy: PrivacyParameters
     weight_count: int
-    has_training_weights: bool  # Without them, an earlier release may fold it, and would omit their deltas.
 
 
 class Policy(NamedTuple):
@@ -75,10 +74,10 @@ class Classification(NamedTuple):
 
 def _is_payload_valid(kind: int, payload: bytes, payload_format: PayloadFormat) -> bool:
     try:
-        validate_payload(UploadKind(kind), payload, payload_format.privacy, payload_format.weight_count)
+        validate_payload(UploadKind(kind), payload, *payload_format)
     except (ProtocolError, ValueError):
         return False
-    return kind != UploadKind.TRAINING_DELTA or payload_format.has_training_weights
+    return True
 
 
 def _classify_contents(uploads: UploadTable, policy: Policy) -> NDArray[np.uint8]:
@@ -86,10 +85,7 @@ def _classify_contents(uploads: UploadTable, policy: Policy) -> NDArray[np.uint8
     rows = uploads.rows
     base_versions, base_indices = np.unique(rows["base_version"], return_inverse=True)
     records = map(policy.record_by_version.get, base_versions.tolist())
-    formats = [
-        PayloadFormat(record.privacy, record.weight_count, bool(record.cohort_seed)) if record else None
-        for record in records
-    ]
+    formats = [PayloadFormat(record.privacy, record.weight_count) if record else None for record in records]
     format_numbers = {payload_format: number for number, payload_format in enumerate(set(formats))}
     row_numbers = np.array([format_numbers[each] for each in formats], np.intp)[base_indices]
     verdicts = np.zeros(len(rows), np.uint8)
