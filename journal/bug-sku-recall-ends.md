@@ -12,4 +12,4 @@ had already lapsed cannot be repaired, because nothing records its product.
 
 **Cost.** Catalog format 6. While a node runs an earlier release, recalls are stored without products, and each process scans the items once to find them.
 
-**Test.** `test_recalls_match_a_model_through_random_writes` and the three after it in `tests/catalog/test_restrictions.py`.
+**Test.** `test_recalls_match_a_model_through_random_writes` and the other tests of recalls in `tests/catalog/test_restrictions.py`.

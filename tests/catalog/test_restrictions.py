@@ -1,5 +1,6 @@
 """Recalls and expiration dates."""
 
+import asyncio
 import random
 import time
 from functools import partial
@@ -256,3 +257,15 @@ async def test_variants_are_stored_only_once_every_node_reads_them(tmp_path):
         await send_heartbeat(store, "old", is_ready=True)
         await catalog.writer.apply_changes(patches, [])
         assert (await read_head(store)).format_version == 6
+
+
+@pytest.mark.parametrize("absent_count", [0, 200], ids=["small", "large"])
+async def test_product_stays_recalled_if_one_batch_adds_and_drops_its_sku(tmp_path, absent_count):
+    async with open_catalog(tmp_path, create_items(2)) as catalog:
+        writer, absent_ids = catalog.writer, [f"absent-{index}" for index in range(absent_count)]
+        await writer.set_recalls(["white"], is_recalled=True)
+        upserts = [create_item(1, skus=skus) for skus in [(), ("white",), ()]]
+        results = await asyncio.gather(*(writer.apply_changes([each], absent_ids) for each in upserts))
+        assert results[1].revision == results[2].revision
+        await writer.apply_changes([create_item(1, price="1.00")], [])
+        assert (await catalog.get_served_items()).keys() == {"item-0"}

@@ -60,6 +60,14 @@ def _list_accepted(changes: Sequence[Change], outcomes: Sequence[_Outcome]) -> l
     return [change for change, each in zip(changes, outcomes, strict=True) if isinstance(each, Differences)]
 
 
+def _list_recalled_entries(outcomes: Sequence[_Outcome]) -> list[SourceEntry]:
+    """Include the states that a later change of the batch replaces. The item numbers are arbitrary."""
+    recalled = (each for each in outcomes if isinstance(each, Differences) and each.recalled_item_ids)
+    return [
+        entry for each in recalled for entry in each.list_entries(0) if entry.item and entry.item.is_recalled
+    ]
+
+
 def _create_results(outcomes: Sequence[_Outcome], head: CatalogHead) -> list[ChangeResult | Exception]:
     return [each.create_result(head.revision) if isinstance(each, Differences) else each for each in outcomes]
 
@@ -179,6 +187,8 @@ class ChangeWriter:
             )
 
         new_head, segment, entries, outcomes = await asyncio.to_thread(index_changes)
+        if recalled := _list_recalled_entries(outcomes):
+            new_head = await builder.bind_recalls(new_head, recalled)
         new_head = await builder.append_revision(new_head, segment, entries) if entries else head
         return await self._journal.append_changes(
             new_head, _list_accepted(changes, outcomes), rules.unix_time
@@ -223,6 +233,7 @@ class ChangeWriter:
                 resolve_batch, stored, changes, first_number, base_rules
             )
         accepted = _list_accepted(changes, outcomes)
+        recalled = await asyncio.to_thread(_list_recalled_entries, outcomes)
         delta = await prepare_delta(self._store, builder, RebuildBase(base_head, view, stored), entries)
 
         async def append_delta(head: CatalogHead) -> CatalogHead:
@@ -233,7 +244,11 @@ class ChangeWriter:
                 await builder.load_rules(head),
             )
             changed_recalls = rules.recalled_item_ids ^ base_rules.recalled_item_ids
-            conflict_ids = item_ids & {*later, *changed_recalls, *find_skus(entries, changed_recalls)}
+            conflict_ids = item_ids & {
+                *later,
+                *changed_recalls,
+                *find_skus([*entries, *recalled], changed_recalls),
+            }
             current = select_entries(sorted(conflict_ids), later, stored)
             parts = [change.select_items(conflict_ids) for change in accepted]
             part_outcomes, changed, _ = await asyncio.to_thread(resolve_batch, current, parts, 0, rules)
@@ -242,6 +257,7 @@ class ChangeWriter:
             final = select_entries(conflict_ids, {entry.item_id: entry for entry in changed}, current)
             conflicts = {key: final[key].item if key in final else None for key in sorted(conflict_ids)}
             if entries or changed:
+                head = await builder.bind_recalls(head, recalled)
                 head = await delta.append_revision(head, current, conflicts)
             return await self._journal.append_changes(head, accepted, base_rules.unix_time)
 

@@ -1,7 +1,7 @@
 """Turning an import or a change into source entries, and giving new items their numbers."""
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import msgspec
 
@@ -161,6 +161,8 @@ def resolve_batch(
         apply_entries(current, entries)
         changed.update((entry.item_id, entry) for entry in entries)
         outcomes.append(differences)
+        if differences.recalled_item_ids:
+            rules = replace(rules, recalls=rules.recalls.bind_items(entries))
     return outcomes, list(changed.values()), next_number
 
 
