@@ -173,3 +173,11 @@ async def test_import_into_an_erased_store_is_refused(tmp_path):
             cluster.secret_files.epoch.unlink()
             await operator.import_catalog(create_items())
             assert await operator.get_latest_version() == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a node's saved files do not show that its cluster had versions")
+async def test_import_into_an_erased_store_is_refused_on_new_machines(operator):
+    await operator.import_catalog(create_items())
+    await erase_machines(operator)
+    with pytest.raises(SplitRankError, match="store restore"):
+        await operator.import_catalog(create_items())

@@ -364,3 +364,9 @@ def test_disk_from_before_the_promotion_of_its_learner_does_not_start(is_other_r
         "C": None,
     }
     assert [decide_without_quorum(name, reports).action for name in "AB"] == [WAIT, RESEED]
+
+
+@pytest.mark.xfail(strict=True, reason="the stopped node's disk cannot be told from one that was rolled back")
+def test_majority_resumes_after_a_machine_is_lost_while_another_is_stopped():
+    reports = {"A": create_report("A", 9, is_running=True), "B": create_report("B", 5), "C": None}
+    assert decide_without_quorum("B", reports, has_timed_out=True).action is START
