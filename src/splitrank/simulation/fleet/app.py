@@ -119,7 +119,7 @@ class App(DeviceRecorder):
         is_full: bool,
     ) -> None:
         self._context = context = link.context
-        self._traits = traits
+        self._traits, self._storage = traits, storage
         super().__init__(context.checker, link.device_index, get_unix_time)
         self.on_slate: Callable[[Cache], None] | None = None
         self.on_upload_queued: Callable[[QueuedUpload], None] | None = None
@@ -190,6 +190,8 @@ class App(DeviceRecorder):
         super().on_rank(ranking)
 
     def on_install(self, cache: Cache) -> None:
+        if self._storage.is_killed:  # The SDK continues after the failed commit, unlike a killed process.
+            return
         super().on_install(cache)
         self._context.observe_version(cache.model_version)
         if self.on_slate is not None and (tickets := self.client.tickets.get_record().tickets):
