@@ -10,6 +10,8 @@ import sys
 import pytest
 
 from splitrank.simulation.scenarios.ledger import Ledger, get_true_time
+from splitrank.simulation.scenarios.overrides import is_override_justified
+from splitrank.simulation.server_faults.procedures import FaultRecord
 
 
 def start_seeds(first_seed, last_seed, *command_prefix, **variables):
@@ -72,3 +74,27 @@ async def test_read_may_miss_only_a_write_that_is_unacknowledged_lost_or_recent(
         ledger.violations.clear()
         ledger.check_read("invariant", "key", value, get_true_time() - 5 * (outcome == "recent"))
         assert (not ledger.violations) == (value in expected_values)
+
+
+LOSS = ("machine_replacement", "c", 10, 90)
+
+
+@pytest.mark.parametrize(
+    ("faults", "is_justified"),
+    [
+        ([LOSS, ("process_kill", "b", 15, 16)], True),
+        ([LOSS, ("rolling_restart", "abc", 8, 12)], True),
+        ([LOSS, ("rolling_restart", "ab", 15, 19), ("partition", "a", 14, 18)], True),
+        ([("majority_loss", "bc", 10, 90)], True),
+        ([LOSS], False),
+        ([LOSS, ("rolling_restart", "ab", 15, 19)], False),
+        ([LOSS, ("process_pause", "b", 15, 16)], False),
+        ([LOSS, ("process_kill", "c", 9, 11)], False),
+        ([LOSS, ("process_kill", "b", 45, 46)], False),
+        ([("machine_replacement", "c", 10, 30), ("process_kill", "b", 15, 16)], False),
+        ([("empty_disk", "c", 10, 90), ("process_kill", "b", 15, 16)], False),
+    ],
+)
+def test_override_needs_a_lost_machine_and_a_coinciding_stop(faults, is_justified):
+    records = [FaultRecord(kind, list(names), *times) for kind, names, *times in faults]
+    assert is_override_justified(FaultRecord("store_override", [], 60), records) == is_justified

@@ -215,6 +215,19 @@ def test_u3_counted_upload_answered_as_stale(run):
     assert list_failed_checks(run) == {"U3"}
 
 
+def test_u3_counted_upload_answered_as_stale_before_a_restore(run):
+    last = run.manifests[-1]
+    model = replace(last.model, version=50)
+    run.manifests.append(
+        replace(last, kind=VersionKind.RESTORE, epoch=50, model=model, parent_version=last.model.version)
+    )
+    run.manifests[-1] = replace(run.manifests[-1], tallies=(), published_at=10_000.0)
+    assert "U3" not in list_failed_checks(run)
+    replay = refuse(run.records[find_index(run, Exchange, is_acknowledgment)], RefusalCode.STALE)
+    run.records.append(replace(replay, origin=Origin.REPLAY, end_time=9999.0))
+    assert "U3" in list_failed_checks(run)
+
+
 def test_u3_new_identifier_for_a_retry(run):
     run.records.append(
         refuse(change_request(get_last_acknowledgment(run), upload_id=bytes(16)), RefusalCode.OVERLOADED)

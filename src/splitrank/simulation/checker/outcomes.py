@@ -156,7 +156,7 @@ class OutcomeResolver:
                 is_stale = time + CLOCK_TOLERANCE_SECONDS >= self._get_staleness_time(content.base_version)
                 findings.expect(Check.U7, is_stale, "upload %s was refused as %s too early", upload_id, code)
             if code == RefusalCode.STALE:
-                is_consistent = status != OutcomeStatus.COUNTED or not is_verifiable
+                is_consistent = status != OutcomeStatus.COUNTED
                 findings.expect(
                     Check.U3, is_consistent, "the counted upload %s was answered as stale", upload_id
                 )

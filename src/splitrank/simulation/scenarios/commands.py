@@ -47,8 +47,6 @@ class Commands:
         return replace(item, price=self._rng.choice((item.price, "1.00", "2.00")))
 
     async def import_catalog(self, operator: Operator) -> None:
-        if not await operator.get_latest_version():
-            return  # An import into the empty store would found a new cluster, and so prevent the restore.
         changed = [self._draw_price(item) for item in self.changed_items if self._rng.random() < 0.8]
         others = self._items[_CHANGED_ITEM_COUNT:]
         items = [*changed, *(map(self._draw_price, others) if self._rng.random() < 0.3 else others)]

@@ -24,7 +24,8 @@ from splitrank.simulation.sampling import create_random
 from splitrank.simulation.scenarios.commands import ITEM_COMMANDS, OTHER_COMMANDS, Command, Commands
 from splitrank.simulation.scenarios.invariants import Invariants
 from splitrank.simulation.scenarios.ledger import Ledger, get_true_time
-from splitrank.simulation.scenarios.workloads import DISK_LOSS_FAULTS, draw_workload
+from splitrank.simulation.scenarios.overrides import is_override_justified
+from splitrank.simulation.scenarios.workloads import draw_workload
 from splitrank.simulation.server_faults.procedures import ignore_progress
 from splitrank.simulation.virtual.machines import start_operator_process
 
@@ -37,9 +38,8 @@ _LOSS_MARGIN_SECONDS = 8.0  # For the lag of a surviving disk, and that of the h
 # records with their secrets, and a restore without those suspends every credential.
 _KEPT_PREFIXES: dict[str, tuple[str, ...]] = {
     "cluster_loss": ("credential", "revoked", "erased", "accepted"),
-    **dict.fromkeys(("secrets_loss", "majority_loss", "store_override"), ("accepted",)),
+    **dict.fromkeys(("secrets_loss", "majority_loss"), ("accepted",)),
 }
-_DISK_LOSS_KINDS = {"machine_replacement", "majority_loss", *(kind for kind, _ in DISK_LOSS_FAULTS)}
 
 logger = logging.getLogger(__name__)
 
@@ -79,9 +79,10 @@ class _Scenario:
 
     def _may_be_lost(self, key: str, acknowledgment_time: float) -> bool:
         for record in self._simulation.faults.records:
-            if record.kind in _KEPT_PREFIXES and not key.startswith(_KEPT_PREFIXES[record.kind]):
-                start_time = -math.inf if record.kind == "store_override" else record.start_time
-                end_time = record.end_time or math.inf
+            # An override starts an epoch. It loses no write, because a majority of the disks is intact.
+            is_new_epoch = record.kind == "store_override" and key == "version"
+            if is_new_epoch or not key.startswith(_KEPT_PREFIXES.get(record.kind, "")):
+                start_time, end_time = record.start_time, record.end_time or math.inf
                 if start_time - _LOSS_MARGIN_SECONDS < acknowledgment_time < end_time + _LOSS_MARGIN_SECONDS:
                     return True
         return False
@@ -151,11 +152,11 @@ class _Scenario:
             await invariants.check_lineage(await fetch_lineage(simulation.plan))
             for path, start_time in list(commands.backup_times.items())[-1:]:
                 await invariants.check_backup(path, start_time)
-        kinds = [record.kind for record in faults.records]
-        self.counts.update(f"fault {kind}" for kind in kinds)
+        self.counts.update(f"fault {record.kind}" for record in faults.records)
+        overrides = [record for record in faults.records if record.kind == "store_override"]
         ledger.expect(
             "intact disks need no override",
-            "store_override" not in kinds or _DISK_LOSS_KINDS.intersection(kinds),
+            all(is_override_justified(override, faults.records) for override in overrides),
             "the store asked for `store recover`",
         )
 

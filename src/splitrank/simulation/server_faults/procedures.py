@@ -24,6 +24,7 @@ from splitrank.runtime.secrets import SecretFiles
 from splitrank.simulation.server_faults.machine import Machine
 from splitrank.store.fencing import FencedError
 from splitrank.store.interface import StoreUnavailableError
+from splitrank.versions.lineage import read_parent
 
 ResultT = TypeVar("ResultT")
 
@@ -156,6 +157,9 @@ class Procedures:
                     )
                 except SplitRankError as error:  # A suspended earlier attempt can succeed at any moment.
                     if "already has versions" not in str(error):
+                        raise
+                    latest = await read_parent(config.aggregation, operator.stores.control)
+                    if latest.record.epoch <= version + _VERSION_FLOOR_STEP:  # No attempt has succeeded.
                         raise
 
         name, version = await self._run_command(back_up)
