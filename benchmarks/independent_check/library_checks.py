@@ -17,6 +17,7 @@ DEFAULT_VALUES = {
     "sale": ("", 0),
     **dict.fromkeys((*_DETAIL_NAMES, "price", "german_price"), ""),
 }
+MAX_LAGGING_SYNC_COUNT = 36  # Twice the longest wait for a pack in docs/contributor/packs.md.
 _MIN_RESTORED_REVISION = 1_000_000  # A restore raises the revision far above the number of changes in a run.
 
 # The write took effect at a revision from `first` to `last`, or never unless `is_confirmed`.
@@ -219,16 +220,26 @@ def check_libraries(evidence):
         items, revision = [*available.values(), *slate], install.response.catalog_revision
         for error in catalog.list_differences(items, install.region, revision, install.response.detail_lag):
             yield f"{install.client}: {error}"
-        may_be_short = (
-            install.response.detail_lag and sum(slot < 4 * wire.BLOCK_SIZE for slot in available) < 300
-        )
-        if len({item.display.item_id for item in slate}) < 300 and not may_be_short:
+        min_count = 300
+        if install.response.detail_lag:  # The first blocks may have emptied slots that await their rows.
+            held_count = sum(slot < 4 * wire.BLOCK_SIZE for slot in available)
+            min_count = min_count if held_count >= min_count else max(held_count // 2, 1)
+        if len({item.display.item_id for item in slate}) < min_count:
             yield f"{install.client} got a slate of {len(slate)} items at revision {revision}"
     for display in evidence.history.displays:
         for error in catalog.list_differences(
             display.items, display.region, display.revision, display.detail_lag
         ):
             yield f"{display.client}: {error}"
+
+
+def check_detail_lag(evidence):
+    """Old titles and short slates are allowed only while `detail_lag` is positive, which must end."""
+    sync_counts = Counter()
+    for client, _, _, response, *_ in evidence.history.installs:
+        sync_counts[client] = sync_counts[client] + 1 if response.detail_lag else 0
+        if sync_counts[client] > MAX_LAGGING_SYNC_COUNT:
+            yield f"{client} lacks details for over {MAX_LAGGING_SYNC_COUNT} consecutive syncs"
 
 
 def check_convergence(evidence):

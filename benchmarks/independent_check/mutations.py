@@ -120,6 +120,14 @@ def _list_library_mutations(history):
     yield check_libraries, "no availability overlays", drop_overlays("is_available")
     yield check_libraries, "no compact offers", change_installs("", drop_compact_offers)
     yield check_libraries, "another region's offers", change_installs("region", lambda _: "DE")
+    lagging = _change_field(first, "response.detail_lag", lambda _: 1)
+    yield (
+        library_checks.check_detail_lag,
+        "endless detail lag",
+        replace(history, installs=[lagging] * (library_checks.MAX_LAGGING_SYNC_COUNT + 1)),
+    )
+    emptied = lagging._replace(updates=[], groups=[], promoted_updates=[])
+    yield check_libraries, "empty slate with a detail lag", replace(history, installs=[emptied], displays=[])
     yield library_checks.check_convergence, "lost new item", add_write(["new"], {"is_present": True})
     yield (
         library_checks.check_convergence,

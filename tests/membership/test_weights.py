@@ -27,6 +27,7 @@ def test_unequal_machines_reach_equal_utilization_without_overshoot(seed, move_s
         capacities, rng.uniform(0, 0.25, 6), 0.5 * capacities.sum(), 1200, move_seconds
     )
     is_below_max_weight = weights < 1.45
+    assert is_below_max_weight.sum() >= 5 and history[-1][is_below_max_weight].max() == history[-1].max()
     assert np.ptp(history[-1][is_below_max_weight]) < 0.05 < np.ptp(history[0]) / 3
     assert history.max() == pytest.approx(history[0].max(), abs=0.01)
 
