@@ -9,6 +9,8 @@
 **Fix.** A stopping node commits a key, and waits up to 15 s while the leader removes each voter that vanished without such a key. Removing every absent voter
 was rejected: each planned shutdown of the cluster would have left two copies.
 
+**A bug that it exposed.** `asyncio.wait_for` can swallow a cancellation in Python 3.11, so a stop that coincided with etcd's exit never ended. The servers no longer use it.
+
 **What cannot be fixed.** The store still waits if a machine is lost while another is already down, or just before another is killed. Say that B stops at log position
 p, C is lost, and B returns at p. A cannot tell this from another history: A was paused, B returned and committed writes with C, and B's disk
 was then rolled back. A proof of B's stop does not help. If B may resume with either survivor's proof, the survivor that was silent keeps an outdated one.

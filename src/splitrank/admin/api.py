@@ -218,7 +218,8 @@ async def run_admin_listener(operator: Operator, routes: list[Route]) -> None:
     verifier = CredentialVerifier(operator.stores.control, secret_files)
     with contextlib.suppress(TimeoutError, SplitRankError, *DECODING_ERRORS):
         # The node's copy may lack a revocation.
-        await asyncio.wait_for(verifier.refresh(), _FIRST_POLL_TIMEOUT_SECONDS)
+        async with asyncio.timeout(_FIRST_POLL_TIMEOUT_SECONDS):
+            await verifier.refresh()
     tls_context = None
     if config.is_admin_tls_enabled:
         tls_context = create_mutual_tls_context(secret_files, is_server=True)

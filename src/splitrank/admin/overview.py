@@ -58,7 +58,8 @@ class OverviewReader:
         config, status = self._operator.config, None
         addresses = {address.name: address for address in self._list_known_nodes()}
         try:
-            status = await asyncio.wait_for(self._operator.get_status(), _STATUS_TIMEOUT_SECONDS)
+            async with asyncio.timeout(_STATUS_TIMEOUT_SECONDS):
+                status = await self._operator.get_status()
             nodes = status.nodes
         except (TimeoutError, SplitRankError) as error:
             is_unavailable = isinstance(error, TimeoutError | StoreUnavailableError)

@@ -166,7 +166,8 @@ def list_warnings(status: ClusterStatus) -> Iterator[str]:
 
 async def _get_usage_fraction(store: Store) -> float | None:
     try:
-        return await asyncio.wait_for(store.get_file_size_fraction(), _GROUP_TIMEOUT_SECONDS)
+        async with asyncio.timeout(_GROUP_TIMEOUT_SECONDS):
+            return await store.get_file_size_fraction()
     except (StoreUnavailableError, TimeoutError):
         return None
 

@@ -96,6 +96,5 @@ class NodeAnnouncer:
 
     async def aclose(self) -> None:
         with contextlib.suppress(TimeoutError, StoreUnavailableError):
-            await asyncio.wait_for(
-                self._delete_registration(self._config.name), _DEREGISTRATION_TIMEOUT_SECONDS
-            )
+            async with asyncio.timeout(_DEREGISTRATION_TIMEOUT_SECONDS):
+                await self._delete_registration(self._config.name)

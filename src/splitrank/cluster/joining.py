@@ -156,7 +156,8 @@ def create_join_route(config: NodeConfig, authenticator: GatewayAuthenticator) -
         if not hmac.compare_digest(presented, b"Bearer " + secret):
             raise SplitRankError("the join credential is not this cluster's current one")
         with contextlib.suppress(TimeoutError, StoreUnavailableError):  # The name may have just been revoked.
-            await asyncio.wait_for(authenticator.refresh(), PEER_TIMEOUT_SECONDS / 2)
+            async with asyncio.timeout(PEER_TIMEOUT_SECONDS / 2):
+                await authenticator.refresh()
         return authenticator.issue_credential(address)
 
     async def handle_request(request: web.Request) -> web.Response:

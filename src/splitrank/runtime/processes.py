@@ -17,8 +17,7 @@ async def stop_process(process: asyncio.subprocess.Process, timeout: float) -> N
     """Send SIGTERM, then SIGKILL after `timeout` seconds."""
     with contextlib.suppress(ProcessLookupError):
         process.terminate()
-    try:
-        await asyncio.wait_for(process.wait(), timeout)
-    except TimeoutError:
+    # Before Python 3.11.3, `asyncio.timeout` raises no TimeoutError in a task that is being cancelled.
+    if not (await asyncio.wait([asyncio.ensure_future(process.wait())], timeout=timeout))[0]:
         process.kill()
         await process.wait()

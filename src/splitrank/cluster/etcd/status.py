@@ -66,7 +66,8 @@ async def check_group(config: NodeConfig, group_index: int) -> None:
 
     async def probe_member(member: MemberConnection) -> tuple[int, int]:
         try:
-            await asyncio.wait_for(member.commit_probe(), REQUEST_TIMEOUT_SECONDS)  # A learner refuses it.
+            async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
+                await member.commit_probe()  # A learner refuses it.
             status = await member.get_status()
         except (RpcError, TimeoutError) as error:
             cause = describe_error(error) or "timeout"

@@ -388,7 +388,8 @@ class MemberSupervisor:
         if not (self._has_leader and self._state in VOTING_STATES):
             return _RETRY_INTERVAL_SECONDS
         request_time = get_monotonic_time()
-        await asyncio.wait_for(self._group.local_member.commit_probe(), REQUEST_TIMEOUT_SECONDS)
+        async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
+            await self._group.local_member.commit_probe()
         self._probe_time = request_time
         return _PROBE_INTERVAL_SECONDS - (get_monotonic_time() - request_time)
 
