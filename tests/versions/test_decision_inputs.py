@@ -116,13 +116,16 @@ async def test_trial_without_a_usable_set_is_cancelled(start_harness):
     assert not (await end_round(harness)).candidate_weights
 
 
-@pytest.mark.parametrize("event", ["feature_space", "restore", "override"])
+@pytest.mark.parametrize("event", ["feature_space", "restore", "rollback", "override"])
 async def test_alert_follows_the_served_weights(start_harness, tmp_path, event):
     harness, operator = await start_shop(start_harness)
     await submit_comparisons(harness, await harness.publish_override(), 300, 30)
     await harness.publish()
     if event == "feature_space":
         await releases.publish_feature_space(harness.config, harness.stores, b"second space tag")
+        assert (await audit_version(harness.stores, 4)).is_match
+    elif event == "rollback":
+        await operator.roll_back(3)
         assert (await audit_version(harness.stores, 4)).is_match
     elif event == "restore":
         await create_backup(operator, tmp_path / "backup", lambda *_: None)
@@ -231,3 +234,15 @@ async def test_idle_cluster_publishes_once_to_release_a_daily_quota(start_harnes
         await publish_if_due(harness.config.aggregation, harness.stores, days * DAY_SECONDS)
         record = await read_latest_record(store)
         assert (record.version, record.aged_version) == (4, 2)
+
+
+async def test_version_that_the_alert_names_is_restored_across_two_reencodings(start_harness):
+    harness, operator = await start_shop(start_harness)
+    await submit_comparisons(harness, await harness.publish_override(), 300, 30)
+    await harness.publish()
+    for word in ("first", "second", "third"):
+        await operator.import_catalog([replace(item, title=f"{word} {item.item_id}") for item in ITEMS])
+        await operator.reencode_catalog()
+    manifest = await operator.roll_back((await operator.get_status()).quality.alert.rollback_version)
+    assert manifest.model.weights == create_starting_weights().tobytes()
+    assert not (await operator.get_status()).quality.alert

@@ -33,8 +33,8 @@ from splitrank.feed_settings.campaigns import CampaignResult, list_conflicts
 from splitrank.feed_settings.records import SettingsEditor
 from splitrank.membership.connections import open_stores
 from splitrank.membership.heartbeats import Controls, update_controls
-from splitrank.model.shapes import DEFAULT_SHAPE, decode_manifest_weights
-from splitrank.model.weights import Weights
+from splitrank.model.shapes import DEFAULT_SHAPE, decode_manifest_weights, get_layout
+from splitrank.model.weights import Weights, decode_weights
 from splitrank.protocol.tokens import DEFAULT_LIFETIME_DAYS
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
@@ -206,7 +206,13 @@ class Operator:
         async with self.run_command("rollback", f"to version {version}") as (stores, _, _):
             feature_space = (await require_manifest(stores.control, version)).model.feature_space
             is_served = feature_space == await read_served_space(stores.control)
-            if not is_served and await read_space_condition(stores.control, feature_space) is not None:
+            is_kept = await read_space_condition(stores.control, feature_space) is not None
+            latest = (await read_parent(self.config.aggregation, stores.control)).manifest.model
+            if not is_kept and latest.reference_weights and latest.reference_version == version:
+                # The alert names this version, and its weights were carried into the current feature space.
+                weights = decode_weights(latest.reference_weights, get_layout(latest.shape).weight_count)
+                return await releases.publish_weights(self.config, stores, weights)
+            if is_kept and not is_served:
                 await wait_for_preloading(
                     self.config, stores.control, feature_space, _ROLLBACK_PRELOAD_TIMEOUT_SECONDS
                 )

@@ -25,6 +25,7 @@ from splitrank.versions.gated_manifests import (
     cancel_trial,
     carry_over_training,
     decode_training_weights,
+    resume_monitoring,
 )
 from splitrank.versions.lineage import create_manifest
 from splitrank.versions.manifests import require_manifest
@@ -103,6 +104,8 @@ async def _check_gate(
         if is_release_0_3:  # It dropped the reference.
             parent = replace(parent, model=replace(parent.model, reference_weights=b""))
         expected = carry_over_training(expected, parent)
+    elif kind is VersionKind.ROLLBACK and not is_release_0_3:
+        expected = resume_monitoring(expected, await require_manifest(store, manifest.source_version))
     if expected.model.candidate_weights and not validation.trial_version:
         expected = cancel_trial(expected)
     # These two depend on the machine's linear algebra library in their last digits.

@@ -73,7 +73,8 @@ async def _assess_draft(store: Store, draft: Draft) -> tuple[QualitySignal, bool
     signal = assess_quality([*window, draft.manifest], packed_reports, await read_stored_alert(store))
     # A fleet may be too small to send enough reports within the window.
     is_window_full = len(window) == QUALITY_WINDOW - 1 and all(
-        each.model.reference_weights and each.kind is not VersionKind.OVERRIDE for each in window
+        each.model.reference_weights and each.kind not in (VersionKind.OVERRIDE, VersionKind.ROLLBACK)
+        for each in window
     )
     min_report_count = 1 if is_window_full else _MIN_CLEARING_REPORT_COUNT
     return signal, signal.evidence == 0 and signal.report_count >= min_report_count

@@ -102,6 +102,13 @@ def _keep_reference(manifest: Manifest, previous: Model, reference_weights: byte
     return replace(manifest, model=model)
 
 
+def resume_monitoring(rollback: Manifest, source: Manifest) -> Manifest:
+    """Return `rollback` with the reference of `source`, whose weights were not yet trusted if it has one."""
+    if not source.model.reference_weights or source.shape != rollback.shape:
+        return rollback
+    return _keep_reference(rollback, source.model, source.model.reference_weights)
+
+
 def cancel_trial(manifest: Manifest) -> Manifest:
     """Return `manifest` without its trial. The next one starts when the round ends."""
     model = replace(manifest.model, candidate_weights=b"", reference_version=0, comparison_fraction=0.0)

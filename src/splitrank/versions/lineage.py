@@ -243,8 +243,8 @@ async def commit_version(
         }
         if draft.packed_reports:
             puts[get_reports_key(version)] = draft.packed_reports
-        if draft.encoded_alert is not None or manifest.kind is VersionKind.OVERRIDE:
-            puts[ALERT_KEY] = draft.encoded_alert or b""
+        if draft.encoded_alert is not None:
+            puts[ALERT_KEY] = draft.encoded_alert
         expected = {LATEST_KEY: latest_value, CLOCK_KEY: clock_value, get_manifest_key(version): None}
         deleted_ranges = await list_expired_ranges(store, manifest)
         if is_restore:

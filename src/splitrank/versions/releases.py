@@ -13,6 +13,7 @@ from splitrank.aggregation.heads import read_heads
 from splitrank.aggregation.log import Head
 from splitrank.aggregation.version_records import VersionError
 from splitrank.config.node import NodeConfig
+from splitrank.model.quality_signal import replaces_weights
 from splitrank.model.shapes import (
     DEFAULT_SHAPE,
     convert_weights,
@@ -22,7 +23,7 @@ from splitrank.model.weights import create_starting_weights
 from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.stores import Stores
 from splitrank.versions.folding import fold_logs
-from splitrank.versions.gated_manifests import carry_over_training
+from splitrank.versions.gated_manifests import carry_over_training, resume_monitoring
 from splitrank.versions.lineage import (
     Draft,
     SpaceConditionReader,
@@ -72,7 +73,9 @@ async def _publish_successor(
     async with defer_publishers(stores.control):
         while True:
             parent, record = await read_parent(settings, stores.control)
-            draft = Draft(create_successor(parent), record.upload_counts)
+            manifest = create_successor(parent)
+            encoded_alert = b"" if replaces_weights(manifest, parent) else None
+            draft = Draft(manifest, record.upload_counts, encoded_alert=encoded_alert)
             if published := await commit_version(
                 settings, stores.control, draft, record, read_space_condition
             ):
@@ -132,7 +135,7 @@ async def publish_fitted_weights(
             ):
                 return None
             manifest = create_manifest(settings, parent, VersionKind.OVERRIDE, feature_space, weights)
-            draft = Draft(manifest, record.upload_counts, conditions=condition)
+            draft = Draft(manifest, record.upload_counts, conditions=condition, encoded_alert=b"")
             if published := await commit_version(settings, stores.control, draft, record):
                 return published
 
@@ -149,7 +152,7 @@ async def roll_back(
         manifest = create_manifest(
             config.aggregation, parent, VersionKind.ROLLBACK, source.model.feature_space, weights, shape
         )
-        return replace(manifest, source_version=version)
+        return resume_monitoring(replace(manifest, source_version=version), source)
 
     return await _publish_successor(config, stores, create_successor, read_space_condition)
 

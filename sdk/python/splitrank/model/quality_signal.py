@@ -8,6 +8,7 @@ oldest to newest. Only a device's last report counts, so an alert needs reports 
 import math
 from collections import Counter
 from collections.abc import Sequence
+from itertools import pairwise
 
 import msgspec
 import numpy as np
@@ -88,6 +89,19 @@ def count_reports(
     ]
 
 
+def replaces_weights(manifest: Manifest, parent: Manifest) -> bool:
+    """Return whether the evidence against the weights of `parent` ends with `manifest`."""
+    return manifest.kind is VersionKind.OVERRIDE or (
+        manifest.kind is VersionKind.ROLLBACK and manifest.model.weights != parent.model.weights
+    )
+
+
+def _find_first_version(manifests: Sequence[Manifest]) -> int:
+    """Return the latest version that replaced the weights, or 0."""
+    pairs = pairwise([manifests[0], *manifests])
+    return max((each.model.version for parent, each in pairs if replaces_weights(each, parent)), default=0)
+
+
 def _add_evidence(evidence: float, report_count: int, win_count: int) -> float:
     return max(0.0, evidence + win_count * _WIN_EVIDENCE + (report_count - win_count) * _LOSS_EVIDENCE)
 
@@ -100,7 +114,7 @@ def _continue_alert(stored: StoredAlert, manifests: Sequence[Manifest]) -> float
         not latest.reference_weights
         or latest.reference_version != stored.alert.rollback_version
         or latest.version <= stored.parent_version
-        or any(each.kind is VersionKind.OVERRIDE for each in later)
+        or _find_first_version(manifests) > stored.parent_version
     ):
         return 0.0
     floor = stored.alert.first_degraded_version
@@ -123,8 +137,7 @@ def assess_quality(
     """Return the signal of the last of `manifests`, which are in increasing order and not empty."""
     reference_version = manifests[-1].model.reference_version
     # An override inherits its parent's reference, but not the evidence against the weights that it replaces.
-    overrides = [each.model.version for each in manifests if each.kind is VersionKind.OVERRIDE]
-    first_version, listed = max(overrides, default=0), np.frombuffer(packed_reports, REPORT_DTYPE)
+    first_version, listed = _find_first_version(manifests), np.frombuffer(packed_reports, REPORT_DTYPE)
     reports = count_reports(
         [each for each in manifests if each.model.version >= first_version],
         listed[listed["base_version"] >= first_version].tobytes(),
