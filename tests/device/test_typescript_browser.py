@@ -255,16 +255,31 @@ async def test_record_whose_file_is_lost_does_not_prevent_loading(site, tmp_path
     assert await call_storage("[records.large.length, records.small.length]") == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, reason="a tab overwrites a history that it has not yet been notified of")
-async def test_tabs_that_save_at_once_keep_each_others_hidden_items(open_tab):
+@pytest.mark.parametrize("save_call", ["client.runner.saveHistory()", "endSession()", "close()"])
+async def test_tabs_that_save_at_once_keep_each_others_hidden_items(open_tab, save_call):
     tabs = [await open_tab(isNotified=False) for _ in range(2)]
     item_ids = await tabs[0].evaluate("device.getNextTiles(2).map((tile) => tile.itemId)")
     for tab, item_id in zip(tabs, item_ids, strict=True):
-        await tab.evaluate("(id) => (device.hideItem(id), device.client.runner.saveHistory())", item_id)
+        await tab.evaluate(f"(id) => (device.hideItem(id), device.{save_call})", item_id)
     next_tab = await open_tab()
     assert not {*item_ids} & {
         *await next_tab.evaluate("device.getNextTiles(1000).map((tile) => tile.itemId)")
     }
+
+
+@pytest.mark.parametrize("is_notified", [True, False])
+async def test_concurrent_sessions_store_each_event_once(open_tab, is_notified):
+    tabs = [await open_tab(isNotified=is_notified) for _ in range(3)]
+    script = """async () => {
+      for (let index = 0; index < 5; index++) {
+        device.startSession();
+        device.recordTap(device.getNextTiles(1)[0]);
+        await device.endSession();
+      }
+    }"""
+    await asyncio.gather(*(tab.evaluate(script) for tab in tabs))
+    next_tab = await open_tab()
+    assert await next_tab.evaluate("device.client.feed.behaviour.history.interests.length") == 15
 
 
 async def test_frozen_tab_reads_the_storage_only_after_it_resumes(open_tab):

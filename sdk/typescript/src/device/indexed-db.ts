@@ -6,7 +6,8 @@ import { HISTORY_KEY, type Records, type SharedStorage } from "./storage.js";
 // Raising it would stop the syncs of tabs with an older SDK, and a frozen one would block every newer tab.
 const DATABASE_VERSION = 2;
 const RECORDS = "records";
-const COMMITS = "commits"; // The keys that each conditional commit wrote, by its sequence number.
+// The keys that each conditional commit wrote, by its sequence number. The history has its own, negative numbers.
+const COMMITS = "commits";
 const RECORDS_PER_READ = 32; // The browser deserializes each result in a task of its own.
 const PREVIEW_PACKS_PER_READ = 4;
 const REQUESTS_PER_TASK = 64; // Only an install has more records, so a closing tab can commit all others.
@@ -33,6 +34,9 @@ function awaitReadable<T>(request: IDBRequest<T>): Promise<T | undefined> {
 const readValues = (store: IDBObjectStore, keys: IDBValidKey[]): Promise<Uint8Array[]> =>
   Promise.all(keys.map(async (key) => (await awaitReadable(store.get(key))) ?? NO_BYTES));
 
+const countHistoryCommits = (transaction: IDBTransaction) =>
+  awaitRequest(transaction.objectStore(COMMITS).count(IDBKeyRange.upperBound(0)));
+
 /**
  * It needs HTTPS or localhost. A conditional commit adds the next sequence number, which fails if another tab has
  * taken it. That needs no callback and no exclusive lock, so a closing tab can commit and a frozen one blocks no other.
@@ -45,6 +49,7 @@ export class IndexedDbStorage implements SharedStorage {
   private releaseLock?: () => void;
   private previews?: IndexedDbStorage;
   private sequence = 0;
+  private historySequence = 0;
   private isFrozen = false;
   private holdsPreviews = false;
 
@@ -64,14 +69,18 @@ export class IndexedDbStorage implements SharedStorage {
   }
 
   async commitIfCurrent(changes: Records) {
-    try {
-      await this.runConnected((database) => this.writeRecords(database, changes, this.sequence + 1));
-    } catch (error) {
-      if ((error as DOMException | null)?.name === "ConstraintError") return false;
-      throw error;
-    }
-    this.sequence++;
-    return true;
+    const isCommitted = await this.writeIfCurrent(changes, () => this.sequence + 1);
+    if (isCommitted) this.sequence++;
+    return isCommitted;
+  }
+
+  async commitHistoryIfCurrent(history: Uint8Array) {
+    const isCommitted = await this.writeIfCurrent(
+      { [HISTORY_KEY]: history },
+      () => -this.historySequence - 1,
+    );
+    if (isCommitted) this.historySequence++;
+    return isCommitted;
   }
 
   getPreviewStorage(): IndexedDbStorage {
@@ -88,6 +97,17 @@ export class IndexedDbStorage implements SharedStorage {
     this.database = this.channel = undefined;
   }
 
+  /** Return false if another tab has taken the sequence number, which a reconnection changes. */
+  private async writeIfCurrent(changes: Records, getSequence: () => number): Promise<boolean> {
+    try {
+      await this.runConnected((database) => this.writeRecords(database, changes, getSequence()));
+    } catch (error) {
+      if ((error as DOMException | null)?.name === "ConstraintError") return false;
+      throw error;
+    }
+    return true;
+  }
+
   /** A browser may close the connection at any time, as Safari does in a background tab. `task` then runs again. */
   private async runConnected<T>(task: (database: IDBDatabase) => Promise<T>): Promise<T> {
     if (!this.database) throw new Error(`the storage "${this.name}" was closed, deleted or upgraded; reload`);
@@ -98,7 +118,7 @@ export class IndexedDbStorage implements SharedStorage {
         throw error;
       this.database.close();
       this.database = await this.openDatabase();
-      this.sequence = 0; // The browser may also have evicted the database, with its sequence numbers.
+      this.sequence = this.historySequence = 0; // The browser may also have evicted the database.
       await this.restoreRecords(this.database);
       return task(this.database);
     }
@@ -150,9 +170,10 @@ export class IndexedDbStorage implements SharedStorage {
   private async readRecords(database: IDBDatabase): Promise<Records> {
     const transaction = database.transaction([RECORDS, COMMITS]);
     const store = transaction.objectStore(RECORDS);
-    const [keys, sequence] = await Promise.all([
+    const [keys, sequence, historySequence] = await Promise.all([
       awaitRequest(store.getAllKeys()),
-      awaitRequest(transaction.objectStore(COMMITS).count()),
+      awaitRequest(transaction.objectStore(COMMITS).count(IDBKeyRange.lowerBound(0))),
+      countHistoryCommits(transaction),
     ]);
     const reads = [];
     const batchSize = this.holdsPreviews ? PREVIEW_PACKS_PER_READ : RECORDS_PER_READ;
@@ -163,15 +184,18 @@ export class IndexedDbStorage implements SharedStorage {
       reads.push(this.holdsPreviews ? await read : read); // Concurrent results are handled ahead of timers.
     }
     const values = (await Promise.all(reads)).flat();
-    this.sequence = sequence;
+    [this.sequence, this.historySequence] = [sequence, historySequence];
     return Object.fromEntries(keys.map((key, index) => [key, values[index]]));
   }
 
   private async readChanges(database: IDBDatabase): Promise<Records> {
     const transaction = database.transaction([RECORDS, COMMITS]);
-    const commits: string[][] = await awaitRequest(
-      transaction.objectStore(COMMITS).getAll(IDBKeyRange.lowerBound(this.sequence, true)),
-    );
+    const [commits, historySequence] = await Promise.all([
+      awaitRequest<string[][]>(
+        transaction.objectStore(COMMITS).getAll(IDBKeyRange.lowerBound(this.sequence, true)),
+      ),
+      countHistoryCommits(transaction),
+    ]);
     const keys = [...new Set([HISTORY_KEY, ...commits.flat()])];
     const values: Uint8Array[] = [];
     for (let index = 0; index < keys.length; index += REQUESTS_PER_TASK)
@@ -179,6 +203,7 @@ export class IndexedDbStorage implements SharedStorage {
         ...(await readValues(transaction.objectStore(RECORDS), keys.slice(index, index + REQUESTS_PER_TASK))),
       );
     this.sequence += commits.length;
+    this.historySequence = historySequence;
     return Object.fromEntries(keys.map((key, index) => [key, values[index]]));
   }
 

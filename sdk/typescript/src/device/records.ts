@@ -1,7 +1,7 @@
 /** Stored records, and their copy in memory. */
 
 import { type Schema, areBytesEqual, decodeFrame, readOrSkip } from "../protocol/framing.js";
-import type { DeviceStorage, Records, SharedStorage } from "./storage.js";
+import { type DeviceStorage, HISTORY_KEY, type Records, type SharedStorage } from "./storage.js";
 
 /** Return the record under `key`, or undefined if it is missing or corrupt. */
 export const readRecord = <T>(records: Records, key: string, schema: Schema<T>) =>
@@ -58,12 +58,16 @@ export class RecordStore {
     return undefined;
   }
 
-  async overwrite(author: Subscriber, changes: Records): Promise<void> {
-    await this.storage.commit(changes);
+  /** Return false, and write nothing, if another writer's history has not been loaded. */
+  async commitHistory(author: Subscriber, history: Uint8Array): Promise<boolean> {
+    const changes = { [HISTORY_KEY]: history };
+    if (!this.shared?.commitHistoryIfCurrent) await this.storage.commit(changes);
+    else if (!(await this.shared.commitHistoryIfCurrent(history))) return false;
     await this.publishChanges(changes, author);
+    return true;
   }
 
-  private async loadChanges(): Promise<void> {
+  async loadChanges(): Promise<void> {
     await this.publishChanges(await this.shared!.loadChanges());
   }
 

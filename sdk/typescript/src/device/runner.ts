@@ -101,8 +101,10 @@ export class Runner {
   }
 
   /** A failure is only reported: nothing that the server sees may depend on this commit. */
-  saveHistory(): Promise<void> {
-    return this.state.saveHistory(this.isInSession).catch((error) => this.emit({ type: "error", error }));
+  saveHistory(mayRetry = true): Promise<void> {
+    return this.state
+      .saveHistory(this.isInSession, mayRetry)
+      .catch((error) => this.emit({ type: "error", error }));
   }
 
   /** While the feed or the app is on screen, `steps` run in slices. */

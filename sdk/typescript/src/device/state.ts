@@ -175,11 +175,15 @@ export class DeviceState {
     return result.update;
   }
 
-  async saveHistory(isInSession: boolean): Promise<void> {
-    this.checkOpen();
-    const [behaviour, markSaved] = this.feed.exportBehaviour(isInSession);
-    await this.store.overwrite(this.adoptCommit, { [HISTORY_KEY]: encodeBehaviour(behaviour) });
-    markSaved();
+  /** After a conflict with another tab, merge the histories and retry, or without `mayRetry` leave the changes unsaved. */
+  async saveHistory(isInSession: boolean, mayRetry = true): Promise<void> {
+    for (;;) {
+      this.checkOpen();
+      const [behaviour, markSaved] = this.feed.exportBehaviour(isInSession);
+      if (await this.store.commitHistory(this.adoptCommit, encodeBehaviour(behaviour))) return markSaved();
+      if (!mayRetry) return;
+      await this.store.loadChanges();
+    }
   }
 
   async saveImageSpending(): Promise<void> {

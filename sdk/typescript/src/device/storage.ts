@@ -22,6 +22,8 @@ export interface DeviceStorage {
 export interface SharedStorage extends DeviceStorage {
   /** Like `commit`, but write nothing and return false if another writer's call of it has not been loaded. */
   commitIfCurrent(changes: Records): Promise<boolean>;
+  /** Like `commitIfCurrent`, for the record HISTORY_KEY. Neither method's calls conflict with the other's. */
+  commitHistoryIfCurrent?(history: Uint8Array): Promise<boolean>;
   /** Return at least the records that other writers have committed since the last load. */
   loadChanges(): Promise<Records>;
   /** Set by the SDK. The storage calls it after another writer's commit. */

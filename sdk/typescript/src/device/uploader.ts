@@ -71,9 +71,10 @@ export class Uploader {
       const mayTrain = !isSessionTooShort && this.canTrain(trainingId);
       const log = this.logSession(session, trainingId, mayTrain);
       // The log is stored before the upload, so that no crash leads to training on its events again.
-      const saving = this.runner.saveHistory();
       // A closing tab runs no callback, so there the second commit cannot wait for the first.
-      if (!this.state.store.shared || !mayTrain) await saving;
+      const isSequential = !this.state.store.shared || !mayTrain;
+      const saving = this.runner.saveHistory(isSequential); // A retry must not load changes during that commit.
+      if (isSequential) await saving;
       if (mayTrain)
         await this.queueUpload(session, log, trainingId).finally(() =>
           saving.then(() => this.runner.saveHistory()),
