@@ -5,8 +5,8 @@
 - **Cause.** A vote follows a smooth measure, which attackers can raise while the hit rate falls.
 - **Fix.** None. Two other rules were tried, and both cost a fifth of the honest gain.
 
-**New seeds.** `benchmarks.learning.validated_weights` ran on REES46 without orders with seeds 101 to 106, and with seed 101 on REES46 with orders, KuaiRand and
-Online Retail. The last three had the [second test](bug-related-weight-blocks-training.md). In these 133 runs no served weights were below version 1, and the
+**New seeds.** `benchmarks.learning.validated_weights` ran on REES46 without orders with seeds 101 to 106, and with seeds from 101 on REES46 with orders (2), KuaiRand (2) and
+Online Retail (3). The last seven had the [second test](bug-related-weight-blocks-training.md). In these 196 runs served weights were at most 0.0008 below version 1, and the
 greatest drop from earlier ones was 0.0019. The seeds are new, but the logs are those on which the rules were chosen.
 
 **Other rules.** On seeds 111 to 114 of REES46 without orders, each training's votes were randomized 20 times, honestly and under three attacks.

@@ -139,6 +139,14 @@ def test_ignored_columns_are_not_refused(write_file):
     assert sum_orders(path, columns={"ignore": "email_status,cancel_token"}) == {"a": 60}
 
 
+def test_refund_column_of_zeros_and_ones_needs_an_option(write_file):
+    path = write_file("device,total,refund\na,60,0\nb,7,1\n")
+    with pytest.raises(TableError, match="'refund' may hold a flag"):
+        sum_orders(path)
+    assert sum_orders(path, columns={"cancelled_at": "refund"}) == {"a": 60}
+    assert sum_orders(path, columns={"refund": "refund"}) == {"a": 60, "b": 6}
+
+
 def test_time_zone_does_not_shift_a_utc_column(write_file):
     path = write_file("device,total,date_created_gmt\na,60,2027-01-15 09:00\nb,7,2027-01-15 07:00\n")
     assert sum_orders(path, time_zone=ZoneInfo("America/Los_Angeles")) == {"a": 60}

@@ -90,6 +90,12 @@ def is_same_amount(first: str, second: str) -> bool:
 def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
     validities = VALIDITY_BY_STATUS | dict.fromkeys(map(normalize_status, options.valid_statuses), True)
     validities |= dict.fromkeys(map(normalize_status, options.void_statuses), False)
+    refund_index = None if "refund" in options.columns else table.indexes.get("refund")
+    if refund_index is not None and table.read_values(refund_index) - {"0"} == {"1"}:
+        raise TableError(
+            f"the column {table.header[refund_index][:60]!r} may hold a flag or an amount; pass"
+            " --column refund=NAME for an amount, or --column cancelled_at=NAME for a flag"
+        )
     extra_indexes = assign_status_columns(table, validities)
     status_indexes = [index for indexes in extra_indexes.values() for index in indexes]
     status_fields = [*extra_indexes, *(field for field, indexes in extra_indexes.items() for _ in indexes)]
