@@ -7,11 +7,12 @@ If it broke a checksum, both corrupt members stopped and restarted without end.
 
 **Cause.** etcd sends the leader's database to a voter that is over 5,000 entries behind. The integrity check counted that as an independent copy.
 
-**Fix.** A copy that only lacks records of another valid copy is corrupt, whatever the majority holds. A member checks itself when its database is replaced.
+**Fix.** A member checks itself when its database is replaced, and has no vote until it has equalled all others. In a tie, the copy that only lacks records is corrupt.
 Corrupt members stop one at a time, and leave the group before they compare the others.
 
-**Rejected.** Recording which copies came from a snapshot. It leaves a tie that needs the same rule, and a defragmentation looks alike.
+**Failed attempt.** At first, additional records outranked every majority. Another independent test then flipped a bit of an internal key, and both intact copies were
+rebuilt from the corrupt one. A hidden deletion has the same effect, and still decides a tie.
 
 **Cost.** One integrity check after each snapshot or defragmentation. Until it ends, the two copies can confirm each other's answer that a hidden record is absent.
 
-**Test.** `test_two_copies_of_one_corrupt_database_are_rebuilt_from_the_intact_one` in `tests/cluster/etcd/test_bit_flips.py`.
+**Test.** `test_two_copies_of_one_corrupt_database_are_rebuilt_from_the_intact_one` and `test_copy_with_an_additional_record_is_outvoted` in `tests/cluster/etcd/test_bit_flips.py`.

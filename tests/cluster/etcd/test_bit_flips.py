@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import shutil
 import struct
 from random import Random
 
@@ -86,6 +87,13 @@ async def test_rebuild_does_not_copy_a_corrupt_leader(tmp_path, field):
         assert await cluster.stores.control.get_value(KEY) == VALUE
 
 
+async def wait_for_verified_copies(cluster):
+    async def are_verified():
+        return all(report.is_copy_verified for report in await cluster.fetch_reports())
+
+    await wait_until(are_verified)
+
+
 def replace_in_database(cluster, index, old, new):
     path = cluster.get_store_directory(index) / "group-0/member/snap/db"
     path.write_bytes(path.read_bytes().replace(old, new))
@@ -115,7 +123,10 @@ async def test_two_copies_of_one_corrupt_database_are_rebuilt_from_the_intact_on
         await write_value(cluster, KEY, VALUE)
         for index in range(20):
             await write_value(cluster, f"later/{index}", bytes(1000))
+        await wait_for_verified_copies(cluster)
         await cluster.stop(0, 1, 2)
+        path = cluster.get_store_directory(1) / "group-0/member/snap/db"
+        shutil.copy(path, path.with_name("copy")).replace(path)  # As etcd installs a snapshot.
         for index in (0, 1):
             if is_record_dropped:
                 drop_records(cluster, index)
@@ -171,3 +182,24 @@ async def test_rebuild_does_not_copy_a_tree_whose_searches_miss_a_record(tmp_pat
         await wait_until(is_leader_rebuilt)
         await cluster.wait_until_healthy()
         assert len(await cluster.stores.control.get_range("record/", "record0", 99)) == 40
+
+
+async def test_copy_with_an_additional_record_is_outvoted(tmp_path):
+    """A flipped bit in the key of a deletion brings the record back, with a valid checksum."""
+
+    async def list_new_voters():
+        members = set((await cluster.fetch_reports())[0].members) - old_members
+        return [member.name for member in members if member.is_voter]
+
+    async with EtcdCluster(tmp_path) as cluster:
+        old_members = set((await cluster.fetch_reports())[0].members)
+        await wait_for_verified_copies(cluster)
+        await write_value(cluster, KEY, VALUE)
+        await cluster.stores.control.commit(expected={}, puts={}, deleted_ranges=[(KEY, KEY + "\0")])
+        await cluster.stop(0, 1, 2)
+        deletion = b"t\n" + bytes([len(STORED_KEY)]) + STORED_KEY
+        replace_in_database(cluster, 2, deletion, deletion[:-1] + b"u")
+        cluster.start(0, 1, 2)
+        await cluster.wait_until_healthy()
+        assert await wait_until(list_new_voters) == ["node-3"]
+        assert await cluster.stores.control.get_value(KEY) is None

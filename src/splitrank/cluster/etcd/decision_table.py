@@ -57,6 +57,7 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     topology_revision: int = 0
     target_size: int = 0  # Of the group, by that revision.
     voter_mark: VoterMark | None = None  # None before release 0.4.0.
+    is_copy_verified: bool = False  # It has equalled every other copy since etcd last replaced its file.
 
 
 class Override(msgspec.Struct, frozen=True):

@@ -1,6 +1,7 @@
 """The supervisor's operations on a running etcd group."""
 
-from collections.abc import Iterable, Mapping, Sequence
+import contextlib
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -26,7 +27,9 @@ from splitrank.store.etcd_client import (
     REQUIRE_LEADER,
     DivergedCopyError,
     MemberConnection,
+    RpcError,
 )
+from splitrank.store.interface import StoreUnavailableError
 
 # A node has this key from the beginning of a graceful stop until it runs again.
 _STOP_PREFIX = "splitrank-internal/stop/"
@@ -142,9 +145,16 @@ class EtcdGroup:
         request = rpc.DeleteRangeRequest(key=WRITE_BARRIER_KEY)
         await self.local_member.kv.DeleteRange(request, timeout=REQUEST_TIMEOUT_SECONDS)
 
-    async def is_local_copy_corrupt(self, directory: Path) -> bool | None:
+    async def is_local_copy_corrupt(self, directory: Path, verified_names: Collection[str]) -> bool | None:
         """Return None if that is undecided."""
-        return await is_copy_corrupt(self.local_member, self._client.members[1:], directory)
+        nodes = get_group_nodes(self._config, self.index)
+        verified_urls = {get_client_url(node, self.index) for node in nodes if node.name in verified_names}
+        return await is_copy_corrupt(self.local_member, self._client.members[1:], directory, verified_urls)
+
+    async def does_local_copy_equal_all(self) -> bool:
+        with contextlib.suppress(RpcError, StoreUnavailableError):
+            return all([await are_copies_equal(self.local_member, each) for each in self._client.members[1:]])
+        return False
 
     async def require_equal_copies(self, members: Sequence[GroupMember]) -> None:
         """Raise unless the other voters among `members` that answer, at least two, hold the same records.

@@ -2,14 +2,14 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import Any
 
 from aetcd import rpc
 
 from splitrank.cluster.etcd.database import has_corrupt_revision
-from splitrank.store.etcd import has_corrupt_record
+from splitrank.store.etcd import INTERNAL_PREFIX, has_corrupt_record
 from splitrank.store.etcd_client import (
     PROBE_KEY,
     REQUEST_TIMEOUT_SECONDS,
@@ -63,7 +63,7 @@ async def _fetch_records(
 async def _count_extra_records(first: MemberConnection, second: MemberConnection) -> int | None:
     """Return how many records of `first` are absent on `second`, or None if one differs there.
 
-    A record that changes during the comparison is skipped.
+    A record that changes during the comparison is skipped. An internal key is no proof, having no checksum.
     """
     start_key, extra_count = b"\0", 0
     while page := await _fetch_records(first, start_key, b"\xff", SNAPSHOT_PAGE_SIZE):
@@ -72,7 +72,7 @@ async def _count_extra_records(first: MemberConnection, second: MemberConnection
         for key, record in page.items() & (await _fetch_records(first, start_key, end_key)).items():
             if other_page.get(key, record) != record:
                 return None
-            extra_count += key not in other_page
+            extra_count += key not in other_page and not key.startswith(INTERNAL_PREFIX)
         start_key = end_key
     return extra_count
 
@@ -83,12 +83,15 @@ async def have_equal_records(first: MemberConnection, second: MemberConnection) 
 
 
 async def is_copy_corrupt(
-    member: MemberConnection, others: Sequence[MemberConnection], directory: Path
+    member: MemberConnection,
+    others: Sequence[MemberConnection],
+    directory: Path,
+    verified_urls: Collection[str],
 ) -> bool | None:
     """Return None if that is undecided. `directory` has the files of `member`.
 
-    Checksums and additional valid records outrank a majority, since etcd sends the leader's database
-    unverified to a voter that is far behind.
+    etcd sends the leader's database unverified to a voter that is far behind. So checksums outrank a
+    majority, and so do additional valid records, unless two of its members are in `verified_urls`.
     """
     # A hash covers only the leaves of the database. If its tree is corrupt, this makes etcd exit.
     is_invalid = bool(others) and await has_corrupt_record(member)
@@ -106,9 +109,17 @@ async def is_copy_corrupt(
         other: (await _count_extra_records(member, other), await _count_extra_records(other, member))
         for other in valid_members
     }
-    if any(own_count == 0 and other_count for own_count, other_count in extra_counts.values()):
+
+    def are_independent(members: Sequence[MemberConnection]) -> bool:
+        return sum(each.url in verified_urls for each in members) > 1
+
+    is_incomplete = any(own_count == 0 and other_count for own_count, other_count in extra_counts.values())
+    if is_incomplete and not are_independent([member, *equal_members]):
         return True
-    valid_members = [other for other, counts in extra_counts.items() if not (counts[0] and counts[1] == 0)]
+    if not are_independent(valid_members):
+        valid_members = [
+            other for other, counts in extra_counts.items() if not (counts[0] and counts[1] == 0)
+        ]
     if not valid_members or equal_members:
         return False
     if len(valid_members) > 1 and await are_copies_equal(*valid_members[:2]):

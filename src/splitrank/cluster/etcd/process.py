@@ -121,6 +121,7 @@ class EtcdProcess:
         # Erased together with the log. It is not empty if the reseed may lose writes.
         self._reseed_marker_path = self.directory / "member" / "reseeding"
         self._voter_mark_path = self.directory / "member" / "voter"
+        self._verified_inode_path = self.directory / "member" / "verified"
         self._output_task: asyncio.Task[None] | None = None
 
     @property
@@ -303,6 +304,16 @@ class EtcdProcess:
     def get_database_inode(self) -> int:
         """It changes when etcd installs a snapshot of the leader, or defragments."""
         return (get_file_stamp(self.directory / "member" / "snap" / "db") or (0,))[0]
+
+    def is_database_verified(self) -> bool:
+        with contextlib.suppress(OSError):
+            if self._verified_inode_path.read_bytes() == b"%d" % self.get_database_inode():
+                return True
+            self._verified_inode_path.unlink()  # A later file may get that number again.
+        return False
+
+    def mark_database_verified(self, inode: int) -> None:
+        write_atomically(self._verified_inode_path, b"%d" % inode)
 
     def _get_database_bytes(self) -> int:
         """etcd answers no request while it receives or defragments a database, but that file grows."""

@@ -126,6 +126,7 @@ class MemberSupervisor:
             target_size=self._group.target_size,
             topology_revision=get_topology(self._config).revision,
             voter_mark=self._group.voter_mark,
+            is_copy_verified=self._process.is_database_verified(),
         )
 
     async def run(self) -> NoReturn:
@@ -493,12 +494,15 @@ class MemberSupervisor:
         trigger = self._group.check_request_revision, self._process.get_database_inode()
         if get_monotonic_time() < self._check_time and trigger == self._checked_trigger:
             return _MONITOR_INTERVAL_SECONDS
-        check_copy = functools.partial(self._group.is_local_copy_corrupt, self._process.directory)
+        reports = await self._fetch_reports()
+        verified_names = [name for name, report in reports.items() if report and report.is_copy_verified]
+        check_copy = functools.partial(
+            self._group.is_local_copy_corrupt, self._process.directory, verified_names
+        )
         is_corrupt = await check_copy() and await check_copy()
         if is_corrupt:
-            self._exit_count = (
-                _DAMAGED_EXIT_COUNT  # Reported first, so that two corrupt members see each other.
-            )
+            # This is reported first, so that two corrupt members see each other.
+            self._exit_count = _DAMAGED_EXIT_COUNT
             if await self._is_needed_for_quorum():
                 self._exit_count = 0
                 logger.error(
@@ -508,6 +512,9 @@ class MemberSupervisor:
             self._set_state("this copy differs from the majority's", logging.ERROR)
             return None
         self._exit_count = 0
+        is_unverified = is_corrupt is False and self._config.name not in verified_names
+        if is_unverified and all(reports.values()) and await self._group.does_local_copy_equal_all():
+            await asyncio.to_thread(self._process.mark_database_verified, trigger[1])
         if is_corrupt is None:
             logger.warning("store group %d: no other member confirms this copy", self._group_index)
             interval_seconds = min(interval_seconds, COMPACTION_INTERVAL_SECONDS + 7)
