@@ -224,3 +224,11 @@ def test_authentic_but_malformed_parts_only_cause_a_retry(fields):
 
     server.transmit = forge_parts
     sync_now(phone, 5)
+
+
+def test_refused_udp_port_is_probed_at_once_on_a_network_that_carried_datagrams(monkeypatch):
+    phone = create_phone()
+    assert sync_now(phone) == ["datagram"]
+    monkeypatch.setattr(phone, "_send_datagram", lambda client, request: client.handle_failure(request))
+    assert sync_now(phone) == ["datagram", "datagram", "probe"]
+    assert sync_now(phone) == ["https"]

@@ -3,11 +3,13 @@
 import numpy as np
 import pytest
 
-from fixtures.scripted_gateway import VirtualPhone
+from fixtures.scripted_gateway import VirtualPhone, create_refusal
 from splitrank.device import MemoryStorage, trainers
 from splitrank.device.storage import BUDGET_KEY
+from splitrank.device.uploads import UPLOADS_KEY
 from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.messages import UploadKind
+from splitrank.protocol.refusals import RefusalCode
 
 OTHER_WEIGHTS = (-create_initial_weights()).astype("<f2").tobytes()
 
@@ -101,3 +103,32 @@ def test_device_compares_once_for_each_cohort_and_each_event_once_across_restart
     kinds = [upload.kind for upload, _ in phone.observer.trained[-3:]]
     assert kinds == [UploadKind.COMPARISON, UploadKind.DELTA, UploadKind.COMPARISON]
     assert label_sums[0] > 0 == label_sums[1]
+
+
+def test_corrupt_queue_causes_no_second_comparison(phone):
+    phone.gateway.publish(candidate_weights=OTHER_WEIGHTS, cohort_seed=b"first")
+    upload_empty_session_later(phone)
+    phone.storage.commit({UPLOADS_KEY: b"corrupt"})
+    for _ in range(2):
+        phone.restart()
+        upload_empty_session_later(phone)
+    kinds = [upload.kind for upload, _ in phone.observer.trained[-3:]]
+    assert kinds == [UploadKind.COMPARISON, UploadKind.DELTA, UploadKind.DELTA]
+
+
+def test_rate_limited_comparison_does_not_block_later_uploads():
+    """A device that has lost its whole storage cannot know that it has already compared."""
+    phone = VirtualPhone()
+    phone.gateway.publish(candidate_weights=OTHER_WEIGHTS, cohort_seed=b"first")
+    phone.run_session()
+    (comparison,) = phone.device.client.uploader.queue.queued
+    assert comparison.kind == UploadKind.COMPARISON
+    phone.answer = lambda path, body: (
+        create_refusal(RefusalCode.RATE_LIMITED)
+        if comparison.upload_id in body
+        else phone.gateway.answer(path, body)
+    )
+    phone.run_session()
+    phone.upload_in_background()
+    queue = phone.device.client.uploader.queue
+    assert (queue.queued, len(queue.receipts)) == ((comparison,), 1)

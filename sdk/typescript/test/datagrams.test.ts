@@ -125,3 +125,13 @@ test("an unanswered ticket is not sent from another network", async () => {
   expect(await syncNow()).toEqual(["udp", "udp"]);
   expect(phone.sent[1].body.slice(10, 67)).not.toEqual(phone.sent[0].body.slice(10, 67));
 });
+
+test("a refused UDP port is probed at once on a network that carried datagrams", async () => {
+  expect(await syncNow()).toEqual(["udp"]);
+  phone.datagramServer!.platform.openSocket = (_host, _port, _onDatagram, onError) => ({
+    send: () => onError(new Error("ECONNREFUSED")),
+    close() {},
+  });
+  expect(await syncNow()).toEqual(["probe"]);
+  expect(await syncNow()).toEqual(["https"]);
+});

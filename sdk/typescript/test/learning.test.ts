@@ -5,8 +5,10 @@ import { BUDGET_KEY, MemoryStorage } from "../src/index.js";
 import { trainSession } from "../src/model/training.js";
 import { compareRankings } from "../src/model/rank-quality.js";
 import { WEIGHT_COUNT } from "../src/model/weights.js";
+import { COMPARISON_UPLOAD, UploadRequest } from "../src/protocol/messages.js";
+import { decodeMessage } from "../src/protocol/wire.js";
 import { createSlate } from "./gateway.js";
-import { phone, runFor } from "./phone.js";
+import { phone, refuse, runFor } from "./phone.js";
 
 vi.mock("../src/model/rank-quality.js", { spy: true });
 vi.mock("../src/model/training.js", { spy: true });
@@ -59,4 +61,18 @@ test("a device compares once for each cohort, and each event once, across restar
     await phone.runSession(5, 0);
   }
   expect(vi.mocked(compareRankings).mock.calls.map((call) => call[2].events.length)).toEqual([12, 0]);
+});
+
+test("a rate-limited comparison does not block later uploads", async () => {
+  await phone.uploadInBackground();
+  const model = { version: 2, candidateWeights: HALVES, cohortSeed: Uint8Array.of(1) };
+  phone.slate = createSlate({ model });
+  await phone.restart(true, { privacyLimits: { dailyEpsilon: 100 } });
+  phone.answer = (url, body, signal) =>
+    url.endsWith("/uploads") && decodeMessage(UploadRequest, body).kind === COMPARISON_UPLOAD
+      ? refuse(429, "rate_limited")
+      : phone.serve(url, body, signal);
+  for (let session = 0; session < 2; session++) await phone.runSession();
+  await phone.uploadInBackground();
+  expect([phone.device.getStatus().queuedUploadCount, phone.countEvents("acknowledged")]).toEqual([1, 3]);
 });

@@ -125,6 +125,7 @@ class ProtocolClient:
         self.uploader = Uploader(
             records,
             self._commit,
+            stored_model=self.cache.model,
             limits=options.privacy_limits,
             clock=options.clock,
             random_source=options.random_source,
@@ -330,7 +331,10 @@ class ProtocolClient:
     def handle_failure(self, request: Request, *, cause: str = "no response") -> None:
         if self.is_in_flight(request):
             self._log_error(cause)
-            self.scheduler.record_failure(self._sent[request].attempt)
+            attempt = self._sent[request].attempt
+            if request.datagram and not attempt.is_first:
+                self.scheduler.networks.clear_status()  # Overload causes no socket error, so probe at once.
+            self.scheduler.record_failure(attempt)
             self._handle_change()
 
     def _handle_change(self) -> None:
@@ -576,6 +580,8 @@ class ProtocolClient:
             self.scheduler.record_failure(
                 sent.attempt, None if is_elsewhere else refusal.retry_after_ms / 1000
             )
+            if refusal.code == RefusalCode.RATE_LIMITED:
+                self._run_logged(lambda: self.uploader.postpone_comparison(sent.upload_id))
 
     def _log_error(self, message: str, level: int = logging.INFO) -> None:
         self.last_error = message

@@ -49,6 +49,7 @@ class Uploader:
         records: Mapping[str, bytes],
         commit: Callable[[Changes], None],
         *,
+        stored_model: Model | None,
         limits: PrivacyLimits,
         clock: Clock,
         random_source: Random,
@@ -61,7 +62,9 @@ class Uploader:
         self._random = random_source
         self._secret_random = secret_random_source
         self._observer = observer
-        self.queue = read_record(records, UPLOADS_KEY, UploadQueue) or UploadQueue(b"")
+        # If the queue is lost, the device may already have compared for the cohort of `stored_model`.
+        empty_queue = UploadQueue(b"", cohort_seed=stored_model.cohort_seed if stored_model else b"")
+        self.queue = read_record(records, UPLOADS_KEY, UploadQueue) or empty_queue
         stored_budget = read_record(records, BUDGET_KEY, PrivacyBudget)
         if stored_budget is not None:
             self.budget = stored_budget
@@ -77,6 +80,12 @@ class Uploader:
 
     def discard_queued(self) -> None:
         self._discard(replace(self.queue, queued=()))
+
+    def postpone_comparison(self, upload_id: bytes) -> None:
+        """Move it to the end of the queue, because a second comparison in a round is never accepted."""
+        for upload in self.queue.queued[:-1]:
+            if upload.upload_id == upload_id and upload.kind == UploadKind.COMPARISON:
+                self.save(self.queue.remove_upload(upload_id).add_upload(upload), self.budget)
 
     def can_queue_session(self, cache: Cache) -> bool:
         model = cache.model

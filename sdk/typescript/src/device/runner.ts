@@ -38,6 +38,7 @@ const MAX_INSTALL_STEP_SECONDS = 32; // Bounds the wait after an app was suspend
 interface ResponseHandlers {
   onSuccess(body: Uint8Array, gatewayUrl: string): Promise<void>;
   onPermanentRefusal?(code: string): Promise<void>;
+  onRateLimit?(): Promise<unknown>;
 }
 
 export class Runner {
@@ -207,7 +208,11 @@ export class Runner {
       if (this.isClosed || !scheduler.isOpen(attempt)) return;
       const arrivalTime = getMonotonicTime();
       try {
-        if (response instanceof Error) throw response;
+        if (response instanceof Error) {
+          // Overload causes no socket error, so probe at once.
+          if (datagram && !isFirst(attempt)) this.state.networks.clearStatus();
+          throw response;
+        }
         await handleResponse(response);
       } catch (error) {
         const isGatewayFault = error === response || error instanceof ProtocolError;
@@ -246,6 +251,9 @@ export class Runner {
     if (isPermanent && handlers.onPermanentRefusal) return handlers.onPermanentRefusal(code);
     this.emit({ type: "error", error: new Error(`refused with status ${status} ${code}`) });
     if (code === "retry_elsewhere" || code === "unavailable") this.transport.closeIdleConnection();
+    if (code === "rate_limited")
+      await handlers.onRateLimit?.().catch((error) => this.emit({ type: "error", error }));
+    if (!this.scheduler.isOpen(attempt)) return;
     if (code !== "invalid_token")
       return this.scheduler.recordFailure(
         attempt,

@@ -1,7 +1,7 @@
 /** From the end of a session to an acknowledged upload: consent, the budget, the queue and the request. */
 
 import { hashFeatureSpace } from "./behaviour.js";
-import { UploadRequest, UploadResponse } from "../protocol/messages.js";
+import { COMPARISON_UPLOAD, UploadRequest, UploadResponse } from "../protocol/messages.js";
 import type { DeviceOptions, Settings } from "./options.js";
 import type { DeviceEvent } from "./observer.js";
 import { canSpend } from "../privacy/randomizer.js";
@@ -183,6 +183,14 @@ export class Uploader {
     };
     const body = encodeMessage(UploadRequest, { token: this.state.token, ...upload });
     const onPermanentRefusal = (code: string) => finish([], { type: "refused", uploadId, code });
-    return this.runner.sendRequest(attempt, body, { onSuccess, onPermanentRefusal });
+    // A second comparison in a round is never accepted, so it moves to the end of the queue.
+    const onRateLimit = () =>
+      state.update(() => {
+        const [first, ...others] = state.queue.queued;
+        const isBlocking =
+          others.length > 0 && first.kind === COMPARISON_UPLOAD && areBytesEqual(first.uploadId, uploadId);
+        return isBlocking ? { queue: { ...state.queue, queued: [...others, first] } } : undefined;
+      });
+    return this.runner.sendRequest(attempt, body, { onSuccess, onPermanentRefusal, onRateLimit });
   }
 }
