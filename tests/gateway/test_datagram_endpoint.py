@@ -1,6 +1,7 @@
 """The security rules of docs/contributor/datagrams.md, on the I/O-free endpoint in virtual time."""
 
 import asyncio
+import json
 import os
 from random import Random
 
@@ -9,6 +10,7 @@ import pytest
 from fixtures.clocks import override_clock
 from fixtures.datagram_client import create_exchange
 from splitrank.gateway.admission import LoadMonitor, ShedLevel
+from splitrank.gateway.datagram.deferral import RetrySchedule
 from splitrank.gateway.datagram.endpoint import ADDRESS_VALIDITY_SECONDS, MAX_REPAIR_COUNT, DatagramEndpoint
 from splitrank.gateway.datagram.server import DatagramServer, PacketQueue
 from splitrank.gateway.datagram.tickets import TicketSealer
@@ -22,6 +24,8 @@ from splitrank.membership.ticket_seeds import (
     rotate_ticket_seeds,
 )
 from splitrank.protocol.datagrams import (
+    AMPLIFICATION_FACTOR,
+    MIN_REQUEST_BYTES,
     REQUEST_HEADER,
     RequestKind,
     ResponseStatus,
@@ -303,6 +307,22 @@ def test_delayed_syncs_fill_half_a_round_and_are_not_urgent():
     assert queue.has_urgent_packets()
     assert [kind for kind, _ in take_packets(queue, 8, 0.0)] == [2, 1, 1, 1]
     assert queue and not queue.has_urgent_packets()
+
+
+async def test_deferral_replaces_the_ticket_and_amplifies_nothing(cluster):
+    gateway, schedule = cluster.gateways[0], RetrySchedule()
+    schedule.record_requests(1000, 1000.0)
+    ticket, waits_ms = cluster.issue_ticket(), []
+    for _ in range(100):
+        exchange = create_exchange(ticket, b"10", RequestKind.DELAYED_SYNC)
+        packets = [(exchange.create_datagram(0), pack_address(OTHER), None)] * 2  # The second is a replay.
+        gateway._sent.clear()
+        gateway.endpoint.refuse_packets(packets, lambda: schedule.create_refusal(cluster.time))
+        [([part], _)] = gateway._sent
+        status, [ticket], message = exchange.receive_datagram(part)
+        assert status is ResponseStatus.REFUSED and len(part) <= AMPLIFICATION_FACTOR * MIN_REQUEST_BYTES
+        waits_ms.append(json.loads(message)["retry_after_ms"])
+    assert waits_ms[:3] == [4000, 8000, 12_000] and max(waits_ms) <= 120_000 and not gateway.messages
 
 
 async def test_backlog_validates_a_new_address_before_the_response_is_built(cluster):

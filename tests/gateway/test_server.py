@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import random
+import select
 import socket
 import ssl
+import sys
 import time
 from functools import partial
 from http import HTTPStatus
@@ -18,7 +20,7 @@ from fixtures.http_client import HttpConnection, WebSocketConnection, format_req
 from fixtures.waiting import wait_until
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.config.node import NodeAddress
-from splitrank.gateway.admission import LoadMonitor
+from splitrank.gateway.admission import LoadMonitor, ShedLevel
 from splitrank.gateway.https.connection_table import ServerLimits
 from splitrank.gateway.https.messages import MAX_HEAD_BYTES, Response, format_head
 from splitrank.gateway.https.poller import READABLE, Poller, SelectorPoller
@@ -378,3 +380,22 @@ async def test_requests_are_answered_while_rounds_are_coalesced_and_afterwards(s
         echo.load_monitor.utilization = utilization
         await wait_until(partial(exchange_and_check_mode, bool(utilization)))
         assert (await (await echo.connect()).send_request("/large")).body == LARGE_BODY
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux sheds load")
+async def test_connections_do_not_expire_in_the_accept_queue_while_datagrams_overload(start_server):
+    echo = await start_server()
+    echo.load_monitor.has_urgent_datagrams, echo.load_monitor.shed_level = True, ShedLevel.UPLOADS
+    echo.server._serve_round()
+    with contextlib.ExitStack() as stack:
+        for _ in range(200):  # They arrive during one round of datagrams.
+            client = stack.enter_context(socket.socket())
+            client.setblocking(False)
+            client.connect_ex(("127.0.0.1", echo.port))
+            with contextlib.suppress(BlockingIOError):  # The kernel has dropped the SYN.
+                client.send(format_request("/echo", b"body"))
+        echo.server._serve_round()
+        [listening] = echo.server._listening_sockets.values()
+        assert echo.bodies and not select.select([listening], [], [], 0)[0]
+    echo.load_monitor.has_urgent_datagrams = False
+    assert (await (await echo.connect()).send_request("/echo")).status == 200

@@ -64,7 +64,7 @@ OUTCOMES = BufferedCounter("splitrank_gateway_outcomes", "Outcomes reported for 
 DATAGRAMS = BufferedCounter(
     "splitrank_gateway_datagrams",
     "Request datagrams: answered, repaired, too_large, new_address, wrong_age, unknown_ticket, replayed or "
-    "invalid. Also send_failed.",
+    "invalid. Also deferred and send_failed.",
     "result",
     ("answered", "unknown_ticket"),
 )

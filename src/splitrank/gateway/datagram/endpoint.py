@@ -143,6 +143,21 @@ class DatagramEndpoint:
         self._send_answers(answers)
         return admitted_count
 
+    def refuse_packets(self, packets: Iterable[Packet], create_refusal: Callable[[], Refusal]) -> None:
+        """Answer each authentic request with `create_refusal()`, without reading its message."""
+        if not self._sealer.active_key_id:
+            return
+        unix_time, answers = int(get_unix_time()), []
+        for packet in packets:
+            if isinstance(opened := self._open_packet(packet, unix_time, is_refused=True), _Exchange):
+                message = msgspec.json.encode(create_refusal())
+                opened = (
+                    "deferred",
+                    self._encrypt_short_response(opened, unix_time, ResponseStatus.REFUSED, message),
+                )
+            answers.append((opened, packet))
+        self._send_answers(answers)
+
     def _send_answers(self, answers: list[tuple[_Answer, Packet]]) -> None:
         transmissions = []
         for (result, datagrams), packet in answers:
@@ -151,7 +166,9 @@ class DatagramEndpoint:
                 transmissions.append((datagrams, packet))
         self._send_datagrams(transmissions)
 
-    def _open_packet(self, packet: Packet, unix_time: int) -> _Exchange | _Answer:
+    def _open_packet(
+        self, packet: Packet, unix_time: int, *, is_refused: bool = False
+    ) -> _Exchange | _Answer:
         """Return the packet's request if the service must handle it, and otherwise its answer."""
         datagram = packet[0]
         if not MIN_REQUEST_BYTES <= len(datagram) <= MAX_DATAGRAM_BYTES:
@@ -180,15 +197,15 @@ class DatagramEndpoint:
             packet, address, max_size, request_id, sealed, cipher, count, _REQUEST_TYPES[kind], message
         )
         if abs(true_age - age) > MAX_AGE_ERROR_SECONDS:
-            return "wrong_age", self._encrypt_retry(exchange, unix_time)
+            return "wrong_age", self._encrypt_short_response(exchange, unix_time)
         if received_mask and (missing := self._list_missing_parts(exchange, response_id, received_mask)):
             return "repaired", missing
         if (
-            not is_validated
+            not (is_validated or is_refused)
             and kind in _LONG_RESPONSE_KINDS
             and (self.has_backlog or self._long_fraction > _MIN_LONG_FRACTION)
         ):
-            return "new_address", self._encrypt_retry(exchange, unix_time)
+            return "new_address", self._encrypt_short_response(exchange, unix_time)
         return exchange
 
     def _list_missing_parts(self, exchange: _Exchange, response_id: bytes, received_mask: int) -> list[bytes]:
@@ -228,7 +245,7 @@ class DatagramEndpoint:
         if request[1] in _LONG_RESPONSE_KINDS:
             self._long_fraction += ((size > AMPLIFICATION_FACTOR * len(request)) - self._long_fraction) / 64
         if size > exchange.max_response_size:
-            return "new_address", self._encrypt_retry(exchange, unix_time)
+            return "new_address", self._encrypt_short_response(exchange, unix_time)
         tickets = self._sealer.issue_tickets(ticket_count, exchange.address, unix_time)
         response, response_id = (status, tickets, message), self._draw_bytes(RESPONSE_ID_SIZE)
         parts = encrypt_response(
@@ -238,10 +255,15 @@ class DatagramEndpoint:
             self._repairs.current[exchange.get_repair_key(response_id)] = parts, MAX_REPAIR_COUNT
         return result, parts
 
-    def _encrypt_retry(self, exchange: _Exchange, unix_time: int) -> list[bytes]:
-        """It is within the amplification limit of the smallest request."""
+    def _encrypt_short_response(
+        self, exchange: _Exchange, unix_time: int, status: int = ResponseStatus.RETRY, message: bytes = b""
+    ) -> list[bytes]:
+        """It must be within the amplification limit of the smallest request.
+
+        Its ticket replaces the answered one, because a device without tickets would use HTTPS.
+        """
         tickets = self._sealer.issue_tickets(1, exchange.address, unix_time, exchange.sealed_ticket)
-        response, response_id = (ResponseStatus.RETRY, tickets, b""), bytes(RESPONSE_ID_SIZE)
+        response, response_id = (status, tickets, message), bytes(RESPONSE_ID_SIZE)
         return encrypt_response(
             exchange.response_cipher, exchange.request_id, response_id, response, self._draw_bytes
         )

@@ -8,6 +8,7 @@ from collections import deque
 from splitrank.environment import get_monotonic_time
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import LoadMonitor, ShedLevel
+from splitrank.gateway.datagram.deferral import RetrySchedule
 from splitrank.gateway.datagram.endpoint import DatagramEndpoint
 from splitrank.gateway.datagram.tickets import TicketSealer
 from splitrank.gateway.datagram.udp import Packet, UdpSocket
@@ -20,6 +21,10 @@ _REQUESTS_PER_ROUND = 96
 # With a backlog, rounds are short, so that an urgent request is answered before its device repeats it.
 _BUSY_REQUESTS_PER_ROUND = 32
 _MAX_DELAYED_COUNT = 256  # While more delayed syncs wait, the kernel drops further ones.
+# After recent drops, few delayed syncs are served in a round or queued, and the others are refused. Every
+# answer then precedes the device's probe, and new syncs do not wait for the backlog.
+_OVERLOAD_DELAYED_PER_ROUND = 4
+_REFUSALS_PER_ROUND = 256
 _EXPIRY_SECONDS = 0.5
 _UPLOAD_BATCH_SIZE, _UPLOAD_BATCH_SECONDS = 32, 0.05
 _UPLOAD_KIND = bytes([RequestKind.UPLOAD])
@@ -60,7 +65,8 @@ class PacketQueue:
     def take_packets(self, max_count: int, now: float) -> tuple[list[Packet], float]:
         """Return the packets to serve, and the longest time that one of them has waited.
 
-        Uploads and delayed syncs only fill the first half of `max_count`.
+        Uploads and delayed syncs only fill the first half of `max_count`. After recent drops, delayed syncs
+        get a fixed share instead.
         """
         packets: list[Packet] = []
         queue_delay, monitor = 0.0, self._load_monitor
@@ -72,6 +78,8 @@ class PacketQueue:
                 if not is_upload:
                     monitor.record_dropped_syncs()
             limit = max_count if kind[0] > RequestKind.DELAYED_SYNC else max_count // 2
+            if kind[0] == RequestKind.DELAYED_SYNC and monitor.has_recently_dropped_syncs:
+                limit = min(max_count, len(packets) + _OVERLOAD_DELAYED_PER_ROUND)
             while batches and (count := limit - len(packets)) > 0:
                 index = select_queue_end(now - batches[0][0])
                 arrival_time, batch = batches[index]
@@ -81,6 +89,19 @@ class PacketQueue:
                     del batches[index]
                 queue_delay = max(queue_delay, now - arrival_time)
         return packets, queue_delay
+
+    def take_excess_packets(self, max_count: int) -> list[Packet]:
+        """Return the newest delayed syncs, but leave a few for the next round."""
+        batches = self._batches[bytes([RequestKind.DELAYED_SYNC])]
+        count = min(self.count_packets(RequestKind.DELAYED_SYNC) - _OVERLOAD_DELAYED_PER_ROUND, max_count)
+        packets: list[Packet] = []
+        while (missing_count := count - len(packets)) > 0:
+            batch = batches[-1][1]
+            packets += batch[:missing_count]
+            del batch[:missing_count]
+            if not batch:
+                batches.pop()
+        return packets
 
 
 class DatagramServer:
@@ -95,6 +116,7 @@ class DatagramServer:
         self._socket = udp_socket
         self._endpoint = DatagramEndpoint(handle_messages, sealer, udp_socket.send_datagrams)
         self._queue = PacketQueue(load_monitor)
+        self._retry_schedule = RetrySchedule()
         self._is_filtering = False
         self._held_uploads: list[Packet] = []
         self._upload_due_time = 0.0
@@ -140,6 +162,11 @@ class DatagramServer:
             self._rounds.recent_sources.add(packets[0][1])
             request_count += self._endpoint.answer_packets(packets, queue_delay)
             metrics.REQUEST_SECONDS.observe(queue_delay + get_monotonic_time() - now)
+            if self._is_deferring():
+                break
+        self._retry_schedule.record_requests(request_count, get_monotonic_time() - now)
+        if self._is_deferring():
+            self._defer_syncs(now)
         has_backlog = self._endpoint.has_backlog = bool(self._queue)
         self._load_monitor.has_drained |= not has_backlog
         self._load_monitor.has_urgent_datagrams = has_backlog and self._queue.has_urgent_packets()
@@ -147,6 +174,22 @@ class DatagramServer:
         if has_backlog or self._is_filtering:
             self._update_filter(now)
         return has_backlog
+
+    def _is_deferring(self) -> bool:
+        """While urgent syncs have a backlog, refusals would take their time."""
+        monitor = self._load_monitor
+        return (
+            monitor.has_recently_dropped_syncs
+            and not monitor.is_starting
+            and not self._queue.has_urgent_packets()
+        )
+
+    def _defer_syncs(self, now: float) -> None:
+        """After silence, each waiting device would probe HTTPS, and the handshakes would displace syncs."""
+        if packets := self._queue.take_excess_packets(_REFUSALS_PER_ROUND):
+            self._endpoint.refuse_packets(packets, lambda: self._retry_schedule.create_refusal(now))
+            if self._retry_schedule.has_backlog(now):
+                self._load_monitor.record_dropped_syncs()
 
     def _update_filter(self, now: float) -> None:
         should_filter = self._queue.count_packets(RequestKind.DELAYED_SYNC) > _MAX_DELAYED_COUNT

@@ -16,7 +16,7 @@ from splitrank.gateway import metrics
 from splitrank.gateway.admission import LoadMonitor
 from splitrank.gateway.https.connection import MAX_ANONYMOUS_COST, Connection, ConnectionContext
 from splitrank.gateway.https.connection_table import ConnectionTable, ServerLimits, TableEntry
-from splitrank.gateway.https.listener import AdmissionQueue, create_listening_socket, shed_connection
+from splitrank.gateway.https.listener import BACKLOG, AdmissionQueue, create_listening_socket, shed_connection
 from splitrank.gateway.https.messages import RequestHandler
 from splitrank.gateway.https.poller import READABLE, Poller
 from splitrank.gateway.https.tcp_info import has_peer_closed
@@ -26,7 +26,8 @@ from splitrank.gateway.rounds import RoundScheduler
 _EVENTS_PER_ROUND = 64
 _BUSY_HANDSHAKES_PER_ROUND = 3  # While established connections or urgent datagrams have a backlog.
 _ACCEPTS_PER_ROUND = 64  # Bounds the time spent on connections that are shed. The kernel drops further SYNs.
-_BUSY_ACCEPTS_PER_ROUND = 4  # While urgent datagrams have a backlog.
+# While urgent datagrams overload the worker. In a longer accept queue, every connection would time out.
+_OVERLOAD_BACKLOG = 4
 _DEFERRED_STEPS_PER_ROUND = 8
 _READS_PER_SAMPLE = 16
 _SWEEP_INTERVAL_SECONDS = 1.0
@@ -58,6 +59,7 @@ class HttpServer:
         self._limits = limits
         self._listening_sockets: dict[int, socket.socket] = {}  # By descriptor.
         self._queue = AdmissionQueue()
+        self._backlog = BACKLOG
         self._reads_until_sample = 1
 
     def listen(self, host: str, port: int) -> int:
@@ -95,12 +97,10 @@ class HttpServer:
         if ready_connections:
             self._serve_connections(ready_connections)
         now = get_monotonic_time()
-        accept_count = (
-            _BUSY_ACCEPTS_PER_ROUND if self._load_monitor.has_urgent_datagrams else _ACCEPTS_PER_ROUND
-        )
+        self._update_backlog()
         for descriptor, listening in self._listening_sockets.items():
             if is_busy or descriptor in other_descriptors:  # Its event may be behind thousands of others.
-                self._queue.accept_sockets(listening, min(self._free_descriptors(), accept_count), now)
+                self._queue.accept_sockets(listening, min(self._free_descriptors(), _ACCEPTS_PER_ROUND), now)
         if self._queue:
             self._start_connections(now, is_busy=is_busy)
         if deferred_connections:
@@ -110,6 +110,14 @@ class HttpServer:
         if not is_busy:  # The sample's queue is gone.
             self.table.queue_delay = 0.0
         return bool(is_busy or self._queue or deferred_connections)
+
+    def _update_backlog(self) -> None:
+        monitor = self._load_monitor
+        backlog = _OVERLOAD_BACKLOG if monitor.has_urgent_datagrams and monitor.shed_level else BACKLOG
+        if backlog != self._backlog:
+            self._backlog = backlog
+            for listening in self._listening_sockets.values():
+                listening.listen(backlog)
 
     def _serve_connections(self, connections: list[TableEntry]) -> None:
         """The queueing delay costs system calls, so it is sampled unless requests are about to expire."""

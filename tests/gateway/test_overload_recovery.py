@@ -1,0 +1,201 @@
+"""A threefold surge in virtual time: the real datagram server against the Python SDK's scheduler and tickets.
+
+Requests advance the clock by fixed costs, in the proportions that the fleet benchmark measured.
+"""
+
+import heapq
+import itertools
+import math
+from collections import Counter, deque
+from http import HTTPStatus
+from random import Random
+
+import pytest
+
+from fixtures.clocks import override_clock
+from splitrank.device.clock import Clock
+from splitrank.device.exchange import DatagramAttempt
+from splitrank.device.networks import NetworkHistory
+from splitrank.device.scheduler import Route, Scheduler
+from splitrank.device.tickets import TicketStore
+from splitrank.gateway.admission import LOAD_WINDOW_SECONDS, LoadMonitor, ShedLevel
+from splitrank.gateway.datagram.server import DatagramServer
+from splitrank.gateway.datagram.tickets import TicketSealer
+from splitrank.gateway.datagram.udp import open_udp_socket, pack_address
+from splitrank.gateway.service import Reply
+from splitrank.membership.ticket_seeds import rotate_ticket_seeds
+from splitrank.protocol.datagrams import MAX_TICKET_COUNT, RequestKind, Ticket
+from splitrank.protocol.messages import GatewayAddress, RetryParameters
+from splitrank.protocol.tokens import TokenKeys
+from splitrank.store.sqlite import SqliteStore
+
+CAPACITY = 100  # Syncs a second.
+REPLY_SECONDS = 0.2 / CAPACITY  # The whole cost of a refusal.
+SYNC_SECONDS = 1 / CAPACITY - REPLY_SECONDS
+HANDSHAKE_SECONDS = 1 / CAPACITY
+SURGE_RATE, SURGE_SECONDS = 3 * CAPACITY, 60
+START_TIME = 1.8e9
+ADDRESS, GATEWAY = pack_address(("192.0.2.1", 1000)), GatewayAddress("https://192.0.2.2")
+
+
+class VirtualClock(Clock):
+    time = START_TIME
+
+    def get_monotonic_time(self):
+        return self.time
+
+    def get_unix_time(self):
+        return self.time
+
+
+class Session:
+    """A returning device, which waits for one sync however long it takes."""
+
+    def __init__(self, clock, rng, sealer):
+        self.start_time, self.end_time = clock.time, math.inf
+        self.scheduler = Scheduler(clock, rng, NetworkHistory(clock))
+        self.scheduler.networks.record_answer()
+        self.scheduler.start_session()
+        self.tickets = TicketStore(clock)
+        tickets = sealer.issue_tickets(MAX_TICKET_COUNT, sealer.reduce_address(ADDRESS), int(clock.time))
+        self.tickets.add_tickets([Ticket(*each) for each in tickets])
+
+
+class Simulation:
+    """It also replaces the worker's UDP socket."""
+
+    def __init__(self, clock, sealer, descriptor, normal_rate):
+        self._normal_rate = normal_rate
+        self.sessions, self.route_counts, self.monitor = [], Counter(), LoadMonitor()
+        self._clock, self._sealer, self._rng = clock, sealer, Random(1)
+        self._timers, self._sequence = [], itertools.count()
+        self._packets, self._connections, self._is_filtering = [], deque(), False
+        self._arrival_time = self._window_end_time = clock.time
+        self.fileno = lambda: descriptor
+        self._server = DatagramServer(self, self._handle_messages, sealer, self.monitor, 0.01)
+        self._server._rounds.close()
+
+    def set_background_filter(self, is_enabled):
+        self._is_filtering = is_enabled
+
+    def receive_packets(self, max_count):
+        packets, self._packets = self._packets, []
+        return [each for each in packets if each[0][1] > RequestKind.DELAYED_SYNC or not self._is_filtering]
+
+    def send_datagrams(self, transmissions):
+        self._advance_clock(REPLY_SECONDS * len(transmissions))
+        for [datagram], (_, _, (session, attempt, exchange)) in transmissions:
+            if session.scheduler.is_open(attempt):
+                response = exchange.receive_datagram(datagram)
+                is_ok = response.status == HTTPStatus.OK
+                self._finish_attempt(
+                    session, attempt, None if is_ok else response.parse_refusal().retry_after_ms
+                )
+
+    def run_until(self, elapsed_seconds):
+        while self._clock.time < START_TIME + elapsed_seconds:
+            has_backlog = self._server._serve_round()
+            self._serve_connections()
+            if not (has_backlog or self._packets or self._connections):
+                self._advance_clock(0.02)
+
+    def _handle_messages(self, request_types, messages, queue_delay, byte_limits):
+        self._advance_clock(SYNC_SECONDS * len(messages))
+        return [Reply(b"slate", True)] * len(messages)
+
+    def _serve_connections(self):
+        """Like the HTTP server, start a few of the newest handshakes, and reset those older than 1 s."""
+        while self._connections and self._connections[0][1].start_time < self._clock.time - 1:
+            session, attempt = self._connections.popleft()
+            if session.scheduler.is_open(attempt):
+                session.scheduler.record_failure(attempt)
+                self._poll_session(session)
+        max_count = 3 if self.monitor.has_urgent_datagrams else 16
+        for _ in range(min(len(self._connections), max_count)):
+            session, attempt = self._connections.pop()
+            if session.scheduler.is_open(attempt):
+                self._advance_clock(HANDSHAKE_SECONDS)
+            if session.scheduler.is_open(attempt):
+                is_refused = attempt.route is Route.PROBE and self.monitor.has_recently_dropped_syncs
+                self._finish_attempt(session, attempt, 0 if is_refused else None)
+
+    def _finish_attempt(self, session, attempt, retry_after_ms):
+        session.scheduler.record_progress(attempt)
+        if retry_after_ms is None:
+            session.end_time = self._clock.time
+            session.scheduler.record_sync_success(
+                attempt, arrival_time=self._clock.time, interval_seconds=60, parameters=RetryParameters()
+            )
+            session.scheduler.end_session()
+        else:
+            session.scheduler.record_failure(attempt, retry_after_ms / 1000)
+            self._poll_session(session)
+
+    def _advance_clock(self, seconds):
+        """Run the devices' events in order, while the worker is busy or idle for `seconds`."""
+        end_time = self._clock.time + seconds
+        while True:
+            timer_time = self._timers[0][0] if self._timers else math.inf
+            self._clock.time = min(timer_time, self._arrival_time, self._window_end_time, end_time)
+            if self._clock.time == timer_time:
+                session = heapq.heappop(self._timers)[2]
+                if session.scheduler.get_due_time() <= timer_time:
+                    self._poll_session(session)
+            elif self._clock.time == self._arrival_time:
+                self.sessions.append(session := Session(self._clock, self._rng, self._sealer))
+                self._poll_session(session)
+                is_surge = self._clock.time < START_TIME + SURGE_SECONDS
+                self._arrival_time += self._rng.expovariate(SURGE_RATE if is_surge else self._normal_rate)
+            elif self._clock.time == self._window_end_time:
+                self.monitor.end_window()
+                self._window_end_time += LOAD_WINDOW_SECONDS
+            else:
+                return
+
+    def _poll_session(self, session):
+        while attempt := session.scheduler.poll(has_ticket=session.tickets.has_ticket(), has_slate=True):
+            self.route_counts[attempt.route] += 1
+            if attempt.route is Route.DATAGRAM:
+                exchange = DatagramAttempt(session.tickets, GATEWAY, attempt.kind, b"", self._rng.randbytes)
+                self._packets.append((exchange.create_datagram(), ADDRESS, (session, attempt, exchange)))
+            else:
+                self._connections.append((session, attempt))
+        heapq.heappush(self._timers, (session.scheduler.get_due_time(), next(self._sequence), session))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "normal_load",
+    [
+        0.25,
+        pytest.param(
+            0.6,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="late answers cause early retries and probes"
+            ),
+        ),
+    ],
+)
+async def test_service_returns_after_a_threefold_surge(tmp_path, monkeypatch, normal_load):
+    clock, rng = VirtualClock(), Random(0)
+    monkeypatch.setattr("splitrank.gateway.datagram.deferral.get_random", lambda: rng)
+    with (
+        override_clock(get_unix_time=clock.get_unix_time, get_monotonic_time=clock.get_monotonic_time),
+        open_udp_socket("127.0.0.1", 0) as udp_socket,
+    ):
+        async with SqliteStore(tmp_path / "store") as store:
+            await rotate_ticket_seeds(store)
+            sealer = TicketSealer(store, TokenKeys(1, {1: bytes(32)}), validates_port=False)
+            await sealer.refresh()
+        simulation = Simulation(clock, sealer, udp_socket.fileno(), normal_load * CAPACITY)
+        simulation.run_until(SURGE_SECONDS + 90)
+        first_index, initial_counts = len(simulation.sessions), simulation.route_counts.copy()
+        simulation.run_until(SURGE_SECONDS + 120)
+        new_sessions, counts = simulation.sessions[first_index:], simulation.route_counts - initial_counts
+        # Handshakes for probes must leave the worker's spare time to the waiting syncs and to HTTPS devices.
+        assert counts[Route.PROBE] * HANDSHAKE_SECONDS < 0.1 * 30
+        # The surge leaves at least 120 s of work, for which only the spare capacity is free.
+        simulation.run_until(SURGE_SECONDS + 600)
+    assert sum(each.end_time - each.start_time > 1 for each in new_sessions) <= 0.01 * len(new_sessions)
+    assert all(each.end_time < math.inf for each in simulation.sessions[:first_index])
+    assert simulation.monitor.shed_level is ShedLevel.NONE and not simulation.route_counts[Route.HTTPS]
