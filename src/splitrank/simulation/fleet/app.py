@@ -46,14 +46,14 @@ class SimulatedStorage(MemoryStorage):
     def __init__(self) -> None:
         super().__init__(_NEW_RECORDS)
         self.remaining_operation_count = 0  # Until the planned kill; 0 if there is none.
-        self.on_kill: Callable[[], None] | None = None
+        self.on_kill: Callable[[], None] | None = None  # Called from within the SDK's operation.
         self.is_killed = False
         self.holds_items = False  # Encoding a library is slow, so only one that may be loaded is stored.
 
     def count_operation(self) -> None:
         if self.remaining_operation_count == 1 and self.on_kill is not None:
             self.is_killed = True
-            asyncio.get_running_loop().call_soon(self.on_kill)
+            self.on_kill()
         self.remaining_operation_count = max(self.remaining_operation_count - 1, 0)
 
     def commit(self, changes: Changes) -> None:

@@ -54,6 +54,7 @@ class PartContext:
         self.acknowledged = asyncio.Event()
         self.tasks: set[asyncio.Task[Any]] = set()
         self._version_waiters: list[tuple[float, Callable[[], None]]] = []
+        self._priority_callbacks: deque[Callable[[], None]] = deque()
         self._token_keys = load_token_keys(plan.token_keys_path)
         self._loop = asyncio.get_running_loop()
 
@@ -75,9 +76,19 @@ class PartContext:
         delay_seconds = min(max(unix_time - get_unix_time(), 0.0), 1e8)
         return self._loop.call_later(delay_seconds, self._run_action, unix_time, action, arguments)
 
+    def call_before_next_action(self, callback: Callable[[], None]) -> None:
+        """Like `call_soon`, but `callback` also precedes the `call_at` actions that are already due."""
+        self._priority_callbacks.append(callback)
+        self._loop.call_soon(self._run_priority_callbacks)
+
+    def _run_priority_callbacks(self) -> None:
+        while self._priority_callbacks:
+            self._priority_callbacks.popleft()()
+
     def _run_action(
         self, unix_time: float, action: Callable[..., object], arguments: tuple[object, ...]
     ) -> None:
+        self._run_priority_callbacks()
         if self.is_measured(unix_time):
             self.statistics.add_sample("generator_lag_seconds", get_unix_time() - unix_time)
         action(*arguments)

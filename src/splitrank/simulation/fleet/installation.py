@@ -216,7 +216,7 @@ class Installation:
             # A sync is three operations, the end of the session two, and an upload three.
             sync_count = 1 + int((end_time - now) / compute_sync_interval(workload))
             self.storage.remaining_operation_count = link.rng.randint(1, 3 * max(sync_count, 0) + 5)
-            self.storage.on_kill = self._restart_app
+            self.storage.on_kill = lambda: context.call_before_next_action(self._restart_app)
         self._provide_cache(is_full=is_full)
         self._record(Transition.SESSION_START)
         if _RANDOM_OUTAGE not in self._offline_causes:
