@@ -42,3 +42,9 @@ A device with only photos keeps 0.25, because a large bonus would show the same 
 
 All regions share one set of packs. An item that was added after the last build has no preview, so it ranks lower until the next
 build, unless a slate brings its photo. The benchmark's photos are drawn, and its network is loopback.
+
+## Photos of related items
+
+A review suspected that `useRelatedItems` reveals a tap. By its source, it requests the photos of all items that the product page
+passes, when that page opens, whatever the device holds or ranks. The image host thus learns of the visit, as the shop's server does
+from the page's request, and nothing about the feed. The code is unchanged, and the privacy page names these requests.

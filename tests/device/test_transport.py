@@ -280,3 +280,20 @@ async def test_connection_to_a_node_that_cannot_serve_is_not_reused(start_server
         await send_request(transport, server.address)
     transport.close_idle_connection()
     assert server.connection_count == expected_count
+
+
+@pytest.mark.parametrize(("catalog_age_seconds", "expected_count"), [(30, 1), (31, 2)])
+async def test_stale_gateway_gets_a_new_connection(start_server, catalog_age_seconds, expected_count):
+    """Behind a load balancer, only a new connection reaches another node."""
+    server, phone = await start_server(), VirtualPhone()
+    device = Device(gateways=[server.address.url], token=phone.token, storage=MemoryStorage())
+    phone.gateway.response_overrides = {"catalog_age_seconds": catalog_age_seconds}
+    phone.open_feed()
+    _, body = phone.gateway.answer(SYNC_PATH, phone.sent[0][1].body)
+    server.response = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body)
+    with contextlib.closing(ClientRunner(device.client, Transport(create_socket=None))):
+        device.start_session()
+        await wait_until(lambda: device.client.cache.state.slate_counter)
+        device.request_sync()
+        await wait_until(lambda: len(server.requests) >= 2)
+    assert server.connection_count == expected_count

@@ -294,3 +294,30 @@ async def test_frozen_tab_reads_the_storage_only_after_it_resumes(open_tab):
     await frozen_tab.wait_for_function("messageCount > 0")
     script = "[callCount, (document.dispatchEvent(new Event('resume')), callCount)]"
     assert await frozen_tab.evaluate(script) == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="opening waits for another tab's transaction")
+async def test_device_opens_while_an_older_tab_holds_a_transaction(open_tab):
+    """A frozen tab of release 0.3.0 starts a transaction for each notification, and never ends it."""
+    tab = await open_tab()
+    await tab.evaluate("""() => {
+      const store = storage.database.transaction(["records", "commits"]).objectStore("commits");
+      const readForever = () => void (store.count().onsuccess = readForever);
+      readForever();
+      storage.database.transaction(["records", "commits"], "readwrite");  // A live tab's next commit.
+    }""")
+    await asyncio.wait_for(open_tab(), 5)
+
+
+@pytest.mark.xfail(reason="a closing tab cannot retry a commit that conflicts, unless it closes slowly")
+async def test_closing_tab_keeps_its_hidden_item_after_an_unread_commit(open_tab):
+    tab, other_tab = await open_tab(isNotified=False), await open_tab()
+    item_id = await tab.evaluate("device.getNextTiles(1)[0].itemId")
+    await tab.evaluate("device.setConsent(true)")  # It resolves after the commits of the install.
+    await other_tab.evaluate("device.close()")
+    await tab.evaluate(
+        "(id) => (device.hideItem(id), addEventListener('pagehide', () => device.endSession()))", item_id
+    )
+    await tab.reload()
+    next_tab = await open_tab()
+    assert item_id not in await next_tab.evaluate("device.getNextTiles(1000).map((tile) => tile.itemId)")

@@ -2,10 +2,12 @@
 
 import asyncio
 import base64
+import contextlib
 import io
 import json
 import shutil
 import subprocess
+from functools import partial
 
 import pytest
 from aiohttp import web
@@ -24,7 +26,11 @@ from splitrank.device import (
     MemoryStorage,
     SqliteStorage,
 )
+from splitrank.device.previews import PreviewCache
+from splitrank.device.runner import ClientRunner
+from splitrank.device.transport import Transport
 from splitrank.previews.publishing import publish_previews
+from splitrank.protocol.previews import compute_file_name, encode_pack
 
 pytestmark = pytest.mark.slow
 
@@ -105,3 +111,54 @@ async def test_requests_keep_to_the_daily_budget_and_ignore_behaviour(tmp_path):
         first_day_paths, paths = await record_requests(Device.record_tap)
         assert (len(first_day_paths), len(paths)) == (3, 4)
         assert await record_requests(Device.record_skip) == (first_day_paths, paths)
+
+
+@contextlib.asynccontextmanager
+async def serve_previews(tmp_path):
+    """Yield a function that opens a device, and the directory of the preview files."""
+    (directory := tmp_path / "previews").mkdir()
+    async with (
+        serve_images(web.static("/previews", directory)) as host,
+        run_cluster(tmp_path / "cluster", create_pictured_items(host)[:20]) as (cluster, operator),
+    ):
+        await publish_previews(
+            operator, output_directory=directory, base_url=f"{host.url}/previews/", limits=LOOPBACK_LIMITS
+        )
+        await wait_for_index(cluster, operator)
+        yield partial(Device, gateways=cluster.gateway_urls, token=operator.issue_token("phone")), directory
+
+
+def corrupt_images(pack):
+    return pack[:-100] + bytes(100)
+
+
+async def test_corrupt_pack_is_refused_charged_and_downloaded_again(tmp_path, caplog):
+    async with serve_previews(tmp_path) as (open_device, directory):
+        (pack_path,) = directory.glob("*.pack")
+        pack_path.write_bytes(corrupt_images(pack := pack_path.read_bytes()))
+        with BackgroundRunner(device := open_device(storage=MemoryStorage())):
+            device.start_session()
+            await wait_until(lambda: device.images.preview_count or "cannot download previews" in caplog.text)
+            assert device.images.preview_count == 0
+            assert device.images.spending.metered_bytes >= len(pack)
+            pack_path.write_bytes(pack)
+            device.request_sync()
+            await wait_until(lambda: device.images.preview_count == 20)
+
+
+@pytest.mark.xfail(strict=True, reason="a pack's digest is checked only after its download")
+def test_pack_that_is_corrupted_in_storage_is_dropped():
+    pack = encode_pack({1: bytes(range(200))})
+    storage = MemoryStorage({compute_file_name(pack, ".pack"): corrupt_images(pack)})
+    assert PreviewCache(storage, 1000).get_preview(1) == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only BackgroundRunner downloads previews")
+async def test_client_runner_downloads_previews(tmp_path):
+    async with serve_previews(tmp_path) as (open_device, _):
+        device = open_device(storage=MemoryStorage())
+        with contextlib.closing(ClientRunner(device.client, Transport())):
+            device.start_session()
+            await wait_until(lambda: device.client.cache.state.rules.preview_index_url)
+            await asyncio.sleep(1)
+        assert device.images.preview_count == 20

@@ -18,6 +18,7 @@ from playwright.async_api import expect
 from fixtures.browser import launch_chromium
 from fixtures.cluster import create_items, run_cluster
 from fixtures.image_host import LOOPBACK_LIMITS, draw_photo, serve_images
+from fixtures.scripted_gateway import create_token
 from fixtures.waiting import wait_until
 from splitrank.previews.publishing import publish_previews
 from splitrank.versions.audit import audit_version
@@ -247,3 +248,33 @@ async def test_shopper_uses_the_app_in_a_browser(tmp_path):
         await expect(tiles.nth(11).locator("img[src^='data:image/jpeg']")).to_be_attached()
         assert not any("/photos/" in path for path in host.paths)
         assert errors == []
+
+
+@pytest.mark.parametrize("is_opening", [True, False])
+async def test_provider_applies_changed_props(tmp_path, is_opening):
+    await run_program(
+        *[SDK_DIRECTORY / "node_modules/.bin/esbuild", TEST_DIRECTORY / "provider-props.mjs"],
+        *["--bundle", "--jsx=automatic", f"--outfile={tmp_path / 'app.js'}"],
+        *["--resolve-extensions=.web.ts,.tsx,.ts,.web.js,.js", "--alias:react-native=react-native-web"],
+    )
+    script = """async ([gateways, tokens, isOpening]) => {
+      const waitForDevice = async () => { while (!window.device) await new Promise((f) => setTimeout(f)); };
+      window.eventCounts = [0, 0];
+      for (const [index, token] of tokens.entries()) {
+        renderProvider({ gateways, token, hasConsent: index === 0, onEvent: () => eventCounts[index]++ });
+        if (index === 1 || !isOpening) await waitForDevice();
+      }
+      eventCounts.fill(0);
+      device.requestSync();  // It fails, because the host is no gateway.
+    }"""
+    (tmp_path / "index.html").write_text("<body><script src='app.js'></script>")
+    async with launch_chromium() as browser, serve_images(web.static("/app", tmp_path)) as host:
+        page = await browser.new_page()
+        await page.goto(f"{host.url}/app/index.html")
+        async with page.expect_request("**/v2/sync*") as request_info:
+            await page.evaluate(script, [[host.url], [create_token(1), create_token(2)], is_opening])
+        assert base64.urlsafe_b64decode(create_token(2)) in (await request_info.value).post_data_buffer
+        assert await page.evaluate("device.getStatus().uploadBlocker") == "noConsent"
+        assert await page.evaluate("firstUploadBlocker") == ("noConsent" if is_opening else "noModel")
+        await page.wait_for_function("eventCounts[1] > 0")
+        assert await page.evaluate("eventCounts[0]") == 0

@@ -15,12 +15,12 @@ from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.previews.downloads import fetch_previews
 from splitrank.previews.limits import ImageLimits
-from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.displays import decode_display
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.previews import (
     PACK_LENGTH,
     PreviewIndex,
+    compute_file_name,
     compute_image_key,
     decode_index,
     decode_pack,
@@ -56,10 +56,6 @@ def list_image_urls(view: CatalogView) -> list[str]:
     return list(filter(None, urls))
 
 
-def _compute_name(content: bytes, suffix: str) -> str:
-    return compute_digest(content)[:8].hex() + suffix
-
-
 def _list_pack_paths(index_path: Path) -> list[Path]:
     try:
         return [index_path.with_name(name) for name, _ in decode_index(index_path.read_bytes()).packs]
@@ -71,7 +67,7 @@ def _read_packs(directory: Path) -> list[_Previews]:
     """A pack that is missing or damaged is built again."""
     paths = _list_pack_paths(directory / _LATEST_INDEX_NAME)
     contents = {path.name: path.read_bytes() for path in paths if path.exists()}
-    return [decode_pack(each) for name, each in contents.items() if _compute_name(each, ".pack") == name]
+    return [decode_pack(each) for name, each in contents.items() if compute_file_name(each, ".pack") == name]
 
 
 def arrange_packs(previews: Mapping[int, bytes], old_packs: Sequence[_Previews]) -> list[_Previews]:
@@ -96,9 +92,9 @@ def _write_files(directory: Path, packs: Sequence[bytes], published_index_name: 
         for path in (index_path := directory / published_index_name, *_list_pack_paths(index_path)):
             with contextlib.suppress(FileNotFoundError):
                 os.utime(path)
-    files = {_compute_name(pack, ".pack"): pack for pack in packs}
+    files = {compute_file_name(pack, ".pack"): pack for pack in packs}
     index = msgspec.json.encode(PreviewIndex(1, [(name, len(pack)) for name, pack in files.items()]))
-    files |= {(index_name := _compute_name(index, ".json")): index, _LATEST_INDEX_NAME: index}
+    files |= {(index_name := compute_file_name(index, ".json")): index, _LATEST_INDEX_NAME: index}
     for name, content in files.items():
         if (path := directory / name).exists() and path.read_bytes() == content:
             path.touch()

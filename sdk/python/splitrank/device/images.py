@@ -93,8 +93,10 @@ class ImagePlanner:
 
     def add_preview_file(self, file: PreviewFile, content: bytes) -> None:
         with self._lock:
+            is_metered = self._reserved_preview.is_metered
+            self._add_spending(is_metered, len(content) - file.max_bytes)
+            self._reserved_preview = _Reservation(is_metered, 0)  # An invalid file is not refunded.
             self._previews.add_file(file, content)
-            self._add_spending(self._reserved_preview.is_metered, len(content) - file.max_bytes)
             self._rebuild_masks()
 
     def postpone_previews(self) -> None:

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from splitrank.device.storage import Changes, Storage, StorageError
 from splitrank.protocol.framing import ProtocolError
-from splitrank.protocol.previews import MAX_INDEX_BYTES, decode_index, read_pack_table
+from splitrank.protocol.previews import MAX_INDEX_BYTES, compute_file_name, decode_index, read_pack_table
 
 _INDEX_PREFIX = "index "  # Then the URL. Every other record is a pack, under its name.
 
@@ -90,6 +90,8 @@ class PreviewCache:
         """A pack of an earlier index stays until its space is needed, or until all others have arrived."""
         if len(content) > file.max_bytes:
             raise ProtocolError(f"{file.url} exceeds {file.max_bytes} bytes")
+        if file.name and compute_file_name(content, ".pack") != file.name:
+            raise ProtocolError(f"the digest of {file.url} differs from its name")
         key = file.name or _INDEX_PREFIX + file.url
         deleted_keys = [] if file.name else [_INDEX_PREFIX + self._index_url]
         self._adopt_record(key, content)

@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import ProtocolError
 
 PREVIEWS_PATH = "/v2/previews/"  # Where a single node serves the files.
@@ -33,6 +34,10 @@ class PreviewIndex(msgspec.Struct, frozen=True):
 def compute_image_key(url: str) -> int:
     """Return 0 for no image. Keys can collide, so none decides whether a URL may be requested."""
     return zlib.crc32(url.encode())
+
+
+def compute_file_name(content: bytes, suffix: str) -> str:
+    return compute_digest(content)[:8].hex() + suffix
 
 
 def decode_index(content: bytes) -> PreviewIndex:

@@ -1,0 +1,19 @@
+// A page that renders the provider with the props that a test passes to `renderProvider`.
+import { createElement, useEffect } from "react";
+import { flushSync } from "react-dom";
+import { createRoot } from "react-dom/client";
+import { SplitRankProvider, useDevice } from "@splitrank/react-native/src/provider.tsx";
+
+const root = createRoot(document.body.appendChild(document.createElement("div")));
+
+/** A feed starts its session in such an effect, so the current props must already apply. */
+function DeviceProbe() {
+  const device = useDevice();
+  useEffect(() => {
+    Object.assign(window, { device, firstUploadBlocker: device?.getStatus().uploadBlocker });
+  }, [device]);
+  return null;
+}
+
+window.renderProvider = (props) =>
+  flushSync(() => root.render(createElement(SplitRankProvider, props, createElement(DeviceProbe))));
