@@ -9,6 +9,8 @@
 **Fix.** A stopping node commits a key, and waits up to 15 s while the leader removes each voter that vanished without such a key. Removing every absent voter
 was rejected: each planned shutdown of the cluster would have left two copies.
 
+**Failed attempt.** Only a node whose stop would end the quorum waited. An independent test stopped four of five nodes together, and none of them did.
+
 **A bug that it exposed.** `asyncio.wait_for` can swallow a cancellation in Python 3.11, so a stop that coincided with etcd's exit never ended. The servers no longer use it.
 
 **What cannot be fixed.** The store still waits if a machine is lost while another is already down, or just before another is killed. Say that B stops at log position
@@ -17,4 +19,4 @@ was then rolled back. A proof of B's stop does not help. If B may resume with ei
 
 **Cost.** One commit for each graceful stop, and up to 15 s more if a voter is lost. A node that crashed just before is rebuilt instead of restarted.
 
-**Test.** `test_graceful_restart_after_a_lost_machine` and the next in `tests/cluster/etcd/test_availability.py`.
+**Test.** `test_graceful_restart_after_a_lost_machine` and the next two in `tests/cluster/etcd/test_availability.py`.

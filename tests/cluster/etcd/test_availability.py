@@ -44,6 +44,16 @@ async def test_graceful_restart_after_a_lost_machine(
         await assert_resumes_unaided(cluster)
 
 
+async def test_graceful_shutdown_of_four_nodes_after_a_lost_fifth(tmp_path: Path) -> None:
+    async with EtcdCluster(tmp_path, node_count=5, settings=KEEP_ABSENT_MEMBERS) as cluster:
+        await write_value(cluster, "key")
+        await cluster.kill(4)
+        await cluster.stop(0, 1, 2, 3)
+        cluster.start(0, 1, 2, 3)
+        await wait_until(lambda: cluster.list_processes(0))
+        await assert_resumes_unaided(cluster)
+
+
 async def test_graceful_shutdown_of_every_node_keeps_every_copy(tmp_path: Path) -> None:
     async with EtcdCluster(tmp_path, settings=KEEP_ABSENT_MEMBERS) as cluster:
         members = (await cluster.fetch_reports())[0].members

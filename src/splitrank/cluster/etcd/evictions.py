@@ -22,13 +22,13 @@ _Reports = Mapping[str, MemberReport | None]
 def list_blocking_voters(
     members: Sequence[GroupMember], reports: _Reports, stopping_names: Collection[str]
 ) -> list[str]:
-    """Return the voters that vanished without notice, if the next stop would end the quorum.
+    """Return the voters that vanished without notice, if removing one keeps the size of the quorum.
 
     The group could not restart without them. A node that stopped gracefully keeps its copy.
     """
     names = [member.name for member in members if member.is_voter]
     absent_names = [name for name in names if not ((report := reports.get(name)) and report.is_running)]
-    if len(names) - len(absent_names) == get_quorum_size(len(names)) == get_quorum_size(len(names) - 1):
+    if len(names) - len(absent_names) >= get_quorum_size(len(names)) == get_quorum_size(len(names) - 1):
         return [name for name in absent_names if name not in stopping_names]
     return []
 
