@@ -122,3 +122,20 @@ def test_sync_outside_a_session_continues_until_no_block_is_hidden(catalog):
         assert count_blocks(phone) == BLOCK_COUNT
         reprice_items(catalog)
     assert 6 <= len(phone.sent) <= 9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a moved item's offer arrives with its details")
+def test_tiles_stay_with_current_prices_while_their_items_change_slots(catalog):
+    phone = CatalogPhone(catalog)
+    phone.open_feed()
+    phone.run_for(30)
+    prices = {f"item-{index}": f"{index}.5" for index in range(1000, 1100)}
+    tiles = [tile for tile in phone.device.get_next_tiles(5000) if int(tile.item_id[5:]) >= 1000]
+    catalog.apply_changes(
+        [ItemPatch(f"item-{index}", {"available": False}) for index in range(1000)]
+        + [ItemPatch(item_id, {"price": price}) for item_id, price in prices.items()]
+    )
+    phone.sync_again()
+    refreshed_tiles = list(filter(None, map(phone.device.refresh_tile, tiles)))
+    assert len(refreshed_tiles) == 4000
+    assert {tile.item_id: tile.price for tile in refreshed_tiles if tile.item_id in prices} == prices

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from fixtures.catalog import create_claims, create_items, create_model
+from fixtures.catalog_phone import CatalogPhone
 from fixtures.scripted_gateway import START_TIME, VirtualPhone
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.patches import ItemPatch
@@ -135,3 +136,48 @@ def test_restocked_item_is_no_longer_withdrawn(phone):
     for revision, expected in [(1, False), (3, True)]:
         phone.device.set_related_items([LAMP | {"catalog_revision": revision}])
         assert ("lamp" in list_next_ids(phone, 4)) == expected
+
+
+def open_product_page():
+    """Return a phone after its first sync, and a list of one related item that is outside its library."""
+    catalog = LocalCatalog(create_items(1600), related_items={"item-1": ["item-1500"]}, slot_count=1024)
+    phone = CatalogPhone(catalog)
+    phone.open_feed()
+    return phone, msgspec.to_builtins(describe_related_items(catalog.view, "item-1"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="responses list no price outside the library")
+def test_tile_outside_the_library_has_no_outdated_price_after_a_sync():
+    phone, related_items = open_product_page()
+    phone.device.set_related_items(related_items)
+    (tile,) = phone.device.get_next_tiles(1)
+    phone.catalog.apply_changes([ItemPatch("item-1500", {"price": "1234.56"})])
+    phone.sync_again()
+    refreshed = phone.device.refresh_tile(tile)
+    assert tile.item_id == "item-1500"
+    assert refreshed is None or refreshed.price == "1234.56"
+
+
+@pytest.mark.parametrize(
+    "restarts",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the list of withdrawals is not stored"
+            ),
+        ),
+    ],
+)
+def test_cached_related_item_is_shown_after_the_removal_of_another_item(restarts):
+    phone, related_items = open_product_page()
+    phone.catalog.apply_changes([], ["item-1400"])
+    phone.sync_again()
+    if restarts:
+        phone.device.end_session()
+        phone.run_for(1)
+        phone.restart()
+        phone.open_feed()
+    phone.device.set_related_items(related_items)
+    assert list_next_ids(phone, 1) == ["item-1500"]
