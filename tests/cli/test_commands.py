@@ -276,6 +276,9 @@ def test_partial_files_and_a_repeated_up_keep_the_other_data(tmp_path, base_port
         assert "includes 1 out of stock" in output and "stored but not shown: 'cup'" in output
         assert read_json(tmp_path, "catalog", "recalls") == ["cup"]
         assert "recall of 1 stored" in run_command(tmp_path, "catalog", "lift-recall", "cup").stdout
+        apply_file("update", "item_id,parent_id,sku,title,price\nhat,,HAT,Hat,\ns,hat,S,Hat,9\n")
+        assert "Not unlisted: 'HAT'" in apply_file("update", "item_id,sku,published\nhat,HAT,0\n")
+        assert "removed 1" in apply_file("update", "item_id,published\nhat,0\n")
 
 
 def test_credentials_devices_and_the_change_log(tmp_path, base_port):

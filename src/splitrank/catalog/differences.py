@@ -11,7 +11,7 @@ from splitrank.catalog.patches import ItemPatch, Upsert
 from splitrank.catalog.rules import ChangeRules
 from splitrank.catalog.source import SourceEntry, apply_entries
 from splitrank.catalog.validation import check_item, check_unique_ids, clean_item_id
-from splitrank.catalog.variant_patches import list_skipped_variants
+from splitrank.catalog.variant_patches import list_skipped_variants, list_unmatched_removals
 
 _MAX_ITEM_NUMBER = 2**32 - 1
 
@@ -127,6 +127,7 @@ def resolve_changes(
             continue
         if entry and entry.item and isinstance(upsert, ItemPatch) and upsert.variants:
             differences.unknown_item_ids += list_skipped_variants(entry.item, upsert)
+            differences.unknown_item_ids += list_unmatched_removals(entry.item, upsert)
         if item.is_recalled:
             differences.recalled_item_ids.append(item.item_id)
         if not entry:

@@ -66,6 +66,15 @@ def list_skipped_variants(item: CatalogItem, patch: ItemPatch) -> list[str]:
     ]
 
 
+def list_unmatched_removals(item: CatalogItem, patch: ItemPatch) -> list[str]:
+    """Return an identifier of each variant that `patch` removes, but `item` does not have."""
+    stored = item.variants or _list_single_variant(item, patch)
+    if not stored or patch.variant_mode is VariantMode.REMOVE:
+        return []
+    pairs = zip(_find_indexes(stored, patch), patch.variants, strict=True)
+    return [each.values["skus"][0] for index, each in pairs if index is None and each.is_removal]
+
+
 def refresh_prices(item: CatalogItem, unix_time: float) -> CatalogItem:
     """Return `item` with the prices of the variants that are cheapest at `unix_time`."""
     if (period := find_choice_period(item.variants, unix_time)) == item.variant_period:

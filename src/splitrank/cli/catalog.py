@@ -227,8 +227,16 @@ def update_items(
         result = run_operator(config, lambda operator: operator.apply_catalog_changes(patches, removed_ids))
     _print_result(result)
     unlisted_ids = set(catalog.list_unlisted_ids())
-    _print_skipped_ids([item_id for item_id in result.unknown_item_ids if item_id not in unlisted_ids])
-    if absent_ids := [item_id for item_id in result.unknown_item_ids if item_id in unlisted_ids]:
+    removals = (each for patch in patches for each in patch.variants if each.is_removal)
+    removed_skus = {sku for each in removals for sku in each.values["skus"]}
+    if unmatched_skus := [sku for sku in result.unknown_item_ids if sku in removed_skus]:
+        console.print(
+            f"Not unlisted: {_describe_ids(unmatched_skus)}. No stored variant has such an identifier. To"
+            " unlist a whole product, use a file without a SKU column, or `catalog remove`."
+        )
+    unknown_ids = [item_id for item_id in result.unknown_item_ids if item_id not in removed_skus]
+    _print_skipped_ids([item_id for item_id in unknown_ids if item_id not in unlisted_ids])
+    if absent_ids := [item_id for item_id in unknown_ids if item_id in unlisted_ids]:
         console.print(f"Left out, and not in the catalog: {_describe_ids(absent_ids)}")
     if catalog.ignored_columns:
         console.print(f"Ignored the columns {_describe_ids(catalog.ignored_columns)}; see --column.")

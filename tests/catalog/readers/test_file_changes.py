@@ -558,6 +558,31 @@ def test_product_with_too_many_variants_is_refused(catalog):
         catalog.import_file("Handle,Title,Variant Price\n" + "a,A,5\n" * 4097)
 
 
+@pytest.mark.parametrize(
+    "content",
+    [
+        "item_id,parent_id,sku,title,price\na,,P,A,\nb,a,S,A,10\nc,a,M,A,20\n",
+        "ID,Type,SKU,Name,Regular price,Parent\na,variable,P,A,,\n"
+        "11,variation,S,B,10,id:a\n12,variation,M,B,20,id:a\n",
+    ],
+)
+@pytest.mark.parametrize(
+    ("rows", "expected_ids", "expected_price"),
+    [
+        ("a,P,0\n", ["P"], "10"),
+        ("a,a,0\n", ["a"], "10"),
+        ("a,X,0\na,S,0\n", ["X"], "20"),
+        ("a,P,0\na,M,1\n", ["P"], "10"),
+    ],
+)
+def test_update_names_an_unpublished_row_that_matches_no_variant(
+    catalog, content, rows, expected_ids, expected_price
+):
+    catalog.import_file(content)
+    assert catalog.update_file("item_id,sku,published\n" + rows).unknown_item_ids == expected_ids
+    assert catalog.list_prices() == {"a": expected_price}
+
+
 @pytest.mark.xfail(strict=True, reason="A plain file that is cut after a row equals a complete one.")
 def test_file_that_is_cut_exactly_after_a_row_is_refused(catalog):
     lines = ["id,title,price\n", *(f"item-{index},A,5.00\n" for index in range(30))]
