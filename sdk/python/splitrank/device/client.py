@@ -522,6 +522,10 @@ class ProtocolClient:
             self.gateways.stale = stale
             self.gateways.set_listed(gateways, response.gateway)
             self._installer.activate_unsaved_cache(cache)
+            # Other attempts have the previous cursor, and the new cursor refers to `message.packs`.
+            self.scheduler.close_other_attempts(sent.attempt)
+            self.packs.set_references(message.packs)
+            self.scheduler.cancel(RequestType.PACK)
             self._report_install()
             raise
         self.gateways.stale = stale

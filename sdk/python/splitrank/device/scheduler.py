@@ -299,9 +299,13 @@ class Scheduler:
         if not schedule.open_attempts and schedule.late_time == math.inf:
             self._fail_round(schedule)
 
+    def close_other_attempts(self, attempt: Attempt) -> None:
+        """Leave only `attempt` open in its round."""
+        self._schedules[attempt.request_type].open_attempts = [attempt]
+
     def record_token_refusal(self, attempt: Attempt, retry_after_seconds: float) -> None:
         self._is_token_refused = True
-        self._schedules[attempt.request_type].open_attempts = [attempt]
+        self.close_other_attempts(attempt)
         self.record_failure(attempt, max(retry_after_seconds, _TOKEN_RETRY_SECONDS / self._clock.time_scale))
 
     def require_https(self, attempt: Attempt) -> None:
