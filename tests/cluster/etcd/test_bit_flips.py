@@ -184,7 +184,16 @@ async def test_rebuild_does_not_copy_a_tree_whose_searches_miss_a_record(tmp_pat
         assert len(await cluster.stores.control.get_range("record/", "record0", 99)) == 40
 
 
-async def test_copy_with_an_additional_record_is_outvoted(tmp_path):
+@pytest.mark.parametrize(
+    "voter_count",
+    [
+        3,
+        pytest.param(
+            2, marks=pytest.mark.xfail(strict=True, reason="a tie goes to the copy with more records")
+        ),
+    ],
+)
+async def test_copy_with_an_additional_record_is_outvoted(tmp_path, voter_count):
     """A flipped bit in the key of a deletion brings the record back, with a valid checksum."""
 
     async def list_new_voters():
@@ -196,10 +205,15 @@ async def test_copy_with_an_additional_record_is_outvoted(tmp_path):
         await wait_for_verified_copies(cluster)
         await write_value(cluster, KEY, VALUE)
         await cluster.stores.control.commit(expected={}, puts={}, deleted_ranges=[(KEY, KEY + "\0")])
-        await cluster.stop(0, 1, 2)
+        if voter_count == 2:
+            await cluster.kill(1)
+            await cluster.stop(0)  # It first has the other node removed.
+            await cluster.stop(2)
+        else:
+            await cluster.stop(0, 1, 2)
         deletion = b"t\n" + bytes([len(STORED_KEY)]) + STORED_KEY
         replace_in_database(cluster, 2, deletion, deletion[:-1] + b"u")
-        cluster.start(0, 1, 2)
+        cluster.start(*[0, 2, 1][:voter_count])
         await cluster.wait_until_healthy()
         assert await wait_until(list_new_voters) == ["node-3"]
         assert await cluster.stores.control.get_value(KEY) is None
