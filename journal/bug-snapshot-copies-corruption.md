@@ -11,7 +11,9 @@ If it broke a checksum, both corrupt members stopped and restarted without end.
 Corrupt members stop one at a time, and leave the group before they compare the others.
 
 **Failed attempt.** At first, additional records outranked every majority. Another independent test then flipped a bit of an internal key, and both intact copies were
-rebuilt from the corrupt one. A hidden deletion has the same effect, and still decides a tie.
+rebuilt from the corrupt one. A hidden deletion had the same effect, so a member now looks for the record in the other's history.
+
+**Left open.** After the next compaction, within a minute, a hidden deletion looks like the other's lost record, and decides a tie.
 
 **Cost.** One integrity check after each snapshot or defragmentation. Until it ends, the two copies can confirm each other's answer that a hidden record is absent.
 

@@ -185,15 +185,14 @@ async def test_rebuild_does_not_copy_a_tree_whose_searches_miss_a_record(tmp_pat
 
 
 @pytest.mark.parametrize(
-    "voter_count",
+    ("voter_count", "is_compacted"),
     [
-        3,
-        pytest.param(
-            2, marks=pytest.mark.xfail(strict=True, reason="a tie goes to the copy with more records")
-        ),
+        (3, True),
+        (2, False),
+        pytest.param(2, True, marks=pytest.mark.xfail(reason="a tie goes to the copy with more records")),
     ],
 )
-async def test_copy_with_an_additional_record_is_outvoted(tmp_path, voter_count):
+async def test_copy_with_an_additional_record_is_outvoted(tmp_path, voter_count, is_compacted):
     """A flipped bit in the key of a deletion brings the record back, with a valid checksum."""
 
     async def list_new_voters():
@@ -215,5 +214,8 @@ async def test_copy_with_an_additional_record_is_outvoted(tmp_path, voter_count)
         replace_in_database(cluster, 2, deletion, deletion[:-1] + b"u")
         cluster.start(*[0, 2, 1][:voter_count])
         await cluster.wait_until_healthy()
+        if is_compacted:  # This races with the first integrity check.
+            await write_value(cluster, "later")
+            await cluster.stores.control.reclaim_space()
         assert await wait_until(list_new_voters) == ["node-3"]
         assert await cluster.stores.control.get_value(KEY) is None

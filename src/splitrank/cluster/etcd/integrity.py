@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -60,26 +60,39 @@ async def _fetch_records(
     return {item.key: (item.mod_revision, item.value) for item in response.kvs}
 
 
-async def _count_extra_records(first: MemberConnection, second: MemberConnection) -> int | None:
-    """Return how many records of `first` are absent on `second`, or None if one differs there.
+async def _list_extra_keys(first: MemberConnection, second: MemberConnection) -> dict[bytes, int] | None:
+    """Return the revision of each record of `first` that `second` lacks, or None if one differs there.
 
     A record that changes during the comparison is skipped. An internal key is no proof, having no checksum.
     """
-    start_key, extra_count = b"\0", 0
+    start_key, revisions = b"\0", dict[bytes, int]()
     while page := await _fetch_records(first, start_key, b"\xff", SNAPSHOT_PAGE_SIZE):
         end_key = max(page) + b"\0"
         other_page = await _fetch_records(second, start_key, end_key)
         for key, record in page.items() & (await _fetch_records(first, start_key, end_key)).items():
             if other_page.get(key, record) != record:
                 return None
-            extra_count += key not in other_page and not key.startswith(INTERNAL_PREFIX)
+            if key not in other_page and not key.startswith(INTERNAL_PREFIX):
+                revisions[key] = record[0]
         start_key = end_key
-    return extra_count
+    return revisions
+
+
+async def _has_deleted(member: MemberConnection, revisions: Mapping[bytes, int] | None) -> bool:
+    """Return whether the uncompacted history of `member` has a key of `revisions`, which it now lacks."""
+    if not revisions:
+        return False
+    response = await member.maintenance.HashKV(rpc.HashKVRequest(), timeout=_HASH_TIMEOUT_SECONDS)
+    for key, revision in revisions.items():
+        request = rpc.RangeRequest(key=key, revision=max(revision, response.compact_revision), keys_only=True)
+        if (await member.kv.Range(request, timeout=REQUEST_TIMEOUT_SECONDS)).kvs:
+            return True
+    return False
 
 
 async def have_equal_records(first: MemberConnection, second: MemberConnection) -> bool:
     """Unlike `are_copies_equal`, this ignores the fields that no client reads."""
-    return await _count_extra_records(first, second) == 0 == await _count_extra_records(second, first)
+    return await _list_extra_keys(first, second) == {} == await _list_extra_keys(second, first)
 
 
 async def is_copy_corrupt(
@@ -105,21 +118,19 @@ async def is_copy_corrupt(
     valid_members = [other for other in different_members if not await has_corrupt_record(other)]
     if is_invalid:
         return True if valid_members else None
-    extra_counts = {
-        other: (await _count_extra_records(member, other), await _count_extra_records(other, member))
-        for other in valid_members
-    }
 
     def are_independent(members: Sequence[MemberConnection]) -> bool:
         return sum(each.url in verified_urls for each in members) > 1
 
-    is_incomplete = any(own_count == 0 and other_count for own_count, other_count in extra_counts.values())
-    if is_incomplete and not are_independent([member, *equal_members]):
-        return True
-    if not are_independent(valid_members):
-        valid_members = [
-            other for other, counts in extra_counts.items() if not (counts[0] and counts[1] == 0)
-        ]
+    may_outvote = are_independent(valid_members)
+    for other in list(valid_members):
+        own_keys, other_keys = await _list_extra_keys(member, other), await _list_extra_keys(other, member)
+        if await _has_deleted(other, own_keys):
+            return True
+        if await _has_deleted(member, other_keys) or (own_keys and other_keys == {} and not may_outvote):
+            valid_members.remove(other)
+        elif other_keys and own_keys == {} and not are_independent([member, *equal_members]):
+            return True
     if not valid_members or equal_members:
         return False
     if len(valid_members) > 1 and await are_copies_equal(*valid_members[:2]):
