@@ -18,3 +18,15 @@ A model-run review of release 0.3.0 listed them. A model that changed no product
 Two gaps remain. After `secrets_loss`, the simulator keeps `secrets/epoch`, which a node that starts from its saved files lacks.
 The load generator (6efbe83, 1b3feac) gives a returning device the whole duration of a recent sync as its round trip, where the SDK
 caps each sample and averages them. That changes when it hedges, and not how latency is measured. Its effect on capacity was not measured.
+
+## Runs
+
+| Run | Commit | Result |
+|---|---|---|
+| Independent check, 3 nodes, seed 701 | be366f5 | Passed: 37,338 acknowledged uploads |
+| The same, seed 702, on 3 nodes and on 1 | 941a2ce | Passed: 36,166 and 11,104 acknowledged uploads, 60 of 60 planted violations |
+| Hostile server, all 94 cases with one pair | 941a2ce | Passed |
+| With five pairs: all 8 scenarios over a WebSocket, and "skewed costs" on the other two clients | 941a2ce | Passed |
+| The short independent check in CI, on a busy machine | 836e420 | **Failed**: a fault's steps timed out, and [an old title](bug-checker-title-after-region-change.md) |
+
+Five nodes, and runs with `--release`, were not repeated.

@@ -88,13 +88,17 @@ class CatalogModel:
         return sorted({each for _, *bounds in chain(*self._get_periods(key).values()) for each in bounds})
 
     def _list_values(self, key, name, revision, detail_lag=0):
-        """A column that changed within `detail_lag` may have any earlier value."""
+        """A column that changed within `detail_lag` may have any earlier value.
+
+        A change of `regions` resends the whole item, so it counts as a change of every column.
+        """
+        writes = self._get_writes(key)
         may_lag = (
             detail_lag
             and name in _DETAIL_NAMES
             and any(
                 each.first <= revision < each.last + detail_lag
-                for each in reversed(self._get_writes(key)[name])
+                for each in chain(reversed(writes[name]), reversed(writes["regions"]))
             )
         )
         periods = self._get_periods(key)[name]
