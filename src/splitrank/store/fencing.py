@@ -184,7 +184,7 @@ async def start_incarnation(
     if not await control.commit(
         expected=expected,
         puts=puts | {RESTORING_KEY: b""} | ({RECOVERY_PLAN_KEY: recovery_plan} if recovery_plan else {}),
-        deleted_ranges=[get_prefix_range(deleted_key)],
+        deleted_ranges=[(deleted_key, f"{deleted_key}\0")],
     ):
         return None
     control = FencedStore(stores.control, incarnation)
