@@ -6,8 +6,15 @@
 
 **Cause.** The first import always started epoch 0, under the same receipt key.
 
-**Fix.** Each store node writes `secrets/epoch` once a version exists, and then refuses a first import.
+**Fix.** Each store node writes `secrets/epoch` once a version exists, and then refuses a first import. A node that starts from its saved files
+lacks that file, and equals one of a new cluster, so it cannot refuse. Version 1 is therefore committed with a random history identifier, which every
+receipt repeats. A receipt of another history reads `lost`.
 
-**Cost.** To start again without a backup, the operator deletes that file. A node that starts from its saved files lacks it, and cannot know of the earlier store.
+**Rejected.** A random first epoch: an epoch is its first version's number, and programs expect version 1.
 
-**Test.** `test_import_into_an_erased_store_is_refused` in `tests/admin/test_epochs.py`.
+**Failed attempt.** The aggregator's reply first had the type `UInt32 | tuple[UInt32, bytes]`. A decoder of msgspec 0.23.0 for it crashes the garbage collector.
+
+**Cost.** To start again without a backup, the operator deletes that file. The identifier takes 4 of a receipt's 16 bytes of MAC, and one read for each
+version in each process. A node of 0.3.0 cannot join a cluster that 0.4.0 began.
+
+**Test.** `test_import_into_an_erased_store_is_refused` and `test_upload_to_a_store_that_began_anew_before_the_restore_is_lost` in `tests/admin/test_epochs.py`.

@@ -1,25 +1,29 @@
 """Whatever may lose writes starts an epoch that was never used, and every receipt keeps a true outcome."""
 
+import contextlib
 import shutil
 import time
 
 import pytest
 
-from fixtures.aggregation import DAY_SECONDS, create_upload, erase_stores
+from fixtures.aggregation import DAY_SECONDS, Harness, create_upload, erase_stores
 from fixtures.cluster import create_items
 from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import open_operator
+from splitrank.aggregation.version_records import HISTORY_ID_KEY
 from splitrank.cluster.etcd.recovery import _has_lost_log
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.errors import SplitRankError
 from splitrank.gateway.sync import SyncService
 from splitrank.protocol.messages import OutcomeStatus, SyncResponse
-from splitrank.protocol.receipts import LogPosition, sign_receipt
+from splitrank.protocol.receipts import LogPosition, parse_receipt, sign_receipt
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.wire import decode_content
+from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.fencing import require_recovery
+from splitrank.store.interface import get_prefix_range
 from splitrank.versions.follower import VersionFollower
 
 
@@ -55,6 +59,19 @@ async def recover_image(operator, image):
     await erase_machines(operator)
     for key, value in image:
         await operator.stores.control.commit(expected={}, puts={key: value})
+    return await recover_store(operator)
+
+
+async def fetch_statuses(operator, receipt_key, device_id, receipts):
+    await (versions := VersionFollower(operator.stores)).refresh()
+    service = SyncService(operator.config, receipt_key, versions, packs=None)
+    return [
+        decode_content(service._resolve_receipt(device_id, receipt), SyncResponse).outcomes[0].status
+        for receipt in receipts
+    ]
+
+
+async def recover_store(operator):
     await require_recovery(operator.stores.control)
     await finish_recovery(operator)
     return await operator.get_latest_version()
@@ -128,17 +145,17 @@ async def test_receipts_keep_their_outcome_after_a_move_to_other_keys(operator, 
     await erase_stores(operator.stores)
     config = LocalCluster.create(tmp_path / "new").config if has_other_keys else operator.config
     async with open_operator(config) as new_operator:
-        for name, next_name, floor in (("first", "second", 100), ("second", "third", 200)):
+        for name, next_name, floor in (("first", "second", 100), ("second", "third", 200_000)):
             await restore_backup(new_operator, tmp_path / name, floor, ignore_progress)
-            await (versions := VersionFollower(new_operator.stores)).refresh()
-            service = SyncService(config, b"own key", versions, packs=None)
-            statuses = [
-                decode_content(service._resolve_receipt(b"", receipt), SyncResponse).outcomes[0].status
+            receipts = [
+                sign_receipt(b"other key", b"", LogPosition(epoch, 0, 1, epoch or 1))
                 for epoch in (0, floor + 1)
-                for receipt in [sign_receipt(b"other key", b"", LogPosition(epoch, 0, 1, epoch or 1))]
             ]
             invalid = OutcomeStatus.INVALID_RECEIPT
-            assert statuses == [OutcomeStatus.LOST if has_other_keys else invalid, invalid]
+            expected = [OutcomeStatus.LOST if has_other_keys else invalid, invalid]
+            assert await fetch_statuses(new_operator, b"own key", b"", receipts) == expected
+            await recover_store(new_operator)
+            assert await fetch_statuses(new_operator, b"own key", b"", receipts) == expected
             await create_backup(new_operator, tmp_path / next_name, ignore_progress)
             await erase_stores(new_operator.stores)
 
@@ -175,9 +192,35 @@ async def test_import_into_an_erased_store_is_refused(tmp_path):
             assert await operator.get_latest_version() == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a node's saved files do not show that its cluster had versions")
-async def test_import_into_an_erased_store_is_refused_on_new_machines(operator):
+@pytest.mark.parametrize("is_from_earlier_release", [False, True])
+async def test_upload_to_a_store_that_began_anew_before_the_restore_is_lost(
+    operator, tmp_path, is_from_earlier_release
+):
+    device_id = bytes(16)
+    receipt_key = SecretFiles(operator.config.secrets_directory).receipt_key.read_bytes()
+
+    async def count_upload():
+        async with contextlib.AsyncExitStack() as exit_stack:
+            harness = Harness([operator.config], operator.stores, exit_stack)
+            harness.start_aggregator()
+            await harness.submit(upload := create_upload(device_id=device_id))
+            await operator.publish()
+            return await harness.client.submit_upload(*upload)
+
     await operator.import_catalog(create_items())
+    if is_from_earlier_release:
+        ranges = [get_prefix_range(HISTORY_ID_KEY)]
+        await operator.stores.control.commit(expected={}, puts={}, deleted_ranges=ranges)
+    receipts = [await count_upload()]
+    await create_backup(operator, tmp_path / "backup", ignore_progress)
     await erase_machines(operator)
-    with pytest.raises(SplitRankError, match="store restore"):
-        await operator.import_catalog(create_items())
+    await operator.import_catalog(create_items())
+    receipts.append(await count_upload())
+    assert parse_receipt(receipts[0]) == parse_receipt(receipts[1])
+    counted, lost = OutcomeStatus.COUNTED, OutcomeStatus.LOST
+    assert await fetch_statuses(operator, receipt_key, device_id, receipts) == [lost, counted]
+    await erase_stores(operator.stores)
+    await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    assert await fetch_statuses(operator, receipt_key, device_id, receipts) == [counted, lost]
+    await recover_store(operator)
+    assert await fetch_statuses(operator, receipt_key, device_id, receipts) == [counted, lost]

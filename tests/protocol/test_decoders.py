@@ -64,12 +64,13 @@ def test_mutated_token_or_receipt_never_verifies():
         with contextlib.suppress(ProtocolError):
             assert len(parse_token(mutated.decode("latin-1"))) == len(parse_token(token_text))
     position = LogPosition(1, 2, 3, 4)
-    receipt = sign_receipt(b"key", b"device", position)
-    assert verify_receipt(b"key", b"device", receipt) == position
-    assert verify_receipt(b"key", b"other", receipt) is None
-    assert not any(
-        verify_receipt(b"key", b"device", mutated) for mutated in generate_mutations(receipt, 2000)
-    )
+    for history_id in (b"", b"1234"):
+        receipt = sign_receipt(b"key", b"device", position, history_id)
+        assert verify_receipt(b"key", b"device", receipt) == position
+        assert verify_receipt(b"key", b"other", receipt) is None
+        assert not any(
+            verify_receipt(b"key", b"device", mutated) for mutated in generate_mutations(receipt, 2000)
+        )
 
 
 def test_mutated_history_is_refused_or_usable():

@@ -12,7 +12,7 @@ from splitrank.aggregation import metrics
 from splitrank.aggregation.forwarding import ForwardedRoute
 from splitrank.aggregation.routing import ShardRoute, create_routes
 from splitrank.aggregation.schedule import SendSchedule
-from splitrank.aggregation.transport import MAX_TABLE_BYTES, AppendReply
+from splitrank.aggregation.transport import MAX_TABLE_BYTES, AppendReply, QualifiedEpoch
 from splitrank.aggregation.uploads import ROW_OVERHEAD_BYTES, ROW_STRUCT, UploadTable
 from splitrank.aggregation.verdicts import UploadStatus
 from splitrank.config.node import NodeConfig
@@ -174,13 +174,15 @@ class _ShardSender:
     def _resolve_batch(self, reply: AppendReply, resent_count: int) -> None:
         batch, self._batch = self._batch, []
         shard = self._route.shard
+        epoch = QualifiedEpoch(reply.epoch, b"") if isinstance(reply.epoch, int) else reply.epoch
         for index, (upload, verdict, sequence) in enumerate(
             zip(batch, reply.verdicts, reply.sequences, strict=True)
         ):
             base_version = upload.request.base_version
             if verdict in _ACKNOWLEDGMENTS:
-                position = LogPosition(reply.epoch, shard, sequence, base_version)
-                upload.deliver_result(sign_receipt(self._receipt_key, upload.device_id, position))
+                position = LogPosition(epoch.number, shard, sequence, base_version)
+                receipt = sign_receipt(self._receipt_key, upload.device_id, position, epoch.history_id)
+                upload.deliver_result(receipt)
                 continue
             code, message = _REFUSALS[UploadStatus(verdict)]
             is_provisional = verdict in _PROVISIONAL_REFUSALS

@@ -27,6 +27,7 @@ from splitrank.aggregation.transport import (
     REPLY_DEADLINE_SECONDS,
     AppendReply,
     FailureStatus,
+    QualifiedEpoch,
     QueuedRequest,
     create_failure_reply,
     distribute_reply,
@@ -314,7 +315,9 @@ class ShardAggregator:
 
     def _send_replies(self, requests: list[QueuedRequest], classification: Classification) -> None:
         verdicts, sequences = classification.verdicts.tobytes(), classification.sequences.tolist()
-        distribute_reply(AppendReply("", self._head.epoch, verdicts, sequences), requests)
+        history_id = self._versions.history_id
+        epoch = QualifiedEpoch(self._head.epoch, history_id) if history_id else self._head.epoch
+        distribute_reply(AppendReply("", epoch, verdicts, sequences), requests)
         for verdict in set(verdicts):
             metrics.VERDICTS.labels(UploadStatus(verdict).name.lower()).inc(verdicts.count(verdict))
 

@@ -56,11 +56,17 @@ class AppendFailure(Message, frozen=True):
         return self.message
 
 
+class QualifiedEpoch(Message, frozen=True):
+    number: UInt32
+    history_id: bytes
+
+
 class AppendReply(Message, frozen=True):
     # If set, there are no verdicts, and the uploads may or may not be in the log. During a rolling upgrade,
     # nodes of release 0.2.0 require "" for a success, and send a string for a failure.
     error: AppendFailure | str = ""
-    epoch: UInt32 = 0
+    # An integer if the cluster has no `history_id`, because releases before 0.4.0 refuse another field.
+    epoch: UInt32 | QualifiedEpoch = 0
     verdicts: bytes = b""
     sequences: list[int] = msgspec.field(default_factory=list)
 

@@ -18,6 +18,9 @@ from splitrank.protocol.versions import ModelShape, PrivacyParameters
 from splitrank.store.interface import StoreReader
 
 LATEST_KEY = "versions/latest"  # A copy of the latest record.
+# Random, and committed with version 1. Receipts repeat it, because an erased store numbers its versions and
+# batches from 1 again. It is absent if a node ran a release before 0.4.0 at that time.
+HISTORY_ID_KEY = f"{LATEST_KEY}/history-id"
 MAX_VERSION = 2**32 - 1
 PAGE_LENGTH = 256
 _MAX_CACHED_PAGE_COUNT = 64
@@ -111,6 +114,7 @@ class VersionSource(Protocol):
 
     latest_record: VersionRecord | None
     records: RecordCache
+    history_id: bytes
 
     @property
     def latest_version(self) -> int: ...

@@ -15,7 +15,7 @@ from splitrank.gateway.admission import ShedLevel
 from splitrank.gateway.directory import GatewayDirectory
 from splitrank.gateway.variants import VariantSelector
 from splitrank.protocol.messages import Outcome, OutcomeStatus, SyncRequest, SyncResponse
-from splitrank.protocol.receipts import parse_receipt, verify_receipt
+from splitrank.protocol.receipts import parse_receipt, verify_history_id
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.protocol.versions import Model
@@ -133,12 +133,15 @@ class SyncService:
 
     def _resolve_receipt(self, device_id: bytes, receipt: bytes) -> bytes:
         position = parse_receipt(receipt)
+        history_id = verify_history_id(self._receipt_key, device_id, receipt)
         # An outcome follows from public manifests, so it reveals nothing if the signing key is unknown.
-        if position and position.epoch > self._versions.unverified_epoch:
-            position = verify_receipt(self._receipt_key, device_id, receipt)
-        label, field = _encode_outcome(
-            _INVALID_RECEIPT if position is None else self._versions.get_outcome(position)
-        )
+        if position is None or (history_id is None and position.epoch > self._versions.unverified_epoch):
+            outcome = _INVALID_RECEIPT
+        elif history_id in (None, self._versions.history_id):
+            outcome = self._versions.get_outcome(position)
+        else:
+            outcome = Outcome(OutcomeStatus.LOST, 0)
+        label, field = _encode_outcome(outcome)
         metrics.OUTCOMES.counts[label] += 1
         return field
 

@@ -6,6 +6,7 @@ from bisect import bisect_left
 
 from splitrank.aggregation.encoding import decode_versioned
 from splitrank.aggregation.version_records import (
+    HISTORY_ID_KEY,
     LATEST_KEY,
     PAGE_LENGTH,
     RecordCache,
@@ -37,6 +38,7 @@ class VersionFollower(KeyFollower):
         self.latest_record: VersionRecord | None = None
         self.records = RecordCache(stores.control)
         self.unverified_epoch = -1
+        self.history_id = b""
         self._latest_frame = b""
         self._changed = asyncio.Event()
         self._page_loads: dict[int, asyncio.Task[None]] = {}
@@ -56,16 +58,17 @@ class VersionFollower(KeyFollower):
         record = None if value is None else decode_versioned(value, VersionRecord)
         if record is None or record.version <= self.latest_version:
             return
+        history_id = await self._store.get_value(HISTORY_ID_KEY) or b""
         manifest, frame = await require_manifest_and_frame(self._store, record.version)
         records, known_version = self.records, self.latest_version
-        if self.latest_record and self.latest_record.epoch != record.epoch:
+        if self.latest_record and (self.latest_record.epoch, self.history_id) != (record.epoch, history_id):
             records, known_version = RecordCache(self._store), 0  # The old one may hold lost versions.
         if record.epoch and not known_version:
             self.unverified_epoch = int(await self._store.get_value(UNVERIFIED_EPOCH_KEY) or -1)
         await self._preload_records(records, record, known_version)
         if record.version > self.latest_version:
             self.latest, self.latest_record, self.records = manifest, record, records
-            self._latest_frame = frame
+            self._latest_frame, self.history_id = frame, history_id
             self._changed.set()
             self._changed = asyncio.Event()
 

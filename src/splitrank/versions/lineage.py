@@ -12,6 +12,7 @@ from splitrank.aggregation import metrics
 from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.heads import check_shard_count
 from splitrank.aggregation.version_records import (
+    HISTORY_ID_KEY,
     LATEST_KEY,
     RecordCache,
     VersionError,
@@ -20,15 +21,16 @@ from splitrank.aggregation.version_records import (
     read_latest_record,
 )
 from splitrank.config.aggregation import AggregationConfig
-from splitrank.environment import get_unix_time
+from splitrank.environment import get_random, get_unix_time
 from splitrank.model.quality_signal import COMPARISON_FRACTION
 from splitrank.model.shapes import DEFAULT_SHAPE, convert_weights, decode_manifest_weights, get_layout
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, create_update_rule
 from splitrank.model.weights import encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.digests import compute_digest
+from splitrank.protocol.receipts import HISTORY_ID_SIZE
 from splitrank.protocol.versions import Manifest, Mechanism, Model, ModelShape, TrainingState, VersionKind
-from splitrank.store.compatibility import ProtocolVersion, require_upgraded_nodes
+from splitrank.store.compatibility import ProtocolVersion, list_outdated_nodes, require_upgraded_nodes
 from splitrank.store.fencing import RESTORING_KEY, read_staged_writes
 from splitrank.store.interface import Store, get_prefix_range
 from splitrank.versions.clock import CLOCK_KEY, ClusterTime
@@ -241,6 +243,8 @@ async def commit_version(
             get_record_key(version): encode_versioned(record),
             get_manifest_key(version): encode_versioned(manifest),
         }
+        if parent is None and not await list_outdated_nodes(store, ProtocolVersion.RELEASE_0_4):
+            puts[HISTORY_ID_KEY] = get_random().randbytes(HISTORY_ID_SIZE)
         if draft.packed_reports:
             puts[get_reports_key(version)] = draft.packed_reports
         if draft.encoded_alert is not None:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 _POSITION = struct.Struct("<IHQI")
 _MAC_SIZE = 16
+HISTORY_ID_SIZE = 4
 RECEIPT_SIZE = _POSITION.size + _MAC_SIZE
 
 
@@ -19,17 +20,27 @@ class LogPosition(NamedTuple):
     base_version: int
 
 
-def sign_receipt(receipt_key: bytes, device_id: bytes, position: LogPosition) -> bytes:
-    packed = _POSITION.pack(*position)
-    return packed + hashlib.blake2s(device_id + packed, key=receipt_key, digest_size=_MAC_SIZE).digest()
+def sign_receipt(
+    receipt_key: bytes, device_id: bytes, position: LogPosition, history_id: bytes = b""
+) -> bytes:
+    """`history_id` is empty, or has HISTORY_ID_SIZE bytes and shortens the MAC by as many."""
+    packed, mac_size = _POSITION.pack(*position) + history_id, _MAC_SIZE - len(history_id)
+    return packed + hashlib.blake2s(device_id + packed, key=receipt_key, digest_size=mac_size).digest()
 
 
 def parse_receipt(receipt: bytes) -> LogPosition | None:
     return LogPosition(*_POSITION.unpack_from(receipt)) if len(receipt) == RECEIPT_SIZE else None
 
 
+def verify_history_id(receipt_key: bytes, device_id: bytes, receipt: bytes) -> bytes | None:
+    """Return the `history_id` with which `receipt` was issued to `device_id` under `receipt_key`, or None."""
+    if position := parse_receipt(receipt):
+        for history_id in (receipt[_POSITION.size : _POSITION.size + HISTORY_ID_SIZE], b""):
+            if hmac.compare_digest(receipt, sign_receipt(receipt_key, device_id, position, history_id)):
+                return history_id
+    return None
+
+
 def verify_receipt(receipt_key: bytes, device_id: bytes, receipt: bytes) -> LogPosition | None:
     """Return the position in `receipt`, or None if it was not issued to `device_id` under `receipt_key`."""
-    if (position := parse_receipt(receipt)) is None:
-        return None
-    return position if hmac.compare_digest(receipt, sign_receipt(receipt_key, device_id, position)) else None
+    return None if verify_history_id(receipt_key, device_id, receipt) is None else parse_receipt(receipt)
