@@ -274,23 +274,11 @@ def test_pack_outlives_many_later_checkpoints_within_its_retention(catalog):
     assert store.read_pack(path) == client.packs[0]
 
 
-@pytest.mark.parametrize(
-    "compaction_count",
-    [
-        16,
-        pytest.param(
-            18,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="_MAX_RETAINED_BASE_COUNT limits the memory"
-            ),
-        ),
-    ],
-)
-def test_pack_outlives_compactions_within_its_retention(catalog, compaction_count):
+def test_pack_outlives_compactions_within_its_retention(catalog):
     store, client = PackStore(EncodingBudget()), CompactClient()
     path = client.sync_catalog(catalog, max_bytes=4 << 20).packs[0].path
     store.adopt_view(b"", catalog.view)
-    for _ in range(compaction_count):
+    for _ in range(18):
         change_items(catalog, 1, draw_price)
         catalog.view = compact_view(catalog)
         store.adopt_view(b"", catalog.view)

@@ -40,7 +40,6 @@ from splitrank.protocol.wire import encode_fields
 
 PACK_BOUNDARIES = (0, *range(4, MAX_BLOCK_COUNT, 12), MAX_BLOCK_COUNT)  # In blocks.
 RETENTION_SECONDS = 600.0  # Of a replaced checkpoint.
-_MAX_RETAINED_BASE_COUNT = 16
 _MAX_CACHED_BYTES = 64 << 20
 # The rows that a checkpoint may lack. A device gets their changes in syncs.
 _MIN_TAIL_ROW_COUNT, _MAX_TAIL_ROW_COUNT, _ITEMS_PER_TAIL_ROW = 1 << 13, 1 << 15, 32
@@ -177,12 +176,8 @@ class PackStore:
         previous, now = self._checkpoints.get(self.revision), get_monotonic_time()
         if previous:
             self._retained[self.revision] = now + RETENTION_SECONDS, previous
-        retained = [(revision, entry) for revision, entry in self._retained.items() if entry[0] > now]
-        # Checkpoints share their first segment, which holds most of their memory.
-        base_ids = list(dict.fromkeys(id(segments[0]) for _, (_, segments) in retained))[
-            -_MAX_RETAINED_BASE_COUNT:
-        ]
-        self._retained = {revision: entry for revision, entry in retained if id(entry[1][0]) in base_ids}
+        # Checkpoints share segments, so they hold at most what the cluster writes in RETENTION_SECONDS.
+        self._retained = {revision: entry for revision, entry in self._retained.items() if entry[0] > now}
         self._checkpoints, self._regions = list_checkpoints(view), view.named_regions | {""}
         self.revision = next(iter(self._checkpoints))
         for key in [key for key in self._packs if not self._get_segments(key.revision)]:
