@@ -20,7 +20,7 @@ where an absent field would be and holds a value that would change a tile. A fal
 ## Other decisions
 
 - All price fields of a product come from one variant. The lowest regular price with the lowest sale price would show a
-  discount that no variant has. The choice is made at import, so another variant may be cheaper after a sale ends.
+  discount that no variant has. The choice is [repeated when a date passes](bug-variant-choice-late.md).
 - Attributes are an allowlist. Passing on unknown columns would send `Cost per item` and margin labels to every phone.
 - `update` builds each product's patch from the regions in which it has rows. One list of paths for the file would erase a
   product's French offer because another product has a French row.

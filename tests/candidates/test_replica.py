@@ -1,10 +1,13 @@
+import asyncio
 import time
 
 import pytest
+from msgspec.structs import replace
 
-from fixtures.catalog import IndexClient, create_item, open_catalog, start_epoch
+from fixtures.catalog import IndexClient, create_item, create_items, open_catalog, start_epoch
 from fixtures.clocks import override_clock
 from fixtures.waiting import wait_until
+from splitrank.candidates.encoding_budget import EncodingPendingError
 from splitrank.candidates.replica import ADOPTION_INTERVAL_SECONDS, CatalogReplica
 from splitrank.catalog.head import HEAD_KEY, decode_head
 from splitrank.catalog.patches import ItemPatch
@@ -36,12 +39,13 @@ async def test_stream_of_changes_is_read_at_multiples_of_the_interval(tmp_path):
         assert 0.98 < time.monotonic() - start_time < ADOPTION_INTERVAL_SECONDS / 2
 
 
-@pytest.mark.parametrize("kind", ["recall", "removal", "import"])
+@pytest.mark.parametrize("kind", ["recall", "removal", "import", "date"])
 async def test_withdrawal_does_not_wait_for_the_interval(tmp_path, monkeypatch, kind):
     monkeypatch.setattr("splitrank.catalog.prepared.SMALL_DELTA_BYTES", 0)
     monkeypatch.setattr("splitrank.candidates.replica.ADOPTION_INTERVAL_SECONDS", 1e9)
     monkeypatch.setattr("splitrank.candidates.replica._ADOPTION_BURST_COUNT", 0)
-    items = list(map(create_item, range(50)))
+    date = int(time.time()) + 1000
+    items = [replace(create_item(0), expiration_date=date), *map(create_item, range(1, 50))]
     async with open_catalog(tmp_path, items) as catalog:
         writer = catalog.writer
         await catalog.wait_for_index()
@@ -52,6 +56,9 @@ async def test_withdrawal_does_not_wait_for_the_interval(tmp_path, monkeypatch, 
                 await writer.apply_changes([], ["item-0"])
             case "import":
                 await writer.import_items(items[1:])
+            case "date":
+                with override_clock(get_unix_time=lambda: date):
+                    await writer.expire_items()
         (feature_space,) = (await writer.get_summary()).feature_spaces
 
         def is_withdrawn():
@@ -59,3 +66,60 @@ async def test_withdrawal_does_not_wait_for_the_interval(tmp_path, monkeypatch, 
             return "item-0" not in client.get_items()
 
         await wait_until(is_withdrawn)
+
+
+def block_downloads(catalog, monkeypatch):
+    """Return the events that a download of the replica has started, and that it may continue."""
+    has_started, may_continue, blobs = asyncio.Event(), asyncio.Event(), catalog.replica._builder.blobs
+    get_blob = blobs.get_blob
+
+    async def get_blob_later(reference):
+        has_started.set()
+        await may_continue.wait()
+        return await get_blob(reference)
+
+    monkeypatch.setattr(blobs, "get_blob", get_blob_later)
+    return has_started, may_continue
+
+
+async def list_synced_ids(index):
+    client = IndexClient()
+    while True:
+        try:
+            client.sync(index)
+            return list(client.get_items())
+        except EncodingPendingError as error:
+            await asyncio.wait([error.future])
+
+
+@pytest.mark.parametrize(
+    "sync_count",
+    [4, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="a worker delays a limited number"))],
+)
+async def test_syncs_wait_for_a_recall_that_follows_a_slow_download(tmp_path, monkeypatch, sync_count):
+    for name, value in {"GRACE_SECONDS": 0, "TIMEOUT_SECONDS": 1e6, "MAX_DELAYED_SYNC_COUNT": 4}.items():
+        monkeypatch.setattr(f"splitrank.candidates.pending_withdrawal.{name}", value)
+    async with open_catalog(tmp_path, create_items(50)) as catalog:
+        index = await catalog.wait_for_index()
+        has_started, may_continue = block_downloads(catalog, monkeypatch)
+        await catalog.writer.apply_changes([ItemPatch("item-1", {"price": "1"})], [])
+        await has_started.wait()
+        assert "item-0" in await list_synced_ids(index) and not catalog.replica._builder.blobs.is_urgent
+        await catalog.writer.set_recalls(["item-0"], is_recalled=True)
+        await wait_until(lambda: catalog.replica._builder.blobs.is_urgent)
+        syncs = asyncio.gather(*(list_synced_ids(index) for _ in range(sync_count)))
+        await asyncio.sleep(0)
+        may_continue.set()
+        assert [len(item_ids) for item_ids in await syncs] == [49] * sync_count
+        assert not catalog.replica._builder.blobs.is_urgent
+
+
+async def test_sync_is_answered_although_the_download_of_a_recall_hangs(tmp_path, monkeypatch):
+    for name, value in {"GRACE_SECONDS": 0, "TIMEOUT_SECONDS": 0.3}.items():
+        monkeypatch.setattr(f"splitrank.candidates.pending_withdrawal.{name}", value)
+    async with open_catalog(tmp_path, create_items(50)) as catalog:
+        index = await catalog.wait_for_index()
+        has_started, _ = block_downloads(catalog, monkeypatch)
+        await catalog.writer.set_recalls(["item-0"], is_recalled=True)
+        await has_started.wait()
+        assert "item-1" in await list_synced_ids(index)

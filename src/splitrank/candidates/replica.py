@@ -1,6 +1,7 @@
 """A read-only copy of the catalog that follows the store."""
 
 import asyncio
+from contextlib import suppress
 from pathlib import Path
 
 from prometheus_client import Gauge
@@ -9,11 +10,13 @@ from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.index import CandidateIndex, CatalogState
 from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.candidates.packs import PackStore
+from splitrank.candidates.pending_withdrawal import PendingWithdrawal
 from splitrank.candidates.slates import CatalogCounts
 from splitrank.candidates.steps import compute_steps
-from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head
+from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head, read_head
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.environment import get_monotonic_time, get_unix_time
+from splitrank.errors import SplitRankError
 from splitrank.store.follower import CONFIRMATION_INTERVAL_SECONDS, KeyFollower
 from splitrank.store.interface import Store
 
@@ -43,6 +46,7 @@ class CatalogReplica(KeyFollower):
         # A token bucket: a few changes are adopted at once, and a stream of them once in an interval.
         self._next_adoption_time = 0.0
         self._withdrawal_revision = 0
+        self._pending_withdrawal: PendingWithdrawal | None = None
         self._builder = RevisionBuilder(store, cache_directory)
         self._adoption_interval = ADOPTION_INTERVAL_SECONDS / time_scale
         self._budget = EncodingBudget()
@@ -65,15 +69,44 @@ class CatalogReplica(KeyFollower):
             if any(each.catalog_id == head.catalog_id and each.revision > head.revision for each in states):
                 return
             earliest_time = get_monotonic_time() - _ADOPTION_BURST_COUNT * self._adoption_interval
-            await self._adopt_head(head)
+            self._record_withdrawal(head)
+            polling = asyncio.create_task(self._poll_withdrawals())
+            try:
+                await self._adopt_head(head)
+            finally:
+                polling.cancel()
             self._withdrawal_revision = head.withdrawal_revision
+            if (pending := self._pending_withdrawal) and pending.revision <= head.revision:
+                pending.release_syncs()
+                pending = None
+            self._set_pending_withdrawal(pending)
             due_time = min(max(self._next_adoption_time, earliest_time), get_monotonic_time())
             self._next_adoption_time = due_time + self._adoption_interval
+
+    async def _poll_withdrawals(self) -> None:
+        """Run during an adoption, which takes seconds after a compaction or a large change."""
+        while True:
+            await asyncio.sleep(WITHDRAWAL_INTERVAL_SECONDS)
+            with suppress(SplitRankError):
+                if head := await read_head(self._store):
+                    self._record_withdrawal(head)
+
+    def _record_withdrawal(self, head: CatalogHead) -> None:
+        if any(index.revision < head.withdrawal_revision for index in self._indexes.values()):
+            pending = self._pending_withdrawal or PendingWithdrawal(head.withdrawal_revision)
+            pending.revision = head.withdrawal_revision
+            self._set_pending_withdrawal(pending)
+
+    def _set_pending_withdrawal(self, pending: PendingWithdrawal | None) -> None:
+        self._pending_withdrawal = pending
+        self._builder.blobs.is_urgent = pending is not None
+        for index in self._indexes.values():
+            index.pending_withdrawal = pending
 
     async def _wait_until_read_due(self) -> None:
         for index in self._indexes.values() if self._has_head else ():
             index.confirmed_at = self.confirmed_at
-        if self._next_adoption_time > get_monotonic_time():
+        if self._next_adoption_time > get_monotonic_time() and not self._pending_withdrawal:
             # All workers read at the same times, because each refuses a device that has a later revision.
             deadline = get_monotonic_time() + -get_unix_time() % self._adoption_interval
             while (remaining_seconds := deadline - get_monotonic_time()) > 0:

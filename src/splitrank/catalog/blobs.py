@@ -122,6 +122,7 @@ class BlobStore:
     def __init__(self, store: Store, cache_directory: Path) -> None:
         self._store = store
         self._cache_directory = cache_directory
+        self.is_urgent = False  # While true, no download that this instance runs or waits for is paced.
 
     @asynccontextmanager
     async def delete_uncommitted_blobs(self) -> AsyncIterator[set[BlobReference]]:
@@ -206,7 +207,8 @@ class BlobStore:
         is_concurrent = reference.size >= _MIN_CONCURRENT_BYTES and rate == math.inf
         read_count = _CONCURRENT_READ_COUNT if is_concurrent else 1
         for index in range(0, len(offsets), read_count):
-            await asyncio.sleep(offsets.step / rate if index else 0)
+            is_paced = index and not (self.is_urgent or self._get_urgency_path(reference).exists())
+            await asyncio.sleep(offsets.step / rate if is_paced else 0)
             keys = [_get_chunk_key(reference, each) for each in offsets[index : index + read_count]]
             for chunks in await asyncio.gather(*(_retry_call(partial(read_chunks, key)) for key in keys)):
                 if not chunks:
@@ -235,10 +237,17 @@ class BlobStore:
                 get_environment().lock_file(lock_file)
                 break
             except BlockingIOError:
+                if self.is_urgent:
+                    with suppress(OSError):
+                        self._get_urgency_path(reference).touch()
                 await asyncio.sleep(0.02)
             if lock_file.tell() != lock_file.seek(0, os.SEEK_END):
                 deadline = get_monotonic_time() + _DOWNLOAD_LOCK_TIMEOUT_SECONDS
         return lock_file
+
+    def _get_urgency_path(self, reference: BlobReference) -> Path:
+        """A process that waits for another's download creates this file to end its pacing."""
+        return self._cache_directory / f"{reference.digest}.urgent"
 
     def _map_cached_file(self, reference: BlobReference) -> mmap.mmap | None:
         try:

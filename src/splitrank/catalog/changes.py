@@ -72,6 +72,12 @@ def _create_results(outcomes: Sequence[_Outcome], head: CatalogHead) -> list[Cha
     return [each.create_result(head.revision) if isinstance(each, Differences) else each for each in outcomes]
 
 
+def _mark_refreshes(head: CatalogHead, changes: Sequence[Change]) -> CatalogHead:
+    """Gateways adopt an expiration or another cheapest variant as early as a removal."""
+    is_due = any(change.refreshed_item_ids for change in changes)
+    return replace(head, withdrawal_revision=head.revision) if is_due else head
+
+
 def _list_expired_ids(view: CatalogView, unix_time: float) -> list[str]:
     """Return the items that were written before a date that has passed, or after one that has not."""
 
@@ -189,9 +195,10 @@ class ChangeWriter:
         new_head, segment, entries, outcomes = await asyncio.to_thread(index_changes)
         if recalled := _list_recalled_entries(outcomes):
             new_head = await builder.bind_recalls(new_head, recalled)
-        new_head = await builder.append_revision(new_head, segment, entries) if entries else head
+        if entries:
+            head = _mark_refreshes(await builder.append_revision(new_head, segment, entries), changes)
         return await self._journal.append_changes(
-            new_head, _list_accepted(changes, outcomes), rules.unix_time
+            head, _list_accepted(changes, outcomes), rules.unix_time
         ), outcomes
 
     async def _commit_small_changes(self, changes: Sequence[Change]) -> list[ChangeResult | Exception]:
@@ -258,7 +265,7 @@ class ChangeWriter:
             conflicts = {key: final[key].item if key in final else None for key in sorted(conflict_ids)}
             if entries or changed:
                 head = await builder.bind_recalls(head, recalled)
-                head = await delta.append_revision(head, current, conflicts)
+                head = _mark_refreshes(await delta.append_revision(head, current, conflicts), accepted)
             return await self._journal.append_changes(head, accepted, base_rules.unix_time)
 
         return _create_results(outcomes, await self._committer.commit_next_head(append_delta))

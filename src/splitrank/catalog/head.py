@@ -9,7 +9,7 @@ from splitrank.catalog.blobs import COMMITTED, PENDING, BlobReference
 from splitrank.catalog.item import CatalogError
 from splitrank.environment import get_random
 from splitrank.store.compatibility import ProtocolVersion, require_upgraded_nodes
-from splitrank.store.interface import Store
+from splitrank.store.interface import Store, StoreReader
 from splitrank.versions.manifests import require_manifest
 
 HEAD_KEY = "catalog/head"
@@ -64,7 +64,7 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
     spaces: tuple[Space, ...]  # Newest first. Every one is at `revision`.
     served_feature_spaces: tuple[bytes, ...] = ()  # The served space, then the one served before it.
     recalls: BlobReference | None = None  # See recalls.py.
-    # The last revision with a removal or recall, which gateways adopt at once. Earlier releases reset it.
+    # The last with a removal, recall or passed date. Gateways adopt it at once. Earlier releases reset it.
     withdrawal_revision: int = 0
     imports: tuple[RunningImport, ...] = ()
     journal: tuple[BlobReference, ...] = ()  # Recent changes, and all since the oldest of `imports`.
@@ -104,7 +104,7 @@ def decode_head(encoded: bytes) -> CatalogHead:
         raise CatalogError(f"the stored catalog does not match format {encoded[0]}: {error}") from error
 
 
-async def read_head(store: Store) -> CatalogHead | None:
+async def read_head(store: StoreReader) -> CatalogHead | None:
     encoded = await store.get_value(HEAD_KEY)
     return decode_head(encoded) if encoded else None
 

@@ -35,7 +35,8 @@ PENDING_BLOB_TIMEOUT_SECONDS = 3600.0  # Longer than any import.
 _URGENT_REPLACED_TIMEOUT_SECONDS = 2.0
 _MAX_PLANNING_DUTY_CYCLE = 0.05
 _POLL_INTERVAL_SECONDS = 5.0
-_EXPIRATION_INTERVAL_SECONDS = 1.0
+_EXPIRATION_INTERVAL_SECONDS = 1.0  # Dates are whole seconds.
+_TIMER_MARGIN_SECONDS = 0.01
 _MARKERS_PER_COLLECTION = 10_000
 _LEASE_KEY = "catalog/leases/maintenance"
 
@@ -149,12 +150,17 @@ async def run_catalog_maintenance(
 async def _repeat_step(
     run_step: Callable[[], Awaitable[None]], interval_seconds: float | None = None
 ) -> None:
+    """With `interval_seconds`, a step starts just after each Unix time that is a multiple of it."""
     while True:
         try:
             await run_step()
         except SplitRankError as error:
             logger.warning("catalog maintenance failed and will be retried: %s", error)
-        await asyncio.sleep(interval_seconds or _POLL_INTERVAL_SECONDS)
+        await asyncio.sleep(
+            interval_seconds - get_unix_time() % interval_seconds + _TIMER_MARGIN_SECONDS
+            if interval_seconds
+            else _POLL_INTERVAL_SECONDS
+        )
 
 
 class _Indexer:
