@@ -8,3 +8,7 @@ image with an empty `Variant Image`.
 **Fix.** In an update it fills only an empty field, or one that `implied_fields` marks as an earlier fallback.
 
 **Test.** `tests/catalog/readers/test_file_changes.py`.
+
+**Still open.** Release 0.3.0 stored the same bytes for a category from `product_type` and one from a fallback, so no rule can replace the
+second and keep the first. An update keeps both until an import has marked the fallbacks. It now names each product whose category it
+keeps, and the option that replaces it. `test_update_replaces_a_fallback_category_of_release_0_3` is expected to fail.

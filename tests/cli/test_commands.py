@@ -107,10 +107,14 @@ def test_operator_commands_on_a_running_cluster(tmp_path, base_port):
 
 
 def test_catalog_update_names_what_it_skips(tmp_path, base_port):
+    header = "ID,Type,SKU,Name,Regular price,Parent\n"
     with run_up(tmp_path, "--base-port", base_port, "--catalog", write_catalog(tmp_path / "all.csv", 3)):
         for content, expected in [
             ("ID,Type,SKU,Regular price,Parent\n11,variation,J-S,95,JACKET\n", "variation of JACKET"),
             ("Handle,Title,Option1 Value,Available\nsku-1,Boots,41,0\n", "Ignored the columns 'Available'"),
+            ("id,google_product_category\nsku-1,Hats\n", "Kept the category of 'sku-1'"),
+            (f"{header}7,variable,COAT,Coat,,\n8,variation,C-S,S,9,COAT\n", "added 1"),
+            (f"{header}8,variation,C-S,S,5,COAT\n", "updated 1"),
         ]:
             (tmp_path / "changes.csv").write_text(content)
             result = run_command(tmp_path, "catalog", "update", "changes.csv", check=True)

@@ -19,6 +19,7 @@ from splitrank.catalog.planner import Planner
 from splitrank.catalog.rebuilds import (
     Rebuilder,
 )
+from splitrank.catalog.recalls import ItemFinder
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.source import find_entries
 from splitrank.catalog.spaces import SpaceWriter
@@ -86,6 +87,12 @@ class CatalogWriter:
         tables = await self._builder.load_tables(head.source)
         entries = find_entries(tables, create_change((), item_ids).removed_item_ids)
         return {item_id: entry.item for item_id, entry in entries.items() if entry.item}
+
+    async def find_products(self, names: Iterable[str]) -> list[CatalogItem]:
+        """Return the items that have one of `names` as their `item_id` or a SKU. It scans the catalog."""
+        _, head = await self._committer.require_head()
+        entries = await self._builder.find_items(head, ItemFinder(names))
+        return [entry.item for entry in entries.values() if entry.item]
 
     async def create_epoch_head(self, epoch: int) -> bytes:
         """Return an encoded head above every revision of earlier epochs. With it, every device refills."""

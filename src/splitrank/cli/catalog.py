@@ -1,6 +1,7 @@
 """Commands that read catalog files and change the live catalog."""
 
 import asyncio
+import dataclasses
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -22,6 +23,7 @@ from splitrank.cli.catalog_options import (
     add_catalog_options,
     parse_columns,
     parse_time_zone,
+    print_warnings,
     read_catalog_file,
 )
 from splitrank.cli.common import (
@@ -58,13 +60,24 @@ _SAMPLE_COLUMNS = ("item_id", "title", "category", "brand", "price")
 
 
 def _read_file(
-    path: Path,
-    options: CatalogOptions,
-    report_progress: Callable[[str, float], None],
-    is_partial: bool = False,
+    path: Path, options: CatalogOptions, report_progress: Callable[[str, float], None]
 ) -> "CatalogFile":
     report_progress(f"Reading {path}", 0)
-    return read_catalog_file(path, options, is_partial=is_partial)
+    return read_catalog_file(path, options)
+
+
+def _read_partial_file(path: Path, options: CatalogOptions, config: Path) -> "CatalogFile":
+    """Read `path` again if it has variations whose products only the stored catalog identifies."""
+    from splitrank.catalog.readers.files import read_catalog
+    from splitrank.catalog.readers.woocommerce import list_parent_names, match_parents
+
+    catalog = read_catalog(path, options)
+    if names := list_parent_names(catalog.missing_parents):
+        stored_items = run_operator(config, lambda operator: operator.catalog.find_products(names))
+        parent_ids = match_parents(catalog.missing_parents, stored_items)
+        catalog = read_catalog(path, dataclasses.replace(options, stored_parent_ids=parent_ids))
+    print_warnings(catalog, is_partial=True)
+    return catalog
 
 
 def _describe_counts(counts: Counter[str]) -> str:
@@ -220,12 +233,23 @@ def update_items(
     Example: splitrank catalog update changed-products.csv
     """
     with show_progress() as report_progress:
-        catalog = _read_file(path, catalog_options, report_progress, is_partial=True)
+        report_progress(f"Reading {path}", 0)
+        catalog = _read_partial_file(path, catalog_options, config)
         report_progress("Applying the changes", 0)
         patches = catalog.create_patches()
         removed_ids = catalog.list_removed_ids()
         result = run_operator(config, lambda operator: operator.apply_catalog_changes(patches, removed_ids))
     _print_result(result)
+    categories = {
+        each.item_id: each.fallbacks["category"] for each in patches if "category" in each.fallbacks
+    }
+    if categories and "category" not in catalog.columns:
+        items = run_operator(config, lambda operator: operator.catalog.find_items(categories))
+        if kept_ids := sorted(key for key, item in items.items() if item.category != categories[key]):
+            console.print(
+                f"Kept the category of {_describe_ids(kept_ids)}: the file has only a fallback column."
+                " To replace it, pass --column category=NAME."
+            )
     unlisted_ids = set(catalog.list_unlisted_ids())
     removals = (each for patch in patches for each in patch.variants if each.is_removal)
     removed_skus = {sku for each in removals for sku in each.values["skus"]}

@@ -99,11 +99,15 @@ def add_catalog_options(command: Callable[..., None]) -> Callable[..., None]:
     return run_command
 
 
-def read_catalog_file(path: Path, options: CatalogOptions, *, is_partial: bool = False) -> "CatalogFile":
+def read_catalog_file(path: Path, options: CatalogOptions) -> "CatalogFile":
     """Read `path`, and print its warnings to standard error."""
     from splitrank.catalog.readers.files import read_catalog
 
     catalog = read_catalog(path, options)
+    print_warnings(catalog, is_partial=False)
+    return catalog
+
+
+def print_warnings(catalog: "CatalogFile", *, is_partial: bool) -> None:
     for warning in catalog.list_warnings(is_partial=is_partial):
         typer.echo(f"warning: {warning}", err=True)
-    return catalog

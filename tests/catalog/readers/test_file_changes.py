@@ -642,3 +642,78 @@ def test_item_that_needs_no_new_format_is_encoded_without_new_fields(catalog, co
     catalog.update_file(content)
     assert not catalog["a"].needs_format_6
     assert not any(name.encode() in msgspec.msgpack.encode(catalog["a"]) for name in INTERNAL_FIELDS)
+
+
+@pytest.mark.parametrize(
+    ("columns", "cells", "is_shown"),
+    [
+        ("availability,stock", ",0", False),
+        ("availability,stock", "NULL,0", False),
+        ("availability,stock", "out of stock,5", False),
+        ("availability,stock", "backorder,-2", True),
+        ("in_stock,stock_qty", "1,0", True),
+        ("stock,verfügbarkeit", "5,ausverkauft", False),
+        ("stock,verfügbarkeit", "0,vorbestellt", True),
+        ("stock,inventory", "5,Warehouse A", True),
+        ("available,stock,inventory", ",,0", False),
+        ("published,active", "1,0", False),
+        ("published,active", "0,1", False),
+        ("published,active", "1,", True),
+        ("active,product_status", "yes,draft", False),
+        ("visible,visibility", "1,hidden", False),
+    ],
+)
+def test_second_column_of_stock_or_status_is_read(catalog, columns, cells, is_shown):
+    content = f"id,title,price,{columns}\na,A,5,{cells}\n"
+    for apply_file in (catalog.import_file, catalog.update_file):
+        catalog.import_file("id,title,price,stock\na,A,5,1\n")
+        apply_file(content, format="csv")
+        assert bool(catalog.list_prices()) == is_shown
+
+
+@pytest.mark.parametrize(
+    ("columns", "cells"),
+    [("available,stock", "yes,0"), ("stock,inventory", "5,0"), ("in_stock,stock_status", "1,outofstock")],
+)
+def test_contradictory_stock_columns_are_refused_until_one_is_named(catalog, columns, cells):
+    content = f"id,title,price,{columns}\na,A,5,{cells}\n"
+    with pytest.raises(CatalogError, match=r"line 2: .* --column availability=NAME"):
+        catalog.import_file(content)
+    for name, expected in zip(columns.split(","), ({"a": "5"}, {}), strict=True):
+        catalog.import_file(content, columns={"availability": name})
+        assert catalog.list_prices() == expected
+
+
+VARIATION_HEADER = "ID,Type,SKU,Name,Published,In stock?,Regular price,Categories,Parent\n"
+VARIABLE_PRODUCT = (
+    VARIATION_HEADER + "7,variable,P,Jacket,1,1,,Coats,\n11,variation,S,Jacket - S,1,1,10,,P\n"
+    "12,variation,M,Jacket - M,1,1,20,,P\n8,simple,Q,Cap,1,1,30,Hats,\n"
+)
+
+
+@pytest.mark.parametrize("parent", ["P", "id:7", ""])
+@pytest.mark.parametrize(
+    ("cells", "expected"), [("1,1,15", "15"), ("1,1,25", "20"), ("1,0,10", "20"), ("0,1,10", "20")]
+)
+def test_variation_without_its_parent_row_changes_only_itself(catalog, parent, cells, expected):
+    catalog.import_file(VARIABLE_PRODUCT)
+    catalog.update_file(f"{VARIATION_HEADER}11,variation,S,Jacket - S,{cells},,{parent}\n")
+    assert catalog.list_prices() == {"7": expected, "8": "30"}
+    assert (catalog["7"].title, catalog["7"].category, catalog["7"].skus) == (
+        "Jacket",
+        "Coats",
+        ("M", "P", "S"),
+    )
+
+
+@pytest.mark.parametrize("parent", ["Q", "id:8", "7", "id:99"])
+def test_variation_of_no_stored_variable_product_changes_nothing(catalog, parent):
+    catalog.import_file(VARIABLE_PRODUCT)
+    assert not catalog.update_file(f"{VARIATION_HEADER}13,variation,L,Other,1,1,5,,{parent}\n").change_count
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.3.0 did not store which column supplied a category")
+def test_update_replaces_a_fallback_category_of_release_0_3(catalog):
+    catalog.entries["a"] = SourceEntry("a", 0, CatalogItem("a", "A", "Coats"))
+    catalog.update_file("id,title,google_product_category\na,A,Hats\n")
+    assert catalog["a"].category == "Hats"

@@ -73,6 +73,8 @@ class ReadContext:
         self.columns = columns  # The column name of each field that the file has.
         self.times = TimeParser(options.time_zone)
         self.row_fields: frozenset[str] = frozenset()  # The elements of a feed's current item.
+        self.stored_parent_ids = options.stored_parent_ids
+        self.missing_parents: set[str] = set()
         self._url_template = options.url_template
         self._path_count = len(paths)
         self._attribute_indexes: dict[str, int] = {}  # Negative, from the end of the row.

@@ -69,6 +69,8 @@ class PatchBuilder:
             attributes = {name: value for name, value in values.pop("attributes", {}).items() if value}
             fallbacks, values = fallbacks | values, {"attributes": attributes} if attributes else {}
             fallbacks.pop("skus", None)
+        if self._lacks_parent_row(rows):  # A variation's name and image are not those of its product.
+            values, fallbacks = {}, {}
         variants = [self._create_variant_patch(variant, None) for variant in rows.variants]
         patch = ItemPatch(
             item.item_id,
@@ -163,8 +165,17 @@ class PatchBuilder:
             return {field for field in fields if field.startswith(_OPTIONAL_FEED_FIELDS)}
         return self._optional_fields.intersection(fields)
 
+    def _lacks_parent_row(self, rows: ProductRows) -> bool:
+        return (
+            self._format == CatalogFormat.WOOCOMMERCE
+            and not rows.parents
+            and all(variant.listing.is_variant for variant in rows.variants)
+        )
+
     def _choose_mode(self, rows: ProductRows, fields: RowFields) -> VariantMode:
         """A shop's export has whole products. Rows without identifiers cannot name a part of one."""
+        if self._lacks_parent_row(rows):
+            return VariantMode.KEEP
         listings = [*(variant.listing for variant in rows.variants), *rows.excluded_variants]
         is_export = (
             self._format in _SHOP_FORMATS

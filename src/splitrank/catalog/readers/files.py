@@ -21,6 +21,7 @@ from splitrank.catalog.readers.formats import (
 from splitrank.catalog.readers.listings import Exclusion, Listing
 from splitrank.catalog.readers.options import CatalogFormat, CatalogOptions
 from splitrank.catalog.readers.pricing import PriceTable
+from splitrank.catalog.readers.synonym_columns import SynonymColumns
 from splitrank.catalog.readers.woocommerce_columns import check_unknown_columns
 from splitrank.tables.columns import Row, select_columns
 from splitrank.tables.delimited import TableError, normalize_name, open_table
@@ -44,6 +45,8 @@ class CatalogFile:
     unterminated_price: tuple[str, str] | None = (
         None  # The item_id and the text, if the file ends in a price.
     )
+    stock_warning: str = ""
+    missing_parents: frozenset[str] = frozenset()  # Keys for `CatalogOptions.stored_parent_ids`.
 
     @property
     def excluded_count(self) -> int:
@@ -73,7 +76,7 @@ class CatalogFile:
         ]
 
     def list_warnings(self, *, is_partial: bool) -> list[str]:
-        warnings = []
+        warnings = [self.stock_warning] if self.stock_warning else []
         if self.has_assumed_utc:
             warnings.append("Dates without a time zone were read as UTC; pass the shop's --time-zone.")
         if names := [name for name in self.ignored_columns if _MARKET_COLUMN.match(name)]:
@@ -82,7 +85,8 @@ class CatalogFile:
             names_text = ", ".join(orphans[:_MAX_NAME_COUNT]) + " and others" * (
                 len(orphans) > _MAX_NAME_COUNT
             )
-            warnings.append(f"Skipped the {names_text}: the file has no row of such a variable product.")
+            source = "the file or the catalog" if is_partial else "the file"
+            warnings.append(f"Skipped the {names_text}: Parent names no variable product of {source}.")
         if "region" not in self.columns and "region" in map(normalize_name, self.ignored_columns):
             warnings.append(
                 "Ignored the region column, which has no country codes; see --column region=NAME."
@@ -175,10 +179,13 @@ def _read_table(path: Path, options: CatalogOptions, overrides: dict[str, str]) 
         columns = {field: table.header[index].strip() for field, index in indexes.items()}
         context = ReadContext(catalog_format, options, columns, paths)
         is_woocommerce = catalog_format == CatalogFormat.WOOCOMMERCE
-        rows = check_unknown_columns(table, indexes, overrides) if is_woocommerce else table
+        rows = check_unknown_columns(table, indexes, overrides) if is_woocommerce else iter(table)
+        synonyms = SynonymColumns(table, indexes if column_names is flat.COLUMN_NAMES else {}, overrides)
+        if synonyms.fields_by_index:
+            rows = synonyms.merge_cells(rows)
         fields = [*column_names, *paths]
         listings = read_listings(select_columns(rows, fields, indexes, defaults), context)
-        used_indexes = set(indexes.values())
+        used_indexes = {*indexes.values(), *synonyms.fields_by_index}
         ignored_names = [name for index, name in enumerate(table.header) if index not in used_indexes]
         last_line, last_item_id = 0, ""
 
@@ -190,6 +197,7 @@ def _read_table(path: Path, options: CatalogOptions, overrides: dict[str, str]) 
                 yield listing
 
         catalog = _create_catalog(record_last_item(), context, options, ignored_names)
+        catalog = dataclasses.replace(catalog, stock_warning=synonyms.warning)
         ends_in_price = any(
             name.endswith("price") and indexes[name] == len(table.header) - 1 for name in indexes
         )
@@ -219,4 +227,5 @@ def _create_catalog(
         # An earlier time has passed in every time zone.
         has_assumed_utc=context.times.latest_assumed_time > context.times.current_time - 12 * 3600,
         patch_builder=PatchBuilder(context.format, context.columns, price_table, products.rows),
+        missing_parents=frozenset(context.missing_parents),
     )

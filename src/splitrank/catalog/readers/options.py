@@ -28,6 +28,8 @@ class CatalogOptions:
     time_zone: tzinfo | None = None  # Of dates that name none. None is UTC.
     currencies: Mapping[str, str] = field(default_factory=dict)  # Of prices that name none, by region or "".
     url_template: str = ""  # Of items without a URL.
+    # In an update, the `item_id` by a WooCommerce variation's reference to a product that the file lacks.
+    stored_parent_ids: Mapping[str, str] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         for code in self.currencies.values():

@@ -2,7 +2,7 @@
 
 import html
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
 
@@ -37,9 +37,8 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         )
         kind = normalize_name(cells["type"])
         if "variation" in kind or (cells["parent"] and not kind):
-            return [
-                _create_listing(line_number, cells["parent"] or f"line {line_number}", True, cells, context)
-            ]
+            reference = cells["parent"] or cells["sku"] or f"line {line_number}"
+            return [_create_listing(line_number, reference, True, cells, context)]
         product_id = _ZERO_FRACTION.sub("", cells["item_id"])
         item_id = parse_item_id(product_id or cells["sku"], "ID")
         item_ids.update({cells["sku"]: item_id, f"id:{product_id}": item_id})
@@ -52,11 +51,34 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             variations.append(listing)
         else:
             yield listing
+    # A product's own row replaces all of its variants, so a partial match of them would remove the others.
+    listed_ids = set(item_ids.values())
     for variation in variations:
-        if (item_id := item_ids.get(variation.item.item_id)) and item_id not in simple_ids:
+        reference = variation.item.item_id
+        if not (item_id := item_ids.get(reference)) and variation.identifiers:
+            context.missing_parents.add(reference)
+            stored_id = context.stored_parent_ids.get(reference)
+            item_id = None if stored_id in listed_ids else stored_id
+        if item_id and item_id not in simple_ids:
             yield replace(variation, item=replace(variation.item, item_id=item_id))
         else:
-            yield create_orphan_listing(variation.line_number, variation.item.item_id)
+            yield create_orphan_listing(variation.line_number, reference)
+
+
+def list_parent_names(references: Iterable[str]) -> list[str]:
+    """Return the item identifiers and SKUs of the stored items that `match_parents` needs."""
+    return [reference.removeprefix("id:") for reference in references]
+
+
+def match_parents(references: Collection[str], stored_items: Iterable[CatalogItem]) -> dict[str, str]:
+    """Return the `item_id` by each of `references` that names exactly one stored product with variants."""
+    matches: dict[str, list[str]] = {}
+    for item in stored_items:
+        has_ids = any(name.startswith("id:") for variant in item.variants for name in variant.skus)
+        for name in {f"id:{item.item_id}" if has_ids else item.item_id, *item.skus}:
+            if item.variants and name in references:
+                matches.setdefault(name, []).append(item.item_id)
+    return {name: item_ids[0] for name, item_ids in matches.items() if len(item_ids) == 1}
 
 
 def _split_list(text: str) -> list[str]:
