@@ -6,7 +6,14 @@ from typing import Any
 from msgspec.structs import replace
 
 from splitrank.catalog.item import PRICE_FIELDS, SALE_FIELDS, CatalogError, CatalogItem, Offer
-from splitrank.catalog.patches import CURRENCY_CANDIDATES, ItemPatch, VariantMode, apply_patch, complete_patch
+from splitrank.catalog.patches import (
+    CURRENCY_CANDIDATES,
+    IS_SELLING_PRICE,
+    ItemPatch,
+    VariantMode,
+    apply_patch,
+    complete_patch,
+)
 from splitrank.catalog.validation import check_item, check_variant_count
 from splitrank.catalog.variants import (
     AVAILABILITY_FIELDS,
@@ -135,7 +142,13 @@ def _has_price(values: Mapping[str, Any]) -> bool:
 def _list_kinds(identifiers: Iterable[Sequence[str]]) -> set[str]:
     """Return the columns that `identifiers` come from: option values, a WooCommerce ID, or a SKU."""
     names = (name for each in identifiers for name in each)
-    return {name.partition(":")[0] if name.startswith(("option:", "id:")) else "sku" for name in names}
+    return set(map(_get_kind, names))
+
+
+def _get_kind(name: str) -> str:
+    if name.startswith("option:"):  # With a flag for each of the last two option columns.
+        return f"option{[bool(value) for value in name.rsplit('/', 2)[1:]]}"
+    return "id" if name.startswith("id:") else "sku"
 
 
 def _list_single_variant(item: CatalogItem, patch: ItemPatch) -> list[CatalogItem]:
@@ -151,7 +164,13 @@ def _list_single_variant(item: CatalogItem, patch: ItemPatch) -> list[CatalogIte
 
 def _find_indexes(stored: Sequence[CatalogItem], patch: ItemPatch) -> list[int | None]:
     identifiers = [each.values["skus"] for each in patch.variants]
-    if not stored or _list_kinds(identifiers) & _list_kinds(each.skus for each in stored):
+    kinds, stored_kinds = _list_kinds(identifiers), _list_kinds(each.skus for each in stored)
+    is_rename = (
+        patch.variant_mode is VariantMode.RENAME and not patch.variants[0].is_removal and kinds == {"sku"}
+    )
+    if is_rename and len(stored) == len(identifiers) == 1 and stored_kinds - {"sku", "id"}:
+        return [0]  # The only variant is stored for its option values.
+    if not stored or kinds & stored_kinds:
         return _match_variants(stored, identifiers)
     if len(stored) == len(identifiers) and (len(stored) == 1 or patch.variant_mode is VariantMode.REMOVE):
         return list(range(len(stored)))
@@ -249,9 +268,11 @@ def _copy_availability(item: CatalogItem) -> list[CatalogItem]:
 
 def _select_prices(source: CatalogItem | Offer, stated: Mapping[str, Any]) -> dict[str, Any]:
     """Return the fields of `source` that a variant takes after a change of its product."""
-    if "price" in stated:
+    if "price" in stated and "sale_price" in stated:
         return select_values(source, PRICE_FIELDS)
-    values = {name: value for name, value in stated.items() if name in PRICE_FIELDS}
+    values = {name: value for name, value in stated.items() if name in (*PRICE_FIELDS, IS_SELLING_PRICE)}
+    if "price" in stated:  # Each variant keeps its own sale.
+        values["currency"] = source.currency
     return values | select_values(source, SALE_FIELDS) if stated.get("sale_price") else values
 
 
@@ -265,8 +286,12 @@ def _copy_prices(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Catal
         stated = None if stated_offers is None else stated_offers.get(region, {})
         currencies = {each.resolve_offer(region).currency for each in item.variants}
         # A sale in the region's currency needs a price in it.
-        if stated is None or (len(currencies) > 1 and stated.get("sale_price")) or "currency" in stated:
-            stated = {"price": None}
+        if (
+            stated is None
+            or (len(currencies) > 1 and stated.get("sale_price"))
+            or ("currency" in stated and "price" not in stated)
+        ):
+            stated = dict.fromkeys(("price", "sale_price"))
         if offer_values := _select_prices(item.get_offer(region), stated):
             values.setdefault("offers", {})[region] = offer_values
     if not values:

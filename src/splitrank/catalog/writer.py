@@ -1,6 +1,6 @@
 """Every change of the catalog. Each is one atomic commit, and any number of processes may attempt them."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 import msgspec
@@ -88,10 +88,12 @@ class CatalogWriter:
         entries = find_entries(tables, create_change((), item_ids).removed_item_ids)
         return {item_id: entry.item for item_id, entry in entries.items() if entry.item}
 
-    async def find_products(self, names: Iterable[str]) -> list[CatalogItem]:
-        """Return the items that have one of `names` as their `item_id` or a SKU. It scans the catalog."""
+    async def find_products(self, item_ids: Collection[str], skus: Collection[str]) -> list[CatalogItem]:
+        """Return the items with one of `item_ids`, or that one of `skus` names. Only `skus` need a scan."""
         _, head = await self._committer.require_head()
-        entries = await self._builder.find_items(head, ItemFinder(names))
+        entries = find_entries(await self._builder.load_tables(head.source), item_ids)
+        if skus:
+            entries |= await self._builder.find_items(head, ItemFinder(skus))
         return [entry.item for entry in entries.values() if entry.item]
 
     async def create_epoch_head(self, epoch: int) -> bytes:

@@ -1,16 +1,15 @@
 """Commands that read catalog files and change the live catalog."""
 
 import asyncio
-import dataclasses
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from splitrank.catalog.item import CatalogError, get_current_price
+from splitrank.catalog.item import CatalogError, CatalogItem, get_current_price
 from splitrank.catalog.readers.options import CatalogOptions
 from splitrank.cli import previews
 from splitrank.cli.catalog_options import (
@@ -67,15 +66,12 @@ def _read_file(
 
 
 def _read_partial_file(path: Path, options: CatalogOptions, config: Path) -> "CatalogFile":
-    """Read `path` again if it has variations whose products only the stored catalog identifies."""
-    from splitrank.catalog.readers.files import read_catalog
-    from splitrank.catalog.readers.woocommerce import list_parent_names, match_parents
+    from splitrank.catalog.readers.partial_files import read_partial_catalog
 
-    catalog = read_catalog(path, options)
-    if names := list_parent_names(catalog.missing_parents):
-        stored_items = run_operator(config, lambda operator: operator.catalog.find_products(names))
-        parent_ids = match_parents(catalog.missing_parents, stored_items)
-        catalog = read_catalog(path, dataclasses.replace(options, stored_parent_ids=parent_ids))
+    def find_items(item_ids: Collection[str], skus: Collection[str] = ()) -> list[CatalogItem]:
+        return run_operator(config, lambda operator: operator.catalog.find_products(item_ids, skus))
+
+    catalog = read_partial_catalog(path, options, find_items)
     print_warnings(catalog, is_partial=True)
     return catalog
 

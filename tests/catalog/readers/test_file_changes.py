@@ -717,3 +717,71 @@ def test_update_replaces_a_fallback_category_of_release_0_3(catalog):
     catalog.entries["a"] = SourceEntry("a", 0, CatalogItem("a", "A", "Coats"))
     catalog.update_file("id,title,google_product_category\na,A,Hats\n")
     assert catalog["a"].category == "Hats"
+
+
+@pytest.mark.parametrize("region", ["", "DE"])
+def test_price_of_a_request_gives_no_variant_the_sale_of_another(catalog, region):
+    catalog.import_file(f"id,sku,title,region,price,sale_price\na,S,A,{region},100,40\na,M,A,{region},100,\n")
+    catalog.send_upsert("a", **{"offers": {region: {"price": "110"}}} if region else {"price": "110"})
+    assert catalog.list_prices(region) == {"a": "40"}
+    catalog.update_file(f"id,sku,region,stock\na,S,{region},0\n")
+    assert catalog.list_prices(region) == {"a": "110"}
+
+
+@pytest.mark.parametrize("group_id", ["S", "group"])
+@pytest.mark.parametrize(
+    ("elements", "expected"),
+    [
+        ({"id": "S", "availability": "out of stock"}, "20"),
+        ({"id": "S", "price": "50"}, "20"),
+        ({"id": "S", "pause": "all"}, "20"),
+        ({"id": "M", "title": "A", "price": "5"}, "5"),
+    ],
+)
+def test_supplemental_feed_changes_the_variant_that_it_names(catalog, group_id, elements, expected):
+    table = f"{','.join(elements)}\n{','.join(elements.values())}\n"
+    for content, options in [(create_feed(elements), {}), (table, {"format": "merchant_tsv"})]:
+        catalog.entries.clear()
+        catalog.import_file(f"id,item_group_id,title,price\nS,{group_id},A,10\nM,{group_id},A,20\n")
+        catalog.update_file(content, **options)
+        assert catalog.list_prices() == {group_id: expected}
+
+
+def test_row_that_may_name_a_product_or_its_variant_is_refused(catalog):
+    catalog.import_file("id,item_group_id,title,price\nS,S,A,10\nM,S,A,20\n")
+    with pytest.raises(CatalogError, match="'S' names both a product and one of its variants"):
+        catalog.update_file("id,price\nS,50\n")
+    catalog.update_file("id,price\nS,50\n", columns={"item_id": "id"})
+    assert catalog.list_prices() == {"S": "50"}
+    catalog.update_file("item_id,price\nS,60\n")
+    assert catalog.list_prices() == {"S": "60"}
+
+
+def test_woocommerce_export_without_a_type_column_keeps_its_variations(catalog):
+    catalog.import_file("ID,SKU,Name,In stock?,Regular price,Parent\n1,P,A,1,,\n2,S,B,0,10,P\n3,M,B,1,25,P\n")
+    assert catalog.list_prices() == {"1": "25"}
+
+
+def test_wix_price_needs_the_columns_that_adjusted_the_stored_one(catalog):
+    catalog.import_file(
+        "handleId,fieldType,name,price,surcharge,discountMode,discountValue,sku\na,Product,A,100,,PERCENT,10,\n"
+        "b,Product,B,100,,,,\nb,Variant,,,0,,,S\nb,Variant,,,50,,,M\nc,Product,C,100,,,,\n"
+    )
+    for handle, column in [("a", "discountValue"), ("b", "surcharge")]:
+        with pytest.raises(CatalogError, match=column):
+            catalog.update_file(f"handleId,fieldType,price\n{handle},Product,95\n")
+    catalog.update_file("handleId,fieldType,price\nc,Product,95\n")
+    assert catalog.list_prices() == {"a": "90.00", "b": "100", "c": "95"}
+
+
+@pytest.mark.parametrize("sku", ["", "A-S"])
+def test_another_option_value_is_not_the_only_stored_variant(catalog, sku):
+    catalog.import_file(f"Handle,Title,Option1 Value,Variant SKU,Variant Price\na,A,S,{sku},13\n")
+    catalog.update_file("Handle,Option1 Value,Variant Price,Variant Inventory Qty\na,XL,30,0\n")
+    assert catalog.list_prices() == {"a": "13"}
+
+
+def test_update_without_one_of_the_option_columns_is_refused(catalog):
+    catalog.import_file("Handle,Title,Option1 Value,Option2 Value,Variant Price\na,A,S,Red,10\na,,M,Red,10\n")
+    with pytest.raises(CatalogError, match="by another column"):
+        catalog.update_file("Handle,Option1 Value,Variant Price\na,S,30\na,M,30\n")

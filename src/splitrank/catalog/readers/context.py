@@ -73,7 +73,7 @@ class ReadContext:
         self.columns = columns  # The column name of each field that the file has.
         self.times = TimeParser(options.time_zone)
         self.row_fields: frozenset[str] = frozenset()  # The elements of a feed's current item.
-        self.stored_parent_ids = options.stored_parent_ids
+        self._stored_parent_ids = options.stored_parent_ids
         self.missing_parents: set[str] = set()
         self._url_template = options.url_template
         self._path_count = len(paths)
@@ -89,6 +89,13 @@ class ReadContext:
         clean_regions(tuple(self._offer_indexes))
         if (count := len(self._attribute_indexes)) > MAX_ATTRIBUTE_COUNT + len(_PUBLIC_ATTRIBUTES):
             raise CatalogError(f"a file has at most {MAX_ATTRIBUTE_COUNT} attribute columns, got {count}")
+
+    def find_stored_parent(self, reference: str) -> str:
+        """Return the `item_id` for a key of `CatalogOptions.stored_parent_ids`, or ""."""
+        if self._stored_parent_ids is None:
+            return ""
+        self.missing_parents.add(reference)
+        return self._stored_parent_ids.get(reference, "")
 
     def has_column(self, field: str, *names: str) -> bool:
         return normalize_name(self.columns.get(field, "")) in map(normalize_name, names)

@@ -27,6 +27,7 @@ from splitrank.tables.currencies import Currencies, find_currencies, get_currenc
 from splitrank.tables.delimited import normalize_name
 
 _SHOP_FORMATS = (CatalogFormat.SHOPIFY, CatalogFormat.WIX, CatalogFormat.WOOCOMMERCE)
+_NO_OPTIONS = "option:Default Title//"  # Of the only variant of a Shopify product without options.
 _OPTIONAL_FEED_FIELDS = (
     "sales_rank",
     "popularity_rank",
@@ -59,7 +60,7 @@ class PatchBuilder:
         self._has_variant_ids = normalize_name(columns.get("variant_id", "")) == "variantid"
 
     def create_update_patch(self, item: CatalogItem) -> ItemPatch:
-        rows = self._get_rows(item)
+        rows = self.get_rows(item)
         listings = [*rows.parents, *(variant.listing for variant in rows.variants)]
         default_rows = [listing for listing in listings if not listing.region]
         fields = self._find_fields(_join_row_fields(default_rows or listings))
@@ -108,7 +109,7 @@ class PatchBuilder:
         return ItemPatch(item_id, {}, variants=_list_removals(item_id, rows), variant_mode=mode)
 
     def create_import_patch(self, item: CatalogItem, stored: CatalogItem | None) -> ItemPatch:
-        rows = self._get_rows(item)
+        rows = self.get_rows(item)
         listings = [*rows.parents, *(variant.listing for variant in rows.variants)]
         row_fields = _join_row_fields(listings)
         row_fields = row_fields.union(
@@ -151,7 +152,7 @@ class PatchBuilder:
         mode = VariantMode.RENAME if is_supplement else VariantMode.REMOVE
         return replace(patch, variants=tuple(variants), variant_mode=mode, has_other_rows=has_other_rows)
 
-    def _get_rows(self, item: CatalogItem) -> ProductRows:
+    def get_rows(self, item: CatalogItem) -> ProductRows:
         return self._rows.get(item.item_id) or ProductRows(
             [Variant(Listing(0, CatalogItem(""), is_variant=False), item)], [], []
         )
@@ -252,9 +253,12 @@ def _join_row_fields(listings: Iterable[Listing]) -> frozenset[str]:
 
 
 def _has_other_rows(rows: ProductRows, fields: RowFields) -> bool:
-    """Whether the product has an excluded variant or a row of its own, which an update may have alone."""
+    """Whether an update may have another row of the product alone: its own, or another variant's."""
+    has_options = any(
+        name.startswith("option:") and name != _NO_OPTIONS for name in rows.variants[0].listing.identifiers
+    )
     has_own_row = fields.has_parent and rows.parents and rows.variants[0].listing.is_variant
-    return bool(rows.excluded_variants or has_own_row)
+    return bool(rows.excluded_variants or has_own_row or has_options)
 
 
 def _has_earlier_regional_form(item: CatalogItem) -> bool:

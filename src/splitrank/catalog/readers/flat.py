@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
 from splitrank.catalog.readers.context import ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing, RegionalListing
-from splitrank.catalog.readers.options import CatalogFormat
+from splitrank.catalog.readers.options import MERCHANT_FORMATS, CatalogFormat
 from splitrank.catalog.readers.values import (
     check_currency,
     choose_category,
@@ -102,6 +102,8 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         STATE_FIELDS
     )
 
+    is_merchant = context.format in MERCHANT_FORMATS
+
     # A currency column may belong to another price than `price_usd`.
     header_currency = context.find_header_currency()
     parse_popularity_rank = parse_sales_rank if context.format == CatalogFormat.CSV else convert_percentile
@@ -122,6 +124,8 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             _, _, _, _, _, expiration_date,
         ) = row  # fmt: skip
         item_id = parse_item_id(item_id)
+        if is_merchant and not (variant_id or context.has_field("item_group_id")):
+            group_id = context.find_stored_parent(item_id)
         if structured_title and not title.strip():
             title = _DIGITAL_SOURCE_TYPE.sub("", structured_title).strip()
             title = title[1:-1].replace('""', '"') if title.startswith('"') and title.endswith('"') else title

@@ -52,6 +52,7 @@ _REQUIRED_FIELDS = {
     "compare_at_price": "price",
     "on_sale": "sale_price",
 }
+_WOOCOMMERCE_OFFER_NAMES = frozenset({"In stock?", "Regular price", "Sale price"})  # In exact spelling.
 _BIGCOMMERCE_ROW_KINDS = frozenset({"product", "variant", "image", "video", "sku", "rule"})
 _COUNTRY_CODE = re.compile(r"[A-Za-z]{2}(-\w+)?")
 
@@ -84,10 +85,15 @@ def detect_format(table: Table) -> CatalogFormat:
     # WooCommerce exports any subset of its columns.
     plain_names = _find_known_columns(table, flat.COLUMN_NAMES) - {"stock"}
     woocommerce_names = _find_known_columns(table, _WOOCOMMERCE_NAMES)
+    has_variations = "Parent" in table.header and not _WOOCOMMERCE_OFFER_NAMES.isdisjoint(table.header)
     if woocommerce_columns.find_columns_by_order(table) or (
         plain_names <= woocommerce_names
         and ("stock" not in header or "instock" in header)
-        and (woocommerce_columns.has_type_column(table) or len(woocommerce_names - plain_names) >= 2)
+        and (
+            has_variations
+            or woocommerce_columns.has_type_column(table)
+            or len(woocommerce_names - plain_names) >= 2
+        )
     ):
         return CatalogFormat.WOOCOMMERCE
     return CatalogFormat.CSV

@@ -19,6 +19,9 @@ class CatalogFormat(StrEnum):
     MERCHANT_XML = "merchant_xml"
 
 
+MERCHANT_FORMATS = (CatalogFormat.MERCHANT_TSV, CatalogFormat.MERCHANT_XML)
+
+
 @dataclass(frozen=True, slots=True, kw_only=True)
 class CatalogOptions:
     format: CatalogFormat | None = None  # None recognizes the format from the content.
@@ -28,8 +31,8 @@ class CatalogOptions:
     time_zone: tzinfo | None = None  # Of dates that name none. None is UTC.
     currencies: Mapping[str, str] = field(default_factory=dict)  # Of prices that name none, by region or "".
     url_template: str = ""  # Of items without a URL.
-    # In an update, the `item_id` by a WooCommerce variation's reference to a product that the file lacks.
-    stored_parent_ids: Mapping[str, str] = field(default_factory=dict)
+    # In an update, the `item_id` by a WooCommerce `Parent` without a row, or a Merchant `id` without a group.
+    stored_parent_ids: Mapping[str, str] | None = None
 
     def __post_init__(self) -> None:
         for code in self.currencies.values():

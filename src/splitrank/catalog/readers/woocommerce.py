@@ -2,7 +2,7 @@
 
 import html
 import re
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
 
@@ -56,29 +56,12 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
     for variation in variations:
         reference = variation.item.item_id
         if not (item_id := item_ids.get(reference)) and variation.identifiers:
-            context.missing_parents.add(reference)
-            stored_id = context.stored_parent_ids.get(reference)
+            stored_id = context.find_stored_parent(reference)
             item_id = None if stored_id in listed_ids else stored_id
         if item_id and item_id not in simple_ids:
             yield replace(variation, item=replace(variation.item, item_id=item_id))
         else:
             yield create_orphan_listing(variation.line_number, reference)
-
-
-def list_parent_names(references: Iterable[str]) -> list[str]:
-    """Return the item identifiers and SKUs of the stored items that `match_parents` needs."""
-    return [reference.removeprefix("id:") for reference in references]
-
-
-def match_parents(references: Collection[str], stored_items: Iterable[CatalogItem]) -> dict[str, str]:
-    """Return the `item_id` by each of `references` that names exactly one stored product with variants."""
-    matches: dict[str, list[str]] = {}
-    for item in stored_items:
-        has_ids = any(name.startswith("id:") for variant in item.variants for name in variant.skus)
-        for name in {f"id:{item.item_id}" if has_ids else item.item_id, *item.skus}:
-            if item.variants and name in references:
-                matches.setdefault(name, []).append(item.item_id)
-    return {name: item_ids[0] for name, item_ids in matches.items() if len(item_ids) == 1}
 
 
 def _split_list(text: str) -> list[str]:

@@ -1,0 +1,107 @@
+"""Reading the file of an update, whose rows may have a meaning only together with the stored variants."""
+
+import dataclasses
+from collections import Counter
+from collections.abc import Collection, Iterable, Sequence
+from pathlib import Path
+from typing import Protocol
+
+from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.readers.files import CatalogFile, read_catalog
+from splitrank.catalog.readers.options import MERCHANT_FORMATS, CatalogFormat, CatalogOptions
+from splitrank.tables.delimited import normalize_name
+
+_PRODUCT_ID_NAMES = frozenset(map(normalize_name, ("item_id", "product_id", "handle")))
+
+
+class FindItems(Protocol):
+    def __call__(self, item_ids: Collection[str], skus: Collection[str] = ()) -> Sequence[CatalogItem]:
+        """Return at least the stored items with one of `item_ids` or `skus`. Only `skus` need a scan."""
+
+
+def read_partial_catalog(path: Path, options: CatalogOptions, find_items: FindItems) -> CatalogFile:
+    """Read `path` a second time if it has variants whose products only the stored catalog identifies."""
+    catalog = read_catalog(path, dataclasses.replace(options, stored_parent_ids={}))
+    item_ids = {*(item.item_id for item in catalog.items), *catalog.exclusions}
+    id_name = normalize_name(catalog.columns.get("item_id", ""))
+    if catalog.format == CatalogFormat.WIX and id_name == "handleid" and "price" in catalog.columns:
+        _check_wix_columns(path, catalog, find_items(item_ids.difference(catalog.list_unlisted_ids())))
+    if (
+        catalog.format == CatalogFormat.CSV
+        and id_name not in _PRODUCT_ID_NAMES
+        and "item_id" not in options.columns
+        and catalog.columns.keys().isdisjoint(("variant_id", "item_group_id"))
+    ):
+        _check_product_ids(path, catalog, find_items(item_ids))
+    if catalog.missing_parents and (parent_ids := _find_parent_ids(catalog, find_items)):
+        return read_catalog(path, dataclasses.replace(options, stored_parent_ids=parent_ids))
+    return catalog
+
+
+def _check_wix_columns(path: Path, catalog: CatalogFile, stored_items: Iterable[CatalogItem]) -> None:
+    """Only the results of surcharges and discounts are stored, so a new price needs them again."""
+    for item in stored_items:
+        rows = catalog.patch_builder.get_rows(item)
+        prices = {each.listing.item.price for each in rows.variants if each.listing.is_variant}
+        if prices - {each.item.price for each in rows.parents}:  # The variants have prices of their own.
+            continue
+        if (
+            not (prices and "surcharge" in catalog.columns)
+            and len({each.price for each in item.variants}) > 1
+        ):
+            remedy = "the surcharge column and the rows of its variants"
+        elif item.has_derived_sale and catalog.columns.keys().isdisjoint(
+            ("discount_value", "compare_at_price")
+        ):
+            remedy = "the discountMode and discountValue columns"
+        else:
+            continue
+        raise CatalogError(
+            f"{path}: the price column alone does not price {item.item_id[:80]!r}; add {remedy}"
+        )
+
+
+def _check_product_ids(path: Path, catalog: CatalogFile, stored_items: Iterable[CatalogItem]) -> None:
+    for item in stored_items:
+        if len(item.variants) > 1 and item.item_id in _list_offer_ids(item):
+            raise CatalogError(
+                f"{path}: {item.item_id[:80]!r} names both a product and one of its variants; pass"
+                f" --column 'item_id={catalog.columns['item_id']}' for products, or --format merchant_tsv"
+                " for variants"
+            )
+
+
+def _find_parent_ids(catalog: CatalogFile, find_items: FindItems) -> dict[str, str]:
+    """Return the `item_id` by each of `catalog.missing_parents` that names exactly one stored product."""
+    references = catalog.missing_parents
+    if catalog.format in MERCHANT_FORMATS:
+        items = find_items(references)
+        skus = references - {item.item_id for item in items}  # An `item_id` takes precedence.
+        pairs = [
+            (item.item_id, item.item_id)
+            for item in items
+            if item.variants and item.item_id in _list_offer_ids(item)
+        ]
+        for item in find_items((), skus) if skus else ():
+            pairs += [(name, item.item_id) for name in _list_offer_ids(item) & skus]
+    else:
+        skus = frozenset(name for name in references if not name.startswith("id:"))
+        items = find_items([name.removeprefix("id:") for name in references], skus)
+        pairs = [
+            (name, item.item_id) for item in items for name in _list_parent_references(item) & references
+        ]
+    counts = Counter(name for name, _ in pairs)
+    return {name: item_id for name, item_id in pairs if counts[name] == 1}
+
+
+def _list_offer_ids(item: CatalogItem) -> set[str]:
+    """Return the identifiers that name one variant of `item`."""
+    if item.variants:
+        return {name for variant in item.variants for name in variant.skus}
+    return set(item.skus) if len(item.skus) == 1 else set()
+
+
+def _list_parent_references(item: CatalogItem) -> set[str]:
+    """Return the values of a WooCommerce `Parent` that name `item`. A simple product has none."""
+    has_ids = any(name.startswith("id:") for name in _list_offer_ids(item))
+    return {f"id:{item.item_id}" if has_ids else item.item_id, *item.skus} if item.variants else set()
