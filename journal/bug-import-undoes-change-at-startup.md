@@ -5,8 +5,8 @@ An independent model-run test of the catalog removed an item 0.2 s after startin
 **Cause.** Changes were journaled only once the import had loaded its modules, connected and registered.
 
 **Fix.** The journal always keeps the last one to two minutes of changes, with their times, and an import replays those since its
-process began. If they are no longer all there, or a later import has finished, it fails. The comparison is between two nodes'
-clocks, so it is as exact as they are.
+process began. If they are no longer all there, or a later import has finished, it fails. The first version compared two nodes'
+clocks, which was [a bug of its own](bug-clock-skew-overrides-import.md).
 
 **Cost.** Every change is also written to the journal, and one that changes no item now commits too. Up to a few MiB of the store
 hold it.

@@ -11,6 +11,7 @@ import pytest
 
 from fixtures.catalog import IndexClient, create_item, create_items, open_catalog, pause_build
 from fixtures.waiting import wait_until
+from splitrank.catalog.change_times import ChangeObserver, read_observations
 from splitrank.catalog.head import read_head
 from splitrank.catalog.item import CatalogBusyError, Offer
 from splitrank.catalog.patches import ItemPatch
@@ -108,6 +109,52 @@ async def test_changes_while_the_process_starts_take_precedence(tmp_path, set_jo
         async with catalog.writer.start_import(start_time):
             await catalog.writer.import_items(create_items(30))
         assert {*ITEM_IDS[:30]} - (await catalog.writer.find_items(ITEM_IDS)).keys() == {"item-10", "item-11"}
+
+
+@pytest.mark.parametrize("skew_seconds", [-30, 30])
+@pytest.mark.parametrize(
+    "is_observed",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="only the writer's clock dates a change that no observation bounds",
+            ),
+        ),
+    ],
+)
+async def test_precedence_does_not_depend_on_the_clock_of_the_writer(
+    tmp_path, monkeypatch, skew_seconds, is_observed
+):
+    monkeypatch.setattr("splitrank.catalog.journal._MAX_CLOCK_SKEW_SECONDS", 60)
+    directory = tmp_path / ("writer" if is_observed else "other-machine")
+
+    async def wait_for_observation():
+        unix_time = time.time()
+        await wait_until(
+            lambda: any(each.last_time > unix_time + 0.1 for each in read_observations(directory))
+        )
+
+    async def remove_item(item_id):
+        with monkeypatch.context() as patch:
+            patch.setattr("splitrank.catalog.journal.get_unix_time", lambda: time.time() + skew_seconds)
+            await CatalogWriter(catalog.store, tmp_path).apply_changes([], [item_id])
+
+    async with open_catalog(tmp_path, create_items(3)) as catalog:
+        observer = asyncio.create_task(ChangeObserver(catalog.store, directory).run())
+        await remove_item("item-0")
+        await wait_for_observation()
+        start_time = time.time()
+        await wait_for_observation()
+        observer.cancel()
+        await asyncio.wait([observer])
+        await remove_item("item-1")
+        async with catalog.writer.start_import(start_time):
+            await catalog.writer.import_items(create_items(3))
+        assert (await catalog.writer.find_items(ITEM_IDS)).keys() == {"item-0", "item-2"}
 
 
 @pytest.mark.parametrize("cause", ["import", "changes"])

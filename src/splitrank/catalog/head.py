@@ -69,8 +69,9 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
     imports: tuple[RunningImport, ...] = ()
     journal: tuple[BlobReference, ...] = ()  # Recent changes, and all since the oldest of `imports`.
     journal_length: int = 0  # In records.
-    journal_window: JournalWindow = JournalWindow()  # Earlier releases reset it, and the next field.
+    journal_window: JournalWindow = JournalWindow()  # Earlier releases reset it, and the next fields.
     last_import_time: float = 0.0  # The `start_time` of the last import that finished.
+    last_commit_time: float = 0.0  # Of the last record of `journal`. See change_times.py.
 
     @property
     def feature_spaces(self) -> tuple[bytes, ...]:

@@ -11,11 +11,13 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from contextvars import ContextVar
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
+from splitrank.catalog.change_times import Observation, bound_earlier_count, read_observations
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.differences import Change
 from splitrank.catalog.head import (
@@ -127,15 +129,24 @@ def _is_since(unix_time: float, start_time: float) -> bool:
     return start_time < unix_time < get_unix_time() + _MAX_CLOCK_SKEW_SECONDS
 
 
-def _find_journal_start(blobs: Sequence[bytes | memoryview], start_time: float) -> int:
-    """Return the index of the first record that was committed after `start_time`."""
+def _find_journal_start(
+    blobs: Sequence[bytes | memoryview], start_time: float, observations: Sequence[Observation]
+) -> int:
+    """Return the index of the first record that was committed after `start_time`.
+
+    The writers' clocks decide only between the bounds that `observations` give.
+    """
     records = _list_records(blobs)
-    times = (msgspec.msgpack.decode(zlib.decompress(each), type=_RecordTime).commit_time for each in records)
-    return next((index for index, time in enumerate(times) if _is_since(time, start_time)), len(records))
+    times = [msgspec.msgpack.decode(zlib.decompress(each), type=_RecordTime).commit_time for each in records]
+    min_index, max_index = bound_earlier_count(observations, times, start_time)
+    return next(
+        (each for each in range(min_index, max_index) if _is_since(times[each], start_time)), max_index
+    )
 
 
 class Journal:
-    def __init__(self, builder: RevisionBuilder, committer: Committer) -> None:
+    def __init__(self, builder: RevisionBuilder, committer: Committer, cache_directory: Path) -> None:
+        self._cache_directory = cache_directory
         self._builder = builder
         self._committer = committer
 
@@ -149,6 +160,7 @@ class Journal:
             yield
             return
         import_id = get_random().randbytes(8)
+        observations = [] if start_time is None else read_observations(self._cache_directory)
 
         async def add_import(head: CatalogHead) -> CatalogHead:
             journal_start = head.journal_length
@@ -159,7 +171,7 @@ class Journal:
                 ):
                     raise CatalogBusyError(_OUTDATED_IMPORT)
                 blobs = [await self._builder.blobs.get_blob(blob) for blob in head.journal]
-                journal_start = await asyncio.to_thread(_find_journal_start, blobs, start_time)
+                journal_start = await asyncio.to_thread(_find_journal_start, blobs, start_time, observations)
             running = RunningImport(
                 import_id=import_id, start_time=start_time or get_unix_time(), journal_start=journal_start
             )
@@ -217,6 +229,7 @@ class Journal:
             raise_format(head, FORMAT_VERSION if needs_format_6 else RELEASE_0_3_FORMAT_VERSION),
             journal=(*head.journal[:split_index], *newer_blobs),
             journal_length=head.journal_length + len(changes),
+            last_commit_time=commit_time,
         )
 
     async def read_operations(self, head: CatalogHead) -> dict[str, list[Operation]]:
