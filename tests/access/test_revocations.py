@@ -14,6 +14,7 @@ from splitrank.access import revocations
 from splitrank.access.formats import DEVICE_DTYPE
 from splitrank.access.records import AccessRecords, read_stored_record
 from splitrank.access.revocations import RevocationFollower, record_erasures, revoke_devices
+from splitrank.aggregation.encoding import encode_versioned
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.revoked_devices import RevokedDevices
 from splitrank.errors import SplitRankError
@@ -24,6 +25,7 @@ from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
 from splitrank.versions.audit import audit_version
+from splitrank.versions.clock import CLOCK_KEY, ClusterTime, read_cluster_time
 
 
 async def test_revocations_expire_are_never_shortened_and_are_bounded(tmp_path, monkeypatch):
@@ -46,23 +48,28 @@ async def test_revocations_expire_are_never_shortened_and_are_bounded(tmp_path, 
         assert follower.device_ids == {permanent, excess}
 
 
-@pytest.mark.parametrize(
-    ("step_days", "change_count"),
-    [
-        *((step_days, 7) for step_days in (2, 40, 4000)),
-        pytest.param(
-            40, 8, marks=pytest.mark.xfail(strict=True, reason="eight changes confirm a wrong time")
-        ),
-    ],
-)
-async def test_forward_clock_step_ends_no_revocation_or_erasure(tmp_path, step_days, change_count):
+async def set_cluster_time(store, seconds):
+    await store.commit(expected={}, puts={CLOCK_KEY: encode_versioned(ClusterTime(float(seconds), 1))})
+
+
+@pytest.mark.parametrize(("step_days", "change_count"), [(2, 7), (40, 8), (4000, 30)])
+@pytest.mark.parametrize("has_confirmed_time", [True, False])  # Records of release 0.3.0 have none.
+async def test_forward_clock_step_ends_no_revocation_or_erasure(
+    tmp_path, step_days, change_count, has_confirmed_time
+):
     early_id, *later_ids = (bytes([index] + 15 * [0]) for index in range(1 + change_count))
     async with SqliteStore(tmp_path / "store") as store:
-        records, follower = AccessRecords(store, SecretFiles(tmp_path)), RevocationFollower(store)
+        records, follower = (
+            AccessRecords(store, SecretFiles(tmp_path), read_cluster_time),
+            RevocationFollower(store),
+        )
         view = RevokedDevices(log := ShardLog(Stores((store,)), 0), 1)
+        if has_confirmed_time:
+            await set_cluster_time(store, 1e7)
         await revoke_devices(records, [early_id], 1)
         await record_erasures(records, [early_id], 30)
         await follower.refresh()
+        await set_cluster_time(store, 1e7 + 3600)
         stepped_time = time.time() + step_days * 86400
         with override_clock(get_unix_time=lambda: stepped_time):
             for device_id in later_ids:
@@ -77,10 +84,11 @@ async def test_forward_clock_step_ends_no_revocation_or_erasure(tmp_path, step_d
         assert await view.find_rows(create_table([create_upload(device_id=early_id)])) == [0]
 
 
-async def test_expired_rows_are_deleted_after_later_changes(tmp_path):
+async def test_expired_rows_are_deleted_once_cluster_time_has_advanced_too(tmp_path):
     async with SqliteStore(tmp_path / "store") as store:
-        records, start_time = AccessRecords(store, SecretFiles(tmp_path)), time.time()
+        records, start_time = AccessRecords(store, SecretFiles(tmp_path), read_cluster_time), time.time()
         for day in range(40):
+            await set_cluster_time(store, min(day, 32) * 86400)
             with override_clock(get_unix_time=lambda day=day: start_time + day * 86400):
                 await record_erasures(records, [bytes([day] + 15 * [0])], 0.5)
         content = (await read_stored_record(store, "erased-0")).content

@@ -107,7 +107,6 @@ DEVICE_DTYPE = np.dtype([*_FORMAT_1_FIELDS, ("listed_at", "<u8"), ("reinstated_a
 MAX_REVOKED_BUCKET_LENGTH = 2048
 # The merge of two full buckets must fit in one commit.
 MAX_ERASED_BUCKET_LENGTH = int(0.48 * MAX_COMMIT_BYTES / DEVICE_DTYPE.itemsize)
-_CONFIRMING_CHANGE_COUNT = 8
 
 DeviceRows = NDArray[np.void]
 
@@ -119,8 +118,11 @@ def decode_listed_devices(content: bytes, *, includes_expired: bool = False) -> 
     return rows[(rows["listed_at"] > rows["reinstated_at"]) & is_current]
 
 
-def merge_devices(contents: Sequence[bytes]) -> bytes:
-    """A device stays listed for the longest of the periods that began after its last reinstatement."""
+def merge_devices(contents: Sequence[bytes], confirmed_time: float = 0.0) -> bytes:
+    """A device stays listed for the longest of the periods that began after its last reinstatement.
+
+    Its row is deleted if it has expired at the Unix time `confirmed_time`.
+    """
     rows = np.frombuffer(b"".join(contents), DEVICE_DTYPE)
     device_ids, indices = np.unique(rows["device_id"].view("S16"), return_inverse=True)
     merged = np.zeros(len(device_ids), DEVICE_DTYPE)
@@ -137,15 +139,7 @@ def merge_devices(contents: Sequence[bytes]) -> bytes:
     is_in_force = rows["listed_at"] > merged["reinstated_at"][indices]
     set_maximum("is_erased", is_in_force)
     set_maximum("expires_at", is_in_force | is_reinstated[indices])  # A reinstatement outlasts what it ends.
-    return merged[merged["expires_at"] > _get_confirmed_time(merged)].tobytes()
-
-
-def _get_confirmed_time(rows: DeviceRows) -> float:
-    """Return a Unix time that several changes of `rows` attest, so that a wrong clock alone drops no row."""
-    revisions = np.unique(np.maximum(rows["listed_at"], rows["reinstated_at"]))
-    if len(revisions) < _CONFIRMING_CHANGE_COUNT:
-        return 0.0
-    return min(int(revisions[-_CONFIRMING_CHANGE_COUNT]) / 1e6, get_unix_time())
+    return merged[merged["expires_at"] > confirmed_time].tobytes()
 
 
 def drop_ended_devices(content: bytes, max_row_count: int) -> bytes:
@@ -172,7 +166,7 @@ class ContentFormat(NamedTuple):
     migrate_content: Callable[[bytes], bytes] = bytes
 
 
-def get_content_format(record_name: str) -> ContentFormat:
+def get_content_format(record_name: str, confirmed_time: float = 0.0) -> ContentFormat:
     if record_name == CREDENTIALS_NAME:
         return ContentFormat(_merge_credentials, _migrate_credentials)
     if record_name == GATEWAYS_NAME:
@@ -182,5 +176,6 @@ def get_content_format(record_name: str) -> ContentFormat:
         MAX_ERASED_BUCKET_LENGTH if record_name.startswith(ERASED_PREFIX) else MAX_REVOKED_BUCKET_LENGTH
     )
     return ContentFormat(
-        lambda contents: drop_ended_devices(merge_devices(contents), max_row_count), _migrate_devices
+        lambda contents: drop_ended_devices(merge_devices(contents, confirmed_time), max_row_count),
+        _migrate_devices,
     )

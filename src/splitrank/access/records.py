@@ -7,7 +7,7 @@ merged entry by entry, so neither a restore nor an outdated copy undoes a change
 import asyncio
 import contextlib
 import functools
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import msgspec
@@ -30,6 +30,13 @@ _POLL_INTERVAL_SECONDS = 0.5
 _RECONCILIATION_INTERVAL_SECONDS = 60.0
 
 
+class ConfirmedTime(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """A Unix time that advances no faster than cluster time, so a clock's forward step deletes no entry."""
+
+    unix_time: float = 0.0  # Zero if unknown.
+    cluster_time: float = 0.0
+
+
 class AccessRecord(msgspec.Struct, frozen=True, array_like=True):
     format: int = ACCESS_FORMAT
     revision: int = 0  # Increases, and is at least the Unix time of the change in microseconds.
@@ -37,6 +44,15 @@ class AccessRecord(msgspec.Struct, frozen=True, array_like=True):
     # The revision of the record of format 1 from which this one descends. That format kept no trace of a
     # removed entry, so its earlier revisions are superseded instead of merged.
     migrated_revision: int = 0
+    confirmed_time: ConfirmedTime = ConfirmedTime()  # Release 0.3.0 ignores it, and its changes reset it.
+
+    def advance_confirmed_time(self, cluster_time: float) -> "AccessRecord":
+        previous, unix_time = self.confirmed_time, get_unix_time()
+        if previous.unix_time:
+            unix_time = min(unix_time, previous.unix_time + max(cluster_time - previous.cluster_time, 0))
+        elif self.revision:
+            unix_time = min(unix_time, self.revision / 1e6)
+        return replace(self, confirmed_time=ConfirmedTime(unix_time, cluster_time))
 
 
 def _decode_access_record(name: str, value: bytes | None) -> AccessRecord:
@@ -64,8 +80,10 @@ def merge_records(name: str, *records: AccessRecord) -> AccessRecord:
         for record in records
         if not record.revision == record.migrated_revision < migrated_revision
     ]
-    content = get_content_format(name).merge_contents(list(dict.fromkeys(contents)))
-    return AccessRecord(ACCESS_FORMAT, max(record.revision for record in records), content, migrated_revision)
+    revision, confirmed_time = max((record.revision, record.confirmed_time) for record in records)
+    content_format = get_content_format(name, min(confirmed_time.unix_time, get_unix_time()))
+    content = content_format.merge_contents(list(dict.fromkeys(contents)))
+    return AccessRecord(ACCESS_FORMAT, revision, content, migrated_revision, confirmed_time)
 
 
 async def list_record_names(store: StoreReader) -> list[str]:
@@ -96,11 +114,20 @@ def _load_copy_revision(files: SecretFiles, name: str, stamp: object) -> int:
 
 
 class AccessRecords:
-    """Reads and writes the records of `store`, given the copy in a store node's `files`."""
+    """Reads and writes the records of `store`, given the copy in a store node's `files`.
 
-    def __init__(self, store: Store, files: SecretFiles) -> None:
+    Only a writer with `read_cluster_time` confirms that entries have expired.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        files: SecretFiles,
+        read_cluster_time: Callable[[StoreReader], Awaitable[float | None]] | None = None,
+    ) -> None:
         self.store = store
         self.files = files
+        self._read_cluster_time = read_cluster_time
 
     def _get_copy_path(self, name: str) -> Path:
         return self.files.access_directory / name
@@ -124,9 +151,13 @@ class AccessRecords:
             revisions_value = await self.store.get_value(REVISIONS_KEY)
             await confirm_authorization()  # A later revocation fails the commit's comparison.
             stored = await read_stored_record(self.store, name)
+            cluster_time = await self._read_cluster_time(self.store) if self._read_cluster_time else None
+            if cluster_time is not None:
+                stored = stored.advance_confirmed_time(cluster_time)
             record = merge_records(name, stored, load_copy(self.files, name), *merged_records)
             revision = max(record.revision + 1, int(get_unix_time() * 1e6))
-            record = replace(record, revision=revision, content=update_content(record.content, revision))
+            content = update_content(record.content, revision)
+            record = replace(record, revision=revision, content=content, confirmed_time=stored.confirmed_time)
             revisions = msgspec.msgpack.encode(_decode_revisions(revisions_value) | {name: revision})
             puts = {
                 ACCESS_PREFIX + name: msgspec.msgpack.encode(record),

@@ -44,6 +44,7 @@ from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.quota import StoreFullError
 from splitrank.store.stores import Stores
 from splitrank.versions import releases
+from splitrank.versions.clock import read_cluster_time
 from splitrank.versions.erasure import erase_uploads
 from splitrank.versions.fitting import fit_weights
 from splitrank.versions.lineage import Version, read_parent
@@ -224,7 +225,7 @@ class Operator:
             return await update_controls(stores.control, **changes)
 
     def get_access_records(self, stores: Stores) -> AccessRecords:
-        return AccessRecords(stores.control, SecretFiles(self.config.secrets_directory))
+        return AccessRecords(stores.control, SecretFiles(self.config.secrets_directory), read_cluster_time)
 
     async def list_credentials(self) -> list[credentials.Credential]:
         return await credentials.list_credentials(self.get_access_records(self.stores))

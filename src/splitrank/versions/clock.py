@@ -7,7 +7,7 @@ unchanged. So it never runs faster than real time, whatever any wall clock says,
 from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.environment import get_monotonic_time
 from splitrank.protocol.framing import Message
-from splitrank.store.interface import Store
+from splitrank.store.interface import Store, StoreReader
 
 CLOCK_KEY = "versions/clock"
 _MAX_STEP_SECONDS = 60.0  # Wall time. Bounds the effect of a jump of the monotonic clock.
@@ -16,6 +16,12 @@ _MAX_STEP_SECONDS = 60.0  # Wall time. Bounds the effect of a jump of the monoto
 class ClusterTime(Message, frozen=True):
     seconds: float
     version: int  # Changed by each publication, so that earlier time is never added after it.
+
+
+async def read_cluster_time(store: StoreReader) -> float | None:
+    """Return None before the first version."""
+    value = await store.get_value(CLOCK_KEY)
+    return None if value is None else decode_versioned(value, ClusterTime).seconds
 
 
 class ClockDriver:
