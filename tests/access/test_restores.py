@@ -136,13 +136,14 @@ async def test_credential_that_may_be_revoked_only_monitors_an_empty_cluster(ope
     operator.config.credentials_marker_path.unlink()
     shutil.rmtree(files.access_directory)
     await operator.feed.set_campaign("sale", item_ids=["item-1"])
+    headers = create_headers((await operator.create_credential("new", list(Scope))).secret)
     async with serve_api(operator) as client:
         for path in ("credentials", "campaigns", "experiments", "changes", "catalog/items?item_id=item-1"):
             assert (await client.get(f"/v1/{path}")).status == 503, path
-        assert (await client.get("/metrics")).ok
+            assert (await client.get(f"/v1/{path}", headers=headers)).status == 503, path
+        assert (await client.get("/metrics", headers=headers)).ok
 
 
-@pytest.mark.xfail(strict=True, reason="a cluster that awaits a restore cannot be told from a new one")
 async def test_revoked_initial_credential_cannot_monitor_an_empty_cluster(operator, files):
     await operator.revoke_credential("admin")
     await erase_stores(operator.stores)

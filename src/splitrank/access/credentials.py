@@ -133,6 +133,9 @@ class CredentialVerifier(AccessFollower):
             if not entry.is_revoked and not entry.credential.is_suspended
         }
 
+    def is_initial_secret(self, secret: str) -> bool:
+        return _compute_digest(secret.encode(errors="replace")) == self._admin_digest
+
     def find_credential(self, secret: str) -> Credential | None:
         """The time of the lookup depends only on digests, which reveal nothing about a secret."""
         return self._credentials.get(_compute_digest(secret.encode(errors="replace")))

@@ -150,7 +150,8 @@ async def _require_current_credentials(operator: Operator, verifier: CredentialV
     if not (marker_path := operator.config.credentials_marker_path).exists():
         if not await operator.get_latest_version():
             raise StoreUnavailableError(
-                "credentials can only monitor before `splitrank catalog import` or `splitrank store restore`"
+                "credentials can only monitor before `splitrank catalog import` or "
+                "`splitrank store restore`, and only those from `splitrank credential create`"
             )
         await verifier.refresh()  # A restore suspends the credentials before it publishes its version.
         with contextlib.suppress(OSError):  # On a full disk, each request repeats these reads.
@@ -185,7 +186,8 @@ def create_application(
             Authorization(lambda: verifier.find_credential(secret) is not None, verifier.refresh)
         )
         try:
-            if scope not in (None, Scope.METRICS):
+            # The initial secret outlives the loss of every machine, and its revocation does not.
+            if scope and (scope is not Scope.METRICS or verifier.is_initial_secret(secret)):
                 await _require_current_credentials(operator, verifier)
                 check_authorization()
             result = await handler(request)
