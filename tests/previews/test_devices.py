@@ -146,11 +146,11 @@ async def test_corrupt_pack_is_refused_charged_and_downloaded_again(tmp_path, ca
             await wait_until(lambda: device.images.preview_count == 20)
 
 
-@pytest.mark.xfail(strict=True, reason="a pack's digest is checked only after its download")
 def test_pack_that_is_corrupted_in_storage_is_dropped():
     pack = encode_pack({1: bytes(range(200))})
     storage = MemoryStorage({compute_file_name(pack, ".pack"): corrupt_images(pack)})
     assert PreviewCache(storage, 1000).get_preview(1) == ""
+    assert not storage.load()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only BackgroundRunner downloads previews")

@@ -63,9 +63,11 @@ class PreviewCache:
         self._listed_sizes: dict[str, int] = {}  # Of the index's first packs, as far as they fit.
         self._packs: dict[str, _Pack] = {}
         with contextlib.suppress(StorageError):  # A commit then fails too, and is logged.
-            for key, content in storage.load().items():
-                with contextlib.suppress(ProtocolError):
+            for key, content in list(storage.load().items()):
+                try:
                     self._adopt_record(key, content)
+                except ProtocolError:
+                    self._save_records({key: None})
         self._merge_packs()
 
     @property
@@ -90,8 +92,6 @@ class PreviewCache:
         """A pack of an earlier index stays until its space is needed, or until all others have arrived."""
         if len(content) > file.max_bytes:
             raise ProtocolError(f"{file.url} exceeds {file.max_bytes} bytes")
-        if file.name and compute_file_name(content, ".pack") != file.name:
-            raise ProtocolError(f"the digest of {file.url} differs from its name")
         key = file.name or _INDEX_PREFIX + file.url
         deleted_keys = [] if file.name else [_INDEX_PREFIX + self._index_url]
         self._adopt_record(key, content)
@@ -108,6 +108,8 @@ class PreviewCache:
             packs = decode_index(content).packs
             count = np.cumsum([size for _, size in packs]).searchsorted(self._max_bytes, "right")
             self._index_url, self._listed_sizes = key.removeprefix(_INDEX_PREFIX), dict(packs[:count])
+        elif compute_file_name(content, ".pack") != key:
+            raise ProtocolError(f"the digest of the preview pack {key} differs from its name")
         else:
             self._packs[key] = _Pack(content, *read_pack_table(content))
 

@@ -2,22 +2,13 @@
 
 import { type ImagePolicy, checkCount } from "./options.js";
 import { CACHED_IMAGE_BONUS, PREVIEW_BONUS } from "../model/ranking.js";
-import { PreviewCache, type PreviewFile } from "./previews.js";
+import { PreviewCache, type PreviewFile, matchesPackName } from "./previews.js";
 import { MemoryStorage } from "./storage.js";
 import { BURY } from "../protocol/messages.js";
 import { type Pool, getDisplay } from "./candidates.js";
 import { DAY_SECONDS } from "../privacy/randomizer.js";
-import {
-  type Parsed,
-  check,
-  computeLongDigest,
-  defineRecord,
-  float,
-  formatHex,
-  hashText,
-  uint32,
-} from "../protocol/framing.js";
-import { getUnixTime, runInSlices, sleep } from "./clock.js";
+import { type Parsed, check, defineRecord, float, hashText, uint32 } from "../protocol/framing.js";
+import { getUnixTime } from "./clock.js";
 
 const MAX_PREFETCH_COUNT = 64; // Each URL must be inflated, on the thread that draws the feed.
 const SLATE_PREFETCH_COUNT = 16; // Slates change at every sync, so the rest of the budget goes to the library.
@@ -101,9 +92,8 @@ export class ImagePlanner {
     try {
       const content = await download();
       byteCount = content.length;
-      const digest = await runInSlices(computeLongDigest(content), sleep);
       check(
-        !file.name || file.name.startsWith(formatHex(digest.subarray(0, 8))),
+        !file.name || (await matchesPackName(content, file.name)),
         `the digest of ${file.url} differs from its name`,
       );
       return this.previews.addFile(file, content);

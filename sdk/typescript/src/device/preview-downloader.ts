@@ -14,10 +14,13 @@ export class PreviewDownloader {
 
   constructor(private readonly runner: Runner) {
     const { previews } = runner.state.images;
-    this.loading = previews.load().then(
-      () => void (previews.hasPacks && runner.emit({ type: "previews" })),
-      (error) => runner.emit({ type: "error", error }),
-    );
+    const emitPreviews = () => runner.emit({ type: "previews" });
+    const emitError = (error: unknown) => runner.emit({ type: "error", error });
+    this.loading = previews.load().then((records) => {
+      if (previews.hasPacks) emitPreviews();
+      // No download waits for it, because its duration depends on how busy this thread is.
+      previews.dropCorruptPacks(records, () => runner.isClosed, emitPreviews).catch(emitError);
+    }, emitError);
   }
 
   /** Download files until none is missing, the day's budget is spent, or one fails. */

@@ -1,12 +1,21 @@
 /** The previews that a device holds, and which file it needs next. Nothing here depends on behaviour. */
 
-import { NO_BYTES, check, readOrSkip } from "../protocol/framing.js";
+import {
+  NO_BYTES,
+  areBytesEqual,
+  check,
+  computeLongDigest,
+  formatHex,
+  readOrSkip,
+} from "../protocol/framing.js";
 import { MAX_INDEX_BYTES, decodeIndex, getPackImage, readPackKeys } from "../protocol/previews.js";
 import type { DeviceStorage, Records } from "./storage.js";
 import { type Steps, runInSlices, sleep } from "./clock.js";
+import { computeChecksum } from "./library.js";
 
 const SHARD_BIT_COUNT = 6;
-const INDEX_PREFIX = "index "; // Then the URL. Every other record is a pack, and an empty one is deleted.
+const INDEX_PREFIX = "index "; // Then the URL.
+const CHECKSUM_PREFIX = "checksum "; // Then a pack's name. Every other record is a pack, and an empty one is deleted.
 
 export interface PreviewFile {
   url: string; // A path if a gateway serves it.
@@ -17,6 +26,17 @@ export interface PreviewFile {
 interface Pack {
   content: Uint8Array;
   keys: number[];
+}
+
+export async function matchesPackName(content: Uint8Array, name: string): Promise<boolean> {
+  return name.startsWith(formatHex((await runInSlices(computeLongDigest(content), sleep)).subarray(0, 8)));
+}
+
+/** It is stored with the pack, because the digests of all packs would take seconds at each start. */
+function encodeChecksum(content: Uint8Array): Uint8Array {
+  const padded = new Uint8Array((content.length + 3) & ~3);
+  padded.set(content);
+  return new Uint8Array(Uint32Array.of(computeChecksum(padded)).buffer);
 }
 
 /** Its storage is not the device's, so that previews neither displace other records nor delay the first tile. */
@@ -33,8 +53,25 @@ export class PreviewCache {
     private readonly maxBytes: number,
   ) {}
 
-  async load(): Promise<void> {
-    await runInSlices(this.adoptRecords(await this.storage.load()), sleep);
+  async load(): Promise<Records> {
+    const records = await this.storage.load();
+    await runInSlices(this.adoptRecords(records), sleep);
+    return records;
+  }
+
+  /** Check the packs among the `records` that `load` returned, and call `onDrop` after dropping one. */
+  async dropCorruptPacks(records: Records, isClosed: () => boolean, onDrop: () => void): Promise<void> {
+    for (const [name, pack] of this.packs) {
+      await sleep();
+      if (isClosed()) return;
+      const [key, checksum] = [CHECKSUM_PREFIX + name, encodeChecksum(pack.content)];
+      if (pack.content !== records[name] || areBytesEqual(checksum, records[key] ?? NO_BYTES)) continue;
+      const isIntact = await matchesPackName(pack.content, name);
+      if (isClosed() || this.packs.get(name) !== pack) continue;
+      const changes = isIntact ? { [key]: checksum } : this.dropPack(name, pack);
+      if (!isIntact) onDrop();
+      await this.saveRecords(changes);
+    }
   }
 
   get hasPacks(): boolean {
@@ -70,17 +107,23 @@ export class PreviewCache {
     let byteCount = [...this.packs.values()].reduce((total, pack) => total + pack.content.length, 0);
     for (const [name, pack] of [...this.packs].reverse()) {
       if (this.listedSizes.has(name) || !(isComplete || byteCount > this.maxBytes)) continue;
-      for (const each of pack.keys)
-        if (this.findPack(each) === pack) this.getShard(each).delete(each >>> SHARD_BIT_COUNT);
-      this.packs.delete(name);
+      Object.assign(changes, this.dropPack(name, pack));
       byteCount -= pack.content.length;
-      changes[name] = NO_BYTES;
     }
+    if (file.name) changes[CHECKSUM_PREFIX + key] = encodeChecksum(content);
     return { ...changes, [key]: content };
   }
 
   saveRecords(changes: Records): Promise<void> {
     return this.storage.commit(changes);
+  }
+
+  private dropPack(name: string, pack: Pack): Records {
+    this.revision++;
+    for (const each of pack.keys)
+      if (this.findPack(each) === pack) this.getShard(each).delete(each >>> SHARD_BIT_COUNT);
+    this.packs.delete(name);
+    return { [name]: NO_BYTES, [CHECKSUM_PREFIX + name]: NO_BYTES };
   }
 
   private getShard(imageKey: number): Map<number, Pack> {
@@ -89,7 +132,8 @@ export class PreviewCache {
 
   private *adoptRecords(records: Records): Steps<void> {
     for (const [key, content] of Object.entries(records))
-      if (content.length) yield readOrSkip(() => this.adoptRecord(key, content));
+      if (content.length && !key.startsWith(CHECKSUM_PREFIX))
+        yield readOrSkip(() => this.adoptRecord(key, content));
   }
 
   private adoptRecord(key: string, content: Uint8Array): void {
