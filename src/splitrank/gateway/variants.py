@@ -46,17 +46,18 @@ class SettingsFollower(KeyFollower):
     def __init__(self, store: Store) -> None:
         super().__init__(store, SETTINGS_KEY)
         self._served: ServedSettings | None = None
+        self._stored = FeedSettings()  # With ended campaigns, because the clock may be set back.
         self._commit = store.commit
         self._token_arm_tasks: dict[str, asyncio.Task[None]] = {}
 
     def get_settings(self, unix_time: float) -> ServedSettings | None:
         """Return the same object until the settings change or a campaign ends; None before the first read."""
         if self._served:
-            settings = self._served.settings
+            settings = self._stored
             current = {
                 name: each for name, each in settings.campaigns.items() if not each.has_ended(unix_time)
             }
-            if len(current) < len(settings.campaigns):
+            if len(current) != len(self._served.settings.campaigns):
                 self._served = self._served._replace(settings=replace(settings, campaigns=current))
         return self._served
 
@@ -66,6 +67,7 @@ class SettingsFollower(KeyFollower):
         settings = decode_settings(value)
         versions = list_frozen_versions(settings)
         manifests = {version: await require_manifest(self._store, version) for version in versions}
+        self._stored = settings
         self._served = ServedSettings(settings, manifests, self._record_token_arm)
 
     def _record_token_arm(self, experiment_name: str) -> None:
