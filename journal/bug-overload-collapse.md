@@ -30,8 +30,28 @@ round had failed. Handshakes now take a share of a surge's goodput.
 | Three handshakes a round until the backlog is gone | Devices without UDP starved |
 | Rounds that shrink with the worker's speed | Their fixed cost lowered the goodput to between a third and two thirds |
 
-**Still open.** If a worker's rounds take longer than a device's early retry, new syncs arrive twice, and a refusal comes after the probe.
-With a normal load of about 60% of the capacity, a slowed worker then stays slow. An SDK that abandoned its probe at any answered datagram might help.
+**A normal load of 60% still did not recover**, in the virtual-time test. Three more loops sustained it:
+
+| Cause | Fix |
+|---|---|
+| A late sync and its early retry had one priority, so a third of the answers were duplicates, and urgent syncs always had a backlog | Both SDKs send that retry as a delayed sync |
+| A refusal did not restart the wait for a probe, so a device that returned probed as soon as it was late | A refusal over UDP restarts it |
+| New syncs expired behind 256 refusals | A worker serves them, and one delayed sync, after every 32 refusals |
+
+These are the new syncs that took over a second, 90 to 120 s after the surge, with one seed:
+
+| Normal load | Before | First fix | First two | All three | Waiting sessions, with all three |
+|---|--:|--:|--:|--:|---|
+| 60% | 27% | 22% | 14% | 0% | Gone within 10 minutes |
+| 80% | 43% | 31% | 39% | 1.3% | Shrink by 2% of the capacity |
+
+The first fix costs a device whose gateway is silent its priority at the next one. A round that refuses may now serve 256 syncs before HTTPS has its turn.
+Allowing 3 handshakes instead of 16 after such a round recovered 30 s sooner, but would leave devices without UDP 2% of the worker. Ending the round after 96 syncs,
+or after 16 refusals, left most of the spare time to the probes.
+
+**Still open.** At 90% of the capacity, about 2% of the new syncs stay slow on a worker for 500 syncs a second, and the waiting sessions do not shrink unless they end.
+Probes fill the share of handshakes that devices without UDP need, and a gateway recognizes a probe only after its handshake. Apps up to 0.3.0 lack the first
+two fixes. With a variant of the third, they recovered at 50% and not at 60%.
 
 **Tests.** `tests/gateway/test_overload_recovery.py` runs the datagram server against the SDK's scheduler in virtual time, and has the open case as an expected
 failure. `test_connections_do_not_expire_in_the_accept_queue_while_datagrams_overload` in `tests/gateway/test_server.py` uses real sockets.

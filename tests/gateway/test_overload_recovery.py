@@ -3,6 +3,7 @@
 Requests advance the clock by fixed costs, in the proportions that the fleet benchmark measured.
 """
 
+import contextlib
 import heapq
 import itertools
 import math
@@ -163,20 +164,8 @@ class Simulation:
         heapq.heappush(self._timers, (session.scheduler.get_due_time(), next(self._sequence), session))
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize(
-    "normal_load",
-    [
-        0.25,
-        pytest.param(
-            0.6,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="late answers cause early retries and probes"
-            ),
-        ),
-    ],
-)
-async def test_service_returns_after_a_threefold_surge(tmp_path, monkeypatch, normal_load):
+@contextlib.asynccontextmanager
+async def open_simulation(tmp_path, monkeypatch, normal_load):
     clock, rng = VirtualClock(), Random(0)
     monkeypatch.setattr("splitrank.gateway.datagram.deferral.get_random", lambda: rng)
     with (
@@ -187,7 +176,13 @@ async def test_service_returns_after_a_threefold_surge(tmp_path, monkeypatch, no
             await rotate_ticket_seeds(store)
             sealer = TicketSealer(store, TokenKeys(1, {1: bytes(32)}), validates_port=False)
             await sealer.refresh()
-        simulation = Simulation(clock, sealer, udp_socket.fileno(), normal_load * CAPACITY)
+        yield Simulation(clock, sealer, udp_socket.fileno(), normal_load * CAPACITY)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("normal_load", [0.25, 0.6])
+async def test_service_returns_after_a_threefold_surge(tmp_path, monkeypatch, normal_load):
+    async with open_simulation(tmp_path, monkeypatch, normal_load) as simulation:
         simulation.run_until(SURGE_SECONDS + 90)
         first_index, initial_counts = len(simulation.sessions), simulation.route_counts.copy()
         simulation.run_until(SURGE_SECONDS + 120)
@@ -199,3 +194,14 @@ async def test_service_returns_after_a_threefold_surge(tmp_path, monkeypatch, no
     assert sum(each.end_time - each.start_time > 1 for each in new_sessions) <= 0.01 * len(new_sessions)
     assert all(each.end_time < math.inf for each in simulation.sessions[:first_index])
     assert simulation.monitor.shed_level is ShedLevel.NONE and not simulation.route_counts[Route.HTTPS]
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="probes and refusals take the spare capacity")
+async def test_backlog_of_a_surge_shrinks_at_nine_tenths_of_the_capacity(tmp_path, monkeypatch):
+    waiting_counts = []
+    async with open_simulation(tmp_path, monkeypatch, 0.9) as simulation:
+        for seconds in (30, 120):
+            simulation.run_until(SURGE_SECONDS + seconds)
+            waiting_counts.append(sum(each.end_time == math.inf for each in simulation.sessions))
+    assert waiting_counts[1] < waiting_counts[0]

@@ -245,6 +245,9 @@ func (s *scheduler) recordFailure(a *attempt, retryAfterSeconds float64) {
 		s.freeProbeCount = 0
 	}
 	if retryAfterSeconds != retryAtOnce {
+		if a.route == datagramRoute && a.requestType == syncRequest {
+			s.probeTime = infinity
+		}
 		each.dueTime = max(each.dueTime, s.now+min(max(retryAfterSeconds, 0.25), 3600)*s.drawUniform(1, 1.5))
 	}
 	if len(each.openAttempts) == 0 && each.lateTime == infinity {
@@ -347,7 +350,7 @@ func (s *scheduler) getKind(each *schedule, hasSlate bool) requestKind {
 		return uploadKind
 	case !hasSlate:
 		return firstSlateSyncKind
-	case each.failureCount > 0 && !isOverdue || !s.isInSession:
+	case each.failureCount > 0 && !isOverdue || len(each.openAttempts) > 0 || !s.isInSession:
 		return delayedSyncKind
 	case s.hasSessionSync:
 		return refreshSyncKind

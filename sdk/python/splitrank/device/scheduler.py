@@ -293,6 +293,8 @@ class Scheduler:
         if attempt.route is Route.PROBE:  # An overloaded gateway refuses it. Only a dead one is silent.
             self._free_probe_count = 0
         if retry_after_seconds is not None:
+            if attempt.route is Route.DATAGRAM and schedule is self._syncs:  # The refusal arrived over UDP.
+                self._probe_time = math.inf
             seconds = min(max(retry_after_seconds, _MIN_RETRY_AFTER_SECONDS), _MAX_RETRY_AFTER_SECONDS)
             retry_time = self._get_time_after(seconds * self._random.uniform(1, 1.5))
             schedule.due_time = max(schedule.due_time, retry_time)
@@ -400,7 +402,8 @@ class Scheduler:
         if not has_slate:
             return RequestKind.FIRST_SLATE_SYNC
         is_overdue = self._has_session_sync and schedule.failure_count >= _OVERDUE_ROUND_COUNT
-        if (schedule.failure_count and not is_overdue) or not self.is_in_session:
+        # An attempt that joins an open one may be a duplicate, and must not displace another device's first.
+        if (schedule.failure_count and not is_overdue) or schedule.open_attempts or not self.is_in_session:
             return RequestKind.DELAYED_SYNC
         return RequestKind.REFRESH_SYNC if self._has_session_sync else RequestKind.OPENING_SYNC
 

@@ -51,7 +51,7 @@ class RequestKind(IntEnum):
     """An overloaded gateway sheds the lowest first."""
 
     UPLOAD = 0
-    DELAYED_SYNC = 1  # After a backoff, or outside a session.
+    DELAYED_SYNC = 1  # After a backoff, beside an open attempt, or outside a session.
     OPENING_SYNC = 2  # No sync of this session has succeeded yet.
     REFRESH_SYNC = 3
     FIRST_SLATE_SYNC = 4

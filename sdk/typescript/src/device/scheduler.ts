@@ -288,6 +288,7 @@ export class Scheduler {
     schedule.openAttempts = schedule.openAttempts.filter((each) => each !== attempt);
     if (attempt.route === "probe") this.freeProbeCount = 0; // An overloaded gateway refuses it. Only a dead one is silent.
     if (retryAfterSeconds !== undefined) {
+      if (attempt.route === "datagram" && schedule === this.syncs) this.probeTime = Infinity; // UDP works.
       const delaySeconds =
         clamp(retryAfterSeconds, MIN_RETRY_AFTER_SECONDS, MAX_RETRY_AFTER_SECONDS) * this.drawBetween(1, 1.5);
       schedule.dueTime = Math.max(schedule.dueTime, this.getTimeAfter(delaySeconds));
@@ -388,6 +389,8 @@ export class Scheduler {
     if (schedule !== this.syncs) return RequestKind.upload;
     if (!hasSlate) return RequestKind.firstSlateSync;
     const isOverdue = this.hasSessionSync && schedule.failureCount >= OVERDUE_ROUND_COUNT;
+    // An attempt that joins an open one may be a duplicate, and must not displace another device's first.
+    if (schedule.openAttempts.length > 0) return RequestKind.delayedSync;
     if ((schedule.failureCount > 0 && !isOverdue) || !this.isInSession) return RequestKind.delayedSync;
     return this.hasSessionSync ? RequestKind.refreshSync : RequestKind.openingSync;
   }

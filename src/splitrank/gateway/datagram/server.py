@@ -25,6 +25,9 @@ _MAX_DELAYED_COUNT = 256  # While more delayed syncs wait, the kernel drops furt
 # answer then precedes the device's probe, and new syncs do not wait for the backlog.
 _OVERLOAD_DELAYED_PER_ROUND = 4
 _REFUSALS_PER_ROUND = 256
+# New syncs are served between two batches, with one delayed sync, so that refusals never take all spare time.
+_REFUSALS_PER_BATCH = 32
+_DEFERRING_REQUESTS_PER_ROUND = 256  # HTTPS waits for the round's end.
 _EXPIRY_SECONDS = 0.5
 _UPLOAD_BATCH_SIZE, _UPLOAD_BATCH_SECONDS = 32, 0.05
 _UPLOAD_KIND = bytes([RequestKind.UPLOAD])
@@ -62,11 +65,13 @@ class PacketQueue:
             if batch:
                 self._batches[kind].append((now, batch))
 
-    def take_packets(self, max_count: int, now: float) -> tuple[list[Packet], float]:
+    def take_packets(
+        self, max_count: int, now: float, overload_delayed_count: int = _OVERLOAD_DELAYED_PER_ROUND
+    ) -> tuple[list[Packet], float]:
         """Return the packets to serve, and the longest time that one of them has waited.
 
         Uploads and delayed syncs only fill the first half of `max_count`. After recent drops, delayed syncs
-        get a fixed share instead.
+        get `overload_delayed_count` instead.
         """
         packets: list[Packet] = []
         queue_delay, monitor = 0.0, self._load_monitor
@@ -79,7 +84,7 @@ class PacketQueue:
                     monitor.record_dropped_syncs()
             limit = max_count if kind[0] > RequestKind.DELAYED_SYNC else max_count // 2
             if kind[0] == RequestKind.DELAYED_SYNC and monitor.has_recently_dropped_syncs:
-                limit = min(max_count, len(packets) + _OVERLOAD_DELAYED_PER_ROUND)
+                limit = min(max_count, len(packets) + overload_delayed_count)
             while batches and (count := limit - len(packets)) > 0:
                 index = select_queue_end(now - batches[0][0])
                 arrival_time, batch = batches[index]
@@ -150,13 +155,13 @@ class DatagramServer:
         self._held_uploads, self._upload_due_time = [], now + _UPLOAD_BATCH_SECONDS
         return packets + uploads
 
-    def _serve_round(self) -> bool:
-        now = get_monotonic_time()
+    def _serve_requests(self, now: float, overload_delayed_count: int) -> int:
+        """Return how many requests were admitted."""
         self._queue.add_packets(self._receive_packets(now), now)
         max_count = _BUSY_REQUESTS_PER_ROUND if self._endpoint.has_backlog else _REQUESTS_PER_ROUND
         request_count = 0  # Anyone can forge a high kind, so only admitted requests end a round.
         while request_count < max_count // 2 and self._queue:
-            packets, queue_delay = self._queue.take_packets(max_count, now)
+            packets, queue_delay = self._queue.take_packets(max_count, now, overload_delayed_count)
             if not packets:
                 break
             self._rounds.recent_sources.add(packets[0][1])
@@ -165,8 +170,16 @@ class DatagramServer:
             if self._is_deferring():
                 break
         self._retry_schedule.record_requests(request_count, get_monotonic_time() - now)
-        if self._is_deferring():
-            self._defer_syncs(now)
+        return request_count
+
+    def _serve_round(self) -> bool:
+        request_count = self._serve_requests(now := get_monotonic_time(), _OVERLOAD_DELAYED_PER_ROUND)
+        for _ in range(_REFUSALS_PER_ROUND // _REFUSALS_PER_BATCH):
+            if not (self._is_deferring() and self._defer_syncs(now)):
+                break
+            request_count += self._serve_requests(now := get_monotonic_time(), 1)
+            if request_count >= _DEFERRING_REQUESTS_PER_ROUND:
+                break
         has_backlog = self._endpoint.has_backlog = bool(self._queue)
         self._load_monitor.has_drained |= not has_backlog
         self._load_monitor.has_urgent_datagrams = has_backlog and self._queue.has_urgent_packets()
@@ -184,12 +197,16 @@ class DatagramServer:
             and not self._queue.has_urgent_packets()
         )
 
-    def _defer_syncs(self, now: float) -> None:
-        """After silence, each waiting device would probe HTTPS, and the handshakes would displace syncs."""
-        if packets := self._queue.take_excess_packets(_REFUSALS_PER_ROUND):
+    def _defer_syncs(self, now: float) -> bool:
+        """Refuse a batch of delayed syncs, and return whether there were any.
+
+        After silence, each waiting device would probe HTTPS, and the handshakes would displace syncs.
+        """
+        if packets := self._queue.take_excess_packets(_REFUSALS_PER_BATCH):
             self._endpoint.refuse_packets(packets, lambda: self._retry_schedule.create_refusal(now))
             if self._retry_schedule.has_backlog(now):
                 self._load_monitor.record_dropped_syncs()
+        return bool(packets)
 
     def _update_filter(self, now: float) -> None:
         should_filter = self._queue.count_packets(RequestKind.DELAYED_SYNC) > _MAX_DELAYED_COUNT
