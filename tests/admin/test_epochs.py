@@ -138,6 +138,14 @@ async def test_log_group_that_is_erased_before_its_first_fold_issues_no_receipt(
     assert await _has_lost_log(harness.stores)
 
 
+@pytest.mark.parametrize("group_count", [1, 2])
+async def test_lost_base_version_is_not_called_unknown_during_a_recovery(start_harness, group_count):
+    harness = await start_harness(shard_count=1, group_count=group_count)
+    assert await harness.submit(create_upload(2)) is RefusalCode.UNKNOWN_VERSION
+    await require_recovery(harness.stores.control)
+    assert await harness.submit_once(create_upload(2)) is RefusalCode.UNAVAILABLE
+
+
 @pytest.mark.parametrize("has_other_keys", [False, True])
 async def test_receipts_keep_their_outcome_after_a_move_to_other_keys(operator, tmp_path, has_other_keys):
     await operator.import_catalog(create_items())

@@ -46,7 +46,7 @@ from splitrank.config.aggregation import AggregationConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.runtime.events import wait_for_event
-from splitrank.store.fencing import FencedError
+from splitrank.store.fencing import FencedError, fence_store
 
 logger = logging.getLogger(__name__)
 
@@ -268,6 +268,8 @@ class ShardAggregator:
         base_versions = np.unique(uploads.rows["base_version"]).tolist()
         if max(base_versions, default=0) > self._versions.latest_version:
             await self._versions.refresh()
+            if max(base_versions) > self._versions.latest_version:
+                await fence_store(self._log.control_store)  # Raises while a recovery may have lost it.
         record = self._get_latest_record()
         head = self._plan_head(record)
         record_by_version = {
