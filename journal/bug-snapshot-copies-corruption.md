@@ -13,8 +13,9 @@ Corrupt members stop one at a time, and leave the group before they compare the 
 **Failed attempt.** At first, additional records outranked every majority. Another independent test then flipped a bit of an internal key, and both intact copies were
 rebuilt from the corrupt one. A hidden deletion had the same effect, so a member now looks for the record in the other's history.
 
-**Left open.** After the next compaction, within a minute, a hidden deletion looks like the other's lost record, and decides a tie.
+**A compaction erased that evidence.** A hidden deletion then looked like the other's lost record, and decided a tie. The history is now compacted only
+if the members count equally many records. A store at 70% of its quota is compacted regardless, so that copies which stay different cannot fill it.
 
-**Cost.** One integrity check after each snapshot or defragmentation. Until it ends, the two copies can confirm each other's answer that a hidden record is absent.
+**Cost.** Five counts of the records for each compaction of three members, and one integrity check after each snapshot or defragmentation. Until it ends, the two copies can confirm each other's answer that a hidden record is absent.
 
 **Test.** `test_two_copies_of_one_corrupt_database_are_rebuilt_from_the_intact_one` and `test_copy_with_an_additional_record_is_outvoted` in `tests/cluster/etcd/test_bit_flips.py`.

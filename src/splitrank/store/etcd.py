@@ -23,7 +23,8 @@ from splitrank.store.etcd_client import (
     discard_future,
 )
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError
-from splitrank.store.quota import BULK_QUOTA_SHARE, RESERVED_QUOTA_SHARE
+from splitrank.store.paging import RangeScan, increment_key
+from splitrank.store.quota import BULK_QUOTA_SHARE, RESERVED_QUOTA_SHARE, UPLOAD_QUOTA_SHARE
 from splitrank.store.records import SNAPSHOT_PAGE_SIZE, decode_record, encode_record, validate_commit
 
 INTERNAL_PREFIX = b"splitrank-internal/"
@@ -70,10 +71,6 @@ def _encode_key(key: str) -> bytes:
     return _KEY_PREFIX + key.encode()
 
 
-def _increment_key(prefix: bytes) -> bytes:
-    return prefix[:-1] + bytes([prefix[-1] + 1])
-
-
 def _decode_item(member: MemberConnection, item: Any) -> tuple[str, bytes]:
     key = item.key.removeprefix(_KEY_PREFIX).decode(errors="replace")
     try:
@@ -97,17 +94,24 @@ def _ignore_rpc_error(details: str) -> Iterator[None]:
             raise
 
 
+def _create_page_request(scan: RangeScan, **options: Any) -> Any:
+    return rpc.RangeRequest(key=scan.start_key, range_end=scan.end_key, limit=SNAPSHOT_PAGE_SIZE, **options)
+
+
 async def has_corrupt_record(member: MemberConnection) -> bool:
     """Verify the checksum of every record of the copy of `member`, including those outside the key prefix."""
-    request = rpc.RangeRequest(key=b"\0", range_end=b"\xff", limit=SNAPSHOT_PAGE_SIZE, serializable=True)
+    scan = RangeScan(b"\0", b"\xff")
     try:
-        while items := (await member.kv.Range(request, timeout=REQUEST_TIMEOUT_SECONDS)).kvs:
+        while not scan.is_finished:
+            request = _create_page_request(scan, serializable=True)
+            items = (await member.kv.Range(request, timeout=REQUEST_TIMEOUT_SECONDS)).kvs
             for item in items:
                 if item.key < request.key:  # The key differs from the one in etcd's index.
                     return True
                 if not item.key.startswith(INTERNAL_PREFIX):
                     _decode_item(member, item)
                 request.key = item.key + b"\0"
+            scan.skip_page([item.key for item in items])
     except CorruptRecordError:
         return True
     return False
@@ -115,7 +119,7 @@ async def has_corrupt_record(member: MemberConnection) -> bool:
 
 async def read_internal_keys(member: MemberConnection) -> tuple[Any, dict[bytes, int]]:
     """Return a response header and the `mod_revision` of each key under INTERNAL_PREFIX on `member`."""
-    request = rpc.RangeRequest(key=INTERNAL_PREFIX, range_end=_increment_key(INTERNAL_PREFIX))
+    request = rpc.RangeRequest(key=INTERNAL_PREFIX, range_end=increment_key(INTERNAL_PREFIX))
     response = await member.kv.Range(request, timeout=REQUEST_TIMEOUT_SECONDS, metadata=REQUIRE_LEADER)
     return response.header, {item.key: item.mod_revision for item in response.kvs}
 
@@ -376,23 +380,20 @@ class EtcdStore(Store):
                 pass
 
         _, lease_id = await self.client.call_any_member(hold_compaction)
-        request = rpc.RangeRequest(
-            key=_KEY_PREFIX, range_end=_increment_key(_KEY_PREFIX), limit=SNAPSHOT_PAGE_SIZE
-        )
+        scan = RangeScan(_KEY_PREFIX, increment_key(_KEY_PREFIX))
         try:
             hold_request = rpc.RangeRequest(key=b"%b%d" % (_COMPACTION_HOLD_PREFIX, lease_id))
-            _, _, request.revision = await self._read_confirmed(
+            _, _, revision = await self._read_confirmed(
                 [hold_request], lambda _, ranges: sum(item.mod_revision for item in ranges[0])
             )
-            if not request.revision:
+            if not revision:
                 raise StoreUnavailableError("the snapshot expired before its first page was read")
-            while True:
-                _, _, entries = await self._read_range(request)
-                if not entries:
-                    return
-                request.key = _encode_key(entries[-1][0] + "\0")
-                yield entries
-                await self.client.call_any_member(renew_hold)
+            while not scan.is_finished:
+                _, _, entries = await self._read_range(_create_page_request(scan, revision=revision))
+                scan.skip_page([_encode_key(key) for key, _ in entries])
+                if entries:
+                    yield entries
+                    await self.client.call_any_member(renew_hold)
         finally:
             revocation = rpc.LeaseRevokeRequest(ID=lease_id)
             with contextlib.suppress(StoreUnavailableError):  # The lease expires by itself.
@@ -413,12 +414,33 @@ class EtcdStore(Store):
         statuses = await self.client.fetch_statuses()
         return int(max(status.dbSize for status in statuses.values())) / self.quota_bytes
 
+    async def _confirm_record_count(self, revision: int) -> bool:
+        """Return whether the members that answer, at least two, hold equally many records at `revision`."""
+        request = rpc.RangeRequest(
+            key=_KEY_PREFIX, range_end=increment_key(_KEY_PREFIX), revision=revision, count_only=True
+        )
+        record_counts: set[int] = set()
+
+        async def count_records(member: MemberConnection) -> None:
+            with _ignore_rpc_error("has been compacted"):
+                record_counts.add((await member.kv.Range(request, metadata=REQUIRE_LEADER)).count)
+
+        source, _ = await self.client.call_any_member(count_records)
+        await self.client.confirm_answer(source, None, count_records)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
+                await asyncio.gather(*map(count_records, self.client.members), return_exceptions=True)
+        if len(record_counts) > 1:
+            await self.request_integrity_check(source)
+        return len(record_counts) <= 1
+
     async def reclaim_space(self) -> None:
         holds = rpc.RangeRequest(
-            key=_COMPACTION_HOLD_PREFIX, range_end=_increment_key(_COMPACTION_HOLD_PREFIX), count_only=True
+            key=_COMPACTION_HOLD_PREFIX, range_end=increment_key(_COMPACTION_HOLD_PREFIX), count_only=True
         )
+        usage_fraction = await self.get_usage_fraction()
         # A backup can be repeated, so its snapshot must not take the space that is reserved for removals.
-        is_urgent = await self.get_usage_fraction() >= (BULK_QUOTA_SHARE + RESERVED_QUOTA_SHARE) / 2
+        is_urgent = usage_fraction >= (BULK_QUOTA_SHARE + RESERVED_QUOTA_SHARE) / 2
 
         async def write_marker(member: MemberConnection) -> None:
             with _ignore_rpc_error("space exceeded"):
@@ -435,8 +457,11 @@ class EtcdStore(Store):
         _, response = await self.client.call_any_member(
             lambda member: member.kv.Range(holds, metadata=REQUIRE_LEADER)
         )
-        if is_urgent or not response.count:
-            await asyncio.sleep(_COMPACTION_DELAY_SECONDS)
+        if response.count and not is_urgent:
+            return
+        await asyncio.sleep(_COMPACTION_DELAY_SECONDS)
+        # Only the history shows whether one copy has lost a record, or the other has lost its deletion.
+        if usage_fraction >= UPLOAD_QUOTA_SHARE or await self._confirm_record_count(response.header.revision):
             await self.client.call_any_member(compact_history)
 
     async def close(self) -> None:

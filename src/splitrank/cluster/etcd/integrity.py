@@ -18,6 +18,7 @@ from splitrank.store.etcd_client import (
     RpcError,
 )
 from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.paging import RangeScan
 from splitrank.store.records import SNAPSHOT_PAGE_SIZE
 
 _HASH_TIMEOUT_SECONDS = 120.0
@@ -65,8 +66,12 @@ async def _list_extra_keys(first: MemberConnection, second: MemberConnection) ->
 
     A record that changes during the comparison is skipped. An internal key is no proof, having no checksum.
     """
-    start_key, revisions = b"\0", dict[bytes, int]()
-    while page := await _fetch_records(first, start_key, b"\xff", SNAPSHOT_PAGE_SIZE):
+    scan, revisions = RangeScan(b"\0", b"\xff"), dict[bytes, int]()
+    while not scan.is_finished:
+        page = await _fetch_records(first, start_key := scan.start_key, scan.end_key, SNAPSHOT_PAGE_SIZE)
+        scan.skip_page(page)
+        if not page:
+            continue
         end_key = max(page) + b"\0"
         other_page = await _fetch_records(second, start_key, end_key)
         for key, record in page.items() & (await _fetch_records(first, start_key, end_key)).items():
@@ -74,7 +79,6 @@ async def _list_extra_keys(first: MemberConnection, second: MemberConnection) ->
                 return None
             if key not in other_page and not key.startswith(INTERNAL_PREFIX):
                 revisions[key] = record[0]
-        start_key = end_key
     return revisions
 
 
