@@ -89,9 +89,20 @@ async def test_rebuild_does_not_copy_a_corrupt_leader(tmp_path, field):
 
 async def wait_for_verified_copies(cluster):
     async def are_verified():
-        return all(report.is_copy_verified for report in await cluster.fetch_reports())
+        return all(report.is_copy_verified for report in await cluster.fetch_reports() if report)
 
     await wait_until(are_verified)
+
+
+async def test_copies_are_verified_while_a_removed_node_is_absent(tmp_path):
+    async with EtcdCluster(tmp_path, settings={"store": {"integrity_check_interval_seconds": 2}}) as cluster:
+        await cluster.kill(2)
+        await cluster.stop(0)  # It first has the other node removed.
+        path = cluster.get_store_directory(0) / "group-0/member/snap/db"
+        shutil.copy(path, path.with_name("copy")).replace(path)  # As etcd defragments.
+        cluster.start(0)
+        await cluster.wait_until_healthy()
+        await wait_for_verified_copies(cluster)
 
 
 def replace_in_database(cluster, index, old, new):
@@ -184,14 +195,7 @@ async def test_rebuild_does_not_copy_a_tree_whose_searches_miss_a_record(tmp_pat
         assert len(await cluster.stores.control.get_range("record/", "record0", 99)) == 40
 
 
-@pytest.mark.parametrize(
-    ("voter_count", "is_compacted"),
-    [
-        (3, True),
-        (2, False),
-        pytest.param(2, True, marks=pytest.mark.xfail(reason="a tie goes to the copy with more records")),
-    ],
-)
+@pytest.mark.parametrize(("voter_count", "is_compacted"), [(3, True), (2, False), (2, True)])
 async def test_copy_with_an_additional_record_is_outvoted(tmp_path, voter_count, is_compacted):
     """A flipped bit in the key of a deletion brings the record back, with a valid checksum."""
 

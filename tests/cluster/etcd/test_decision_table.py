@@ -366,6 +366,22 @@ def test_disk_from_before_the_promotion_of_its_learner_does_not_start(is_other_r
     assert [decide_without_quorum(name, reports).action for name in "AB"] == [WAIT, RESEED]
 
 
+@pytest.mark.parametrize(
+    ("names", "old_count"), [(names, count) for names in ("ABC", "ABCDE") for count in range(1, len(names))]
+)
+def test_disks_from_before_a_restore_are_given_up_only_for_a_later_majority(names, old_count):
+    reports = {}
+    for index, name in enumerate(names):
+        cluster_id = 1 if index < old_count else 2
+        mark = VoterMark(name, cluster_id, ord(name), generation=0, created_at=cluster_id)
+        reports[name] = create_report(
+            name, 9 - cluster_id, voters=names, cluster_id=cluster_id, voter_mark=mark
+        )
+    new_count = len(names) - old_count
+    expected = [WAIT] * old_count + [START if new_count > old_count else WAIT] * new_count
+    assert [decide_without_quorum(name, reports).action for name in names] == expected
+
+
 @pytest.mark.xfail(strict=True, reason="the stopped node's disk cannot be told from one that was rolled back")
 def test_majority_resumes_after_a_machine_is_lost_while_another_is_stopped():
     reports = {"A": create_report("A", 9, is_running=True), "B": create_report("B", 5), "C": None}

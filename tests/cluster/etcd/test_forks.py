@@ -73,6 +73,27 @@ async def test_node_that_missed_a_restore_names_the_cause(tmp_path):
         assert "lacks writes that node-3 holds" in await wait_until(get_cause)
 
 
+async def test_group_restarts_although_one_disk_predates_its_restore(tmp_path):
+    async def kill_marked_voters():
+        for index in range(3):
+            await wait_until((cluster.get_store_directory(index) / "group-0/member/voter").exists)
+        await cluster.kill(0, 1, 2)
+
+    async with EtcdCluster(tmp_path / "cluster") as cluster:
+        await kill_marked_voters()
+        cluster.get_store_directory(0).rename(tmp_path / "image")
+        for index in (1, 2):
+            cluster.erase_disk(index)
+        cluster.start(0, 1, 2)
+        await write_value(cluster, "key")
+        await cluster.wait_until_healthy()
+        await kill_marked_voters()
+        cluster.erase_disk(0)
+        (tmp_path / "image").rename(cluster.get_store_directory(0))
+        cluster.start(0, 1, 2)
+        await assert_value_survives(cluster)
+
+
 @pytest.mark.xfail(strict=True, reason="nothing on such a node shows that its cluster has grown")
 async def test_node_whose_data_and_secrets_predate_a_growth_acknowledges_no_write(tmp_path):
     async with EtcdCluster(tmp_path / "cluster", node_count=1) as cluster:

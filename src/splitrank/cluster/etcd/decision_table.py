@@ -17,6 +17,7 @@ The operator's override always reseeds, even if a quorum could start. A reseed r
 can fence every writer before the group accepts a write on a log that may lack acknowledged ones.
 """
 
+from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from enum import StrEnum
 from typing import NamedTuple
@@ -57,7 +58,7 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     topology_revision: int = 0
     target_size: int = 0  # Of the group, by that revision.
     voter_mark: VoterMark | None = None  # None before release 0.4.0.
-    is_copy_verified: bool = False  # It has equalled every other copy since etcd last replaced its file.
+    is_copy_verified: bool = False  # It has equalled every other voter's since etcd replaced its file.
 
 
 class Override(msgspec.Struct, frozen=True):
@@ -162,9 +163,13 @@ def decide_without_quorum(
         each.members or (each.log and each.log.position[0] > _BOOTSTRAP_TERM) for each in answers.values()
     ):
         return _decide_bootstrap(name, reports, removed_names, replicated_names, accept_data_loss)
-    for key in [key for key in answers if _predates_growth(key, reports, removed_names)]:
+    for key in answers:
+        if not (
+            _predates_growth(key, reports, removed_names) or _predates_restore(key, reports, removed_names)
+        ):
+            continue
         if answers[key].is_running:
-            reason = f"{key} must stop a member whose disk predates the growth of the group"
+            reason = f"{key} must stop a member whose disk predates the growth or a restore of the group"
             return Decision(Action.STOP if key == name else Action.WAIT, reason)
         answers[key] = replace(answers[key], log=None, members=())
     reports = {**reports, **answers}
@@ -208,6 +213,29 @@ def _predates_growth(
         else sum(each.cluster_id == mark.cluster_id for each in marks) >= get_quorum_size(len(active_names))
         for mark in marks
     )
+
+
+def _predates_restore(
+    name: str, reports: Mapping[str, MemberReport | None], removed_names: Collection[str]
+) -> bool:
+    """Return whether a majority of the nodes has voted in another etcd cluster, later than this disk did.
+
+    A majority alone could be one old disk and that of a node which was absent from the restore.
+    """
+    report = reports[name]
+    if not report or not report.log:
+        return False
+    active_names = reports.keys() - removed_names
+    created_at = report.voter_mark.created_at if report.voter_mark else 0.0
+    mark_counts = Counter(
+        mark.cluster_id
+        for key in active_names
+        if (other := reports[key])
+        and (mark := other.voter_mark)
+        and mark.cluster_id != report.log.cluster_id
+        and mark.created_at > created_at
+    )
+    return max(mark_counts.values(), default=0) >= get_quorum_size(len(active_names))
 
 
 def may_be_superseded(name: str, reports: Mapping[str, MemberReport | None]) -> bool:

@@ -151,9 +151,18 @@ class EtcdGroup:
         verified_urls = {get_client_url(node, self.index) for node in nodes if node.name in verified_names}
         return await is_copy_corrupt(self.local_member, self._client.members[1:], directory, verified_urls)
 
+    def _get_other_voters(self, members: Sequence[GroupMember]) -> dict[str, str]:
+        """Return the names of the other nodes that are voters among `members`, by client URL."""
+        names = {member.name for member in members if member.is_voter} - {self._config.name}
+        nodes = get_group_nodes(self._config, self.index)
+        return {get_client_url(node, self.index): node.name for node in nodes if node.name in names}
+
     async def does_local_copy_equal_all(self) -> bool:
+        """Only voters count, because any other node's copy is erased before it votes again, or is new."""
         with contextlib.suppress(RpcError, StoreUnavailableError):
-            return all([await are_copies_equal(self.local_member, each) for each in self._client.members[1:]])
+            names_by_url = self._get_other_voters(await self.list_members())
+            others = [member for member in self._client.members if member.url in names_by_url]
+            return bool(others) and all([await are_copies_equal(self.local_member, each) for each in others])
         return False
 
     async def require_equal_copies(self, members: Sequence[GroupMember]) -> None:
@@ -162,8 +171,7 @@ class EtcdGroup:
         A learner copies the leader's database unverified, and would then confirm its corrupt records.
         """
         names = {member.name for member in members if member.is_voter} - {self._config.name}
-        nodes = get_group_nodes(self._config, self.index)
-        names_by_url = {get_client_url(node, self.index): node.name for node in nodes if node.name in names}
+        names_by_url = self._get_other_voters(members)
         if len(names) < 2:
             return
         statuses = await self._client.fetch_statuses()

@@ -19,6 +19,7 @@ class VoterMark(msgspec.Struct, frozen=True):
     cluster_id: int
     member_id: int
     generation: int  # See `get_generation`.
+    created_at: float = 0.0  # Unix time. It tells a disk from before a restore from a later one.
 
     @property
     def key(self) -> bytes:

@@ -31,7 +31,7 @@ from splitrank.cluster.etcd.raft_log import get_generation
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.etcd.status import VOTING_STATES
 from splitrank.config.node import NodeConfig
-from splitrank.environment import get_monotonic_time, get_random
+from splitrank.environment import get_monotonic_time, get_random, get_unix_time
 from splitrank.membership.placement import get_client_url
 from splitrank.membership.topology import get_topology
 from splitrank.store.etcd_client import (
@@ -423,8 +423,9 @@ class MemberSupervisor:
     async def _save_voter_mark(self) -> None:
         status = await self._group.local_member.get_status()
         header, generation = status.header, get_generation(status.raftTerm)
-        mark = VoterMark(self._config.name, header.cluster_id, header.member_id, generation)
-        if mark != self._group.voter_mark:
+        mark = VoterMark(self._config.name, header.cluster_id, header.member_id, generation, get_unix_time())
+        saved_mark = self._group.voter_mark
+        if not saved_mark or (saved_mark.cluster_id, saved_mark.key) != (mark.cluster_id, mark.key):
             await self._group.commit_voter_mark(mark)
             await asyncio.to_thread(self._process.save_voter_mark, mark)
             self._group.voter_mark = mark
@@ -513,7 +514,7 @@ class MemberSupervisor:
             return None
         self._exit_count = 0
         is_unverified = is_corrupt is False and self._config.name not in verified_names
-        if is_unverified and all(reports.values()) and await self._group.does_local_copy_equal_all():
+        if is_unverified and await self._group.does_local_copy_equal_all():
             await asyncio.to_thread(self._process.mark_database_verified, trigger[1])
         if is_corrupt is None:
             logger.warning("store group %d: no other member confirms this copy", self._group_index)
