@@ -7,14 +7,16 @@ from random import Random
 
 import msgspec
 import pytest
+from aiohttp import test_utils
 
 from fixtures.admin import create_headers, serve_api
 from fixtures.aggregation import erase_stores
 from fixtures.cluster import create_items
 from splitrank.access import revocations
-from splitrank.access.credentials import Scope
+from splitrank.access.credentials import CredentialVerifier, Scope
 from splitrank.access.formats import decode_listed_devices
 from splitrank.access.records import AccessRecords, merge_records
+from splitrank.admin.api import create_application
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import open_operator
@@ -222,3 +224,15 @@ async def test_merge_with_earlier_states_in_any_order_gives_the_latest(tmp_path,
                 decode_listed_devices(merged.content).tolist()
                 == decode_listed_devices(states[-1].content).tolist()
             )
+
+
+async def test_node_that_has_no_credential_list_yet_asks_for_a_retry(operator, files):
+    headers = create_headers((await operator.create_credential("monitor", [Scope.METRICS])).secret)
+    shutil.rmtree(files.access_directory)
+    verifier = CredentialVerifier(operator.stores.control, files)
+    server = test_utils.TestServer(create_application(operator, [], verifier))
+    async with test_utils.TestClient(server) as client:
+        assert (await client.get("/absent", headers=headers)).status == 503
+        await verifier.refresh()
+        assert (await client.get("/absent", headers=headers)).status == 404
+        assert (await client.get("/absent", headers=create_headers("unknown"))).status == 401

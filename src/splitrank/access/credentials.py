@@ -133,6 +133,10 @@ class CredentialVerifier(AccessFollower):
             if not entry.is_revoked and not entry.credential.is_suspended
         }
 
+    @property
+    def has_credential_list(self) -> bool:
+        return self.has_polled or self._record.revision > 0
+
     def is_initial_secret(self, secret: str) -> bool:
         return _compute_digest(secret.encode(errors="replace")) == self._admin_digest
 

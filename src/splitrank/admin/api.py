@@ -174,6 +174,10 @@ def create_application(
     @web.middleware
     async def authorize_and_report_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
         if (credential := verifier.find_credential(secret := _get_presented_secret(request))) is None:
+            if secret and not verifier.has_credential_list:
+                return _create_error_response(
+                    503, "this node has not read the credentials from the store yet"
+                )
             return _request_credential(request)
         scope = None if request.match_info.http_exception is not None else scopes[request.match_info.handler]
         if scope and scope not in credential.scopes:
