@@ -158,7 +158,8 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
                 lambda: run_publisher(config, stores),
                 lambda: run_recovery(operator),
                 lambda: _repeat_action(
-                    lambda: rotate_ticket_seeds(stores.control), _MAINTENANCE_INTERVAL_SECONDS
+                    lambda: rotate_ticket_seeds(stores.control, announcer.membership.clock.get_majority_time),
+                    _MAINTENANCE_INTERVAL_SECONDS,
                 ),
                 lambda: _repeat_action(watch_quality, _MAINTENANCE_INTERVAL_SECONDS),
                 lambda: _repeat_action(reconcile_access_records, HEARTBEAT_INTERVAL_SECONDS),

@@ -118,6 +118,8 @@ def _match_audiences(audiences: Sequence[Collection[str]]) -> FloatArray:
 
 def check_device_limits(campaigns: Collection[Campaign]) -> None:
     """Raise SplitRankError if any pair of a region and a segment gets more than a device accepts."""
+    if not campaigns:
+        return
     regions = _match_audiences([set(each.regions) for each in campaigns])
     segments = _match_audiences([set(each.segments) for each in campaigns])
     promoted_counts = [len(each.item_ids) * (each.action != "bury") for each in campaigns]

@@ -1,11 +1,12 @@
 """The one record of the store that holds every experiment and campaign, and the commands that change it."""
 
+import contextlib
 import functools
 import logging
 import zlib
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -32,6 +33,8 @@ _CommandRunner = Callable[[str, str], AbstractAsyncContextManager[tuple[Stores, 
 
 logger = logging.getLogger(__name__)
 
+ResultT = TypeVar("ResultT")
+
 
 class FeedSettings(msgspec.Struct, kw_only=True):
     revision: int = 0
@@ -41,6 +44,10 @@ class FeedSettings(msgspec.Struct, kw_only=True):
 
     def list_running_experiments(self) -> list[Experiment]:
         return [each for each in self.experiments.values() if each.stopped_at is None]
+
+    def drop_ended_campaigns(self, unix_time: float) -> "FeedSettings":
+        current = {name: each for name, each in self.campaigns.items() if not each.has_ended(unix_time)}
+        return replace(self, campaigns=current)
 
     def find_arms(self, units: Iterable[str]) -> dict[str, dict[str, str]]:
         """Return each unit's arm by running experiment, for tokens that name no arm."""
@@ -93,7 +100,23 @@ async def read_settings(store: Store) -> FeedSettings:
     return decode_settings(await store.get_value(SETTINGS_KEY))
 
 
+def _retry_without_ended_campaigns(settings: FeedSettings, check_limits: Callable[[], ResultT]) -> ResultT:
+    """Delete ended campaigns, earliest first, only while `check_limits` fails: the clock may be ahead."""
+    campaigns = settings.campaigns
+    end_times = {name: each.end for name, each in campaigns.items() if each.end}
+    for name in sorted(end_times, key=end_times.__getitem__):
+        if campaigns[name].has_ended(get_unix_time()):
+            with contextlib.suppress(SplitRankError):
+                return check_limits()
+            del campaigns[name]
+    return check_limits()
+
+
 def _encode_settings(settings: FeedSettings) -> bytes:
+    return _retry_without_ended_campaigns(settings, lambda: _encode_within_limits(settings))
+
+
+def _encode_within_limits(settings: FeedSettings) -> bytes:
     """Raise SplitRankError if `settings` exceed a limit, or if a reader could not decode them."""
     if len(settings.list_running_experiments()) > MAX_RUNNING_COUNT:
         raise SplitRankError(f"at most {MAX_RUNNING_COUNT} experiments run at a time; stop one first")
@@ -110,11 +133,8 @@ def _encode_settings(settings: FeedSettings) -> bytes:
 
 
 def _add_campaigns(settings: FeedSettings, campaigns: Mapping[str, Campaign]) -> None:
-    """This also deletes the campaigns that have ended."""
-    entries = sorted({**settings.campaigns, **campaigns}.items())
-    settings.campaigns = {name: each for name, each in entries if not each.has_ended(get_unix_time())}
-    if settings.campaigns:
-        check_device_limits(settings.campaigns.values())
+    settings.campaigns = dict(sorted({**settings.campaigns, **campaigns}.items()))
+    _retry_without_ended_campaigns(settings, lambda: check_device_limits(settings.campaigns.values()))
 
 
 def merge_settings(earlier: bytes | None, later: bytes | None) -> bytes:
@@ -159,7 +179,8 @@ class SettingsEditor:
         self._run_command = run_command
 
     async def read_settings(self) -> FeedSettings:
-        return await read_settings(self._store)
+        """Return the settings without the campaigns that have ended."""
+        return (await read_settings(self._store)).drop_ended_campaigns(get_unix_time())
 
     async def has_token_arms(self, experiment_name: str) -> bool:
         return await self._store.get_value(TOKEN_ARMS_PREFIX + experiment_name) is not None
@@ -192,7 +213,7 @@ class SettingsEditor:
         return (await self._update_settings("experiment stop", name, record_stop)).experiments[name]
 
     async def set_campaign(self, name: str, /, **fields: object) -> Campaign:
-        """Create or replace a campaign with the given fields of `Campaign`, and delete those that ended."""
+        """Create or replace a campaign with the given fields of `Campaign`."""
         _check_name(name, "campaign")
         campaign: Campaign = _convert_value(fields, Campaign, "campaign")
         if campaign.has_ended(get_unix_time()):

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+from collections.abc import Callable
 from typing import NamedTuple
 
 from splitrank.candidates.compact import PackLister
@@ -9,7 +10,7 @@ from splitrank.candidates.index import CandidateIndex
 from splitrank.candidates.library import DEFAULT_FILL_BYTES
 from splitrank.candidates.packs import PackStore
 from splitrank.config.node import NodeConfig
-from splitrank.environment import get_environment, get_monotonic_time
+from splitrank.environment import get_environment, get_monotonic_time, get_unix_time
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import ShedLevel
 from splitrank.gateway.directory import GatewayDirectory
@@ -45,6 +46,7 @@ class SyncService:
         receipt_key: bytes,
         versions: VersionFollower,
         packs: PackStore,
+        get_served_time: Callable[[], float] = get_unix_time,
     ) -> None:
         self.release: Release | None = None  # None until this worker has caught up with the store.
         self.is_stale = False
@@ -52,6 +54,8 @@ class SyncService:
         self._receipt_key = receipt_key
         self._versions = versions
         self._get_unix_time = get_environment().clock.get_unix_time
+        self._get_served_time = get_served_time
+        self._server_time = 0
         self._format_error_path = config.format_error_path
         self._retry_parameters = config.gateway.get_retry_parameters()
         self._time_scale = config.time_scale
@@ -84,14 +88,15 @@ class SyncService:
                 f"this gateway has version {model.version} and catalog revision {revision}; "
                 f"the device has {request.model_version} and {request.catalog_revision}",
             )
-        now = self._get_unix_time()
-        server_time = int(now * self._time_scale)
-        if (key := (server_time, shed_level)) != self._shared_fields_key:
+        if (key := (int(self._get_unix_time() * self._time_scale), shed_level)) != self._shared_fields_key:
+            now = self._get_served_time()
+            self._server_time = int(now * self._time_scale)
             self._shared_fields_key, self._shared_fields = (
                 key,
                 self._encode_shared_fields(now, shed_level, index),
             )
             self.pack_lister.is_overloaded = shed_level > ShedLevel.NONE
+        server_time = self._server_time
         fields, gateways_field = self._shared_fields, self.directory.encode_gateways(claims.device_id)
         for receipt in request.receipts:
             fields += self._resolve_receipt(claims.device_id, receipt)

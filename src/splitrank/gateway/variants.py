@@ -53,12 +53,9 @@ class SettingsFollower(KeyFollower):
     def get_settings(self, unix_time: float) -> ServedSettings | None:
         """Return the same object until the settings change or a campaign ends; None before the first read."""
         if self._served:
-            settings = self._stored
-            current = {
-                name: each for name, each in settings.campaigns.items() if not each.has_ended(unix_time)
-            }
-            if len(current) != len(self._served.settings.campaigns):
-                self._served = self._served._replace(settings=replace(settings, campaigns=current))
+            settings = self._stored.drop_ended_campaigns(unix_time)
+            if len(settings.campaigns) != len(self._served.settings.campaigns):
+                self._served = self._served._replace(settings=settings)
         return self._served
 
     async def _adopt_value(self, value: bytes | None) -> None:

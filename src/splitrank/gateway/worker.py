@@ -15,7 +15,7 @@ from splitrank.aggregation.client import UploadClient
 from splitrank.candidates.replica import CatalogReplica
 from splitrank.catalog.blobs import BlobStore, get_cache_directory
 from splitrank.config.node import NodeConfig
-from splitrank.environment import get_monotonic_time, get_unix_time
+from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import (
@@ -115,7 +115,9 @@ class GatewayWorker:
             int(config.gateway.device_byte_limit * max(config.time_scale, 1)),
         )
         receipt_key = read_secret(self._secret_files.receipt_key)
-        self._sync_service = SyncService(config, receipt_key, self._versions, self._catalog.packs)
+        self._sync_service = SyncService(
+            config, receipt_key, self._versions, self._catalog.packs, self._membership.clock.get_unix_time
+        )
         self._certificate = GatewayCertificate(config) if config.gateway.tls_enabled else None
         core_count = len(get_available_cores())
         self._worker_count = get_worker_count(config.gateway)
@@ -245,7 +247,7 @@ class GatewayWorker:
         self.load_monitor.is_starting = service.release is None
         service.pack_lister.lists_packs = self._downloads.has_spare_capacity()
         service.pack_lister.is_busy = self.load_monitor.utilization >= _MAX_REFILL_UTILIZATION
-        settings = self._settings.get_settings(get_unix_time())
+        settings = self._settings.get_settings(self._membership.clock.get_unix_time())
         live_nodes = self._membership.live_nodes
         if self.draining.is_set():
             live_nodes = tuple(node for node in live_nodes if node.name != self._config.name)

@@ -9,6 +9,7 @@ import msgspec
 
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.environment import get_monotonic_time, get_unix_time
+from splitrank.membership.clocks import MajorityClock
 from splitrank.membership.probes import GatewayHealth, NodeState
 from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY
 from splitrank.membership.topology import TOPOLOGY_KEY, get_topology
@@ -116,7 +117,8 @@ class MembershipFollower:
         self._store = store
         sync_interval_seconds = config.gateway.sync_interval_seconds / config.time_scale
         self._loss_seconds = _LOSS_SYNC_INTERVAL_COUNT * sync_interval_seconds
-        self._loss_end_time = self._reweighting_time = -math.inf
+        self._loss_end_time = self._reweighting_time = self._poll_time = -math.inf
+        self.clock = MajorityClock()  # Of this node and the store nodes.
         self._loss_times: dict[str, float] = {}
         self._heartbeats: dict[str, Heartbeat] = {}
         self._missed_counts: dict[str, int] = {}
@@ -186,20 +188,23 @@ class MembershipFollower:
         return get_monotonic_time() < self._loss_end_time
 
     async def poll_store(self) -> None:
+        poll_time = get_monotonic_time()
         entries = dict(await self._store.get_range(*get_prefix_range(_PREFIX), limit=MAX_NODE_COUNT))
         if value := entries.pop(CONTROLS_KEY, None):  # Only the loss of the store removes the record.
             self.controls = _decode_controls(value)
         for name in [name for name in self._heartbeats if get_heartbeat_key(name) not in entries]:
             del self._heartbeats[name], self._missed_counts[name]
             self._loss_times.pop(name, None)
+        store_names = {node.name for node in get_topology(self._config).nodes}
         for key, value in entries.items():
-            self._record_heartbeat(key.removeprefix(HEARTBEAT_PREFIX), _HEARTBEAT_DECODER.decode(value))
+            name = key.removeprefix(HEARTBEAT_PREFIX)
+            self._record_heartbeat(name, _HEARTBEAT_DECODER.decode(value), is_store_node=name in store_names)
         ready_nodes = {node.name: node for node in self.list_nodes() if self.is_ready(node.name)}
         has_same_names = ready_nodes.keys() == {node.name for node in self.live_nodes}
         if ready_nodes and (not has_same_names or get_monotonic_time() >= self._reweighting_time):
             self.live_nodes = tuple(ready_nodes[name] for name in sorted(ready_nodes))
             self._reweighting_time = get_monotonic_time() + _REWEIGHTING_INTERVAL_SECONDS
-        self.has_polled = True
+        self.has_polled, self._poll_time = True, poll_time
 
     async def run(self) -> None:
         last_error = ""
@@ -220,13 +225,15 @@ class MembershipFollower:
         if lost_count >= _MIN_LOSS_FRACTION * len(self.list_nodes()):
             self._loss_end_time = now + self._loss_seconds
 
-    def _record_heartbeat(self, node_name: str, heartbeat: Heartbeat) -> None:
+    def _record_heartbeat(self, node_name: str, heartbeat: Heartbeat, *, is_store_node: bool) -> None:
         previous = self._heartbeats.get(node_name)
         if previous is None:
             age_seconds = abs(get_unix_time() - heartbeat.sent_at)
             missed_count = min(int(age_seconds / HEARTBEAT_INTERVAL_SECONDS), MAX_MISSED_HEARTBEATS)
         else:
             missed_count = self._missed_counts[node_name] + 1 if heartbeat == previous else 0
+            if is_store_node and not missed_count and node_name != self._config.name:
+                self.clock.record_sample(node_name, heartbeat.sent_at, self._poll_time)
         if missed_count == _SUSPECT_MISSED_HEARTBEATS:
             self._record_loss(node_name)
         self._heartbeats[node_name] = heartbeat
