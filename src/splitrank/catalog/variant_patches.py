@@ -126,9 +126,25 @@ def _extract_variant(item: CatalogItem) -> CatalogItem:
     return CatalogItem("", **values, skus=item.skus, implied_fields=implied_fields)
 
 
-def _create_addition(product: CatalogItem) -> CatalogItem:
-    """Return a new variant before its patch. It is hidden wherever its product is."""
-    offers = {offer.region: select_values(offer, AVAILABILITY_FIELDS) for offer in product.offers}
+def _inherit_offer(
+    product: CatalogItem, stored: Sequence[CatalogItem], addition: ItemPatch, region: str
+) -> dict[str, Any]:
+    """Return the values of `region` that belong to the product, and not to some of its `stored` variants."""
+    offer = product.get_offer(region)
+    values = select_values(offer, AVAILABILITY_FIELDS)
+    is_withheld = offer.available is False and (product.available or not addition.row_regions)
+    if "available" in addition.values and not is_withheld:
+        values["available"] = None
+    prices = [select_values(variant.get_offer(region), PRICE_FIELDS) for variant in stored]
+    can_state_price = addition.row_regions or "price" in addition.values.get("offers", {}).get(region, {})
+    if prices[0]["price"] and not can_state_price and all(each == prices[0] for each in prices):
+        values |= prices[0]
+    return values
+
+
+def _create_addition(product: CatalogItem, stored: Sequence[CatalogItem], addition: ItemPatch) -> CatalogItem:
+    """Return a new variant before its patch `addition`."""
+    offers = {each.region: _inherit_offer(product, stored, addition, each.region) for each in product.offers}
     values = select_values(product, (*AVAILABILITY_FIELDS, "currency")) | {"offers": offers}
     return apply_patch(
         CatalogItem("", regions=() if product.implied_fields else product.regions), ItemPatch("", values)
@@ -206,7 +222,7 @@ def _patch_variants(item: CatalogItem, patch: ItemPatch, unix_time: float) -> li
             continue
         base = product if index is None else stored[index]
         if index is None and stored and _has_price(variant_patch.values):
-            base = _create_addition(product)
+            base = _create_addition(product, stored, variant_patch)
             variant_patch = replace(
                 variant_patch, replaced_offer_fields=variant_patch.replaced_offer_fields or ()
             )

@@ -785,3 +785,20 @@ def test_update_without_one_of_the_option_columns_is_refused(catalog):
     catalog.import_file("Handle,Title,Option1 Value,Option2 Value,Variant Price\na,A,S,Red,10\na,,M,Red,10\n")
     with pytest.raises(CatalogError, match="by another column"):
         catalog.update_file("Handle,Option1 Value,Variant Price\na,S,30\na,M,30\n")
+
+
+@pytest.mark.parametrize(("regional_stock", "added_stock", "expected"), [(1, 0, "79"), (0, 1, "20")])
+def test_added_variant_has_its_own_stock_in_each_region(catalog, regional_stock, added_stock, expected):
+    header = "id,variant_id,title,region,price,stock\n"
+    catalog.import_file(f"{header}a,S,A,,53,0\na,S,A,CA,79,{regional_stock}\n")
+    catalog.update_file(f"{header}a,M,A,,20,{added_stock}\n")
+    assert catalog.list_prices("CA") == {"a": expected}
+
+
+@pytest.mark.parametrize("method_name", ["import_file", "update_file"])
+def test_added_variant_keeps_the_regional_offers_of_a_request(catalog, method_name):
+    content = "id,sku,title,price,stock\na,S,A,100 USD,{0}\na,M,A,100 USD,{0}\n"
+    catalog.import_file(content.format(1))
+    catalog.send_upsert("a", offers={"JP": {"price": "15000", "currency": "JPY"}, "DE": {"available": False}})
+    getattr(catalog, method_name)(content.format(0) + "a,L,A,100 USD,1\n")
+    assert (catalog.list_prices("JP"), catalog.list_prices("DE")) == ({"a": "15000 JPY"}, {})
