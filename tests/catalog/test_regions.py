@@ -2,6 +2,7 @@ import pytest
 
 from fixtures.catalog import IndexClient, create_item, create_items, open_catalog
 from splitrank.candidates.local import LocalCatalog
+from splitrank.catalog.compaction import merge_chains
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch
 
@@ -50,3 +51,30 @@ async def test_device_follows_its_region_to_the_default_plan_and_back(tmp_path):
                 if step % period == 0:
                     await catalog.sync_client(client)
                     assert client.get_items().keys() == expected_ids
+
+
+@pytest.mark.parametrize("resumed_count", [2, 9])
+async def test_plan_that_resumes_during_a_compaction_is_complete(tmp_path, monkeypatch, resumed_count):
+    regional = [create_item(100 + index, regions=REGIONS[:10]) for index in range(9)]
+
+    async def resume_after_merging(*arguments):
+        chains = await merge_chains(*arguments)
+        await catalog.writer.apply_changes(regional[:resumed_count], [])
+        await catalog.writer.plan_libraries()
+        await catalog.sync_client(clients[0])
+        return chains
+
+    monkeypatch.setattr("splitrank.catalog.rebuilds.merge_chains", resume_after_merging)
+    async with open_catalog(tmp_path, create_items(20) + regional[:7]) as catalog:
+        clients = [IndexClient(region="R0") for _ in range(4)]
+        await catalog.sync_client(clients[1])
+        await catalog.writer.apply_changes([], [item.item_id for item in regional])
+        await catalog.writer.plan_libraries()
+        assert len((await catalog.writer.load_view())[1].planned_regions) == 1
+        await catalog.sync_client(clients[2])
+        await catalog.writer.compact()
+        for client in clients:
+            await catalog.sync_client(client)
+            assert client.get_items().keys() == {
+                each.item_id for each in create_items(20) + regional[:resumed_count]
+            }

@@ -69,8 +69,8 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
     has_derived_sale: bool = False  # `sale_price` was given as the price, and `price` as a compare-at price.
     # Each has offer fields, `regions`, and its identifiers in `skus`. The item has the cheapest one's prices.
     variants: "tuple[CatalogItem, ...]" = ()
-    # Unix times between which that choice holds; 0 is unbounded. An equal tuple would not count as the
-    # default, and so be encoded, which earlier releases refuse.
+    # Unix times between which that choice holds, and that between the item's sale and a regional one; 0 is
+    # unbounded. An equal tuple would not count as the default, and so be encoded, which 0.3.0 refuses.
     variant_period: tuple[int, int] | None = None
     implied_fields: tuple[str, ...] = ()  # Those with a value from a fallback, which another may replace.
     # Reader fields that the last import's rows had without a column. The next import counts them as columns.
@@ -84,7 +84,9 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
     @property
     def needs_format_6(self) -> bool:
         has_derived_sale = self.has_derived_sale or any(offer.has_derived_sale for offer in self.offers)
-        return bool(has_derived_sale or self.variants or self.implied_fields or self.row_fields)
+        return bool(
+            has_derived_sale or self.variants or self.variant_period or self.implied_fields or self.row_fields
+        )
 
     def is_offer_available(self, offer: Offer = DEFAULT_OFFER) -> bool:
         has_expired = self.passed_expiration_date and any(
@@ -108,6 +110,8 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
         """Return the offer that applies in `region`, with the item's own values filled in."""
         regional = self.get_offer(region)
         sale = regional if regional.price or regional.sale_price else self
+        if self.variant_period and self.sale_price and not regional.price:
+            sale = sale if _is_in_sale_period(regional, self.variant_period[0]) else self
         price = regional.price or self.price
         if price and sale.sale_price and float(sale.sale_price) >= float(price):
             sale = Offer(region)  # A partial update has lowered the regular price.
@@ -123,10 +127,14 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
         )
 
 
+def _is_in_sale_period(offer: CatalogItem | Offer, unix_time: float) -> bool:
+    return (offer.sale_start or 0) <= unix_time < (offer.sale_end or math.inf)
+
+
 def get_current_price(offer: CatalogItem | Offer, unix_time: float) -> str:
     is_on_sale = (
         offer.sale_price
-        and (offer.sale_start or 0) <= unix_time < (offer.sale_end or math.inf)
+        and _is_in_sale_period(offer, unix_time)
         and float(offer.sale_price) < float(offer.price or math.inf)
     )
     return offer.sale_price if is_on_sale else offer.price

@@ -144,6 +144,7 @@ class RevisionBuilder:
         return ChangeRules(
             requires_description=has_descriptions(entry.item for entry in snapshot.read_entries()),
             recalls=await self.load_recalls(head),
+            has_format_6=head.format_version >= FORMAT_VERSION,
         )
 
     async def load_later_entries(

@@ -11,6 +11,7 @@ from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, Upsert
 from splitrank.catalog.recalls import Recalls
 from splitrank.catalog.variant_patches import patch_item, refresh_prices
+from splitrank.catalog.variants import choose_sales
 from splitrank.environment import get_unix_time
 
 _DESCRIPTION_SAMPLE_SIZE = 256
@@ -33,6 +34,7 @@ class ChangeRules:
     requires_description: bool
     recalls: Recalls = field(default_factory=lambda: Recalls({}))
     unix_time: float = field(default_factory=get_unix_time)
+    has_format_6: bool = True  # If false, nodes of release 0.3.0 may read the items.
 
     @property
     def recalled_item_ids(self) -> frozenset[str]:
@@ -63,6 +65,8 @@ class ChangeRules:
         """Return `item` with its current recall, expiration and cheapest variant."""
         if item.variants:
             item = refresh_prices(item, self.unix_time)
+        elif self.has_format_6 and (item.offers or item.variant_period):
+            item = choose_sales(item, self.unix_time)
         is_recalled = self.recalls.hides_item(item)
         dates = item.list_expiration_dates()
         passed_date = max((date for date in dates if date <= self.unix_time), default=0) if dates else 0

@@ -31,6 +31,10 @@ def patch_item(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Catalog
     if patch.variants and _stays_hidden(item, patch):
         shown = patch_item(_copy_stock(fold_availability(item, item.variants), item), patch, unix_time)
         return shown and _copy_stock(item, shown, keeps_stockouts=True)
+    if patch.variants and item.variants and (offers := _find_hidden_offers(item, patch)):
+        shown = patch_item(apply_patch(item, ItemPatch("", {"offers": offers})), patch, unix_time)
+        hidden_offers = {region: {"available": False} for region in offers}
+        return shown and apply_patch(shown, ItemPatch("", {"offers": hidden_offers}))
     if patch.variants:
         if not (variants := _patch_variants(item, patch, unix_time)):
             return None
@@ -101,6 +105,22 @@ def _stays_hidden(item: CatalogItem, patch: ItemPatch) -> bool:
         values for each in patch.variants for values in (each.values, *each.values.get("offers", {}).values())
     )
     return not any(values.get("available") for values in stated)
+
+
+def _find_hidden_offers(item: CatalogItem, patch: ItemPatch) -> dict[str, dict[str, bool | None]]:
+    """Return the variants' availability by each region that a change has hidden and `patch` leaves so."""
+    folded = fold_availability(item, item.variants)
+    return {
+        offer.region: {"available": available}
+        for offer in item.offers
+        if offer.available is False
+        and (available := folded.get_offer(offer.region).available) is not False
+        and not any(
+            "available"
+            in (*each.values.get("offers", {}).get(offer.region, ()), *(each.replaced_offer_fields or ()))
+            for each in patch.variants
+        )
+    }
 
 
 def _copy_stock(source: CatalogItem, item: CatalogItem, *, keeps_stockouts: bool = False) -> CatalogItem:
@@ -279,7 +299,26 @@ def _copy_availability(item: CatalogItem) -> list[CatalogItem]:
         )
         for offer in (*item.offers, *folded.offers)
     }
+    for region, changes in offers.items():
+        if changes.get("available"):
+            variants = _show_in_region(variants, region)
+            del changes["available"]
     return patch_variants(variants, {"offers": offers})
+
+
+def _show_in_region(variants: Sequence[CatalogItem], region: str) -> list[CatalogItem]:
+    """Show the variants that have stock in `region`, or else by default, or else all."""
+    choices = (
+        [each.resolve_offer(region).available for each in variants],
+        [each.available for each in variants],
+    )
+    flags = next((each for each in choices if any(each)), [True] * len(variants))
+    return [
+        apply_patch(variant, ItemPatch("", {"offers": {region: {"available": flag or None}}}))
+        if flag or not variant.available
+        else variant
+        for variant, flag in zip(variants, flags, strict=True)
+    ]
 
 
 def _select_prices(source: CatalogItem | Offer, stated: Mapping[str, Any]) -> dict[str, Any]:

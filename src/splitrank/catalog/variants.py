@@ -68,15 +68,25 @@ def choose_prices(product: CatalogItem, variants: Sequence[CatalogItem], unix_ti
     )
     currency = cheapest.currency or next((each.currency for each in defaults if each.currency), "")
     product = replace(product, **select_values(cheapest, PRICE_FIELDS) | {"currency": currency})
+    dated_variants = [
+        replace(each, variant_period=(int(unix_time), 0)) if each.offers else each for each in variants
+    ]
     offers = []
     for region in sorted({*_list_regions(variants), *(offer.region for offer in product.offers)}):
-        variant = _choose_regional_variant(product, variants, region, unix_time)
+        variant = _choose_regional_variant(product, dated_variants, region, unix_time)
         offer = variant.get_offer(region)
         if not offer.price and variant.price and _list_prices(variant) != _list_prices(cheapest):
             offer = variant.resolve_offer(region)  # The region does not inherit the product's prices.
         availability = select_values(product.get_offer(region), AVAILABILITY_FIELDS)
         offers.append(Offer(region, **select_values(offer, PRICE_FIELDS), **availability))
     return replace(product, offers=tuple(offer for offer in offers if offer != Offer(offer.region)))
+
+
+def choose_sales(item: CatalogItem, unix_time: float) -> CatalogItem:
+    """Return `item`, which has no variants, with its own sale outside the dates of each regional sale."""
+    offers = tuple(each for each in item.offers if item.sale_price and each.sale_price and not each.price)
+    period = find_choice_period([CatalogItem("", offers=offers)], unix_time) if offers else None
+    return item if period == item.variant_period else replace(item, variant_period=period)
 
 
 def find_choice_period(variants: Sequence[CatalogItem], unix_time: float) -> tuple[int, int] | None:

@@ -802,3 +802,25 @@ def test_added_variant_keeps_the_regional_offers_of_a_request(catalog, method_na
     catalog.send_upsert("a", offers={"JP": {"price": "15000", "currency": "JPY"}, "DE": {"available": False}})
     getattr(catalog, method_name)(content.format(0) + "a,L,A,100 USD,1\n")
     assert (catalog.list_prices("JP"), catalog.list_prices("DE")) == ({"a": "15000 JPY"}, {})
+
+
+@pytest.mark.parametrize("stock", ["0,", "1,no"])
+@pytest.mark.parametrize("updates_while_hidden", [False, True])
+def test_variants_keep_their_stock_while_a_region_hides_the_product(catalog, stock, updates_while_hidden):
+    catalog.import_file(f"id,sku,title,price,stock,offers.DE.available\na,S,A,50,{stock}\na,M,A,90,1,\n")
+    catalog.send_upsert("a", offers={"DE": {"available": False}})
+    if updates_while_hidden:
+        catalog.update_file("id,sku,stock\na,M,1\n")
+    assert catalog.list_prices("DE") == {}
+    catalog.send_upsert("a", offers={"DE": {"available": True}})
+    assert catalog.list_prices("DE") == {"a": "90"}
+    catalog.update_file("id,sku,price\na,M,91\n")
+    assert catalog.list_prices("DE") == {"a": "91"}
+
+
+@pytest.mark.parametrize("other_row", ["", "a,M,A,90,\n"])
+def test_sale_of_the_item_applies_outside_the_dates_of_a_regional_sale(catalog, other_row):
+    catalog.import_file("id,sku,title,price,compare_at_price\na,S,A,80,100\n" + other_row)
+    now, start, end = (catalog.unix_time + index * DAY for index in range(3))
+    catalog.send_upsert("a", offers={"DE": {"sale_price": "60", "sale_start": start, "sale_end": end}})
+    assert [catalog.list_prices("DE", each)["a"] for each in (now, start, end)] == ["80", "60", "80"]

@@ -1,0 +1,12 @@
+# A regional sale hid the item's sale outside its own dates
+
+An independent model-run test of the clients and connectors gave DE a dated `sale_price` of 60 for an item on sale at 80. Before and after the dates, DE showed 100.
+
+**Cause.** An offer holds one sale, and the regional one always won.
+
+**Fix.** The choice depends on the time, and maintenance repeats it at each date, as [for variants](bug-variant-choice-late.md).
+
+**Cost.** A device learns of the other sale only at its next sync. A catalog of 0.3.0 gets the fix with format 6, that is, with its first variant, compare-at
+price or recall after the upgrade, because a change would otherwise be refused in a mixed cluster.
+
+**Test.** `test_sale_of_the_item_applies_outside_the_dates_of_a_regional_sale`.
