@@ -824,3 +824,19 @@ def test_sale_of_the_item_applies_outside_the_dates_of_a_regional_sale(catalog, 
     now, start, end = (catalog.unix_time + index * DAY for index in range(3))
     catalog.send_upsert("a", offers={"DE": {"sale_price": "60", "sale_start": start, "sale_end": end}})
     assert [catalog.list_prices("DE", each)["a"] for each in (now, start, end)] == ["80", "60", "80"]
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        ("ID,Regular price\n7,\n11,15\n", "empty price of '7'"),
+        ("sku,title,price\nS,Jacket,15\n", "'S' is a SKU of the product '7'"),
+        ("Type,SKU,Name,Regular price\nsimple,Q,Cap,15\n", "'Q' is a SKU of the product '8'"),
+        ("ID,SKU,Name,Regular price\n11,S,Jacket - S,15\n", "'S' is a SKU of the product '7'"),
+    ],
+)
+def test_update_without_the_identifying_columns_of_its_import_is_refused(catalog, content, cause):
+    catalog.import_file(VARIABLE_PRODUCT)
+    with pytest.raises(CatalogError, match=cause):
+        catalog.update_file(content)
+    assert catalog.update_file("sku,title,price\nS,Other,15\n", columns={"item_id": "sku"}).added_items

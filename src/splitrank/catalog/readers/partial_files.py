@@ -2,13 +2,14 @@
 
 import dataclasses
 from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Protocol
 
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.readers.files import CatalogFile, read_catalog
 from splitrank.catalog.readers.options import MERCHANT_FORMATS, CatalogFormat, CatalogOptions
+from splitrank.catalog.rules import has_description
 from splitrank.tables.delimited import normalize_name
 
 _PRODUCT_ID_NAMES = frozenset(map(normalize_name, ("item_id", "product_id", "handle")))
@@ -27,12 +28,14 @@ def read_partial_catalog(path: Path, options: CatalogOptions, find_items: FindIt
     if catalog.format == CatalogFormat.WIX and id_name == "handleid" and "price" in catalog.columns:
         _check_wix_columns(path, catalog, find_items(item_ids.difference(catalog.list_unlisted_ids())))
     if (
-        catalog.format == CatalogFormat.CSV
+        catalog.format in (CatalogFormat.CSV, CatalogFormat.WOOCOMMERCE)
         and id_name not in _PRODUCT_ID_NAMES
         and "item_id" not in options.columns
-        and catalog.columns.keys().isdisjoint(("variant_id", "item_group_id"))
+        and (not id_name or catalog.columns.keys().isdisjoint(("item_group_id", "type", "parent")))
     ):
-        _check_product_ids(path, catalog, find_items(item_ids))
+        stored_items = {item.item_id: item for item in find_items(item_ids)}
+        _check_product_ids(path, catalog, stored_items)
+        _check_additions(path, catalog, stored_items, find_items)
     if catalog.missing_parents and (parent_ids := _find_parent_ids(catalog, find_items)):
         return read_catalog(path, dataclasses.replace(options, stored_parent_ids=parent_ids))
     return catalog
@@ -61,14 +64,56 @@ def _check_wix_columns(path: Path, catalog: CatalogFile, stored_items: Iterable[
         )
 
 
-def _check_product_ids(path: Path, catalog: CatalogFile, stored_items: Iterable[CatalogItem]) -> None:
-    for item in stored_items:
-        if len(item.variants) > 1 and item.item_id in _list_offer_ids(item):
+def _check_product_ids(path: Path, catalog: CatalogFile, stored_items: Mapping[str, CatalogItem]) -> None:
+    """Refuse a plain row that may not mean all variants of its product."""
+    if catalog.format != CatalogFormat.CSV:
+        return
+    unpriced_ids = {item.item_id for item in catalog.items + catalog.unavailable_items if not item.price}
+    for item_id, item in stored_items.items():
+        if (
+            "price" in catalog.columns
+            and "region" not in catalog.columns
+            and item_id in unpriced_ids
+            and _has_variation_ids(item)
+        ):
             raise CatalogError(
-                f"{path}: {item.item_id[:80]!r} names both a product and one of its variants; pass"
-                f" --column 'item_id={catalog.columns['item_id']}' for products, or --format merchant_tsv"
-                " for variants"
+                f"{path}: the empty price of {item_id[:80]!r} would clear those of its variations;"
+                " export the Type and Parent columns too"
             )
+        if (
+            "variant_id" not in catalog.columns
+            and len(item.variants) > 1
+            and item_id in _list_offer_ids(item)
+        ):
+            raise CatalogError(
+                f"{path}: {item_id[:80]!r} names both a product and one of its variants; pass"
+                f" {_format_id_option(catalog)} for products, or --format merchant_tsv for variants"
+            )
+
+
+def _check_additions(
+    path: Path, catalog: CatalogFile, stored_ids: Collection[str], find_items: FindItems
+) -> None:
+    """Refuse a row that would add a second tile for a stored SKU."""
+    items = catalog.items + catalog.unavailable_items
+    added = [item for item in items if item.item_id not in stored_ids and has_description(item)]
+    item_ids, skus = {item.item_id for item in added}, {sku for item in added for sku in item.skus}
+    for item in find_items((), item_ids | skus) if added else ():
+        if names := item_ids.intersection(item.skus) or (
+            _has_variation_ids(item) and skus.intersection(item.skus)
+        ):
+            raise CatalogError(
+                f"{path}: {min(names)[:80]!r} is a SKU of the product {item.item_id[:80]!r}; add a column"
+                f" that names that product, or pass {_format_id_option(catalog)} to add another"
+            )
+
+
+def _format_id_option(catalog: CatalogFile) -> str:
+    return f"--column 'item_id={catalog.columns.get('item_id') or catalog.columns['sku']}'"
+
+
+def _has_variation_ids(item: CatalogItem) -> bool:
+    return any(name.startswith("id:") for variant in item.variants for name in variant.skus)
 
 
 def _find_parent_ids(catalog: CatalogFile, find_items: FindItems) -> dict[str, str]:
@@ -103,5 +148,8 @@ def _list_offer_ids(item: CatalogItem) -> set[str]:
 
 def _list_parent_references(item: CatalogItem) -> set[str]:
     """Return the values of a WooCommerce `Parent` that name `item`. A simple product has none."""
-    has_ids = any(name.startswith("id:") for name in _list_offer_ids(item))
-    return {f"id:{item.item_id}" if has_ids else item.item_id, *item.skus} if item.variants else set()
+    return (
+        {f"id:{item.item_id}" if _has_variation_ids(item) else item.item_id, *item.skus}
+        if item.variants
+        else set()
+    )

@@ -1,0 +1,28 @@
+# Leads about the catalog and its files
+
+Model-run reviews of 0.3.0 listed these suspicions without confirming them.
+
+| Lead | Result |
+|---|---|
+| A compaction races with a resumed regional plan | Not reproduced. A resumed plan is written whole, so it needs no row that the compaction drops. `test_plan_that_resumes_during_a_compaction_is_complete` checks a shorter and a longer plan, with devices of four ages |
+| Maintenance records a discarded plan as done | [Fixed](bug-discarded-plan.md) |
+| A details pack never finishes on a slow link | [Fixed](bug-details-wait-for-pack.md) |
+| A compact response has no fallback above 4 MiB | [Fixed](bug-oversized-compact-response.md) |
+| `refresh_tile` removes a tile whose details are pending | [Reproduced, and open](bug-moved-item-loses-tile.md) |
+| `0001-01-01` expires a product | [Fixed](bug-placeholder-date-expires-product.md) |
+| `units_sold` is not summed over variants | [Fixed](bug-units-sold-not-summed.md) |
+| A variant of one region sets the price in all | [Fixed](bug-variants-not-stored.md) |
+| A related item's weight of `1,200` is read as 1.2 | [Fixed](bug-related-items-lose-scores.md) |
+| A `device` column is preferred to `customer_id` | [Fixed](bug-device-type-as-identifier.md) |
+| With `--device-count`, a 95% interval covers 80% | [Fixed](bug-uncounted-arm-interval.md) |
+| A transaction of two users counts twice | [Fixed](bug-order-total-repeated.md) |
+| Variant and image rows of BigCommerce become products | [Fixed](bug-bigcommerce-subset-accepted.md) |
+
+## Checks of the readers
+
+Nine third-party catalogs, with 125,519 items, give the same items and exclusions as with 0.3.0. The only difference is the new internal flag
+`has_derived_sale` on seven Shopify products with a [compare-at price](bug-selling-price-not-updated.md).
+
+A plain file, a WooCommerce export, a Shopify export and a Merchant feed were rewritten in 230 ways that spreadsheets and people produce. None crashed, and 15
+were refused with their cause. None changed an amount, unless its cell was emptied or `n/a`. Plain CSV keeps an identifier such as `1001.0` as written, as 0.3.0
+did, because it may be the shop's real one.
