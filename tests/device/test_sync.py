@@ -63,6 +63,42 @@ def test_device_that_reaches_only_the_apps_address_syncs_and_uploads():
     assert phone.device.client.cache.state.slate_counter == 2 and len(phone.gateway.uploads) == 1
 
 
+def test_device_leaves_a_draining_gateway_of_the_app_that_no_list_has():
+    phone = VirtualPhone()
+    listed = (GatewayAddress("https://listed.test"),)
+    phone.gateway.response_overrides["gateways"] = listed
+    phone.open_feed()
+    phone.answer = lambda *request: (
+        None if phone.sent[-1][1].gateways[0] in listed else phone.gateway.answer(*request)
+    )
+    phone.run_for(200)
+    assert phone.device.client.gateways.ordered[0] in GATEWAYS
+    phone.answer, phone.gateway.response_overrides["is_draining"] = phone.gateway.answer, True
+    phone.run_for(200)
+    assert phone.sent[-1][1].gateways[0] in listed
+
+
+def test_gateway_that_is_cut_off_turns_switches_off_but_not_on():
+    phone = VirtualPhone()
+    phone.gateway.response_overrides = {"catalog_age_seconds": 600}
+    phone.open_feed()
+    for is_enabled, age_seconds, expected in [
+        (True, 600, True),
+        (False, 11, False),
+        (True, 11, False),
+        (True, 600, False),
+        (True, 5, True),
+    ]:
+        phone.gateway.response_overrides = {
+            "is_training_enabled": is_enabled,
+            "is_reranking_enabled": is_enabled,
+            "catalog_age_seconds": age_seconds,
+        }
+        phone.sync_again()
+        state = phone.device.client.cache.state
+        assert state.is_training_enabled == state.is_reranking_enabled == expected
+
+
 def test_next_sync_avoids_a_gateway_whose_catalog_is_old():
     phone = VirtualPhone()
     phone.open_feed()

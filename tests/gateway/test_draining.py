@@ -37,6 +37,7 @@ async def test_sigusr1_makes_a_worker_send_devices_elsewhere_while_it_keeps_serv
                 response = await send(SYNC_PATH, request)
                 message, _, groups = decode_sync_body(response.body)
                 assert response.headers["connection"] == "close" and not message.gateways
+                assert message.is_draining
                 assert sum(group.row_count for group in groups) >= 300
             assert await kept_connection.read_until_closed() == b""
         assert (await send_request("/healthz", b"", "GET")).status == 200

@@ -10,6 +10,7 @@ import msgspec
 import pytest
 import pytest_asyncio
 
+from fixtures.clocks import override_clock
 from fixtures.http_client import HttpConnection
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
@@ -352,3 +353,17 @@ async def test_token_key_of_a_wrong_length_leaves_the_previous_keys_in_use(gatew
         assert (await gateway.send(SYNC_PATH, encode_message(SyncRequest(token=token)))).status == 200
     finally:
         write_atomically(path, content)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node cannot tell a partition from an outage")
+async def test_node_that_is_cut_off_for_a_day_stops_serving_a_recalled_item(gateway):
+    worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)
+    services = asyncio.create_task(worker.run_services())
+    await wait_until(lambda: not worker.get_unready_reason())
+    services.cancel()  # It neither reads the store nor commits a heartbeat from now on.
+    await asyncio.wait([services])
+    await gateway.operator.set_recalls([ITEMS[0].item_id], is_recalled=True)
+    with override_clock(get_monotonic_time=lambda: time.monotonic() + 86400):
+        for _ in range(100):
+            worker._update_staleness()
+        assert worker.get_unready_reason()

@@ -55,6 +55,37 @@ test.each(["a restart", "failed commits"])("a stale gateway comes last after %s"
   expect(phone.device["client"].runner.gateways.ordered).toEqual(["https://b.test", "https://a.test"]);
 });
 
+test("a device leaves a draining gateway of the app that no list has", async () => {
+  const { gateways } = phone.device["client"].runner;
+  phone.slate = createSlate({ gateways: GATEWAYS.slice(1), isDraining: true });
+  await phone.runSession(2, 0);
+  gateways.setListed(undefined, "https://a.test"); // As after a retry there.
+  expect(gateways.ordered[0]).toBe("https://a.test");
+  phone.device.requestSync();
+  await runFor(5);
+  expect(gateways.ordered[0]).toBe("https://b.test");
+});
+
+test("a gateway that is cut off turns switches off, but not on", async () => {
+  for (const [isEnabled, catalogAgeSeconds, expected] of [
+    [true, 600, true],
+    [false, 11, false],
+    [true, 11, false],
+    [true, 600, false],
+    [true, 5, true],
+  ] as const) {
+    phone.slate = createSlate({
+      isTrainingEnabled: isEnabled,
+      isRerankingEnabled: isEnabled,
+      catalogAgeSeconds,
+    });
+    phone.device.requestSync();
+    await runFor(5);
+    const { cursor } = phone.device["client"].runner.state.cache;
+    expect([cursor.isTrainingEnabled, cursor.isRerankingEnabled]).toEqual([expected, expected]);
+  }
+});
+
 test.each([34, 600])(
   "a suspension of %i s during an install delays a sync by at most 32 s",
   async (seconds) => {

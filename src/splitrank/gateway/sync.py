@@ -49,7 +49,7 @@ class SyncService:
         get_served_time: Callable[[], float] = get_unix_time,
     ) -> None:
         self.release: Release | None = None  # None until this worker has caught up with the store.
-        self.is_stale = False
+        self.is_stale = self.is_draining = False
         self.directory = GatewayDirectory(config)
         self._receipt_key = receipt_key
         self._versions = versions
@@ -88,7 +88,8 @@ class SyncService:
                 f"this gateway has version {model.version} and catalog revision {revision}; "
                 f"the device has {request.model_version} and {request.catalog_revision}",
             )
-        if (key := (int(self._get_unix_time() * self._time_scale), shed_level)) != self._shared_fields_key:
+        key = int(self._get_unix_time() * self._time_scale), shed_level, self.is_draining
+        if key != self._shared_fields_key:
             now = self._get_served_time()
             self._server_time = int(now * self._time_scale)
             self._shared_fields_key, self._shared_fields = (
@@ -130,6 +131,7 @@ class SyncService:
         return encode_fields(
             SyncResponse,
             retry=self._retry_parameters,
+            is_draining=self.is_draining,
             next_sync_ms=self._sync_interval_ms * interval_factor,
             server_time=int(unix_time * self._time_scale),
             unix_time=int(unix_time),

@@ -250,6 +250,7 @@ class GatewayWorker:
         settings = self._settings.get_settings(self._membership.clock.get_unix_time())
         live_nodes = self._membership.live_nodes
         if self.draining.is_set():
+            service.is_draining = True
             live_nodes = tuple(node for node in live_nodes if node.name != self._config.name)
         service.directory.set_live_nodes(live_nodes, _MAX_NEW_NODES_PER_POLL if service.release else None)
         has_polled = self._membership.has_polled and self._revocations.has_polled

@@ -21,6 +21,7 @@ from splitrank.protocol.versions import Model
 
 EMPTY_LIBRARY = create_library()
 EMPTY_SLATE = create_slate((), b"", EMPTY_LIBRARY)
+_MAX_CURRENT_AGE_SECONDS = 10  # A gateway that follows the store confirms its catalog every 5 or 6 s.
 
 _logger = logging.getLogger(__name__)
 
@@ -224,6 +225,10 @@ def apply_sync_response_in_steps(
         promoted = promoted.resize_blocks(-(-rules.promoted_item_count // BLOCK_SIZE))
         promoted = yield from promoted.apply_updates(promoted_updates)
         slate = create_slate(body.groups, response.group_scores, promoted, library)
+    # A gateway that is cut off from the store may not know that a switch was turned off.
+    allowed = cache.state if response.catalog_age_seconds > _MAX_CURRENT_AGE_SECONDS else SyncState()
+    may_rerank = allowed.is_reranking_enabled or allowed.is_reranking_disabled_by_arm
+    is_training_enabled = response.is_training_enabled and allowed.is_training_enabled
     state = SyncState(
         model_version=model.version,
         feature_space=model.feature_space,
@@ -234,15 +239,15 @@ def apply_sync_response_in_steps(
         vector_block_count=response.vector_block_count,
         total_block_count=response.total_block_count,
         ordered_item_numbers=response.ordered_item_numbers,
-        is_training_enabled=response.is_training_enabled and not rules.frozen_model,
-        is_reranking_enabled=response.is_reranking_enabled,
+        is_training_enabled=is_training_enabled and not rules.frozen_model,
+        is_reranking_enabled=response.is_reranking_enabled and may_rerank,
         clock_offset_seconds=(response.unix_time or unix_time) - float(unix_time),
         price_time=float(unix_time) - response.catalog_age_seconds,
         rules=rules,
         continuation=response.continuation,
         hidden_block_count=response.hidden_block_count,
         detail_lag=response.detail_lag,
-        is_reranking_disabled_by_arm=response.is_reranking_disabled_by_arm,
+        is_reranking_disabled_by_arm=response.is_reranking_disabled_by_arm and may_rerank,
     )
     weights = get_usable_weights(rules.frozen_model or model, model.feature_space, max_feature_schema)
     return Cache(

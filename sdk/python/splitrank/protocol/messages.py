@@ -152,6 +152,7 @@ class SyncResponse(Message, frozen=True, kw_only=True):
     is_reranking_disabled_by_arm: bool = False
     withdrawn_item_numbers: Annotated[bytes, msgspec.Meta(max_length=4 * MAX_WITHDRAWAL_COUNT)] = b""
     withdrawal_start_revision: UInt53 = 0
+    is_draining: bool = False
 
 
 class UploadKind(IntEnum):

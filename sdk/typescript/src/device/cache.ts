@@ -9,6 +9,7 @@ import type { Steps } from "./clock.js";
 import { getUsableWeights } from "../model/weights.js";
 
 const MAX_SERVER_SCORE = 510;
+const MAX_CURRENT_AGE_SECONDS = 10; // A gateway that follows the store confirms its catalog every 5 or 6 s.
 const EMPTY_BULK = {
   model: undefined,
   halfWeights: NO_BYTES,
@@ -187,12 +188,19 @@ export function* applySyncResponse(
     promotedUpdates,
     dictionary,
   );
-  const isTrainingEnabled = response.isTrainingEnabled && !rules?.frozenModel;
+  // A gateway that is cut off from the store may not know that a switch was turned off.
+  const allowed = (response.catalogAgeSeconds > MAX_CURRENT_AGE_SECONDS ? previous : EMPTY_CACHE).cursor;
+  const mayRerank = allowed.isRerankingEnabled || allowed.isRerankingDisabledByArm;
+  const switches = {
+    isTrainingEnabled: response.isTrainingEnabled && allowed.isTrainingEnabled && !rules?.frozenModel,
+    isRerankingEnabled: response.isRerankingEnabled && mayRerank,
+    isRerankingDisabledByArm: response.isRerankingDisabledByArm && mayRerank,
+  };
   const keepsGateways = response.continuation.length > 0 && response.gateways.length === 0;
   const { gateways } = keepsGateways ? previous.cursor : response;
   const heldBlocks = yield* applyUpdates(blocks, updates, dictionary);
   const cache = {
-    cursor: { ...response, ...EMPTY_BULK, gateways, rules, isTrainingEnabled },
+    cursor: { ...response, ...EMPTY_BULK, gateways, rules, ...switches },
     featureSpace,
     slateCounter: previous.slateCounter + 1,
     clockOffset: (response.unixTime || unixTime) - unixTime,

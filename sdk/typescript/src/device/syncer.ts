@@ -98,7 +98,7 @@ export class Syncer {
             isCurrent,
           ));
         if (!update || !runner.scheduler.isOpen(attempt)) return runner.scheduler.cancel("sync");
-        runner.recordInstall(arrivalTime, attempt, gatewayUrl);
+        runner.recordInstall(arrivalTime, attempt, state.cache.cursor.isDraining ? "" : gatewayUrl);
         runner.requestUploads();
         packs.adoptList();
         const hasNewPacks = packs.isComplete && !downloaded.includes(packs.listContents().pop()!);
@@ -168,7 +168,7 @@ export class Syncer {
       );
       if (isCurrent()) {
         state.installPool(pool);
-        this.runner.gateways.setListed(undefined, gatewayUrl);
+        this.runner.gateways.setListed(undefined, response.isDraining ? "" : gatewayUrl);
         this.runner.emit({ type: "install", modelVersion: state.cache.cursor.modelVersion });
       }
       throw error;

@@ -183,6 +183,7 @@ export const SyncResponse = defineMessage("SyncResponse", {
   isRerankingDisabledByArm: [34, BOOL],
   withdrawnItemNumbers: [35, BYTES],
   withdrawalStartRevision: [36, UINT64],
+  isDraining: [37, BOOL],
 });
 export type SyncResponse = Decoded<typeof SyncResponse>;
 

@@ -1,0 +1,23 @@
+# An isolated node serves recalled items
+
+**Found by** an independent model-run review, as a lead. It is open.
+
+**Symptom.** A node that cannot reach the store stays ready, and serves its last catalog without a time limit.
+
+| Device | What it sees |
+|---|---|
+| It already has the recall | The node refuses its later revision, so the item never returns |
+| It reaches other nodes | The item, until the sync after the first answer that is over 30 s old. It then [avoids that node](bug-short-sessions-keep-stale-gateway.md) |
+| It is behind a balancer | The item, until the balancer picks another node. Each datagram request has a new socket, and after 30 s [no connection is kept](bug-balancer-connection-kept.md) |
+| It reaches only that node, or the balancer picks by its address | The item for as long as the partition lasts, like an offline device |
+
+**Why there is no fix.** A node that hears from no other cannot tell a partition, in which recalls continue, from the failure of all others, in which none is
+possible. In the second case it must serve, because syncs need only one running gateway.
+
+| Option | Objection |
+|---|---|
+| Refuse syncs, or fail `/readyz`, after a time | Every node would do so in an outage of the store, and new devices would get no feed. A device that holds the item would keep it anyway |
+| Ask the other nodes whether the store works | They are unreachable too, unless only the store's ports are blocked |
+| Stop when a device reports a later revision | Any device could stop every gateway during an outage |
+
+**Test.** `test_node_that_is_cut_off_for_a_day_stops_serving_a_recalled_item` is an expected failure.
