@@ -7,7 +7,8 @@ for that check twice, and a backup pages in the same way.
 
 **Cause.** etcd walks its index over a request's whole range, whatever the limit, and each page of 64 records extended to the last key.
 
-**Fix.** After four full pages, a scan ends its range at each prefix of the current page in turn.
+**Fix.** After four full pages, a scan ends its range at each prefix of the current page in turn. The check then took 5.4 s for 100,000 records,
+and 27 s for 400,000, in single runs on a busy machine.
 
 **Cost.** About one empty page for each character of a prefix that has over 256 keys.
 

@@ -382,6 +382,24 @@ def test_disks_from_before_a_restore_are_given_up_only_for_a_later_majority(name
     assert [decide_without_quorum(name, reports).action for name in names] == expected
 
 
+@pytest.mark.parametrize(
+    ("voters", "learners", "silent_names"), [("ABC", "", "DE"), ("ABC", "D", "E"), ("A", "B", "C")]
+)
+def test_new_nodes_are_awaited_if_a_quorum_of_the_recorded_voters_may_be_old(voters, learners, silent_names):
+    """That quorum has admitted the silent nodes, while the other recorded members were stopped."""
+    members = (*create_members(voters), *(GroupMember(name, ord(name), is_voter=False) for name in learners))
+    reports = {name: replace(create_report(name, 5), members=members) for name in voters + learners}
+    assert (
+        decide_without_quorum("A", reports | dict.fromkeys(silent_names), has_timed_out=True).action is WAIT
+    )
+    assert decide_without_quorum("A", reports | dict.fromkeys(silent_names, EMPTY)).action is START
+
+
+def test_node_with_an_outdated_topology_does_not_restart_the_group():
+    reports = {name: create_report(name, 5, topology_revision=int(name == "C")) for name in "ABC"}
+    assert [decide_without_quorum(name, reports).action for name in "ABC"] == [WAIT, WAIT, START]
+
+
 @pytest.mark.xfail(strict=True, reason="the stopped node's disk cannot be told from one that was rolled back")
 def test_majority_resumes_after_a_machine_is_lost_while_another_is_stopped():
     reports = {"A": create_report("A", 9, is_running=True), "B": create_report("B", 5), "C": None}

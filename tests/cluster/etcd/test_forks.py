@@ -4,12 +4,15 @@ import asyncio
 import shutil
 
 import pytest
+from aetcd import rpc
 
 from fixtures.etcd import EtcdCluster, write_value
 from fixtures.waiting import wait_until
 from splitrank.cluster.etcd.recovery import override_waiting_members
 from splitrank.membership.connections import open_stores
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.store.etcd_client import RpcError
+from splitrank.store.records import encode_record
 
 pytestmark = pytest.mark.slow
 
@@ -110,3 +113,22 @@ async def test_node_whose_data_and_secrets_predate_a_growth_acknowledges_no_writ
         await cluster.find_leader()
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(write_value(cluster, "key"), 60)
+
+
+@pytest.mark.xfail(reason="the old disk cannot be told from that of a follower that was behind")
+async def test_recovery_with_one_lost_and_one_old_disk_keeps_no_replaced_write(tmp_path):
+    async with EtcdCluster(tmp_path / "cluster") as cluster:
+        leader = await cluster.find_leader()
+        old, lost = (leader + 1) % 3, (leader + 2) % 3
+        async with await open_stores(cluster.configs[leader]) as stores:
+            await stores.control.get_value("key")
+            await cluster.kill(old, lost)
+            request = rpc.PutRequest(key=b"splitrank/key", value=encode_record("key", b"replaced"))
+            with pytest.raises(RpcError):  # This races with the end of the leadership.
+                await stores.control.client.members[0].kv.Put(request, timeout=0.5)
+        await cluster.kill(leader)
+        # The two disks are the same if the others now commit a write, and `old` is then rolled back.
+        cluster.start(leader, old)
+        await override_waiting_members(cluster.configs[leader])
+        await cluster.wait_until_healthy()
+        assert await cluster.stores.control.get_value("key") != b"replaced"

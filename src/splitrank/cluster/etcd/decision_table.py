@@ -98,6 +98,7 @@ _MIXED_CLUSTERS = Decision(
     Action.WAIT, "some disks predate a restore; erase the store directory on those nodes"
 )
 _NO_USABLE_MEMBER = Decision(Action.WAIT, "no member can start; see etcd's messages in each node's log")
+_OUTDATED_TOPOLOGY = Decision(Action.WAIT, "the nodes are exchanging their lists of store nodes")
 REMOVED = Decision(Action.WAIT, "this node was removed from the cluster")
 
 
@@ -173,6 +174,8 @@ def decide_without_quorum(
             return Decision(Action.STOP if key == name else Action.WAIT, reason)
         answers[key] = replace(answers[key], log=None, members=())
     reports = {**reports, **answers}
+    if any(report.topology_revision > answers[name].topology_revision for report in answers.values()):
+        return _OUTDATED_TOPOLOGY  # `reports` may lack nodes that hold acknowledged writes.
     decision = _decide_restart(name, reports, removed_names, has_timed_out)
     if not (accept_data_loss and OVERRIDE_COMMAND in decision.reason):
         return decision
@@ -275,7 +278,7 @@ def _decide_bootstrap(
         return REMOVED
     answers = {key: report for key, report in reports.items() if report is not None}
     if len({report.topology_revision for report in answers.values()}) > 1:
-        return Decision(Action.WAIT, "the nodes are exchanging their lists of store nodes")
+        return _OUTDATED_TOPOLOGY
     leaving_names, silent_names = reports.keys() & removed_names, reports.keys() - answers.keys()
     # The saved files of a replacement still list the replaced node. If two others were voters at its removal,
     # and all but that one are empty, a majority of the disks is lost in any case.
@@ -312,8 +315,9 @@ def _decide_restart(
     logs = {node_name: report.log for node_name, report in answers.items() if report.log is not None}
     # A member becomes a voter only after a majority has recorded it, so the union misses no voter.
     recorded_names = {member.name for report in answers.values() for member in report.members}
-    # If it is a minority of the nodes, all their disks may date from before the group grew.
-    is_recorded = len(recorded_names) > _get_minority_size(len(reports.keys() - removed_names))
+    voter_names = {member.name for report in answers.values() for member in report.members if member.is_voter}
+    # If a quorum of them is a minority of the nodes, every disk that recorded a growth may be old.
+    is_recorded = get_quorum_size(len(voter_names)) > _get_minority_size(len(reports.keys() - removed_names))
     is_recorded &= any(_is_recorded_voter(answers, node_name) for node_name in logs)
     required_names = recorded_names if is_recorded else set(reports)
     # An old disk may list a node that has left for good. The group's present nodes then hold its writes.

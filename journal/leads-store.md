@@ -1,0 +1,23 @@
+# Leads on the store and its recovery
+
+Independent model-run tests of release 0.3.0 left these suspicions unconfirmed. The trials used etcd 3.4.23 under its real supervisors.
+
+| Lead | Result |
+|---|---|
+| Two old disks after a growth from three to five | [Reproduced](bug-old-quorum-after-growth.md), with the third node down during the growth |
+| A disk copied just after a reseed | Not reproduced. It waited for the other two nodes, and a later write survived. A [copy with a learner](bug-old-disk-with-learner.md) did lose writes |
+| Simultaneous rebuilds on five nodes | The group briefly has three voters. Five such rounds lost none of 612 writes. A loss needs two more disks to fail before the first two are rebuilt |
+| A corrupt `topology.json` | [Fixed](bug-corrupt-members-file.md) with `members.json`, for which it reproduced |
+| A stalled disk on the leader | [`store status` succeeded](bug-store-status-too-optimistic.md) |
+| A defragmentation of over 300 s | [Reproduced](bug-slow-rebuild.md) with a snapshot transfer, which has the same cause |
+| Two exits of etcd mark an intact disk as damaged | Reproduced as defect 32 of the [independent check](independent-check.md). An exit by SIGKILL no longer counts |
+| SQLite under kills | Not reproduced. After each of 60 kills during 1,344 commits, the last acknowledged commit was there, and none was partial |
+| SQLite's restart on a full disk | [Reproduced](bug-sqlite-restart-on-full-disk.md) |
+| A large store outgrows the margin of 512 MiB | Not reproduced. With a quota of 2 GiB and 6,062 values of 256 KiB, each beside a dead revision, a compaction took the file from 79% to 86% |
+| With one disk lost and one old, a lost upload reads `counted` | Reproduced in the store: the recovery kept a write that the majority had replaced (`test_forks.py`). The disks equal those after one loss, when that write [must be kept](recovery.md#the-uncommitted-end-of-the-surviving-log) |
+| A briefly suspended `store recover` applies to a later outage | A suspension of over 5 s between polls, or of 30 s before the first, is refused (`test_override.py`). A shorter one [cannot be told from a slow start](recovery.md#a-suspended-override) |
+| A returning node's `secrets/access` revives a credential | [Reproduced](bug-returning-copy-revives-credential.md) |
+| A backup during an import or a compaction | Not reproduced. A backup after each of 31 commits of an import, a removal and a compaction passed its trial restore, on SQLite |
+| `keys add` keeps a staged key after a leak | [Reproduced](bug-staged-key-survives-leak.md) |
+| A killed backup leaves a hidden copy | [Reproduced](bug-killed-backup-leaves-copy.md) |
+| Old manifests change their bytes in an upgrade | [Reproduced](bug-manifest-bytes-change.md) |
