@@ -173,7 +173,7 @@ class Process:
             for upload in (*uploads, uploads[0]):
                 reply = await aggregator.submit_uploads(create_table([upload]))
                 if not reply.error and reply.verdicts[0] in (UploadStatus.ACCEPTED, UploadStatus.DUPLICATE):
-                    position = LogPosition(reply.epoch, shard, reply.sequences[0], base_version)
+                    position = LogPosition(reply.epoch.number, shard, reply.sequences[0], base_version)
                     assert positions.setdefault(upload, position) == position
         finally:
             await cancel_task(task)
