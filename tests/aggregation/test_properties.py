@@ -41,6 +41,7 @@ RECORDS = {
         cohort_seed=b"seed",
         cohort_fraction=version % 2,
         round_version=0,
+        has_gate=True,
     )
     for version in range(1, 5)
 }

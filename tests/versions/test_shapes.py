@@ -15,6 +15,7 @@ from splitrank.model import shapes
 from splitrank.model.shapes import ShapeError, convert_weights, decode_manifest_weights, get_layout
 from splitrank.model.weights import WeightSpec
 from splitrank.protocol.messages import Outcome, OutcomeStatus, UploadKind
+from splitrank.protocol.receipts import LogPosition
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.versions import ModelShape, VersionKind
 from splitrank.versions.audit import audit_version
@@ -179,7 +180,11 @@ async def test_model_with_a_network_becomes_linear_and_its_uploads_are_counted(s
     assert [report.counted_upload_count for report in reports] == [0, 8, 0, 16, 9, 0, 0, 9, 0]
 
 
-@pytest.mark.xfail(strict=True, reason="a version record does not show whether it has training weights")
 async def test_training_delta_on_a_version_without_training_weights_is_refused(start_harness):
     harness = await open_released_store(start_harness, GROWN_RECORDS_PATH)
     assert await harness.submit(create_upload(6, kind=UploadKind.TRAINING_DELTA)) is RefusalCode.MALFORMED
+    fold = (await harness.publish()).model
+    assert fold.training_weights and not fold.cohort_seed
+    upload = create_upload(fold.version, kind=UploadKind.TRAINING_DELTA)
+    assert isinstance(await harness.submit(upload), LogPosition)
+    assert (await harness.publish()).tallies[-1].training_delta_count == 1

@@ -84,7 +84,7 @@ def _classify_contents(uploads: UploadTable, policy: Policy) -> NDArray[np.uint8
     """Return the verdicts that follow from base version and payload alone."""
     rows = uploads.rows
     base_versions, base_indices = np.unique(rows["base_version"], return_inverse=True)
-    records = map(policy.record_by_version.get, base_versions.tolist())
+    records = list(map(policy.record_by_version.get, base_versions.tolist()))
     formats = [PayloadFormat(record.privacy, record.weight_count) if record else None for record in records]
     format_numbers = {payload_format: number for number, payload_format in enumerate(set(formats))}
     row_numbers = np.array([format_numbers[each] for each in formats], np.intp)[base_indices]
@@ -99,6 +99,10 @@ def _classify_contents(uploads: UploadTable, policy: Policy) -> NDArray[np.uint8
             content for content in set(contents) if not _is_payload_valid(*content, payload_format)
         }:
             verdicts[mask] = [UploadStatus.MALFORMED * (content in invalid) for content in contents]
+    # An earlier release may fold the uploads on its own versions, and would omit this kind.
+    if ungated_versions := [record.version for record in records if record and not record.has_gate]:
+        is_training_delta = rows["kind"] == UploadKind.TRAINING_DELTA
+        verdicts[is_training_delta & np.isin(rows["base_version"], ungated_versions)] = UploadStatus.MALFORMED
     # Version numbers start at 1, so base version 0 is unknown whatever the floors are.
     is_positive = rows["base_version"] > 0
     verdicts[is_positive & (rows["base_version"] < policy.head.staleness_floor)] = UploadStatus.STALE

@@ -50,7 +50,12 @@ class VersionRecord(Message, frozen=True):
     # Those of release 0.2.0 lack these too.
     cohort_seed: bytes = b""
     cohort_fraction: float = 0.1
-    round_version: int = 0  # From this base version on, a device has one comparison. 0 is no limit.
+    round_version: int | None = None  # From this base version on, a device has one comparison. 0 is no limit.
+
+    @property
+    def has_gate(self) -> bool:
+        """Whether release 0.3.0 or later published it. Unlike `cohort_seed`, no fold inherits the default."""
+        return self.round_version is not None
 
 
 def get_record_key(version: int) -> str:
