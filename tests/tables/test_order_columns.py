@@ -97,6 +97,7 @@ def test_void_order_in_any_row_is_excluded_or_names_its_column(write_file, row_c
         "device,total,order_date,ordered_at\na,60,2027-01-15,2027-01-15 09:00\n",
         "device,total,currency\na,$20,USD\na,20,US$\na,$20,\n",
         "id,device,total\n1,a,30\n2,a,30\n",
+        "device,order_id,parent_id,total\na,1,,100\na,3,1.0,-40\n",
     ],
 )
 def test_order_files_give_the_net_revenue(write_file, text):
@@ -107,6 +108,9 @@ def test_order_files_give_the_net_revenue(write_file, text):
     ("text", "cause"),
     [
         ("device,revenue\na,$1\nb,NT$30\n", "one currency"),
+        ("device,id,order_number,parent_id,total\na,501,1001,0,100\na,503,,501,-30\n", "column 'id'"),
+        ("device,revenue,refund\na,100,1.0\nb,50,0.0\n", "a flag or an amount"),
+        ("device,revenue,fulfillment_status\na,100,Returned to sender\n", "column 'fulfillment_status'"),
         ("device,revenue\na,C$1\nb,S$30\n", "one currency"),
         ("device,revenue,currency\na,1,$\nb,2,CA$\n", "one currency"),
         ("device,revenue,currency\na,1,USD\nb,NT$2,\n", "one currency"),
@@ -162,6 +166,11 @@ def test_time_zone_does_not_shift_a_utc_column(write_file):
         "user_id,order_id,sku,status\na,1,x,paid\na,1,y,paid\na,1,y,returned\n",
         "user_id,order_id,sku,event\na,1,x,purchase\na,2,y,purchase\na,2,,refund\n",
         "user_id,order_id,sku,total,refund\na,1,x,9,2\na,2,y,9,9.00\na,2,z,,\n",
+        "user_id,order_id,sku,amount\na,1,x,5\na,2,y,10\na,2,z,20\na,2,,-25\na,2,,-5\n",
+        "user_id,order_id,sku,amount\na,1,x,90\na,1,,5\na,1,,-5\n",
+        'user_id,order_id,sku,amount\na,1,x,5\na,2,y,"1,200"\na,2,,"-1,200"\n',
+        "user_id,order_id,sku,event,amount,refund\na,1,x,sale,9,\na,1,y,sale,10,\na,1,y,refund,,10\n",
+        "user_id,order_id,sku,event_name\na,7,x,refund\na,8,x,purchase\n",
     ],
 )
 def test_returned_item_is_no_purchase(write_file, text):
@@ -200,3 +209,55 @@ def test_event_log_with_an_unrecognized_time_column_is_refused(write_file):
 )
 def test_score_may_have_a_thousands_separator(write_file, text):
     assert read_related_items(write_file(text), OrderOptions()) == {"a": ["c", "b"]}
+
+
+@pytest.mark.parametrize(
+    ("column", "sale_value", "other_value"),
+    [
+        ("action", "purchase", "add_to_cart"),
+        ("behavior_type", "buy", "pv"),
+        ("is_fraud", "0", "1"),
+        ("payment_failed", "no", "yes"),
+        ("is_draft", "false", "true"),
+        ("success", "true", "false"),
+    ],
+)
+def test_column_that_shows_a_row_to_be_no_sale_is_refused(write_file, column, sale_value, other_value):
+    text = f"customer_id,sku,total,{column}\na,x,10,{sale_value}\n"
+    assert sum_orders(write_file(text)) == {"a": 10}
+    path = write_file(f"{text}b,y,20,{other_value}\n")
+    with pytest.raises(TableError, match=repr(column)):
+        sum_orders(path)
+    with pytest.raises(TableError, match=repr(column)):
+        read_purchases(path, OrderOptions())
+    assert sum_orders(path, columns={"ignore": column}) == {"a": 10, "b": 20}
+
+
+@pytest.mark.parametrize(
+    ("columns", "first_cells", "second_cells"),
+    [
+        ("interaction", "impression", "click"),
+        ("event_action", "view_item_list", "view_item"),
+        ("is_click", "0", "1"),
+        ("event,clicked", "impression,0", "impression,1"),
+        ("event,dwell_seconds", "impression,5", "tap,"),
+        ("session_key", "1", "2"),
+    ],
+)
+def test_event_log_refuses_an_unused_column_that_changes_its_events(
+    write_file, columns, first_cells, second_cells
+):
+    path, column = (
+        write_file(f"user_id,item_id,{columns}\nu,x,{first_cells}\nu,y,{second_cells}\n"),
+        columns.split(",")[-1],
+    )
+    with pytest.raises(TableError, match=repr(column)):
+        read_events(path, EventOptions())
+    assert len(read_events(path, EventOptions(columns={"ignore": column})).kinds) == 2
+
+
+def test_device_file_may_name_the_experiment_in_its_own_column(write_file):
+    path = write_file("device,experiment,arm\na,checkout,test\na,other,control\nb,other,control\n")
+    assert read_devices(path, OrderOptions(), "checkout") == {"a": "test", "b": ""}
+    with pytest.raises(TableError, match="'experiment' never names 'holdout'"):
+        read_devices(path, OrderOptions(), "holdout")

@@ -184,6 +184,7 @@ def report_experiment(
     columns = parse_columns("--column", column)
     device_columns = {field: columns[field] for field in columns.keys() & DEVICE_COLUMNS.keys()}
     columns.pop("arm", None)
+    columns.pop("experiment", None)
     options = OrderOptions(
         columns=columns,
         encoding=encoding,

@@ -8,7 +8,11 @@ from splitrank.tables.order_columns import DEVICE_NAMES, check_device_column
 from splitrank.tables.rows import TableOptions, clean_cell, open_fields, parse_user_id
 from splitrank.tables.stored_table import StoredTable
 
-DEVICE_COLUMNS: ColumnNames = {"device": DEVICE_NAMES, "arm": ("experiment_arm", "arm_name")}
+DEVICE_COLUMNS: ColumnNames = {
+    "device": DEVICE_NAMES,
+    "arm": ("experiment_arm", "arm_name"),
+    "experiment": ("experiment_name", "experiment_id", "experiment_key"),
+}
 
 
 def read_devices(path: Path, options: TableOptions, experiment_name: str = "") -> dict[str, str]:
@@ -18,6 +22,8 @@ def read_devices(path: Path, options: TableOptions, experiment_name: str = "") -
 
     def convert_row(_line_number: int, row: Row) -> tuple[str, str] | None:
         device, arm = parse_user_id("device", row[0]), clean_cell(row[1]).casefold()
+        if arm and "/" not in arm and (experiment := clean_cell(row[2]).casefold()):
+            arm = f"{experiment}/{arm}"
         if experiment_name and "/" in (arm := arm.removeprefix(f"{experiment_name}/")):
             other_devices.update({device: ""} if device else {})
             return None
@@ -28,4 +34,9 @@ def read_devices(path: Path, options: TableOptions, experiment_name: str = "") -
     with open_fields(path, DEVICE_COLUMNS, [["device"]], options) as fields:
         check_device_column(table := StoredTable(fields, options))
         arms.update(table.convert_rows(convert_row))
+        if "experiment" in table.indexes and other_devices and not arms:
+            raise TableError(
+                f"the column {table.header[table.indexes['experiment']][:60]!r} never names"
+                f" {experiment_name!r}; pass --column experiment= if every arm is one of that experiment"
+            )
     return other_devices | arms

@@ -5,7 +5,7 @@ from array import array
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import IntEnum, auto
 from functools import cache, partial
 from pathlib import Path
@@ -15,18 +15,23 @@ from numpy.typing import NDArray
 
 from splitrank.tables.columns import ColumnNames, Row
 from splitrank.tables.delimited import TableError, normalize_name
-from splitrank.tables.order_columns import ITEM_ID_NAMES, PURCHASE_EVENTS
+from splitrank.tables.event_columns import (
+    CART_EVENTS,
+    IMPRESSION_EVENTS,
+    PURCHASE_EVENTS,
+    TAP_EVENTS,
+    check_event_columns,
+    check_reaction_columns,
+    check_session_columns,
+)
+from splitrank.tables.event_columns import VIEW_EVENTS as VIEW_EVENTS
+from splitrank.tables.order_columns import ITEM_ID_NAMES
 from splitrank.tables.rows import TableOptions, clean_cell, open_fields, parse_identifier, parse_user_id
 from splitrank.tables.stored_table import StoredTable
 from splitrank.tables.time_columns import is_time_column, select_time_column
 from splitrank.tables.timestamps import TimeParser
 
 SESSION_TIMEOUT_SECONDS = 1800
-TAP_EVENTS = ("tap", "click")
-# fmt: off
-VIEW_EVENTS = (*TAP_EVENTS, "view", "view_item", "item_view", "view_product", "product_view",
-               "product_viewed", "viewed_product", "view_content", "page_view", "detail")
-# fmt: on
 _COLUMNS: ColumnNames = {
     "session_id": ("session", "visit_id", "user_session", "ga_session_id"),
     "item_id": ("item", *ITEM_ID_NAMES, "product"),
@@ -50,8 +55,6 @@ _COLUMNS: ColumnNames = {
 }
 _POINT_GROUPING, _COMMA_GROUPING = (re.compile(rf"(?<!\d{{4}})[{mark}\s](?=\d{{3}}\b)") for mark in ".,")
 _NO_TIME = re.compile(r"0([.,]0{1,9})?|-1|0000-00-00.{0,16}|NaT")
-_OTHER_EVENTS = {"cart", "addtocart", ""}
-_IMPRESSION_EVENTS = {"impression", "skip", "dwell"}
 
 
 class EventKind(IntEnum):
@@ -87,6 +90,7 @@ def read_events(path: Path, options: EventOptions, option_name: str = "--column"
     # An identifier or a timestamp is represented by the number of its first line, and a blank one by 0.
     session_lines, user_lines, timestamp_lines = {"": 0}, {"": 0}, {"": 0}
     ignored_counts: Counter[str] = Counter()
+    impression_lines = array("i")
     classify_event = cache(partial(_classify_event, options))
 
     def convert_row(line_number: int, row: Row) -> tuple[int, ...] | None:
@@ -98,6 +102,8 @@ def read_events(path: Path, options: EventOptions, option_name: str = "--column"
         if kind is EventKind.OTHER or not (session_id or kind is EventKind.PURCHASE):
             ignored_counts["other_event" if kind is EventKind.OTHER else "no_session_id"] += 1
             return None
+        if kind is EventKind.IMPRESSION:
+            impression_lines.append(line_number)
         return (
             kind,
             user_lines.setdefault(user_id or visitor_id, line_number),
@@ -116,9 +122,12 @@ def read_events(path: Path, options: EventOptions, option_name: str = "--column"
         for index in table.list_unused_indexes() if table.is_field_free("timestamp") else ():
             if is_time_column(table.read_values(index)):
                 raise table.create_column_error(index, "timestamp", "the time of each event")
+        check_event_columns(table)
+        check_session_columns(table)
         values = array("i")
         for row_values in table.convert_rows(convert_row):
             values.extend(row_values)
+        check_reaction_columns(table, impression_lines)
         columns = np.array(values, np.intp).reshape(-1, 7).T
         del timestamp_lines[""]
         order, times = _order_events(columns[-1], timestamp_lines, parser)
@@ -138,7 +147,7 @@ def read_events(path: Path, options: EventOptions, option_name: str = "--column"
 
 def read_views(path: Path, options: EventOptions) -> Iterator[tuple[int, str]]:
     """Return the session and the item identifier of each view, in time order."""
-    events = read_events(path, options)
+    events = read_events(path, replace(options, columns={"dwell_ms": "", **options.columns}))
     is_view = (events.kinds == EventKind.TAP) & np.array(list(map(bool, events.item_ids)), bool)[
         events.item_indexes
     ]
@@ -157,9 +166,9 @@ def _classify_event(options: EventOptions, event: str) -> EventKind:
         return EventKind.TAP
     if name in map(normalize_name, (*options.purchase_events, *PURCHASE_EVENTS)):
         return EventKind.PURCHASE
-    if name in _IMPRESSION_EVENTS:
+    if name in IMPRESSION_EVENTS:
         return EventKind.IMPRESSION
-    if options.tap_events or name in _OTHER_EVENTS:
+    if options.tap_events or name in ("", *CART_EVENTS):
         return EventKind.OTHER
     raise TableError(
         f"event must be impression, tap, cart or purchase, got {event[:40]!r};"

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from splitrank.tables.columns import ColumnNames
 from splitrank.tables.currencies import find_currencies
 from splitrank.tables.delimited import TableError, normalize_name
+from splitrank.tables.event_columns import FALSE_VALUE, PURCHASE_EVENTS
 from splitrank.tables.order_statuses import FAILURE_STATUSES, REVERSAL_STATUSES, normalize_status
 from splitrank.tables.stored_table import StoredTable
 
@@ -13,7 +14,6 @@ from splitrank.tables.stored_table import StoredTable
 ITEM_ID_NAMES = ("product_id", "product_code", "item_code", "item_number", "item_no", "article_id",
                  "article_number", "article_no", "stock_code", "sku", "product_sku", "handle", "asin",
                  "artikelnummer", "artikel_nr")
-PURCHASE_EVENTS = ("purchase", "purchased", "buy", "order", "ordered", "transaction")
 SALE_EVENTS = frozenset({"", *PURCHASE_EVENTS, "sale", "charge", "shoporder"})
 REFUND_EVENTS = frozenset({"refund", "refunded", "return", "returned", "partialrefund", "orderrefunded",
                            "shoporderrefund", "creditnote", "creditmemo", "chargeback", "cancel",
@@ -67,8 +67,12 @@ _REVERSAL_NAME = re.compile(
     r"(cancel+|refund|return|void|chargeback|storn|erstatt|retour|delet|rembours|annul)"
     r"(?!ing|able|.*(url|link|policy|address|window|period|deadline|until|eligible|allowed))"
 )
-_TEST_NAME = re.compile(r"(is)?(test|sandbox)(order|mode|payment|transaction)?")
-_REVERSAL_TEXT = re.compile(r"(?<!partially)(?<!not)(?<!no)(cancel|refund|return(?!ing)|void)(?!l?able)")
+_VOID_FLAG_NAME = re.compile(
+    r"(is)?(payment|order)?(test|sandbox|fraud(ulent)?|failed|draft|declined|rejected|abandoned)"
+    r"(order|mode|payment|transaction|at)?"
+)
+_SUCCESS_FLAG_NAME = re.compile(r"(is)?(payment|order)?(success(ful)?|succeeded)|livemode")
+REVERSAL_TEXT = re.compile(r"(?<!partially)(?<!not)(?<!no)(cancel|refund|return(?!ing)|void)(?!l?able)")
 _CURRENCY_NAME = re.compile(r"(currency|währung|devise|moneda|valuta)(code|symbol)?$")
 _MAX_STATUS_CHARACTERS = 24
 
@@ -123,7 +127,10 @@ def check_void_columns(
         if index in used_indexes:
             continue
         name, values, lines = table.normalized_header[index], table.read_values(index), line_numbers
-        if _REVERSAL_NAME.search(name) or _TEST_NAME.fullmatch(name):
+        fields: list[str]
+        if _SUCCESS_FLAG_NAME.fullmatch(name):
+            values, fields, ignoring_field = set(filter(FALSE_VALUE.fullmatch, values)), [], "status"
+        elif _REVERSAL_NAME.search(name) or _VOID_FLAG_NAME.fullmatch(name):
             values = {each for each in values if not UNSET_VALUE.fullmatch(each)}
             lines = lines - refunded_line_numbers  # Their refund is known, and this column describes it.
             is_amount = "cancel" not in name and all(
@@ -139,7 +146,7 @@ def check_void_columns(
                     each
                     for each in values
                     if (status := normalize_status(each)) in void_statuses
-                    or (status not in validities and _REVERSAL_TEXT.search(status))
+                    or (status not in validities and REVERSAL_TEXT.search(status))
                 }
             else:
                 words = REFUND_EVENTS | void_statuses - FAILURE_STATUSES - {"test", "trash"}

@@ -3,7 +3,7 @@
 import math
 import re
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from splitrank.tables.delimited import TableError
 from splitrank.tables.order_rows import OrderRow, OrderRows, is_same_amount
@@ -17,18 +17,21 @@ def _get_prefix(order_id: str) -> str:
 
 
 def match_refunds(
-    table: StoredTable, rows: OrderRows, times: Mapping[str, float]
+    table: StoredTable,
+    rows: OrderRows,
+    times: Mapping[str, float],
+    refunds: Sequence[OrderRow],
+    reducible_sales: Sequence[OrderRow],
 ) -> list[tuple[OrderRow, list[OrderRow]]]:
     """Return each refund with the sales that it may reduce: its order, or else its buyer's earlier ones."""
-    if not rows.refunds:
+    if not refunds:
         return []
     by_order: dict[str, list[OrderRow]] = {row.order_id: [] for row in (*rows.sales, *rows.void_sales)}
     by_order.pop("", None)
     by_buyer: dict[str, list[OrderRow]] = defaultdict(list)
-    for row in sorted(rows.sales, key=lambda row: (-times.get(row.timestamp, 0), -row.line_number)):
-        if row.buyer and row.revenue:
-            by_order.get(row.order_id, []).append(row)
-            by_buyer[row.buyer].append(row)
+    for row in sorted(reducible_sales, key=lambda row: (-times.get(row.timestamp, 0), -row.line_number)):
+        by_order.get(row.order_id, []).append(row)
+        by_buyer[row.buyer].append(row)
     recorded_amounts: dict[str, list[str]] = defaultdict(list)  # The refunds that orders' own rows show.
     for row in (*rows.sales, *rows.void_sales):
         if amount := row.revenue if row.void_statuses - FAILURE_STATUSES else row.refund:
@@ -61,4 +64,4 @@ def match_refunds(
             )
         return sorted(sales, key=lambda row: not refund.item_id or row.item_id != refund.item_id)
 
-    return [(refund, list_sales(refund)) for refund in rows.refunds]
+    return [(refund, list_sales(refund)) for refund in refunds]

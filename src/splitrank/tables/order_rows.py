@@ -11,17 +11,31 @@ import msgspec
 
 from splitrank.tables.columns import Row
 from splitrank.tables.delimited import TableError, normalize_name
-from splitrank.tables.order_columns import REFUND_EVENTS, SALE_EVENTS, UNSET_VALUE, assign_status_columns
+from splitrank.tables.event_columns import check_event_columns
+from splitrank.tables.order_columns import (
+    REFUND_EVENTS,
+    REVERSAL_TEXT,
+    SALE_EVENTS,
+    UNSET_VALUE,
+    assign_status_columns,
+)
 from splitrank.tables.order_statuses import (
     FAILURE_STATUSES,
     UNPAID_STATUSES,
     VALIDITY_BY_STATUS,
     normalize_status,
 )
-from splitrank.tables.rows import TableOptions, clean_cell, parse_identifier, parse_user_id
+from splitrank.tables.rows import (
+    TableOptions,
+    clean_cell,
+    parse_identifier,
+    parse_user_id,
+    strip_zero_fraction,
+)
 from splitrank.tables.stored_table import StoredTable
 
 _WITHDRAWN_STATUSES = ("cancelled", "canceled", "void", "voided", "reversed")  # Of a refund.
+_ROW_KEY_NAME = re.compile(r"(entity|post|order|transaction|increment)?id|(order|invoice)(no|number)?")
 _SET_VALUE = re.compile(
     r"true|t|yes|y|x|ja|wahr|oui|vrai|s[ií]|-?1(\.0)?|(?=.*\d{4}|\d\d?[-./]\d).*", re.IGNORECASE
 )
@@ -91,12 +105,15 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
     validities = VALIDITY_BY_STATUS | dict.fromkeys(map(normalize_status, options.valid_statuses), True)
     validities |= dict.fromkeys(map(normalize_status, options.void_statuses), False)
     refund_index = None if "refund" in options.columns else table.indexes.get("refund")
-    if refund_index is not None and table.read_values(refund_index) - {"0"} == {"1"}:
+    if refund_index is not None and set(map(strip_zero_fraction, table.read_values(refund_index))) - {
+        "0"
+    } == {"1"}:
         raise TableError(
             f"the column {table.header[refund_index][:60]!r} may hold a flag or an amount; pass"
             " --column refund=NAME for an amount, or --column cancelled_at=NAME for a flag"
         )
     extra_indexes = assign_status_columns(table, validities)
+    check_event_columns(table)
     status_indexes = [index for indexes in extra_indexes.values() for index in indexes]
     status_fields = [*extra_indexes, *(field for field, indexes in extra_indexes.items() for _ in indexes)]
     column_indexes = [*map(table.indexes.get, extra_indexes), *status_indexes]
@@ -121,7 +138,7 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
                 void_statuses.add("cancelled")
             elif validities.get(status) is False:
                 void_statuses.add(status)
-            elif field != "fulfillment_status" and text:
+            elif text and (field != "fulfillment_status" or REVERSAL_TEXT.search(status)):
                 if status not in validities:
                     raise TableError(
                         f"status {text[:40]!r} in the column {table.header[index or 0][:60]!r} is unknown;"
@@ -143,6 +160,7 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
         refund = "" if UNSET_VALUE.fullmatch(refund) else refund
         is_refund = event in REFUND_EVENTS or signed_quantity < 0 or is_negative
         is_refund |= bool(refund and "revenue" in table.indexes and UNSET_VALUE.fullmatch(revenue))
+        order_id, parent_id = map(strip_zero_fraction, (order_id, parent_id))
         has_parent = is_refund and bool(parent_id.strip("0"))
         statuses, void_statuses = parse_statuses(*cells[:5], *cells[len(cells) - len(status_indexes) :])
         if "refund" in event and not void_statuses.isdisjoint(_WITHDRAWN_STATUSES):
@@ -165,6 +183,7 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
         )
 
     rows = list(table.convert_rows(convert_row, status_indexes))
+    _check_parent_ids(table, rows)
     # An export may have an order's buyer and status on one of its rows only.
     buyers = {row.order_id: row.buyer for row in rows if row.order_id and row.buyer}
     void_rows: dict[str, list[OrderRow]] = defaultdict(list)
@@ -182,6 +201,17 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
         else:
             result.sales.append(row)
     return result
+
+
+def _check_parent_ids(table: StoredTable, rows: Sequence[OrderRow]) -> None:
+    """Refuse refunds that name their orders by another column than that of `order_id`."""
+    sales = [row for row in rows if not row.is_refund]
+    parent_ids = {row.order_id for row in rows if row.has_parent} - {row.order_id for row in sales}
+    for index in table.list_unused_indexes() if parent_ids else ():
+        if _ROW_KEY_NAME.fullmatch(table.normalized_header[index]) and table.find_cell(
+            index, {row.line_number for row in sales}, parent_ids
+        ):
+            raise table.create_column_error(index, "order_id", "the orders that the refunds name")
 
 
 def _is_voided_by(row: OrderRow, void_row: OrderRow) -> bool:

@@ -2,7 +2,7 @@
 
 import re
 import unicodedata
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import tzinfo
 from decimal import Decimal
@@ -58,19 +58,7 @@ def read_purchases(path: Path, options: OrderOptions) -> list[tuple[str, str]]:
             buyer = f"user {buyer}" if buyer else f"order {row.order_id or -row.line_number}"
             return buyer, row.item_id
 
-        totals = {row.order_id: row.revenue for row in rows.sales if row.order_id and row.revenue}
-        refunded_rows = [row for row in rows.sales if _is_fully_refunded(row)]
-        refunded_rows += [
-            row
-            for row in rows.refunds
-            if is_same_amount(amount := row.refund or row.revenue, totals.get(row.order_id, ""))
-            or not (amount or row.item_id)
-        ]
-        # An amount beside an item is that item's, unless the order has no other amount.
-        amount_counts = Counter(row.order_id for row in rows.sales if row.revenue)
-        refunded_orders = {
-            row.order_id for row in refunded_rows if not row.item_id or amount_counts[row.order_id] == 1
-        } - {""}
+        refunded_orders = _find_refunded_orders(rows)
         sales = [
             row
             for row in rows.sales
@@ -89,10 +77,15 @@ def read_purchases(path: Path, options: OrderOptions) -> list[tuple[str, str]]:
         void_quantities: dict[tuple[str, str], float] = defaultdict(float)  # A return may repeat these.
         for row in rows.void_sales:
             void_quantities[get_purchase(row)] += row.quantity * bool(row.void_statuses - FAILURE_STATUSES)
-        for row in rows.refunds:
+        returns = [
+            row
+            for row in rows.refunds
+            if row.order_id not in refunded_orders and _is_return(row, amounts.get(get_purchase(row), ()))
+        ]
+        order_ids = {row.order_id for row in (*rows.sales, *rows.void_sales)} | {""}
+        for row, refunded_sales in match_refunds(table, rows, {}, returns, sales):
             purchase = get_purchase(row)
-            is_return = row.is_return or any(is_same_amount(row.revenue, each) for each in amounts[purchase])
-            if is_return and not row.refund and row.order_id not in refunded_orders:
+            if refunded_sales or row.order_id in order_ids:  # Otherwise it returns an earlier order's item.
                 repeated_quantity = min(row.quantity, void_quantities[purchase])
                 void_quantities[purchase] -= repeated_quantity
                 quantities[purchase] -= row.quantity - repeated_quantity
@@ -101,6 +94,49 @@ def read_purchases(path: Path, options: OrderOptions) -> list[tuple[str, str]]:
             row_count = len(rows.sales) + len(rows.refunds) + rows.ignored_counts.total()
             raise TableError(f"none of the {row_count} rows is a purchase of an item_id")
     return purchases
+
+
+def _is_return(refund: OrderRow, amounts: Sequence[str]) -> bool:
+    """`amounts` are those of the buyer's purchases of the item. A smaller refund may be a discount."""
+    if refund.is_return and (refund.is_negative or not refund.refund):
+        return bool(amounts)
+    return any(is_same_amount(refund.refund or refund.revenue, each) for each in amounts)
+
+
+def _find_refunded_orders(rows: OrderRows) -> set[str]:
+    priced_sales: dict[str, list[OrderRow]] = {
+        row.order_id: [] for row in (*rows.refunds, *rows.sales) if row.is_refund or row.refund
+    }
+    for row in rows.sales:
+        if row.order_id and row.revenue and row.order_id in priced_sales:
+            priced_sales[row.order_id].append(row)
+
+    def is_for_order(row: OrderRow) -> bool:
+        """An amount beside an item is that item's, unless the order has no other amount."""
+        return not row.item_id or len(priced_sales[row.order_id]) == 1
+
+    order_ids = {row.order_id for row in rows.sales if _is_fully_refunded(row) and is_for_order(row)}
+    order_ids |= {row.order_id for row in rows.refunds if not (row.refund or row.revenue or row.item_id)}
+    refunds = [row for row in rows.refunds if priced_sales[row.order_id] and is_for_order(row)]
+    priced_rows = [row for refund in refunds for row in (refund, *priced_sales[refund.order_id])]
+    amounts = _parse_relative_amounts(priced_rows)
+    refund_totals: dict[str, Decimal] = defaultdict(Decimal)
+    for row in refunds:
+        refund_totals[row.order_id] += amounts[row.refund or row.revenue]
+    for order_id, refund_total in refund_totals.items():
+        sale_amounts = [amounts[row.revenue] for row in priced_sales[order_id]]
+        # Equal amounts may repeat the order's total.
+        if refund_total and (refund_total >= sum(sale_amounts) or set(sale_amounts) == {refund_total}):
+            order_ids.add(order_id)
+    return order_ids - {""}
+
+
+def _parse_relative_amounts(rows: Iterable[OrderRow]) -> dict[str, Decimal]:
+    """Three decimals are read as thousands, which leaves comparisons unchanged and no amount ambiguous."""
+    first_lines = _find_first_lines(rows, "revenue", "refund")
+    numbers = {text: re.sub(r"[.,](?=\d{3}(?!\d))", "", text) for text in first_lines}
+    prices = parse_prices({numbers[text]: line for text, line in first_lines.items()}, None)
+    return {text: Decimal(prices[number].number or 0) for text, number in numbers.items()}
 
 
 def _is_fully_refunded(row: OrderRow) -> bool:
@@ -264,7 +300,9 @@ def _sum_revenues(
     decimal_separator: str | None,
 ) -> dict[str, float]:
     order_lines = {row.line_number for row in orders}
-    matches = match_refunds(table, rows, times)
+    matches = match_refunds(
+        table, rows, times, rows.refunds, [row for row in rows.sales if row.buyer and row.revenue]
+    )
     matches = [each for each in matches if any(row.line_number in order_lines for row in each[1])]
     rows.ignored_counts["refund no order that counts"] = len(rows.refunds) - len(matches)
     sales = {row.line_number: row for row in (*orders, *(row for _, each in matches for row in each))}
