@@ -26,7 +26,9 @@ Source = Literal["views", "orders"]  # The first that has sequences validates.
 HELD_OUT_FRACTION = 0.2
 MIN_SEQUENCE_COUNT = 100  # Fewer could not show a gain.
 MAX_SEQUENCE_COUNT = 4000
-_MAX_LIBRARY_COUNT = 4  # Each takes up to 2 MB in each of the retained sets.
+_MAX_LIBRARY_COUNT = 256  # A library's index is one byte.
+_MAX_FULL_LIBRARY_COUNT = 4  # Each takes up to 2 MB in each of the retained sets.
+_MAX_SET_SLOT_COUNT = 100_000  # Of more libraries than that, which then take about the same space.
 _REFRESH_INTERVAL_SECONDS = 86400.0
 _MAX_SEQUENCE_LENGTH = 1 + MAX_RETRIEVAL_LIST_COUNT
 
@@ -79,7 +81,9 @@ def _assign_regions(
     best_scores = np.zeros(len(item_numbers) // _MAX_SEQUENCE_LENGTH, np.int16)
     while len(masks) < min(max_library_count, len(scores)):
         region = max(scores, key=lambda each: int((scores[each] - best_scores).clip(0).sum()))
-        if not (is_better := scores[region] > best_scores).any():
+        slot_count = sum(len(view.get_plan(each)[0]) for each in (*masks, region))
+        is_full = len(masks) >= _MAX_FULL_LIBRARY_COUNT and slot_count > _MAX_SET_SLOT_COUNT
+        if is_full or not (is_better := scores[region] > best_scores).any():
             break
         masks = {each: mask & ~is_better for each, mask in masks.items()} | {region: is_better}
         best_scores = np.maximum(best_scores, scores[region])
