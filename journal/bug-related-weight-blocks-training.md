@@ -21,5 +21,4 @@ The rule was chosen on seeds 1 and 101 to 104. These are new ones, from
 So it ends the complete blockage, and no more. With default shoppers on the synthetic catalog, 12 trainings gained 9.5% under either rule, against 15.2% without the
 gate. The second test did better in four of them and worse in two. Views remain a proxy for taps, and the demo now says what its web pages assume.
 
-**Not fixed.** A fleet of 0.2.0 apps sends no votes, so without views it stops improving after a day. Orders could decide while nobody votes, but that is the rule
-under which [an attack cost 0.0115](validated-weights.md#orders-decide-only-before-the-first-trial). It was not tried again.
+A fleet of 0.2.0 apps had [another blockage](bug-old-apps-stop-improving.md).

@@ -3,7 +3,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitrank.config.aggregation import AggregationConfig
-from splitrank.model.quality_signal import QUALITY_WINDOW, assess_quality
+from splitrank.model.quality_signal import QUALITY_WINDOW, REPORT_DTYPE, accumulate_evidence, assess_quality
 from splitrank.model.update_rule import FoldResult
 from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.versions import BaseTally, VersionKind
@@ -39,10 +39,18 @@ def test_equal_quality_raises_no_alert_at_any_volume(report_count):
     assert not any(lineage.publish(report_count=report_count).alert for _ in range(1000))
 
 
-@pytest.mark.xfail(strict=True, reason="evidence below the threshold expires after QUALITY_WINDOW versions")
-def test_sparse_reports_raise_an_alert():
-    lineage = Lineage()
-    assert any(lineage.publish(win_rate=0, report_count=int(index % 4 == 0)).alert for index in range(400))
+@pytest.mark.parametrize(
+    ("device_count", "win_rate", "has_alert"), [(76, 0, True), (75, 0, False), (100, 0.5, False)]
+)
+def test_sparse_reports_of_enough_devices_raise_an_alert(device_count, win_rate, has_alert):
+    lineage, stored = Lineage(), None
+    for index in range(400):
+        signal = lineage.publish(win_rate=win_rate, report_count=int(index % 4 == 0))
+        (tally,) = lineage.manifests[-1].tallies
+        report = index // 4 % device_count, tally.base_version, tally.comparison_win_count
+        reports = np.array([report] * tally.comparison_count, REPORT_DTYPE)
+        stored = accumulate_evidence(lineage.manifests, reports.tobytes(), stored, signal)
+    assert bool(assess_quality(lineage.manifests, b"", stored).alert) == has_alert
 
 
 def test_alert_names_a_version_from_before_the_defect_and_a_rollback_clears_it():

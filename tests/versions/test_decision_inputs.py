@@ -116,7 +116,7 @@ async def test_trial_without_a_usable_set_is_cancelled(start_harness):
     assert not (await end_round(harness)).candidate_weights
 
 
-@pytest.mark.parametrize("event", ["feature_space", "restore", "rollback", "override"])
+@pytest.mark.parametrize("event", ["feature_space", "restore", "rollback", "same_weights", "override"])
 async def test_alert_follows_the_served_weights(start_harness, tmp_path, event):
     harness, operator = await start_shop(start_harness)
     await submit_comparisons(harness, await harness.publish_override(), 300, 30)
@@ -132,7 +132,7 @@ async def test_alert_follows_the_served_weights(start_harness, tmp_path, event):
         await erase_stores(harness.stores)
         await restore_backup(operator, tmp_path / "backup", 100_000, lambda *_: None)
     else:
-        await harness.publish_override()
+        await harness.publish_override(2 if event == "same_weights" else 3)
     status = await operator.get_status()
     assert bool(status.quality.alert) == (event != "override")
     assert [each.version for each in status.recent_versions[:3]] == [1, 2, 3]
@@ -150,8 +150,8 @@ async def test_monitoring_outlasts_a_round_without_reports(start_harness, win_co
 
 
 async def test_validation_set_has_the_sequences_of_every_region(start_harness):
-    regions = (("US",), ("DE",), ("JP",))
-    items = [replace(item, regions=regions[index // 200]) for index, item in enumerate(ITEMS)]
+    regions = (("US",), ("DE",), ("JP",), ("FR",), ("GB",), ("IT",))
+    items = [replace(item, regions=regions[index // 100]) for index, item in enumerate(ITEMS)]
     harness, operator = await start_shop(start_harness, items)
     assert (await operator.import_views(VIEWS)).fitted_version == 2
     head, view = await operator.catalog.load_view()
@@ -190,7 +190,7 @@ async def test_alert_outlasts_the_window_of_its_reports(start_harness, monkeypat
     if ending == "wins":
         await submit_comparisons(harness, model, 300, 250)
     else:
-        await harness.publish_override()
+        await harness.publish_override(3)
     for _ in range(6):
         await harness.publish()
         assert not (await operator.get_status()).quality.alert
@@ -246,3 +246,13 @@ async def test_version_that_the_alert_names_is_restored_across_two_reencodings(s
     manifest = await operator.roll_back((await operator.get_status()).quality.alert.rollback_version)
     assert manifest.model.weights == create_starting_weights().tobytes()
     assert not (await operator.get_status()).quality.alert
+
+
+async def test_alert_outlasts_the_rollback_of_a_reencoding(start_harness):
+    harness, operator = await start_shop(start_harness)
+    await submit_comparisons(harness, await harness.publish_override(), 300, 30)
+    alerted = (await harness.publish()).model
+    moved = await releases.publish_feature_space(harness.config, harness.stores, b"second space tag")
+    assert moved.model.weights != alerted.weights
+    await releases.roll_back(harness.config, harness.stores, alerted.version)
+    assert (await operator.get_status()).quality.alert.rollback_version == 1

@@ -16,7 +16,7 @@ from fixtures.aggregation import (
     create_upload,
     erase_stores,
 )
-from fixtures.validation import ITEMS, NEXT_ITEM_DELTA, create_directed_uploads, create_sequences
+from fixtures.validation import ITEMS, NEXT_ITEM_DELTA, create_directed_uploads, create_validation_set
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.operator import Operator
 from splitrank.aggregation.encoding import encode_versioned
@@ -42,14 +42,6 @@ from splitrank.versions.validation_set import Validator
 
 FIRST_WEIGHTS = create_starting_weights()
 SKIP_INDEX = FEATURE_INDEXES["recent_skipped_brand"]
-
-
-@cache
-def create_validation_set(source="views", sequence_count=5000):
-    catalog = LocalCatalog(ITEMS)
-    segment, _ = hold_out_sequences(source, *create_sequences(sequence_count))
-    view = CatalogView([*catalog.view.segments, assign_revision(segment, 1)])
-    return build_validation_set(view, catalog.feature_space)
 
 
 @cache
@@ -164,7 +156,6 @@ def test_orders_decide_only_without_a_trial(has_trial):
     assert gate.validation.accepted_by == ("" if has_trial else "orders")
 
 
-@pytest.mark.xfail(strict=True, reason="orders do not decide during a trial, and apps of 0.2.0 send no votes")
 def test_orders_keep_deciding_in_a_fleet_that_sends_no_votes():
     validator = create_validator("orders", 5000)
     gate = finish_round(open_gate(1, FIRST_WEIGHTS), FIRST_WEIGHTS - NEXT_ITEM_DELTA, validator)
@@ -268,6 +259,38 @@ async def test_each_device_of_the_cohort_has_one_vote_in_a_trial_that_outlasts_a
     assert moved.weights == FIRST_WEIGHTS.tobytes()
     latest = await publish_next_round(harness)
     assert decode_manifest_weights(latest).astype("<f2").tobytes() == moved.candidate_weights
+    await audit_versions(harness, latest)
+
+
+@pytest.mark.parametrize(("old_app_count", "is_accepted"), [(100, True), (950, False)])
+async def test_attackers_are_a_share_of_all_devices_and_not_of_the_voters(
+    start_harness, old_app_count, is_accepted
+):
+    """A quarter of 64 devices vote: 39% or 6% of the fleet, whose other apps are of release 0.2.0."""
+    harness = await start_harness(comparison_round_seconds=DAY_SECONDS / 4)
+    await fold_uploads(harness, 1, -NEXT_ITEM_DELTA)
+    model = (await publish_next_round(harness)).model
+    await harness.submit_all(
+        [create_comparison(model.version, each, True) for each in create_cohort_ids(model, 16)]
+        + [create_upload(model.version) for _ in range(old_app_count)]
+    )
+    latest = await publish_next_round(harness)
+    assert (latest.model.weights != FIRST_WEIGHTS.tobytes()) == is_accepted
+    await audit_versions(harness, latest)
+
+
+@pytest.mark.parametrize("kind", [UploadKind.DELTA, UploadKind.TRAINING_DELTA])
+async def test_few_votes_do_not_keep_orders_from_deciding_for_old_apps(start_harness, kind):
+    harness = await start_harness(comparison_round_seconds=DAY_SECONDS / 4)
+    await fold_uploads(harness, 1, NEXT_ITEM_DELTA)
+    model = (await publish_next_round(harness)).model
+    await save_validation_set(harness.stores.control, create_validation_set("orders", 5000), FEATURE_SPACE, 1)
+    await harness.submit(create_comparison(model.version, *create_cohort_ids(model, 1), False))
+    assert not (
+        await fold_uploads(harness, model.version, NEXT_ITEM_DELTA, kind=kind)
+    ).training.validation.accepted_by
+    latest = await publish_next_round(harness)
+    assert latest.training.validation.accepted_by == ("orders" if kind is UploadKind.DELTA else "")
     await audit_versions(harness, latest)
 
 

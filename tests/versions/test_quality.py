@@ -1,13 +1,17 @@
 """The quality signal of published versions, when a few devices send as many reports as their quota allows."""
 
+from random import Random
+
 import pytest
 
 from fixtures.aggregation import DAY_SECONDS, create_cohort_ids, create_comparison
 from splitrank.admin.operator import Operator
 from splitrank.membership.heartbeats import send_heartbeat
+from splitrank.model.quality_signal import is_in_cohort
 from splitrank.protocol.receipts import LogPosition
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.store.interface import get_prefix_range
+from splitrank.versions.audit import audit_version
 
 pytestmark = pytest.mark.slow
 
@@ -67,3 +71,27 @@ async def test_comparisons_of_devices_outside_the_cohort_are_refused(start_harne
     uploads = [create_comparison(base, each, False) for each in device_ids for base in (1, model.version)]
     assert set(await harness.submit_all(uploads)) == {RefusalCode.MALFORMED}
     assert (await harness.publish()).tallies == () and (await read_signal(harness)).alert is None
+
+
+@pytest.mark.parametrize(("win_rate", "has_alert"), [(0.1, True), (0.5, False)])
+async def test_small_fleet_judges_weights_over_several_windows(
+    start_harness, monkeypatch, win_rate, has_alert
+):
+    """A cohort has about 30 of the 300 devices, and the window holds two days."""
+    for module in ("admin.status", "versions.folding"):
+        monkeypatch.setattr(f"splitrank.{module}.QUALITY_WINDOW", 3)
+    harness, random = await start_harness(), Random(1)
+    model, device_ids = await harness.publish_override(), [random.randbytes(16) for _ in range(300)]
+    for _ in range(12):
+        cohort = model.version, model.cohort_seed, model.comparison_fraction
+        await harness.submit_all(
+            [
+                create_comparison(model.version, each, random.random() < win_rate)
+                for each in device_ids
+                if is_in_cohort(each, *cohort)
+            ]
+        )
+        await harness.advance_cluster_time(DAY_SECONDS)
+        model = (await harness.publish()).model
+        assert (await audit_version(harness.stores, model.version)).is_match
+    assert bool((await read_signal(harness)).alert) == bool(model.reference_weights) == has_alert

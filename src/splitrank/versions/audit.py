@@ -25,11 +25,13 @@ from splitrank.versions.gated_manifests import (
     cancel_trial,
     carry_over_training,
     decode_training_weights,
+    renew_cohort,
     resume_monitoring,
 )
 from splitrank.versions.lineage import create_manifest
 from splitrank.versions.manifests import require_manifest
 from splitrank.versions.validation_records import load_validator
+from splitrank.versions.voter_share import read_voter_share
 
 
 class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -91,6 +93,7 @@ async def _check_gate(
     expected = replace(expected, model=model, tallies=manifest.tallies)
     if kind in (VersionKind.FOLD, VersionKind.RESTORE):
         ends_round = validation.round_version == manifest.model.version
+        has_voter_share = ends_round and not is_release_0_3
         expected = await asyncio.to_thread(
             apply_fold,
             expected,
@@ -98,8 +101,11 @@ async def _check_gate(
             training,
             validator,
             ends_round=ends_round,
+            voter_share=await read_voter_share(store, parent, manifest) if has_voter_share else 1.0,
             is_release_0_3=is_release_0_3,
         )
+        if expected.model.reference_weights and manifest.model.cohort_seed != parent.model.cohort_seed:
+            expected = renew_cohort(expected)
     elif kind is VersionKind.FEATURE_SPACE:
         if is_release_0_3:  # It dropped the reference.
             parent = replace(parent, model=replace(parent.model, reference_weights=b""))

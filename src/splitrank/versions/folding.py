@@ -17,21 +17,23 @@ from splitrank.aggregation.version_records import RecordCache
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.errors import SplitRankError
 from splitrank.membership.heartbeats import CONTROLS_KEY, read_controls
-from splitrank.model.quality_signal import QUALITY_WINDOW, QualitySignal, assess_quality
+from splitrank.model.quality_signal import QUALITY_WINDOW, StoredAlert, accumulate_evidence, assess_quality
 from splitrank.model.shapes import DEFAULT_SHAPE, convert_delta_sum, decode_manifest_weights, has_item_reports
 from splitrank.model.update_rule import DeltaSum, FoldResult, create_update_rule, fold_deltas
 from splitrank.privacy.randomizer import compute_delta_scale
 from splitrank.protocol.versions import Manifest, UpdateRule, VersionKind
 from splitrank.store.interface import Store
 from splitrank.store.stores import Stores
-from splitrank.versions.gated_manifests import apply_fold, cancel_trial, decode_training_weights
+from splitrank.versions.gated_manifests import apply_fold, cancel_trial, decode_training_weights, renew_cohort
 from splitrank.versions.lineage import Draft, Version, create_manifest
 from splitrank.versions.manifests import read_last_manifests
 from splitrank.versions.quality import encode_alert, list_reports, read_packed_reports, read_stored_alert
 from splitrank.versions.validation_records import ValidationHead, load_validator, read_head_and_condition
 from splitrank.versions.validation_set import Validator
+from splitrank.versions.voter_share import read_voter_share
 
 _MIN_CLEARING_REPORT_COUNT = 100  # An alert takes at least 76.
+_MAX_CLEARING_EVIDENCE = 0.25  # Of the alert threshold, for reports that have left the window.
 
 logger = logging.getLogger(__name__)
 
@@ -66,18 +68,21 @@ async def _read_validator(
     return validator, validator is not None
 
 
-async def _assess_draft(store: Store, draft: Draft) -> tuple[QualitySignal, bool]:
-    """Return the signal of `draft`, which still has the reference, and whether it ends the monitoring."""
+async def _assess_draft(store: Store, draft: Draft) -> tuple[StoredAlert | None, bool]:
+    """Return the evidence with `draft`, which still has the reference, and whether it ends the monitoring."""
     window = await read_last_manifests(store, draft.manifest.parent_version, QUALITY_WINDOW - 1)
     packed_reports = await read_packed_reports(store, window) + draft.packed_reports
-    signal = assess_quality([*window, draft.manifest], packed_reports, await read_stored_alert(store))
+    manifests, stored = [*window, draft.manifest], await read_stored_alert(store)
+    signal = assess_quality(manifests, packed_reports, stored)
+    stored = accumulate_evidence(manifests, draft.packed_reports, stored, signal)
     # A fleet may be too small to send enough reports within the window.
     is_window_full = len(window) == QUALITY_WINDOW - 1 and all(
         each.model.reference_weights and each.kind not in (VersionKind.OVERRIDE, VersionKind.ROLLBACK)
         for each in window
     )
-    min_report_count = 1 if is_window_full else _MIN_CLEARING_REPORT_COUNT
-    return signal, signal.evidence == 0 and signal.report_count >= min_report_count
+    has_evidence = stored is not None and stored.evidence > _MAX_CLEARING_EVIDENCE
+    min_report_count = 1 if is_window_full and not has_evidence else _MIN_CLEARING_REPORT_COUNT
+    return stored, signal.evidence == 0 and signal.report_count >= min_report_count
 
 
 async def fold_logs(
@@ -127,13 +132,27 @@ async def fold_logs(
     has_reports = any(tally.comparison_count for tally in manifest.tallies)
     if (ends_round or has_reports) and parent.manifest.model.reference_weights:
         monitored = apply_fold(manifest, parent.manifest, result, None, ends_round=False)
-        signal, is_cleared = await _assess_draft(stores.control, draft._replace(manifest=monitored))
+        stored_alert, is_cleared = await _assess_draft(stores.control, draft._replace(manifest=monitored))
         ends_round &= is_cleared
-        if has_reports:
-            draft = draft._replace(encoded_alert=encode_alert(signal, manifest.parent_version))
+        if has_reports or ends_round:
+            draft = draft._replace(encoded_alert=encode_alert(None if ends_round else stored_alert))
+    voter_share = await read_voter_share(stores.control, parent.manifest, manifest) if ends_round else 1.0
     manifest = await asyncio.to_thread(
-        apply_fold, manifest, parent.manifest, result, validator, ends_round=ends_round
+        apply_fold,
+        manifest,
+        parent.manifest,
+        result,
+        validator,
+        ends_round=ends_round,
+        voter_share=voter_share,
     )
+    if manifest.model.reference_weights and manifest.model.cohort_seed and not is_restore:
+        # Monitoring can last many rounds, and one cohort of a small fleet has too few devices for an alert.
+        grandparent = await records.require_record(parent.manifest.parent_version)
+        earlier_seconds = max(grandparent.cluster_time - round_start.cluster_time, 0)
+        interval = settings.comparison_round_seconds
+        if round_seconds // interval > earlier_seconds // interval:
+            manifest = renew_cohort(manifest)
     # The log keeps all uploads of a round with a trial, so a trial must not wait indefinitely for a set.
     is_overdue = not can_decide and round_seconds >= 2 * settings.comparison_round_seconds
     # During a pause only attackers would report, and after a restore each device could report again.

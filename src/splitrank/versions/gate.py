@@ -29,6 +29,7 @@ _RELATED_INDEX = FEATURE_INDEXES["anchor_related"]
 # Of wins minus losses, as a share of the reports. With the attackers' votes, a candidate that improves low
 # ranks at the cost of hits reaches about 0.08. A trial that stays above this ends by 10,000 reports.
 _MIN_NET_VOTE = 0.09
+_MIN_VOTER_SHARE = 0.5  # Below it, a trial needs a greater net vote than most honest candidates get.
 
 
 class Gate(NamedTuple):
@@ -89,9 +90,13 @@ def advance_gate(
     validator: Validator | None,
     *,
     ends_round: bool,
+    voter_share: float = 1.0,
     is_release_0_3: bool = False,
 ) -> Gate:
-    """Return the gate of the fold `version`, which covers `tallies`. An audit may need an earlier rule."""
+    """Return the gate of the fold `version`, which covers `tallies`. An audit may need an earlier rule.
+
+    `voter_share` is the share of the round's cohort whose apps take part in trials.
+    """
     (weights, candidate, previous), training_weights = parent, round_weights(training_weights)
     reports = [
         each for each in tallies if candidate is not None and each.base_version >= previous.trial_version
@@ -107,10 +112,11 @@ def advance_gate(
     if ends_round:
         validation = replace(validation, round_version=version)
         net_win_count = 2 * validation.win_count - validation.report_count
-        if net_win_count <= _MIN_NET_VOTE * validation.report_count:
-            candidate = None
         # An attacker turns an even vote into a win, so the attackers add at most their number to the lead.
-        lead = net_win_count - ATTACKER_FRACTION * validation.report_count
+        cohort_size = validation.report_count / max(voter_share, ATTACKER_FRACTION)
+        lead = net_win_count - ATTACKER_FRACTION * cohort_size
+        if lead <= 0 or net_win_count <= _MIN_NET_VOTE * validation.report_count:
+            candidate = None
         if candidate is not None and lead > _Z_SCORE * math.sqrt(validation.report_count):
             if not is_release_0_3 and _is_superseded(parent, candidate, validator):
                 candidate = None
@@ -121,8 +127,13 @@ def advance_gate(
             candidate = _create_candidate(weights, training_weights)
             validation = replace(validation, trial_version=version)
 
+    min_z_score = 1.0
     if validator and validator.source == "orders" and parent.candidate is not None:
-        validator = None  # Attackers can raise the value of orders while the hit rate on taps falls.
+        # Attackers can raise the value of orders while the hit rate on taps falls. So orders only replace
+        # missing votes, with one stricter test in a round. See journal/bug-old-apps-stop-improving.md.
+        lacks_votes = not validation.report_count or voter_share < _MIN_VOTER_SHARE
+        validator = validator if ends_round and lacks_votes and not is_release_0_3 else None
+        min_z_score = _Z_SCORE
     if validator and (validator.is_decisive or validation.accepted_by != "comparisons"):
         # Every change raises the value on one fixed set, so tolerated losses cannot add up. Small steps
         # could still follow the set's noise, so each must exceed it, and be harmless against version 1.
@@ -131,7 +142,7 @@ def advance_gate(
         ):
             gain = validator.measure_gain(proposal, weights)
             is_accepted = (
-                gain.mean > gain.standard_error
+                gain.mean > min_z_score * gain.standard_error
                 and _is_harmless(gain)
                 and _is_harmless(validator.measure_gain(proposal, create_starting_weights()))
             )

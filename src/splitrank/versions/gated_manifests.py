@@ -64,6 +64,7 @@ def apply_fold(
     validator: Validator | None,
     *,
     ends_round: bool,
+    voter_share: float = 1.0,
     is_release_0_3: bool = False,
 ) -> Manifest:
     """Return `manifest`, which has its tallies, with `training` and the gate's decision on it."""
@@ -79,6 +80,7 @@ def apply_fold(
         ],
         validator,
         ends_round=ends_round,
+        voter_share=voter_share,
         is_release_0_3=is_release_0_3,
     )
     if ends_round:
@@ -107,6 +109,11 @@ def resume_monitoring(rollback: Manifest, source: Manifest) -> Manifest:
     if not source.model.reference_weights or source.shape != rollback.shape:
         return rollback
     return _keep_reference(rollback, source.model, source.model.reference_weights)
+
+
+def renew_cohort(manifest: Manifest) -> Manifest:
+    cohort_seed = create_cohort_seed(manifest.model.version, manifest.training.weights)
+    return replace(manifest, model=replace(manifest.model, cohort_seed=cohort_seed))
 
 
 def cancel_trial(manifest: Manifest) -> Manifest:

@@ -112,9 +112,7 @@ async def read_stored_alert(store: Store) -> StoredAlert | None:
     return msgspec.msgpack.decode(value, type=StoredAlert) if value else None
 
 
-def encode_alert(signal: QualitySignal, parent_version: int) -> bytes:
-    """Return the value of ALERT_KEY after the fold of `parent_version`'s successor, which has `signal`."""
-    stored_alert = signal.alert and StoredAlert(parent_version, signal.evidence, signal.alert)
+def encode_alert(stored_alert: StoredAlert | None) -> bytes:
     return msgspec.msgpack.encode(stored_alert) if stored_alert else b""
 
 

@@ -13,6 +13,8 @@ from itertools import pairwise
 import msgspec
 import numpy as np
 
+from splitrank.model.shapes import decode_manifest_weights, get_layout
+from splitrank.model.weights import carry_over_weights
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.versions import Manifest, VersionKind
 
@@ -25,6 +27,7 @@ MAX_LISTED_DELTA_COUNT = 50_000  # The devices behind the reports of a larger ve
 _HEALTHY_WIN_RATE = 0.42
 _DEGRADED_WIN_RATE = 0.32
 _ALERT_THRESHOLD = 12.0
+_DEVICE_BUCKET_COUNT = 1024
 _WIN_EVIDENCE = math.log(_DEGRADED_WIN_RATE / _HEALTHY_WIN_RATE)
 _LOSS_EVIDENCE = math.log((1 - _DEGRADED_WIN_RATE) / (1 - _HEALTHY_WIN_RATE))
 
@@ -35,11 +38,12 @@ class QualityAlert(msgspec.Struct, frozen=True):
 
 
 class StoredAlert(msgspec.Struct, frozen=True):
-    """The alert at the latest fold that had reports, so that it outlasts their time in the window."""
+    """The evidence at the latest fold that had reports, so that it outlasts their time in the window."""
 
     parent_version: int  # Of that fold.
     evidence: float  # As in QualitySignal.
-    alert: QualityAlert
+    alert: QualityAlert  # It applies once `evidence` is at least 1.
+    device_buckets: bytes = b""  # A bitmap of the devices that have added to `evidence`.
 
 
 class QualitySignal(msgspec.Struct, frozen=True, kw_only=True):
@@ -91,9 +95,16 @@ def count_reports(
 
 def replaces_weights(manifest: Manifest, parent: Manifest) -> bool:
     """Return whether the evidence against the weights of `parent` ends with `manifest`."""
-    return manifest.kind is VersionKind.OVERRIDE or (
-        manifest.kind is VersionKind.ROLLBACK and manifest.model.weights != parent.model.weights
-    )
+    model = manifest.model
+    if manifest.kind not in (VersionKind.OVERRIDE, VersionKind.ROLLBACK):
+        return False
+    if manifest.shape != parent.shape or model.reference_weights in (b"", model.weights):
+        return True
+    if model.feature_space == parent.model.feature_space:
+        return model.weights != parent.model.weights
+    specs = get_layout(manifest.shape).specs
+    first, second = (carry_over_weights(decode_manifest_weights(each), specs) for each in (manifest, parent))
+    return not np.array_equal(first, second)
 
 
 def _find_first_version(manifests: Sequence[Manifest]) -> int:
@@ -107,9 +118,11 @@ def _add_evidence(evidence: float, report_count: int, win_count: int) -> float:
 
 
 def _continue_alert(stored: StoredAlert, manifests: Sequence[Manifest]) -> float:
-    """Return the evidence of `stored` with the later reports, or 0 if it is about other weights."""
+    """Return the evidence of `stored`, or 0 if it is about other weights. An alert adds the later reports."""
     latest = manifests[-1].model
-    later = [each for each in manifests if each.parent_version > stored.parent_version]
+    later = [
+        each for each in manifests if stored.evidence >= 1 and each.parent_version > stored.parent_version
+    ]
     if (
         not latest.reference_weights
         or latest.reference_version != stored.alert.rollback_version
@@ -161,3 +174,35 @@ def assess_quality(
         if evidence >= _ALERT_THRESHOLD
         else None,
     )
+
+
+def accumulate_evidence(
+    manifests: Sequence[Manifest], new_reports: bytes, stored: StoredAlert | None, signal: QualitySignal
+) -> StoredAlert | None:
+    """Return the successor of `stored` for the last of `manifests`, which has `new_reports` and `signal`.
+
+    Without an alert, each device adds one report, so a fleet may take longer than the window to raise one.
+    """
+    fold = manifests[-1]
+    evidence = _continue_alert(stored, manifests) if stored else 0.0
+    stored = stored if evidence else None
+    bitmap = int.from_bytes(stored.device_buckets, "little") if stored else 0
+    reports, wins = np.frombuffer(new_reports, REPORT_DTYPE), []
+    tallies = [tally for tally in fold.tallies if tally.base_version >= fold.min_base_version]
+    is_complete = len(reports) == sum(tally.comparison_count for tally in tallies)
+    reports = reports[reports["base_version"] >= _find_first_version(manifests)]
+    for device_key, _, is_win in reports.tolist():
+        if not bitmap & (bit := 1 << device_key % _DEVICE_BUCKET_COUNT):
+            bitmap |= bit
+            wins.append(is_win)
+    device_buckets = bitmap.to_bytes(_DEVICE_BUCKET_COUNT // 8, "little")
+    if signal.alert:
+        return StoredAlert(fold.parent_version, signal.evidence, signal.alert, device_buckets)
+    if not stored or stored.evidence < 1:
+        evidence = _add_evidence(evidence, len(wins), sum(wins))
+    if not evidence or not is_complete:  # With too many reports to list, the window has enough.
+        return None
+    alert = (
+        stored.alert if stored else QualityAlert(int(reports["base_version"].min()), signal.reference_version)
+    )
+    return StoredAlert(fold.parent_version, evidence / _ALERT_THRESHOLD, alert, device_buckets)
