@@ -4,6 +4,8 @@
 - **Symptom.** Without views or orders, 6% of the runs of one attack served weights 0.003 to 0.005 below version 1.
 - **Cause.** A vote follows a smooth measure, which attackers can raise while the hit rate falls.
 - **Fix.** None. Two other rules were tried, and both cost a fifth of the honest gain.
+- **Test.** `test_trial_refuses_a_candidate_that_trades_hits_for_low_ranks` in `tests/versions/test_gate_limits.py` is expected to fail. Its lists are constructed,
+  so it shows the cause and not its frequency.
 
 **New seeds.** `benchmarks.learning.validated_weights` ran on REES46 without orders with seeds 101 to 106, and with seeds from 101 on REES46 with orders (2), KuaiRand (2) and
 Online Retail (3). The last seven had the [second test](bug-related-weight-blocks-training.md). In these 196 runs served weights were at most 0.0008 below version 1, and the
@@ -20,5 +22,5 @@ greatest drop from earlier ones was 0.0019. The seeds are new, but the logs are 
 The loss against version 1 did not recur, so these runs cannot show that either rule prevents it. The stronger attack of the earlier experiment was not rebuilt,
 and its 0.005 remains the stated limit.
 
-**Gaussian noise.** With `mechanism = "gaussian"`, an honest payload is mostly noise, with a norm of about 13 standard deviations. An attacker can spend that whole
-norm on one direction, so no bound on the norm stops 5% of the devices from outweighing the rest. This is from reading. The gate still decides what is served.
+**Why no vote can exclude it.** A vote on hits alone would refuse these weights. But an honest gain changes the hits of a net 1.4% to 4% of the devices, which 5% of
+attackers can forge, so such a trial could accept nothing. `gaussian` has [a weakness of its own](bug-gaussian-hostile-devices.md).

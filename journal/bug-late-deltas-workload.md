@@ -7,6 +7,10 @@
 - **Fix.** None. The workload, its bounds and its seeds are unchanged, and it can still fail.
 - **Failed attempts.** [A second test of the weights](bug-related-weight-blocks-training.md) did not narrow the spread. The workload itself, in virtual time on one
   core, was stopped unfinished after 20 minutes, so the evidence is from the offline replay below. That replay's late users have no other interests.
+- **Why the gate cannot be made steadier on views.** A step that gains in taps and not on the views looks the same to the gate as one that loses in taps and not on the
+  views. It is served only if it arrives together with a gain on the views, so the order of the noise decides. Serving every such step would give attackers all weights
+  that the views barely observe. Votes could tell them apart, but a round lasts a day and the workload 50 simulated minutes.
+- **Test.** `test_equal_training_weights_are_served_equally` in `tests/versions/test_gate_limits.py` is expected to fail. It shows that dependence on the order.
 
 `python -m benchmarks.learning.gate_losses --seed N --late --repetitions 3 --versions 30 --users 150` gave these gains in taps, on two new seeds. Standard errors are
 2.3 to 4.1 points.

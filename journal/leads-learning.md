@@ -1,0 +1,18 @@
+# Leads on learning
+
+A model-run review of 0.3.0 left these unconfirmed.
+
+| Lead | Reproduced | Result |
+|---|---|---|
+| With `gaussian`, 5% of the devices destroy the training weights | Yes, in a test | [No fix is possible](bug-gaussian-hostile-devices.md) |
+| About 19 devices raise a false alert in a fold of over 512 comparisons | Yes, in a test | [Fixed](bug-false-alert-in-a-large-fold.md) |
+| An accepted trial replaces newer validated weights | Yes, in a test | [Fixed](bug-trial-replaces-newer-weights.md) |
+| A forward clock step ends erasures early | Yes, in a test | [Its own entry](bug-clock-step-ends-erasures.md) |
+| A heartbeat with an old `protocol_version` stops publication | Yes, on a running node | Intended: see below |
+
+**The old heartbeat.** With a heartbeat of 0.2.0 written for a node outside the topology, `splitrank publish` was refused and named that node. An upload was
+acknowledged meanwhile, and counted once the registration had expired, about a minute later. A store node's registration does not expire,
+[because it can return](bug-new-format-in-mixed-cluster.md). `test_publisher_waits_while_a_node_runs_an_earlier_release` in `tests/versions/test_publication.py` covers that.
+
+**A killed import.** `catalog import-views` was killed at ten moments on a running node. Seven seconds later, each fold used exactly the set of the stored import,
+and passed its audit.
