@@ -97,6 +97,8 @@ def test_void_order_in_any_row_is_excluded_or_names_its_column(write_file, row_c
         "device,total,order_date,ordered_at\na,60,2027-01-15,2027-01-15 09:00\n",
         "device,total,currency\na,$20,USD\na,20,US$\na,$20,\n",
         "id,device,total\n1,a,30\n2,a,30\n",
+        "device,total,status,fulfillment_status\na,60,paid,incomplete\nb,7,incomplete,\n",
+        'device,total,refund,currency\na,"12,800","12,740",JPY\n',
         "device,order_id,parent_id,total\na,1,,100\na,3,1.0,-40\n",
     ],
 )
@@ -108,6 +110,7 @@ def test_order_files_give_the_net_revenue(write_file, text):
     ("text", "cause"),
     [
         ("device,revenue\na,$1\nb,NT$30\n", "one currency"),
+        ("device,revenue,event\na,9,purchase\na,9,refund_issued\n", "'refund_issued' in the column 'event'"),
         ("device,id,order_number,parent_id,total\na,501,1001,0,100\na,503,,501,-30\n", "column 'id'"),
         ("device,revenue,refund\na,100,1.0\nb,50,0.0\n", "a flag or an amount"),
         ("device,revenue,fulfillment_status\na,100,Returned to sender\n", "column 'fulfillment_status'"),
@@ -170,6 +173,8 @@ def test_time_zone_does_not_shift_a_utc_column(write_file):
         "user_id,order_id,sku,amount\na,1,x,90\na,1,,5\na,1,,-5\n",
         'user_id,order_id,sku,amount\na,1,x,5\na,2,y,"1,200"\na,2,,"-1,200"\n',
         "user_id,order_id,sku,event,amount,refund\na,1,x,sale,9,\na,1,y,sale,10,\na,1,y,refund,,10\n",
+        "user_id,sku,event\na,x,purchase\na,y,purchase\na,y,item_returned\n",
+        "user_id,order_id,sku,total,refund\na,1,x,9,\na,2,y,30.0000,30.00\na,3,z,9.5,9.5000\n",
         "user_id,order_id,sku,event_name\na,7,x,refund\na,8,x,purchase\n",
     ],
 )

@@ -18,7 +18,7 @@ SALE_EVENTS = frozenset({"", *PURCHASE_EVENTS, "sale", "charge", "shoporder"})
 REFUND_EVENTS = frozenset({"refund", "refunded", "return", "returned", "partialrefund", "orderrefunded",
                            "shoporderrefund", "creditnote", "creditmemo", "chargeback", "cancel",
                            "cancellation", "cancelled", "canceled", "ordercancelled", "ordercanceled",
-                           "void", "storno", "gutschrift", "retoure"})
+                           "void", "storno", "gutschrift", "retoure", "itemreturned", "orderreturned"})
 DEVICE_NAMES = ("experiment_unit", "device_id", "installation_id", "customer_id", "user_id", "customer")
 _ORDER_ID_NAMES = ("order_number", "order_no", "order", "increment_id", "invoice", "invoice_no",
                    "transaction_id")

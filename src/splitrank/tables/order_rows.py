@@ -39,6 +39,7 @@ _ROW_KEY_NAME = re.compile(r"(entity|post|order|transaction|increment)?id|(order
 _SET_VALUE = re.compile(
     r"true|t|yes|y|x|ja|wahr|oui|vrai|s[ií]|-?1(\.0)?|(?=.*\d{4}|\d\d?[-./]\d).*", re.IGNORECASE
 )
+_ZERO_PADDING = re.compile(r"[.,](00?|0{4,})$|(?<=[.,]\d)(0|0{3,})$|(?<=[.,]\d\d)0{2,}$")  # Not of 1,200.
 _QUANTITY = re.compile(r"'?([-+(\N{MINUS SIGN}]?)([0-9][0-9.,' ]*)\)?")
 _NEGATIVE_AMOUNT = re.compile(r"'?([^0-9]*?)[-\N{MINUS SIGN}](.*[0-9].*)|\((.*[0-9].*)\)|(.*[0-9])-")
 
@@ -95,9 +96,7 @@ def _parse_quantity(text: str) -> float:
 
 def is_same_amount(first: str, second: str) -> bool:
     """Compare two amounts of one file, such as 9.5 and $9.50, without knowing its decimal separator."""
-    first, second = (
-        re.sub(r"[.,]00?$|(?<=[.,]\d)0$", "", re.sub(r"[^\d.,]", "", x)) for x in (first, second)
-    )
+    first, second = (re.sub(_ZERO_PADDING, "", re.sub(r"[^\d.,]", "", x)) for x in (first, second))
     return first == second
 
 
@@ -136,6 +135,11 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
                         f" {field}=NAME if that voids an order, or --column {field}= to ignore it"
                     )
                 void_statuses.add("cancelled")
+            elif (field, status) == (
+                "fulfillment_status",
+                "incomplete",
+            ) and text not in options.void_statuses:
+                continue  # A part of the order has yet to be shipped.
             elif validities.get(status) is False:
                 void_statuses.add(status)
             elif text and (field != "fulfillment_status" or REVERSAL_TEXT.search(status)):
@@ -154,6 +158,11 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
         item_id, revenue, refund, parent_id, *own_cells = cells[5 : len(cells) - len(status_indexes)]
         signed_quantity, event = _parse_quantity(quantity), normalize_event(event)
         if event not in SALE_EVENTS and event not in REFUND_EVENTS:
+            if (item_id or revenue or refund) and REVERSAL_TEXT.search(event):
+                raise TableError(
+                    f"the event {row[2][:40]!r} in the column {table.header[table.indexes['event']][:60]!r}"
+                    " may reverse a purchase; rename it to 'refund', or remove its rows"
+                )
             ignored_counts["are other events"] += 1
             return None
         (is_negative, revenue), (_, refund) = _split_sign(revenue), _split_sign(refund)

@@ -22,7 +22,7 @@ from splitrank.tables.order_columns import (
 from splitrank.tables.order_refunds import match_refunds
 from splitrank.tables.order_rows import OrderOptions, OrderRow, OrderRows, is_same_amount, read_order_rows
 from splitrank.tables.order_statuses import FAILURE_STATUSES
-from splitrank.tables.prices import parse_prices
+from splitrank.tables.prices import parse_currency_prices, parse_prices
 from splitrank.tables.rows import open_fields
 from splitrank.tables.stored_table import StoredTable
 from splitrank.tables.time_columns import (
@@ -307,9 +307,13 @@ def _sum_revenues(
     rows.ignored_counts["refund no order that counts"] = len(rows.refunds) - len(matches)
     sales = {row.line_number: row for row in (*orders, *(row for _, each in matches for row in each))}
     priced_rows = [*sales.values(), *(refund for refund, _ in matches)]
-    prices = parse_prices(_find_first_lines(priced_rows, "revenue", "refund"), decimal_separator)
     _check_currency(priced_rows)
-    amounts = {text: Decimal(price.number or 0) for text, price in prices.items()}
+    currencies = find_currencies(max((row.currency for row in priced_rows), key=len, default=""))
+    first_lines = _find_first_lines(priced_rows, "revenue", "refund")
+    prices = parse_currency_prices(
+        {(text, currencies): line for text, line in first_lines.items()}, decimal_separator
+    )
+    amounts = {text: Decimal(price.number or 0) for (text, _), price in prices.items()}
     balances = {
         line: max(amounts[row.revenue] - amounts[row.refund], Decimal()) for line, row in sales.items()
     }
