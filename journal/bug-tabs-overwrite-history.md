@@ -7,7 +7,14 @@ Fix: The history's commits have sequence numbers too. After a conflict, a tab lo
 changes to it, and retries. These numbers are negative, so tabs of 0.3.0 do not read them, and a closing tab can still
 start the history's commit and the upload's in one task.
 
-Cost: One small entry for each save, until a tab opens alone. A tab that has a conflict while it closes cannot retry, and
-loses its own unsaved events. A tab of 0.3.0 still writes unconditionally.
+That left a tab that has a conflict while it closes, because it cannot retry. A hidden or closing page therefore starts another
+transaction first, which cannot conflict. It stores an edit under a random key: the history as the tab loaded it, and as it is now.
+Every tab merges the stored edits when it loads the history, and a successful commit deletes those that it includes. Writing
+unconditionally on `pagehide` was rejected, because it loses the other tab's changes instead.
 
-Tests: `test_tabs_that_save_at_once_keep_each_others_hidden_items`, `test_concurrent_sessions_store_each_event_once`.
+Cost: One small entry for each save, until a tab opens alone. A hidden page writes three times as many bytes, still a fixed number.
+After a conflict of a hidden page, an event that both tabs recorded identically counts once, and the next session may repeat that
+page's tiles. A tab of 0.3.0 still writes unconditionally, and no newer code can prevent that.
+
+Tests: `test_tabs_that_save_at_once_keep_each_others_hidden_items`, `test_concurrent_sessions_store_each_event_once`,
+`test_closing_tabs_keep_their_changes_after_an_unread_commit` and `history-edits.test.ts`.

@@ -25,6 +25,10 @@ OPEN_DEVICE = """async ({ isNotified, ...options }) => {
 }"""
 MAX_TRIAL_COUNT = 30
 GO_OFFLINE = "fetch = () => Promise.reject(new TypeError('offline')); WebSocket = undefined"
+LIST_KEYS = """new Promise((resolve) => {
+  const request = storage.database.transaction("records").objectStore("records").getAllKeys();
+  request.onsuccess = () => resolve(request.result);
+})"""
 RUN_SESSIONS = """async (count) => {
   for (let index = 0; index < count; index++) await (device.startSession(), device.endSession());
   return events.filter((type) => type === "queued").length;
@@ -72,12 +76,13 @@ async def site(tmp_path_factory):
         ),
         serve_storefront(operator, cluster.gateways) as url,
     ):
-        yield browser, url, {"gateways": cluster.gateway_urls, "token": operator.issue_token("browser")}
+        identity = {"gateways": cluster.gateway_urls, "token": operator.issue_token("browser")}
+        yield browser, url, identity, operator.issue_token("browser", region="DE")
 
 
 @pytest_asyncio.fixture(loop_scope="module")
 async def open_tab(site):
-    browser, url, identity = site
+    browser, url, identity, _ = site
 
     async def open_tab(script="", **options):
         def record_frame(payload):
@@ -232,7 +237,7 @@ async def test_connection_of_an_older_tab_stays_open(open_tab):
 
 
 async def test_record_whose_file_is_lost_does_not_prevent_loading(site, tmp_path):
-    browser, url, _ = site
+    browser, url, *_ = site
 
     async def call_storage(expression):
         async with await browser.browser_type.launch_persistent_context(
@@ -309,15 +314,57 @@ async def test_device_opens_while_an_older_tab_holds_a_transaction(open_tab):
     await asyncio.wait_for(open_tab(), 5)
 
 
-@pytest.mark.xfail(reason="a closing tab cannot retry a commit that conflicts, unless it closes slowly")
-async def test_closing_tab_keeps_its_hidden_item_after_an_unread_commit(open_tab):
-    tab, other_tab = await open_tab(isNotified=False), await open_tab()
-    item_id = await tab.evaluate("device.getNextTiles(1)[0].itemId")
-    await tab.evaluate("device.setConsent(true)")  # It resolves after the commits of the install.
+async def test_closing_tabs_keep_their_changes_after_an_unread_commit(open_tab):
+    other_tab = await open_tab()
+    unhidden_id, *item_ids = await other_tab.evaluate("device.getNextTiles(4).map((tile) => tile.itemId)")
+    await other_tab.evaluate("(id) => (device.hideItem(id), device.setConsent(true))", unhidden_id)
+    tabs = [await open_tab(isNotified=False) for _ in range(2)]
+    for tab, item_id in zip([*tabs, other_tab], item_ids, strict=True):
+        await tab.evaluate("device.waitForSlate(1000).then(() => device.setConsent(true))")
+        await tab.evaluate("(id) => (device.hideItem(id), device.recordView(id))", item_id)
     await other_tab.evaluate("device.close()")
-    await tab.evaluate(
-        "(id) => (device.hideItem(id), addEventListener('pagehide', () => device.endSession()))", item_id
-    )
-    await tab.reload()
+    close_later = """(id) => addEventListener("pagehide", () => {
+      storage.loadChanges = () => new Promise(() => {});  // The page is gone before it can retry.
+      device.unhideItem(id);
+      device.endSession();
+    })"""
+    for tab in tabs:
+        await tab.evaluate(close_later, unhidden_id)
+        await tab.reload()
     next_tab = await open_tab()
-    assert item_id not in await next_tab.evaluate("device.getNextTiles(1000).map((tile) => tile.itemId)")
+    shown_ids = await next_tab.evaluate("device.getNextTiles(1000).map((tile) => tile.itemId)")
+    assert {unhidden_id, *item_ids}.intersection(shown_ids) == {unhidden_id}
+    assert await next_tab.evaluate("device.client.feed.behaviour.history.interests.length") == 3
+    await next_tab.evaluate("device.setConsent(true)")
+    assert [key for key in await next_tab.evaluate(LIST_KEYS) if "history" in key] == ["history"]
+
+
+async def test_older_tab_syncs_with_the_token_of_the_newest(open_tab, site):
+    older_tab, tab = await open_tab(), await open_tab(token=site[3])
+    has_region = "String.fromCharCode(...device.client.state.cache.cursor.libraryId).endsWith('DE')"
+    await older_tab.wait_for_function(has_region)
+    await tab.evaluate("device.close()")
+    await older_tab.evaluate("device.setConsent(true).then(() => (events.length = 0, device.requestSync()))")
+    await older_tab.wait_for_function("events.includes('install')")
+    assert await older_tab.evaluate(has_region)
+    await older_tab.evaluate("device.reset()")
+    assert await older_tab.evaluate("storage.getRecords().token.length") == 0
+
+
+@pytest.mark.parametrize("erase_call", ["setConsent(false)", "reset()"])
+async def test_frozen_tab_does_not_undo_an_erasure_in_a_cleared_storage(open_tab, erase_call):
+    frozen_tab = await open_tab()
+    await frozen_tab.evaluate("device.hideItem('lamp'), device.endSession()")
+    assert await frozen_tab.evaluate("device.getStatus().queuedUploadCount") == 1
+    await frozen_tab.evaluate("document.dispatchEvent(new Event('freeze'))")
+    tab = await open_tab(GO_OFFLINE)
+    await tab.evaluate(f"device.{erase_call}.then(() => device.close()).then(() => storage.close())")
+    parameters = {"origin": await tab.evaluate("origin"), "storageTypes": "indexeddb"}
+    await (await tab.context.new_cdp_session(tab)).send("Storage.clearDataForOrigin", parameters)
+    await frozen_tab.evaluate("document.dispatchEvent(new Event('resume')), device.allowBackgroundUpload()")
+    await frozen_tab.wait_for_function("device.getStatus().queuedUploadCount === 0")
+    assert not any(url.endswith("/uploads") for url in frozen_tab.sent_urls)
+    assert await frozen_tab.evaluate("device.getStatus().uploadBlocker") == "noConsent"
+    next_tab = await open_tab(GO_OFFLINE)
+    assert await next_tab.evaluate("device.client.feed.behaviour.hiddenItems.size") == 0
+    assert await next_tab.evaluate("device.client.state.cache.slate.references.length") == 0

@@ -66,3 +66,10 @@ test("a sync withdraws the unavailable tiles outside the library", async () => {
   phone.device.setRelatedItems([createLamp(4, 9)]);
   expect(listNextIds(1)).toEqual(["lamp-4"]);
 });
+
+test("a view's category and brand are normalized like the catalog's", () => {
+  phone.device.recordView("lamp 1", { category: "Home > Desk lamps", brand: "Acme Light" });
+  phone.device.recordView("lamp\x7f1", { category: "Home>Desk  lamps>", brand: "Acme\u00a0Light" });
+  const [first, second] = phone.device["client"].feed.behaviour.history.interests;
+  expect(second.item).toEqual(first.item);
+});

@@ -146,8 +146,10 @@ export class ProtocolClient {
   setToken(tokenText: string): Promise<void> {
     const [previousToken, token] = [this.state.token, parseToken(tokenText)];
     this.state.token = token;
+    const isNew = !areBytesEqual(token, previousToken);
+    if (isNew || this.isTokenOutdated) this.state.shareToken(token);
     this.isTokenOutdated = false;
-    if (!areBytesEqual(token, previousToken)) this.scheduler.recordNewToken();
+    if (isNew) this.scheduler.recordNewToken();
     this.adoptIdentity();
     return this.saveAccount();
   }
@@ -208,7 +210,7 @@ export class ProtocolClient {
     this.runner.abortClosedRequests();
     return this.runner.enqueue(() =>
       this.state
-        .update(() => (this.state.isAccountSaved ? undefined : {}))
+        .update(() => (this.state.isAccountSaved && !this.state.unsavedToken ? undefined : {}))
         .finally(() => this.runner.saveHistory()),
     );
   }

@@ -6,7 +6,7 @@ import { type DeviceStatus, ProtocolClient } from "./client.js";
 import { explainTile } from "./explanation.js";
 import type { Tile } from "./feed.js";
 import { computeDwellStrength } from "../model/history.js";
-import { createExternalItem } from "../protocol/items.js";
+import { createExternalItem, normalizeCategory, normalizeText } from "../protocol/items.js";
 import { type DeviceOptions, checkBoolean, checkCount } from "./options.js";
 import { type DeviceEvent } from "./observer.js";
 import { warmUpEventPath } from "./warm-up.js";
@@ -33,7 +33,7 @@ function notifyListeners(listeners: Set<Listener>, event: SubscriberEvent): void
 }
 
 function normalizeItemId(itemId: string): string {
-  if (typeof itemId === "string" && itemId.trim()) return itemId.trim().replace(/\s+/g, " ");
+  if (typeof itemId === "string" && normalizeText(itemId)) return normalizeText(itemId);
   throw new TypeError(`itemId must be a non-empty string, got ${JSON.stringify(itemId)}`);
 }
 
@@ -161,8 +161,8 @@ export class Device {
       throw new RangeError(`price must be a decimal number such as "129.99", got ${JSON.stringify(price)}`);
     const item = createExternalItem(
       normalizedId,
-      category?.trim() ?? "",
-      brand?.trim() ?? "",
+      normalizeCategory(category ?? ""),
+      normalizeText(brand ?? ""),
       `${price ?? ""}`,
     );
     this.client.feed.recordView(normalizedId, item);

@@ -1,6 +1,6 @@
 /** The storage for browsers, which all tabs of an origin share. */
 
-import { NO_BYTES } from "../protocol/framing.js";
+import { NO_BYTES, joinBytes } from "../protocol/framing.js";
 import { HISTORY_KEY, type Records, type SharedStorage } from "./storage.js";
 
 // Raising it would stop the syncs of tabs with an older SDK, and a frozen one would block every newer tab.
@@ -8,6 +8,7 @@ const DATABASE_VERSION = 2;
 const RECORDS = "records";
 // The keys that each conditional commit wrote, by its sequence number. The history has its own, negative numbers.
 const COMMITS = "commits";
+const EDIT_PREFIX = `${HISTORY_KEY}/`; // Of the keys that `appendHistory` writes.
 const RECORDS_PER_READ = 32; // The browser deserializes each result in a task of its own.
 const PREVIEW_PACKS_PER_READ = 4;
 const REQUESTS_PER_TASK = 64; // Only an install has more records, so a closing tab can commit all others.
@@ -34,9 +35,6 @@ function awaitReadable<T>(request: IDBRequest<T>): Promise<T | undefined> {
 const readValues = (store: IDBObjectStore, keys: IDBValidKey[]): Promise<Uint8Array[]> =>
   Promise.all(keys.map(async (key) => (await awaitReadable(store.get(key))) ?? NO_BYTES));
 
-const countHistoryCommits = (transaction: IDBTransaction) =>
-  awaitRequest(transaction.objectStore(COMMITS).count(IDBKeyRange.upperBound(0)));
-
 /**
  * It needs HTTPS or localhost. A conditional commit adds the next sequence number, which fails if another tab has
  * taken it. That needs no callback and no exclusive lock, so a closing tab can commit and a frozen one blocks no other.
@@ -44,12 +42,15 @@ const countHistoryCommits = (transaction: IDBTransaction) =>
 export class IndexedDbStorage implements SharedStorage {
   onChange?: () => void;
   getRecords?: () => Records;
+  getErasure?: () => Records;
   private database?: IDBDatabase;
   private channel?: BroadcastChannel;
   private releaseLock?: () => void;
   private previews?: IndexedDbStorage;
   private sequence = 0;
   private historySequence = 0;
+  private editKeys: IDBValidKey[] = []; // Of the edits that this tab has loaded or written.
+  private unreadCount = 0; // Messages and freezes since the latest load. Each may stand for another tab's commit.
   private isFrozen = false;
   private holdsPreviews = false;
 
@@ -79,8 +80,14 @@ export class IndexedDbStorage implements SharedStorage {
       { [HISTORY_KEY]: history },
       () => -this.historySequence - 1,
     );
-    if (isCommitted) this.historySequence++;
+    if (isCommitted) [this.historySequence, this.editKeys] = [this.historySequence + 1, []];
     return isCommitted;
+  }
+
+  async appendHistory(edit: Uint8Array) {
+    const key = EDIT_PREFIX + Date.now() + Math.random();
+    this.editKeys.push(key);
+    await this.writeRecords(this.database!, { [key]: edit });
   }
 
   getPreviewStorage(): IndexedDbStorage {
@@ -126,9 +133,12 @@ export class IndexedDbStorage implements SharedStorage {
 
   /** Later commits write only what changes, so add the records that an eviction removed and no other tab replaced. */
   private async restoreRecords(database: IDBDatabase): Promise<void> {
-    const store = database.transaction(RECORDS, "readwrite").objectStore(RECORDS);
+    const transaction = database.transaction([RECORDS, COMMITS], "readwrite");
+    const store = transaction.objectStore(RECORDS);
     const keys = new Set(await awaitRequest(store.getAllKeys()));
-    for (const [key, value] of Object.entries(this.getRecords?.() ?? {}))
+    const erasure = this.unreadCount > 0 && keys.size === 0 ? this.getErasure?.() : undefined;
+    if (erasure) transaction.objectStore(COMMITS).add(Object.keys(erasure), 1); // This tab loads it like another's.
+    for (const [key, value] of Object.entries({ ...this.getRecords?.(), ...erasure }))
       if (!keys.has(key)) store.put(value.slice(), key);
   }
 
@@ -157,23 +167,39 @@ export class IndexedDbStorage implements SharedStorage {
     });
     this.database = database;
     this.channel = new BroadcastChannel(`splitrank/${this.name}`);
-    this.channel.onmessage = () => this.isFrozen || this.onChange?.();
+    this.channel.onmessage = () => this.reportChange();
     for (const type of LIFECYCLE_EVENTS) globalThis.document?.addEventListener(type, this.handleLifecycle);
   }
 
   /** A frozen tab may still get messages. A transaction that it started would never end, and block the other tabs. */
   private readonly handleLifecycle = ({ type }: Event) => {
     this.isFrozen = type === "freeze";
-    if (!this.isFrozen) this.onChange?.();
+    this.reportChange();
   };
+
+  private reportChange(): void {
+    this.unreadCount++;
+    if (!this.isFrozen) this.onChange?.();
+  }
+
+  /** Return the history, followed by the edits that were appended to it. */
+  private async readHistory(transaction: IDBTransaction): Promise<Records> {
+    const store = transaction.objectStore(RECORDS);
+    const [keys, sequence] = await Promise.all([
+      awaitRequest(store.getAllKeys(IDBKeyRange.bound(HISTORY_KEY, `${EDIT_PREFIX}~`))),
+      awaitRequest(transaction.objectStore(COMMITS).count(IDBKeyRange.upperBound(0))),
+    ]);
+    const values = await readValues(store, keys);
+    [this.editKeys, this.historySequence] = [keys.filter((key) => key !== HISTORY_KEY), sequence];
+    return keys.length > 0 ? { [HISTORY_KEY]: joinBytes(values) } : {};
+  }
 
   private async readRecords(database: IDBDatabase): Promise<Records> {
     const transaction = database.transaction([RECORDS, COMMITS]);
     const store = transaction.objectStore(RECORDS);
-    const [keys, sequence, historySequence] = await Promise.all([
+    const [keys, sequence] = await Promise.all([
       awaitRequest(store.getAllKeys()),
       awaitRequest(transaction.objectStore(COMMITS).count(IDBKeyRange.lowerBound(0))),
-      countHistoryCommits(transaction),
     ]);
     const reads = [];
     const batchSize = this.holdsPreviews ? PREVIEW_PACKS_PER_READ : RECORDS_PER_READ;
@@ -184,30 +210,31 @@ export class IndexedDbStorage implements SharedStorage {
       reads.push(this.holdsPreviews ? await read : read); // Concurrent results are handled ahead of timers.
     }
     const values = (await Promise.all(reads)).flat();
-    [this.sequence, this.historySequence] = [sequence, historySequence];
-    return Object.fromEntries(keys.map((key, index) => [key, values[index]]));
+    const history = await this.readHistory(transaction);
+    const entries = keys.map((key, index) => [key, values[index]]);
+    this.sequence = sequence;
+    return { ...Object.fromEntries(entries.filter(([key]) => !this.editKeys.includes(key))), ...history };
   }
 
   private async readChanges(database: IDBDatabase): Promise<Records> {
     const transaction = database.transaction([RECORDS, COMMITS]);
-    const [commits, historySequence] = await Promise.all([
-      awaitRequest<string[][]>(
-        transaction.objectStore(COMMITS).getAll(IDBKeyRange.lowerBound(this.sequence, true)),
-      ),
-      countHistoryCommits(transaction),
-    ]);
-    const keys = [...new Set([HISTORY_KEY, ...commits.flat()])];
+    const { unreadCount } = this;
+    const commits = await awaitRequest<string[][]>(
+      transaction.objectStore(COMMITS).getAll(IDBKeyRange.lowerBound(this.sequence, true)),
+    );
+    const keys = [...new Set(commits.flat())];
     const values: Uint8Array[] = [];
     for (let index = 0; index < keys.length; index += REQUESTS_PER_TASK)
       values.push(
         ...(await readValues(transaction.objectStore(RECORDS), keys.slice(index, index + REQUESTS_PER_TASK))),
       );
+    const history = await this.readHistory(transaction);
     this.sequence += commits.length;
-    this.historySequence = historySequence;
-    return Object.fromEntries(keys.map((key, index) => [key, values[index]]));
+    this.unreadCount -= unreadCount;
+    return { ...Object.fromEntries(keys.map((key, index) => [key, values[index]])), ...history };
   }
 
-  private writeRecords(database: IDBDatabase, changes: Records, sequence?: number) {
+  private writeRecords(database: IDBDatabase, changes: Records, sequence = 0) {
     return new Promise<void>((resolve, reject) => {
       const transaction = database.transaction([RECORDS, COMMITS], "readwrite", {
         durability: "strict",
@@ -216,6 +243,7 @@ export class IndexedDbStorage implements SharedStorage {
       transaction.oncomplete = () => (this.channel?.postMessage(null), resolve());
       transaction.onabort = () => reject(transaction.error);
       const [store, entries] = [transaction.objectStore(RECORDS), Object.entries(changes)];
+      if (sequence < 0) for (const key of this.editKeys) store.delete(key);
       const putRecords = () => {
         // A view would be stored with its whole buffer.
         const requests = entries

@@ -259,6 +259,7 @@ export class Runner {
         attempt,
         code === "retry_elsewhere" ? undefined : retryAfterMs / 1000,
       );
+    this.state.sharedToken = undefined; // This tab's own token may still be valid.
     this.emit({ type: "tokenRefused" });
     this.scheduler.recordTokenRefusal(attempt, retryAfterMs / 1000);
   }

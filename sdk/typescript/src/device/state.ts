@@ -1,6 +1,7 @@
 /** What an installation stores. A change takes effect after its commit, except that erasing takes effect at once. */
 
-import { decodeBehaviour, encodeBehaviour } from "./behaviour.js";
+import { encodeBehaviour } from "./behaviour.js";
+import { decodeHistory, encodeEdit } from "./history-edits.js";
 import { encodeCacheChanges, loadCache } from "./cache-records.js";
 import { type Cache, removePersonalization } from "./cache.js";
 import { Feed } from "./feed.js";
@@ -28,7 +29,14 @@ import {
 import { BUDGET_KEY, MemoryStorage, HISTORY_KEY, type Records } from "./storage.js";
 import { type RecordStore, readRecord } from "./records.js";
 import { TicketStore, TicketsRecord } from "./tickets.js";
-import { SYSTEM_CLOCK, type Steps, getUnixTime, runInLongSlices, runSteps } from "./clock.js";
+import {
+  SYSTEM_CLOCK,
+  type Steps,
+  getUnixTime,
+  isPageInteractive,
+  runInLongSlices,
+  runSteps,
+} from "./clock.js";
 import { UploadQueue } from "./uploads.js";
 
 const STORAGE_FORMAT = 3; // Its block checksums differ, so an open tab of an older release trusts no such block.
@@ -64,6 +72,9 @@ export class DeviceState {
   queue: UploadQueue;
   budget: Budget;
   isClosed = false;
+  /** The token that another tab has set since this one's. Tabs share one cache, so all sync with the newest token. */
+  sharedToken?: Uint8Array;
+  unsavedToken?: Uint8Array; // For the other tabs. It is empty after a logout.
   /** Called after another device's commit to the same storage has been adopted. */
   onChange?: (changes: Records, isReset: boolean) => void;
   private storedAccount: Account;
@@ -102,6 +113,8 @@ export class DeviceState {
     // After a restore from a backup, the logged events may have been uploaded since.
     if (!records[BUDGET_KEY]) this.feed.changeBehaviour(() => ({ log: [] }));
     store.subscribers.add(this.adoptCommit);
+    this.shareToken(token);
+    if (store.shared) store.shared.getErasure = () => this.encodeErasure();
   }
 
   get cache(): Cache {
@@ -127,9 +140,14 @@ export class DeviceState {
     return tokenDigest.length > 0 && !areBytesEqual(tokenDigest, computeDigest(this.token));
   }
 
+  shareToken(token: Uint8Array): void {
+    if (this.store.shared) [this.unsavedToken, this.sharedToken] = [token, undefined];
+  }
+
   /** Like `changeAccount`, for the cache. After a logout, `token` may bring the personalization back until it is replaced. */
   removePersonalization({ isLogout }: { isLogout: boolean }): void {
     this.unsavedLogout = { tokenDigest: isLogout ? computeDigest(this.token) : NO_BYTES };
+    if (isLogout) this.shareToken(NO_BYTES);
     this.installPool(this.feed.pool);
   }
 
@@ -147,12 +165,13 @@ export class DeviceState {
       const update = prepare();
       if (!update) return undefined;
       this.checkOpen();
-      const { account, unsavedAccount, unsavedLogout } = this;
+      const { account, unsavedAccount, unsavedLogout, unsavedToken } = this;
       const { queue = this.queue } = update;
       const isCacheUnsaved = unsavedLogout && !update.pool && this.cache.slate;
       const changes = {
         ...(isCacheUnsaved && runSteps(encodeCacheChanges(this.store.records, this.cache))),
         ...(unsavedLogout && { logout: unsavedLogout.tokenDigest }),
+        ...(unsavedToken && { token: unsavedToken }),
         ...update.changes,
         tickets: encodeFrame(TicketsRecord, this.tickets.getRecord()),
         networks: encodeFrame(NetworksRecord, this.networks.record),
@@ -162,13 +181,14 @@ export class DeviceState {
         ...(queue.cohortSeed && { cohortSeed: queue.cohortSeed }),
         [BUDGET_KEY]: encodeFrame(Budget, update.budget ?? this.budget),
       };
-      return { update, changes, account, unsavedAccount, unsavedLogout };
+      return { update, changes, account, unsavedAccount, unsavedLogout, unsavedToken };
     });
     if (!result) return undefined;
     const { pool, queue = this.queue, budget = this.budget } = result.update;
     [this.queue, this.budget, this.storedAccount] = [queue, budget, result.account];
     if (this.unsavedAccount === result.unsavedAccount) this.unsavedAccount = undefined;
     if (this.unsavedLogout === result.unsavedLogout) this.unsavedLogout = undefined;
+    if (this.unsavedToken === result.unsavedToken) this.unsavedToken = undefined;
     this.storedLogout = result.unsavedLogout?.tokenDigest ?? this.storedLogout;
     this.applyAccount();
     if (pool) this.installPool(pool);
@@ -180,7 +200,11 @@ export class DeviceState {
     for (;;) {
       this.checkOpen();
       const [behaviour, markSaved] = this.feed.exportBehaviour(isInSession);
-      if (await this.store.commitHistory(this.adoptCommit, encodeBehaviour(behaviour))) return markSaved();
+      const [history, { shared, records }] = [encodeBehaviour(behaviour), this.store];
+      // A page that may be closing cannot retry, so it first stores its changes in a form that any tab can merge.
+      const edit = shared && !isPageInteractive() && encodeEdit(records[HISTORY_KEY], history);
+      if (edit) shared.appendHistory?.(edit).then(markSaved, () => {}); // The commit reports a failure.
+      if (await this.store.commitHistory(this.adoptCommit, history)) return markSaved();
       if (!mayRetry) return;
       await this.store.loadChanges();
     }
@@ -210,6 +234,18 @@ export class DeviceState {
     this.feed.installPool(pool);
   }
 
+  /** Return the records of a logout and a withdrawal of consent. */
+  private encodeErasure(): Records {
+    const identifiers = { historyId: drawIdentifier(), trainingId: drawIdentifier() };
+    return {
+      account: encodeFrame(Account, { ...this.account, ...identifiers, hasConsent: false }),
+      uploads: encodeFrame(UploadQueue, { ...this.queue, queued: [] }),
+      logout: Uint8Array.of(0), // No token has this digest, so the next one removes the personalization.
+      token: NO_BYTES,
+      [HISTORY_KEY]: NO_BYTES,
+    };
+  }
+
   private applyAccount(): void {
     const { deviceId, historyId, trainingId } = this.account;
     this.tickets.setDeviceId(deviceId);
@@ -223,6 +259,7 @@ export class DeviceState {
     const steps = changes.cursor && loadPool(this.store.records, this.feed.pool);
     const pool = steps && (await runInLongSlices(steps));
     const { budget } = this;
+    if (changes.token?.length && !this.unsavedToken) this.sharedToken = changes.token;
     this.adoptChanges(changes, pool);
     // After an eviction, another tab starts as a new installation. No debit expires within a day.
     const lostDebits = budget.filter(({ deviceTime }) => {
@@ -247,7 +284,7 @@ export class DeviceState {
     this.applyAccount();
     this.images.storedSpending = readRecord(changes, "images", ImageSpending) ?? this.images.storedSpending;
     if (pool) this.installPool(pool);
-    const stored = changes[HISTORY_KEY] && decodeBehaviour(changes[HISTORY_KEY]);
+    const stored = decodeHistory(changes[HISTORY_KEY]);
     if (stored) this.feed.importBehaviour(stored);
     if (trainingId !== this.storedAccount.trainingId) this.feed.takeSession();
     this.onChange?.(changes, historyId !== this.storedAccount.historyId);

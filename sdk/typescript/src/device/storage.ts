@@ -24,10 +24,17 @@ export interface SharedStorage extends DeviceStorage {
   commitIfCurrent(changes: Records): Promise<boolean>;
   /** Like `commitIfCurrent`, for the record HISTORY_KEY. Neither method's calls conflict with the other's. */
   commitHistoryIfCurrent?(history: Uint8Array): Promise<boolean>;
+  /**
+   * Append `edit` to the value that every writer loads for HISTORY_KEY, whatever they have committed. It is removed by
+   * a successful `commitHistoryIfCurrent` of this writer, or of one that has loaded it.
+   */
+  appendHistory?(edit: Uint8Array): Promise<void>;
   /** Return at least the records that other writers have committed since the last load. */
   loadChanges(): Promise<Records>;
   /** Set by the SDK. The storage calls it after another writer's commit. */
   onChange?: () => void;
+  /** Set by the SDK. It returns the records to commit if the storage was cleared before another writer's commit was loaded. */
+  getErasure?: () => Records;
 }
 
 export class MemoryStorage implements DeviceStorage {

@@ -53,7 +53,7 @@ export class Syncer {
 
   sendSync(attempt: Attempt): Promise<void> {
     const { state } = this;
-    const { cache } = state;
+    const { cache, sharedToken } = state;
     const pending = state.queue.receipts.slice(0, MAX_RECEIPTS_PER_SYNC);
     const featureSpace = getReportedFeatureSpace(cache);
     const receipts = pending.map(({ receipt }) => receipt);
@@ -74,14 +74,17 @@ export class Syncer {
       rulesDigest: cache.cursor.rules?.digest,
       rulesRevision: cache.cursor.rules?.revision,
       slateCounter: cache.slateCounter,
-      token: this.state.token,
+      token: sharedToken ?? state.token,
       featureSpace,
       receipts,
     });
     const sendTime = getUnixTime();
-    // False if another tab has installed a response since this request, or the shopper has changed.
+    // False if another tab has installed a response or set a token since this request, or the shopper has changed.
     const isCurrent = () =>
-      state.cache === cache && this.runner.scheduler.isOpen(attempt) && !this.runner.isClosed;
+      state.cache === cache &&
+      state.sharedToken === sharedToken &&
+      this.runner.scheduler.isOpen(attempt) &&
+      !this.runner.isClosed;
     return this.runner.sendRequest(attempt, body, {
       onSuccess: async (response, gatewayUrl) => {
         const { runner } = this;

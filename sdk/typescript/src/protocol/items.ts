@@ -97,6 +97,12 @@ function computeBucket(name: string): number {
   return bucket;
 }
 
+/** Return `text` trimmed, with each run of white space or control characters replaced by one space. */
+export const normalizeText = (text: string) => text.replace(/[\s\0-\x1f\x7f-\x9f]+/g, " ").trim();
+
+export const normalizeCategory = (text: string) =>
+  text.split(CATEGORY_SEPARATOR.trim()).map(normalizeText).filter(Boolean).join(CATEGORY_SEPARATOR);
+
 export function computeBuckets(category: string, brand: string) {
   const parent = category.slice(0, Math.max(category.lastIndexOf(CATEGORY_SEPARATOR), 0));
   const department = parent ? 1 + (computeBucket(parent) % 255) : 0;
