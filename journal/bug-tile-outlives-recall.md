@@ -11,6 +11,6 @@ Asking for the visible tiles would have revealed them. The list has at most 64 i
 the latest removals, which it used to drop.
 
 **Cost.** About 4 bytes in each response and 4 for each listed item, and one more query for each region when a gateway adopts a change of stock. In a shop where over 64 items sell out between two syncs,
-such tiles last until the next sync. Their other price changes still wait for up to 300 s.
+such tiles last until the next sync.
 
-**Test.** The last three tests of `tests/device/test_product_pages.py`, and the last two of `sdk/typescript/test/product-page.test.ts`.
+**Test.** `tests/device/test_product_pages.py` and `sdk/typescript/test/product-page.test.ts`.

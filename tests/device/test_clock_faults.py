@@ -6,6 +6,7 @@ import pytest
 
 from fixtures.scripted_gateway import GATEWAYS, START_TIME, VirtualPhone
 from splitrank.device import Device
+from splitrank.device.clock import Clock
 from splitrank.device.exchange import Response
 from splitrank.device.scheduler import QUIET_PERIOD_SECONDS
 
@@ -26,12 +27,46 @@ def test_ended_sale_does_not_return_when_the_clock_is_set_back():
     assert phone.device.refresh_tile(tile).sale_price == ""
 
 
-@pytest.mark.xfail(strict=True, reason="a clock that is set forward cannot be told from a device that slept")
 def test_sale_does_not_start_early_when_the_clock_is_set_forward():
     phone = VirtualPhone()
+    phone.clock.get_uptime = phone.clock.get_monotonic_time
     tile = get_sale_tile(phone, start=3600, end=86400)
     phone.clock.unix_offset += 3 * 3600
     assert phone.device.refresh_tile(tile).sale_price == ""
+    phone.clock.get_uptime = lambda: phone.clock.now + 3600  # The device has slept.
+    assert phone.device.refresh_tile(tile).sale_price == "1.00"
+
+
+@pytest.mark.xfail(strict=True, reason="between two runs, only the calendar measures time")
+def test_sale_does_not_start_early_when_the_clock_is_set_forward_between_runs():
+    phone = VirtualPhone()
+    phone.clock.get_uptime = phone.clock.get_monotonic_time
+    tile = get_sale_tile(phone, start=3600, end=86400)
+    phone.clock.unix_offset += 3 * 3600
+    phone.restart()
+    assert phone.device.refresh_tile(tile).sale_price == ""
+
+
+def test_sale_follows_a_clock_that_is_corrected_after_an_offline_start():
+    phone = VirtualPhone()
+    phone.clock.get_uptime = phone.clock.get_monotonic_time
+    tile = get_sale_tile(phone, start=-100, end=3600)
+    phone.restart()
+    phone.clock.unix_offset += 3 * 3600
+    assert phone.device.refresh_tile(tile).sale_price == ""
+
+
+def test_uptime_of_the_system_clock_includes_its_monotonic_time():
+    assert Clock().get_monotonic_time() <= Clock().get_uptime()
+
+
+def test_ended_sale_of_a_related_item_does_not_return_when_the_clock_is_set_back():
+    phone = VirtualPhone()
+    phone.open_feed()
+    phone.clock.unix_offset -= 3 * 3600
+    prices = {"regular_price": "30", "sale_price": "25", "sale_end": START_TIME - 100}
+    phone.device.set_related_items([{"item_id": "lamp", "item_number": 900_000} | prices])
+    assert phone.device.get_next_tiles(1)[0].price == "30"
 
 
 def test_response_that_is_handled_after_a_sleep_does_not_prolong_a_sale():

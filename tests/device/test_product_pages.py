@@ -146,7 +146,6 @@ def open_product_page():
     return phone, msgspec.to_builtins(describe_related_items(catalog.view, "item-1"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="responses list no price outside the library")
 def test_tile_outside_the_library_has_no_outdated_price_after_a_sync():
     phone, related_items = open_product_page()
     phone.device.set_related_items(related_items)
@@ -159,17 +158,28 @@ def test_tile_outside_the_library_has_no_outdated_price_after_a_sync():
 
 
 @pytest.mark.parametrize(
-    "restarts",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the list of withdrawals is not stored"
-            ),
-        ),
-    ],
+    ("item_id", "values"),
+    [("item-1400", {"price": "1234.56"}), ("item-1500", {"offers": {"JP": {"price": "1234"}}})],
 )
+def test_tile_outside_the_library_stays_after_a_change_of_another_price(item_id, values):
+    phone, related_items = open_product_page()
+    phone.device.set_related_items(related_items)
+    (tile,) = phone.device.get_next_tiles(1)
+    phone.catalog.apply_changes([ItemPatch(item_id, values)])
+    phone.sync_again()
+    assert (tile.item_id, phone.device.refresh_tile(tile)) == ("item-1500", tile)
+
+
+def test_repriced_related_item_is_shown_only_from_a_later_product_page():
+    phone, related_items = open_product_page()
+    phone.catalog.apply_changes([ItemPatch("item-1500", {"price": "1234.56"})])
+    phone.sync_again()
+    related_items += msgspec.to_builtins(describe_related_items(phone.catalog.view, "item-1"))
+    phone.device.set_related_items(related_items)
+    assert phone.device.get_next_tiles(1)[0].price == "1234.56"
+
+
+@pytest.mark.parametrize("restarts", [False, True])
 def test_cached_related_item_is_shown_after_the_removal_of_another_item(restarts):
     phone, related_items = open_product_page()
     phone.catalog.apply_changes([], ["item-1400"])

@@ -6,6 +6,8 @@ import { trainSession } from "../src/model/training.js";
 import { compareRankings } from "../src/model/rank-quality.js";
 import { WEIGHT_COUNT } from "../src/model/weights.js";
 import { COMPARISON_UPLOAD, UploadRequest } from "../src/protocol/messages.js";
+import { UploadQueue } from "../src/device/uploads.js";
+import { decodeFrame, encodeFrame, uint32 } from "../src/protocol/framing.js";
 import { decodeMessage } from "../src/protocol/wire.js";
 import { createSlate } from "./gateway.js";
 import { phone, refuse, runFor } from "./phone.js";
@@ -75,4 +77,15 @@ test("a rate-limited comparison does not block later uploads", async () => {
   for (let session = 0; session < 2; session++) await phone.runSession();
   await phone.uploadInBackground();
   expect([phone.device.getStatus().queuedUploadCount, phone.countEvents("acknowledged")]).toEqual([1, 3]);
+});
+
+test("a tab of release 0.3.0 finds the seed of a newer tab's comparison in the queue's record", async () => {
+  await phone.device.close();
+  phone.storage.records.format = encodeFrame(uint32, 2);
+  phone.slate = createSlate({
+    model: { version: 2, candidateWeights: HALVES, cohortSeed: Uint8Array.of(7) },
+  });
+  for (let run = 0; run < 2; run++) await phone.restart(true, { privacyLimits: { dailyEpsilon: 100 } });
+  await phone.runSession();
+  expect(decodeFrame(UploadQueue, phone.storage.records.uploads).cohortSeed).toEqual(Uint8Array.of(7));
 });

@@ -1,6 +1,6 @@
 /** Views outside the feed, and the related items that come with a product page. */
 
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import { createSlate } from "./gateway.js";
 import { phone, runFor } from "./phone.js";
 
@@ -72,4 +72,29 @@ test("a view's category and brand are normalized like the catalog's", () => {
   phone.device.recordView("lamp\x7f1", { category: "Home>Desk  lamps>", brand: "Acme\u00a0Light" });
   const [first, second] = phone.device["client"].feed.behaviour.history.interests;
   expect(second.item).toEqual(first.item);
+});
+
+test("after a restart, a cached product page loses only its withdrawn items", async () => {
+  for (const catalogRevision of [1, 2, 3, 4]) {
+    const withdrawnItemNumbers = new Uint8Array(Uint32Array.of(900_000 + catalogRevision).buffer);
+    phone.slate = createSlate({
+      catalogRevision,
+      withdrawalStartRevision: catalogRevision - 1,
+      withdrawnItemNumbers,
+    });
+    phone.device.requestSync();
+    await runFor(5);
+  }
+  await phone.restart();
+  const lamp = { ...LAMP, catalog_revision: 1 };
+  phone.device.setRelatedItems([{ ...lamp, item_id: "withdrawn", item_number: 900_002 }, lamp]);
+  expect(listNextIds(1)).toEqual([LAMP.item_id]);
+});
+
+test("the ended sale of a related item does not return when the clock is set back", async () => {
+  await phone.listOrder();
+  const lamp = { ...LAMP, sale_end: Math.floor(Date.now() / 1000) - 100 };
+  vi.setSystemTime(Date.now() - 3_600_000);
+  phone.device.setRelatedItems([lamp]);
+  expect(phone.device.getNextTiles(1)[0].price).toBe("30");
 });

@@ -1,16 +1,16 @@
-"""The items that last became unavailable in a region, for tiles that no library or slate updates."""
+"""The items that last became unavailable or changed their price in a region, for tiles outside the library."""
 
 from bisect import bisect_right
 
 import numpy as np
 
-from splitrank.catalog.view import AVAILABILITIES, REVISION_DTYPE, Availability, CatalogView
+from splitrank.catalog.view import AVAILABILITIES, PRICES, REVISION_DTYPE, Availability, CatalogView
 from splitrank.protocol.messages import MAX_WITHDRAWAL_COUNT, SyncResponse
 from splitrank.protocol.wire import encode_fields
 
 
 class WithdrawalList:
-    """Every unavailable item whose availability changed after a start revision."""
+    """Every item whose price changed after a start revision, or that is unavailable after such a change."""
 
     def __init__(self, region: str) -> None:
         self._region = region
@@ -21,13 +21,19 @@ class WithdrawalList:
 
     def follow_view(self, view: CatalogView) -> None:
         region = self._region
-        chains = [view.get_chain(name) for name in {AVAILABILITIES, AVAILABILITIES + region}]
+        prefixes = (AVAILABILITIES, PRICES)
+        chains = [view.get_chain(prefix + suffix) for prefix in prefixes for suffix in ("", region)]
         if (last_revision := max(chain.max_revision for chain in chains)) <= self._followed_revision:
             return
-        changed_numbers = view.list_changed_items(AVAILABILITIES, region, self._followed_revision)
-        numbers = np.concatenate([self._item_numbers, changed_numbers])
-        numbers = np.unique(numbers[view.get_availabilities(region, numbers) != Availability.AVAILABLE])
-        revisions = np.max([chain.get_rows(numbers, REVISION_DTYPE)["revision"] for chain in chains], axis=0)
+        changed_numbers = [
+            view.list_changed_items(each, region, self._followed_revision) for each in prefixes
+        ]
+        numbers = np.unique(np.concatenate([self._item_numbers, *changed_numbers]))
+        row_revisions = [chain.get_rows(numbers, REVISION_DTYPE)["revision"] for chain in chains]
+        is_unavailable = view.get_availabilities(region, numbers) != Availability.AVAILABLE
+        revisions = np.maximum(
+            np.maximum(*row_revisions[:2]) * is_unavailable, np.maximum(*row_revisions[2:])
+        )
         order = np.argsort(revisions, kind="stable")
         start_revision = int(revisions[order[:-MAX_WITHDRAWAL_COUNT]].max(initial=self._revisions[0]))
         order = order[revisions[order] > start_revision]

@@ -42,7 +42,7 @@ def describe_related_items(view: CatalogView, item_id: str, region: str = "") ->
                 sale_price=offer["sale_price"].decode() if is_on_sale else "",
                 currency=offer["currency"].decode(),
                 sale_end=int(offer["end"]) if is_on_sale else 0,
-                catalog_revision=view.get_max_revision(AVAILABILITIES),
+                catalog_revision=view.get_max_revision(AVAILABILITIES, PRICES),
             )
         )
     return items

@@ -8,6 +8,7 @@ import msgspec
 
 from splitrank.device.library import Library, create_library
 from splitrank.device.slate import Slate, create_slate
+from splitrank.device.withdrawals import Withdrawals
 from splitrank.model.shapes import DEFAULT_SHAPE, ShapeError, convert_weights, get_layout
 from splitrank.model.weights import FEATURE_SCHEMA, Weights, decode_weights
 from splitrank.protocol.digests import compute_digest
@@ -47,6 +48,7 @@ class SyncState(Message, frozen=True, kw_only=True):
     hidden_block_count: BlockCount = 0
     detail_lag: UInt53 = 0
     is_reranking_disabled_by_arm: bool = False
+    withdrawals: Withdrawals | None = None  # None if nothing is known before `catalog_revision`.
 
 
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
@@ -59,9 +61,10 @@ class Cache:
     library: Library = EMPTY_LIBRARY  # The blocks that may be shown.
     slate: Slate | None = None
     library_with_hidden_blocks: Library | None = None  # None unless it has more blocks than `library`.
-    # Of the last response. They are not stored, so a loaded cache has no start revision.
-    withdrawn_item_numbers: bytes = b""
-    withdrawal_start_revision: int | None = None
+
+    @property
+    def withdrawals(self) -> Withdrawals:
+        return self.state.withdrawals or Withdrawals(self.state.catalog_revision)
 
     @property
     def held_library(self) -> Library:
@@ -229,6 +232,9 @@ def apply_sync_response_in_steps(
     allowed = cache.state if response.catalog_age_seconds > _MAX_CURRENT_AGE_SECONDS else SyncState()
     may_rerank = allowed.is_reranking_enabled or allowed.is_reranking_disabled_by_arm
     is_training_enabled = response.is_training_enabled and allowed.is_training_enabled
+    withdrawals = None
+    if keeps_items and cache.state.library_id in (b"", response.library_id):
+        withdrawals = cache.withdrawals.add_response(response, cache.state.catalog_revision)
     state = SyncState(
         model_version=model.version,
         feature_space=model.feature_space,
@@ -248,13 +254,7 @@ def apply_sync_response_in_steps(
         hidden_block_count=response.hidden_block_count,
         detail_lag=response.detail_lag,
         is_reranking_disabled_by_arm=response.is_reranking_disabled_by_arm and may_rerank,
+        withdrawals=withdrawals,
     )
     weights = get_usable_weights(rules.frozen_model or model, model.feature_space, max_feature_schema)
-    return Cache(
-        state=state,
-        model=model,
-        weights=weights,
-        slate=slate,
-        withdrawn_item_numbers=response.withdrawn_item_numbers,
-        withdrawal_start_revision=response.withdrawal_start_revision,
-    ).replace_library(library)
+    return Cache(state=state, model=model, weights=weights, slate=slate).replace_library(library)

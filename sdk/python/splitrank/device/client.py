@@ -429,7 +429,8 @@ class ProtocolClient:
     def _create_sync_request(self, receipts: Sequence[PendingReceipt]) -> SyncRequest:
         max_block_count = self._installer.get_max_block_count()
         # An app's own I/O may report no progress. New blocks would then keep removals from arriving in time.
-        if self._has_sync_timed_out and not self.supports_downloads:
+        is_slow = self._has_sync_timed_out and not self.supports_downloads
+        if is_slow or not (self._accepts_compact or self.packs.get_max_pack_bytes()):
             max_block_count = min(max_block_count, max(self.cache.state.block_count, MIN_BLOCK_COUNT))
         return self.cache.create_request(
             self._token,
@@ -495,6 +496,8 @@ class ProtocolClient:
         message = body.response
         if len(message.outcomes) != len(sent.receipts):
             raise ProtocolError(f"expected {len(sent.receipts)} outcomes, got {len(message.outcomes)}")
+        if not self._accepts_compact and message.block_count > max(message.kept_block_count, MIN_BLOCK_COUNT):
+            self.packs.spend_bytes(len(response.body))  # Its new blocks take the place of packs.
         yield
         unix_time = self.clock.get_unix_time()
         was_suspended = unix_time - sent.unix_time > _MAX_EXCHANGE_SECONDS * self.clock.time_scale

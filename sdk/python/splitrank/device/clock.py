@@ -1,6 +1,12 @@
 """The device's view of time."""
 
+import sys
 import time
+
+# Apple's CLOCK_MONOTONIC advances during sleep, unlike `time.monotonic`. Windows has neither constant.
+_UPTIME_CLOCK_ID = getattr(
+    time, "CLOCK_MONOTONIC" if sys.platform in ("darwin", "ios") else "CLOCK_BOOTTIME", None
+)
 
 
 class Clock:
@@ -19,3 +25,9 @@ class Clock:
     def get_unix_time(self) -> float:
         """Return the calendar time, which the user can set to any value."""
         return time.time()
+
+    def get_uptime(self) -> float | None:
+        """Return the seconds since boot, including sleep, or None if the platform or subclass lacks them."""
+        if _UPTIME_CLOCK_ID is None or type(self) is not Clock:
+            return None
+        return time.clock_gettime(_UPTIME_CLOCK_ID)

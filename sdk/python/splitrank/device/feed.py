@@ -21,7 +21,6 @@ from splitrank.device.observer import Observer, Ranking
 from splitrank.device.product_page import ProductPage, is_withheld
 from splitrank.device.tiles import Tile, read_catalog_fields
 from splitrank.device.trainers import SessionExamples
-from splitrank.device.withdrawals import Withdrawals
 from splitrank.model.arrays import MaskArray, has_true_element
 from splitrank.model.examples import MAX_SESSION_EVENT_COUNT
 from splitrank.model.history import EventArray, EventKind, create_event
@@ -61,12 +60,12 @@ class Feed:
         self._observer = observer
         self._clock = clock
         self._clock_origin = -math.inf  # The Unix time of monotonic time 0, as of the latest sync or start.
+        self._boot_time: float | None = None  # Likewise of uptime 0, but only as of a sync in this run.
         self._examples = SessionExamples(behaviour.feature_space, behaviour.history)
         self._reset_count = 0
         self._viewed_items: deque[ExcludedItem] = deque(maxlen=MAX_VIEWED_COUNT)
         self._page = ProductPage()
         self._campaigns = CampaignPlanner()
-        self._withdrawals = Withdrawals()
         self._verified_items: set[ExcludedItem] = set()  # Their numbers are right in the adopted library.
         self._clear_displayed()
 
@@ -75,9 +74,10 @@ class Feed:
         if cache.state.price_time != self.candidates.cache.state.price_time:
             unix_time = max(self._clock.get_unix_time(), cache.state.price_time)
             self._clock_origin = unix_time - self._clock.get_monotonic_time() / self._clock.time_scale
+            if self.candidates is not NO_CANDIDATES and (uptime := self._clock.get_uptime()) is not None:
+                self._boot_time = unix_time - uptime
         candidates = build_candidate_set(cache, self._get_sale_time(), self.candidates)
         self._images.set_candidates(candidates)
-        self._withdrawals = self._withdrawals.follow_cache(cache)
         self.candidates = candidates
 
     def remove_personalization(self) -> None:
@@ -217,7 +217,9 @@ class Feed:
                 has_sale_ended = (
                     tile.sale_end_time is not None and tile.sale_end_time <= self._get_sale_time()
                 )
-                is_withdrawn = self._withdrawals.may_be_withdrawn(tile.item_number, tile.catalog_revision)
+                is_withdrawn = candidates.cache.withdrawals.may_be_withdrawn(
+                    tile.item_number, tile.catalog_revision
+                )
                 is_expired = has_sale_ended or is_withdrawn or age_seconds > MAX_UNCONFIRMED_SECONDS
                 return None if (tile.is_in_library and not state.hidden_block_count) or is_expired else tile
             library, slot = candidates.locate_row(row)
@@ -242,11 +244,13 @@ class Feed:
         return tile.label if tile.label in labels else next(iter(labels), "")
 
     def _get_sale_time(self) -> float:
-        """Return the Unix time, without any setting back of the clock since the latest sync.
+        """Return the Unix time, without any change of the clock since the latest sync.
 
-        A clock that was set forward looks like a device that slept, during which monotonic time may stop.
+        Without an uptime, a clock that was set forward looks like a sleep, which stops monotonic time.
         """
         unix_time = self._clock.get_unix_time()
+        if self._boot_time is not None and (uptime := self._clock.get_uptime()) is not None:
+            return self._boot_time + uptime
         min_time = self._clock_origin + self._clock.get_monotonic_time() / self._clock.time_scale
         return min_time if min_time > unix_time + MAX_CLOCK_DRIFT_SECONDS else unix_time
 
@@ -306,10 +310,8 @@ class Feed:
                     placement.is_available[self._adopted.find_rows([tile.item_number])]
                 )
             else:
-                cache, withdrawals = self._adopted.cache, self._withdrawals
-                fields = self._page.read_fields(
-                    item, self._clock.get_unix_time(), cache.state.clock_offset_seconds
-                )
+                cache, withdrawals = self._adopted.cache, self._adopted.cache.withdrawals
+                fields = self._page.read_fields(item, self._get_sale_time(), cache.state.clock_offset_seconds)
                 revision = item.catalog_revision or withdrawals.start_revision
                 tile = self._complete_tile(fields | {"catalog_revision": revision}, position)
                 is_allowed = not (

@@ -70,7 +70,7 @@ class PackDownloads:
             if status == 200 and not byte_count:  # A cache may ignore the range.
                 content.clear()
             byte_count += len(chunk)
-            self._spend_bytes(len(chunk))
+            self.spend_bytes(len(chunk))
             if status in (200, 206):
                 content.extend(chunk)
             if len(content) > reference.size or byte_count > max(reference.size, _MAX_ERROR_PAGE_BYTES):
@@ -89,12 +89,12 @@ class PackDownloads:
         return self._references[len(self.contents) :]
 
     def _get_remaining_bytes(self) -> int:
-        self._spend_bytes(0)
+        self.spend_bytes(0)
         if self.is_metered:
             return max(self._options.metered_daily_pack_bytes - self.spending.metered_bytes, 0)
         return max(_UNMETERED_DAILY_BYTES - self.spending.unmetered_bytes, 0)
 
-    def _spend_bytes(self, byte_count: int) -> None:
+    def spend_bytes(self, byte_count: int) -> None:
         if (day := int(self._options.clock.get_unix_time() // _DAY_SECONDS)) != self.spending.day:
             self.spending = PackSpending(day)
         name = "metered_bytes" if self.is_metered else "unmetered_bytes"

@@ -106,7 +106,7 @@ export class Feed {
   private unsavedChanges: BehaviourChange[] = []; // To apply again to what another tab stores.
   private session: Omit<Session, "pool"> = { history: EMPTY_HISTORY, events: [] };
   private selector = new TileSelector();
-  private readonly withdrawals = new Withdrawals();
+  readonly withdrawals = new Withdrawals();
   private readonly displayed = new Set<number>(); // Hashes of identifiers, because an item's number can change.
   private readonly mayBeDisplayed = new Uint8Array(HASH_MASK + 1);
   private leadingNumbers: number[] = []; // Of the session's first UNREPEATED_TILE_COUNT tiles.
@@ -307,9 +307,7 @@ export class Feed {
           : isAvailable(row);
       if (!isAllowed) continue;
       const content =
-        row === undefined
-          ? { ...page.readFields(related, pool.cache.clockOffset), label: "" }
-          : this.readRow(row);
+        row === undefined ? { ...page.readFields(related, this.serverTime), label: "" } : this.readRow(row);
       page.tileCount++;
       this.selector.addTile(content.item.category);
       return content;

@@ -58,9 +58,9 @@ export class ProductPage {
   }
 
   /** Return the fields of a tile that describe an item outside the library. */
-  readFields(related: CompleteItem, clockOffset: number) {
+  readFields(related: CompleteItem, serverTime: number) {
     const { item_id: itemId, regular_price: regularPrice, sale_end: saleEnd } = related;
-    const salePrice = isWithinPeriod(getUnixTime() + clockOffset, 0, saleEnd) ? related.sale_price : "";
+    const salePrice = isWithinPeriod(serverTime, 0, saleEnd) ? related.sale_price : "";
     const { title, category, brand, image, url, attributes, currency } = related;
     const price = salePrice || regularPrice;
     const item = createExternalItem(itemId, category, brand, price);

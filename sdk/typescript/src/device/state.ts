@@ -110,6 +110,7 @@ export class DeviceState {
     this.storedAccount = { deviceId: this.queue.deviceId, hasConsent: true, historyId: 0, trainingId: 0 };
     if (format < STORAGE_FORMAT) this.unsavedAccount = {};
     this.adoptChanges(records, pool);
+    if (format < STORAGE_FORMAT && records.packSpending) this.queue.hasSeedField = true; // Of release 0.3.0.
     // After a restore from a backup, the logged events may have been uploaded since.
     if (!records[BUDGET_KEY]) this.feed.changeBehaviour(() => ({ log: [] }));
     store.subscribers.add(this.adoptCommit);
@@ -283,6 +284,7 @@ export class DeviceState {
     this.budget = readRecord(changes, BUDGET_KEY, Budget) ?? this.budget;
     this.applyAccount();
     this.images.storedSpending = readRecord(changes, "images", ImageSpending) ?? this.images.storedSpending;
+    this.feed.withdrawals.loadRecords(changes);
     if (pool) this.installPool(pool);
     const stored = decodeHistory(changes[HISTORY_KEY]);
     if (stored) this.feed.importBehaviour(stored);

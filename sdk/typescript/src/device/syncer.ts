@@ -149,6 +149,7 @@ export class Syncer {
       const changes: Records = {
         ...(await run(encodeCacheChanges(state.store.records, cache))),
         ...this.packs.encodeSpending(),
+        ...state.feed.withdrawals.encodeRecords(),
         ...gatewayChanges,
         ...(this.mustReplaceLibrary && { libraryReplaced: Uint8Array.of(1) }),
       };

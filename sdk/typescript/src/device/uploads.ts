@@ -9,6 +9,7 @@ import {
   randomizeDelta,
 } from "../privacy/randomizer.js";
 import {
+  NO_BYTES,
   type Parsed,
   type Schema,
   areBytesEqual,
@@ -36,16 +37,17 @@ const QueueEntries = defineRecord({
   receipts: defineList(defineRecord({ uploadId: bytes, receipt: bytes })),
 });
 /**
- * `cohortSeed` is that of the latest comparison of a candidate. Release 0.3.0 stored it as a fourth field. It now has
- * a record of its own, because a tab of release 0.2.0 discards a queue with that field.
+ * `cohortSeed` is that of the latest comparison of a candidate. It has a record of its own. A tab of release 0.3.0
+ * reads it from a fourth field, with which one of 0.2.0 discards the queue. So only a storage of 0.3.0 has that field.
  */
-export type UploadQueue = Parsed<typeof QueueEntries> & { cohortSeed?: Uint8Array };
+export type UploadQueue = Parsed<typeof QueueEntries> & { cohortSeed?: Uint8Array; hasSeedField?: boolean };
 export const UploadQueue: Schema<UploadQueue> = {
   parse: (value) =>
     Array.isArray(value) && value.length === 4
-      ? { ...QueueEntries.parse(value.slice(0, 3)), cohortSeed: bytes.parse(value[3]) }
+      ? { ...QueueEntries.parse(value.slice(0, 3)), cohortSeed: bytes.parse(value[3]), hasSeedField: true }
       : QueueEntries.parse(value),
-  format: QueueEntries.format,
+  format: (queue) =>
+    [QueueEntries.format(queue), queue.hasSeedField ? (queue.cohortSeed ?? NO_BYTES) : []].flat(),
 };
 export type QueuedUpload = UploadQueue["queued"][number];
 

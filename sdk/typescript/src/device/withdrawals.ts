@@ -1,16 +1,53 @@
-/** The items that responses have reported as unavailable, for tiles whose item the device does not hold. */
+/** The items that responses have reported as unavailable or repriced, for tiles that no sync updates. */
 
-import { NO_BYTES, areBytesEqual } from "../protocol/framing.js";
+import {
+  NO_BYTES,
+  areBytesEqual,
+  bytes,
+  defineList,
+  defineRecord,
+  encodeFrame,
+  uint53,
+} from "../protocol/framing.js";
 import type { SyncResponse } from "../protocol/messages.js";
+import { readRecord } from "./records.js";
+import type { Records } from "./storage.js";
 
 const MAX_ITEM_COUNT = 1024;
+
+const WithdrawalsRecord = defineRecord({
+  libraryId: bytes,
+  startRevision: uint53,
+  endRevision: uint53,
+  entries: defineList(defineList(uint53)),
+});
 
 export class Withdrawals {
   startRevision = 0; // An item that became unavailable at or before it may be missing.
   private endRevision = 0;
   private libraryId: Uint8Array = NO_BYTES;
   // By item number, the revision of the last response that listed it. The oldest is first.
-  private readonly revisions = new Map<number, number>();
+  private revisions = new Map<number, number>();
+
+  /** An install stores the list from before its response, which the cursor's record holds. */
+  encodeRecords(): Records {
+    const { libraryId, startRevision, endRevision } = this;
+    return {
+      withdrawals: encodeFrame(WithdrawalsRecord, {
+        libraryId,
+        startRevision,
+        endRevision,
+        entries: [...this.revisions],
+      }),
+    };
+  }
+
+  loadRecords(records: Records): void {
+    const stored = readRecord(records, "withdrawals", WithdrawalsRecord);
+    if (!stored) return;
+    const { entries, ...fields } = stored;
+    Object.assign(this, fields, { revisions: new Map(entries as [number, number][]) });
+  }
 
   followCursor({ libraryId, catalogRevision, withdrawnItemNumbers, ...cursor }: SyncResponse): void {
     const isSameLibrary = areBytesEqual(libraryId, this.libraryId);
@@ -29,7 +66,7 @@ export class Withdrawals {
     [this.libraryId, this.startRevision, this.endRevision] = [libraryId, startRevision, catalogRevision];
   }
 
-  /** Return whether an item that was available at `revision` may have become unavailable. */
+  /** Return whether an item's offer at `revision` may no longer apply. */
   mayBeWithdrawn(itemNumber: number, revision: number): boolean {
     return revision < Math.max(this.startRevision, this.revisions.get(itemNumber) ?? 0);
   }
