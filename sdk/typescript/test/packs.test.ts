@@ -103,3 +103,16 @@ test("the bytes of an unfinished download count against the metered budget of th
   await runFor(100);
   expect(phone.device.libraryFraction).toBe(0.5);
 });
+
+test("plain requests ask for no new blocks once the metered budget is spent", async () => {
+  await phone.restart(true, { meteredDailyPackBytes: 1 });
+  phone.slate = createSlate({ blockCount: 5 });
+  phone.answer = (url, body, signal) =>
+    decodeMessage(SyncRequest, body).acceptsCompact
+      ? refuse(400, "malformed")
+      : phone.serve(url, body, signal);
+  phone.device.startSession();
+  await runFor(80);
+  const [, first, second] = phone.sent.map(({ body }) => decodeMessage(SyncRequest, body).maxBlockCount);
+  expect([first > 5, second]).toEqual([true, 5]);
+});

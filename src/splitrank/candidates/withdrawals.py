@@ -1,4 +1,4 @@
-"""The items that last became unavailable or changed their price in a region, for tiles outside the library."""
+"""The items that last became unavailable or were repriced in a region, for tiles outside the library."""
 
 from bisect import bisect_right
 

@@ -25,4 +25,4 @@ class RelatedItem(msgspec.Struct, frozen=True, kw_only=True):
     sale_price: _Price = ""
     currency: str = ""
     sale_end: UInt32 = 0  # The Unix time at which `sale_price` ends; 0 is unbounded.
-    catalog_revision: UInt53 = 0  # At which the item was available; 0 if unknown.
+    catalog_revision: UInt53 = 0  # At which the item was available at these prices; 0 if unknown.

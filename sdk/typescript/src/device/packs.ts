@@ -92,6 +92,10 @@ export class PackDownloader {
     );
   }
 
+  spendBytes(byteCount: number): void {
+    this.getSpending()[this.runner.isMetered ? "metered" : "unmetered"] += byteCount;
+  }
+
   encodeSpending(): Records {
     return { packSpending: encodeFrame(PackSpending, this.spending) };
   }
@@ -118,7 +122,7 @@ export class PackDownloader {
       if (status === 200 && byteCount === 0) chunks.length = 0; // A cache may ignore the range.
       byteCount += chunk.length;
       this.hasDownloaded = true;
-      this.getSpending()[runner.isMetered ? "metered" : "unmetered"] += chunk.length;
+      this.spendBytes(chunk.length);
       if (status === 200 || status === 206) chunks.push(chunk);
       const isTooLong = byteCount > (status === 206 ? size - offset : Math.max(size, MAX_ERROR_PAGE_BYTES));
       if (isTooLong) chunks.length = 0;

@@ -3,7 +3,12 @@
 import { encodeCacheChanges } from "./cache-records.js";
 import { type Cache, applySyncResponse, getReportedFeatureSpace, keepPreviousModel } from "./cache.js";
 import { Installer } from "./installer.js";
-import { MAX_RECEIPTS_PER_SYNC, OUTCOME_STATUSES, SyncRequest } from "../protocol/messages.js";
+import {
+  MAX_RECEIPTS_PER_SYNC,
+  MIN_BLOCK_COUNT,
+  OUTCOME_STATUSES,
+  SyncRequest,
+} from "../protocol/messages.js";
 import type { Settings } from "./options.js";
 import { encodeOrders } from "../model/library-index.js";
 import { createPool } from "./candidates.js";
@@ -57,9 +62,10 @@ export class Syncer {
     const pending = state.queue.receipts.slice(0, MAX_RECEIPTS_PER_SYNC);
     const featureSpace = getReportedFeatureSpace(cache);
     const receipts = pending.map(({ receipt }) => receipt);
-    const maxBlockCount = this.installer.getMaxBlockCount(cache);
-    const capabilities = { maxBlockCount, maxFeatureSchema: FEATURE_SCHEMA };
     const { packs, acceptsCompact } = this;
+    const mayGrow = acceptsCompact || packs.getMaxPackBytes() > 0;
+    const maxBlockCount = this.installer.getMaxBlockCount(cache, mayGrow);
+    const capabilities = { maxBlockCount, maxFeatureSchema: FEATURE_SCHEMA };
     const downloaded = packs.listContents();
     const body = encodeMessage(SyncRequest, {
       ...cache.cursor,
@@ -137,6 +143,8 @@ export class Syncer {
     const decoded = await run(decodeSyncBody(body, packs));
     const { response } = decoded;
     check(response.outcomes.length === pending.length, `expected ${pending.length} outcomes`);
+    if (!this.acceptsCompact && response.blockCount > Math.max(response.keptBlockCount, MIN_BLOCK_COUNT))
+      this.packs.spendBytes(body.length); // Its new blocks take the place of packs.
     const outcomes = response.outcomes
       .map(({ status, version }, index) => ({
         uploadId: pending[index].uploadId,
