@@ -21,3 +21,10 @@ Independent model-run tests of release 0.3.0 left these suspicions unconfirmed. 
 | `keys add` keeps a staged key after a leak | [Reproduced](bug-staged-key-survives-leak.md) |
 | A killed backup leaves a hidden copy | [Reproduced](bug-killed-backup-leaves-copy.md) |
 | Old manifests change their bytes in an upgrade | [Reproduced](bug-manifest-bytes-change.md) |
+
+Later tests left two more:
+
+| Lead | Result |
+|---|---|
+| The leader twice removed a rebuilding learner whose node was starved of CPU time | Not repeated. A removal requires 20 s without a report of a running member from that node's supervisor, and `absent_member_timeout_seconds` raises that |
+| A gateway node of 0.3.0 that is absent while the last format is raised stays unready until it is upgraded | Reproduced, and not changed. It deletes its own registration when it stops, so nothing tells it from a node that is gone for good |

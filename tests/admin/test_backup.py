@@ -128,6 +128,17 @@ async def test_records_that_exactly_fill_a_commit_are_restored(tmp_path):
         assert await operator.stores.control.get_range("a/", "a0", 10) == entries
 
 
+async def test_backup_above_the_quota_is_refused_before_any_write(tmp_path):
+    async with open_operator(LocalCluster.create(tmp_path / "cluster").config) as operator:
+        await operator.import_catalog(ITEMS)
+        summary = await create_backup(operator, tmp_path / "backup", ignore_progress)
+        await erase_stores(operator.stores)
+        operator.stores.control.quota_bytes = summary.byte_count // 2
+        with pytest.raises(SplitRankError, match=r"store\.quota_bytes"):
+            await restore_backup(operator, tmp_path / "backup", 10, ignore_progress)
+        assert await operator.stores.control.get_range("", "~", 1) == []
+
+
 async def test_bad_backup_or_floor_changes_nothing(tmp_path):
     backup_path = tmp_path / "good.backup"
     async with open_operator(LocalCluster.create(tmp_path / "old").config) as operator:

@@ -142,18 +142,33 @@ async def create_backup(operator: Operator, path: Path, report_progress: Progres
     return summary
 
 
-async def _verify_backup(backup: Store, path: Path, report_progress: ProgressCallback) -> BackupSummary:
+def _get_destination(stores: Stores, key: str) -> Store:
+    return stores.get_shard_store(int(key.split("/")[1])) if key.startswith(_SHARD_PREFIX) else stores.control
+
+
+async def _verify_backup(
+    backup: Store, path: Path, stores: Stores, report_progress: ProgressCallback
+) -> BackupSummary:
     encoded_summary = await backup.get_value(_SUMMARY_KEY)
     if encoded_summary is None:
         raise SplitRankError(f"{path} is not a file written by `splitrank store backup`")
     summary, record_count = msgspec.json.decode(encoded_summary, type=BackupSummary), -1
+    byte_counts = dict.fromkeys(stores.groups, 0)
     async for page in backup.read_snapshot():
+        for key, value in page:
+            byte_counts[_get_destination(stores, key)] += len(key) + len(value)
         record_count += len(page)
         report_progress("Verifying checksums", record_count / summary.record_count)
     if record_count != summary.record_count:
         raise SplitRankError(
             f"{path} has {record_count} of {summary.record_count} records; use another backup"
         )
+    for index, (store, byte_count) in enumerate(byte_counts.items()):
+        if byte_count > store.quota_bytes:
+            raise SplitRankError(
+                f"{path} has {byte_count:,} bytes for store group {index}, which exceeds store.quota_bytes "
+                f"({store.quota_bytes:,}); raise that setting on every node, and restart them"
+            )
     return summary
 
 
@@ -226,10 +241,8 @@ async def _copy_records(
         for key, value in page:
             if is_node_record(key):  # A backup of release 0.1.0 has its nodes' heartbeats.
                 continue
-            if key.startswith(_SHARD_PREFIX):
-                entries_by_store[stores.get_shard_store(int(key.split("/")[1]))].append((key, value))
-            elif key not in (_SUMMARY_KEY, HEAD_KEY, LATEST_KEY) and not key.startswith(_MERGED_PREFIXES):
-                entries_by_store[stores.control].append((key, value))
+            if key not in (_SUMMARY_KEY, HEAD_KEY, LATEST_KEY) and not key.startswith(_MERGED_PREFIXES):
+                entries_by_store[_get_destination(stores, key)].append((key, value))
         for store, entries in entries_by_store.items():
             await _write_entries(store, entries)
         record_count += len(page)
@@ -250,7 +263,7 @@ async def restore_backup(
     if await operator.get_latest_version():
         raise SplitRankError(_HAS_VERSIONS_MESSAGE)
     async with SqliteStore(path, is_read_only=True) as backup:
-        summary = await _verify_backup(backup, path, report_progress)
+        summary = await _verify_backup(backup, path, operator.stores, report_progress)
         parent = await read_parent(config.aggregation, backup)  # Raises if shard_count differs.
         version_floor = await _raise_version_floor(config, backup, parent.manifest, version_floor)
         await require_upgraded_nodes(operator.stores.control, max(ProtocolVersion), "a restore")
