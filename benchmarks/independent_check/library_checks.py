@@ -87,18 +87,26 @@ class CatalogModel:
     def _list_boundaries(self, key):
         return sorted({each for _, *bounds in chain(*self._get_periods(key).values()) for each in bounds})
 
-    def _list_values(self, key, name, revision, detail_lag=0):
-        """A column that changed within `detail_lag` may have any earlier value.
+    def _is_written_within_lag(self, key, name, revision, detail_lag):
+        writes = reversed(self._get_writes(key)[name])
+        return any(each.first <= revision < each.last + detail_lag for each in writes)
 
-        A change of `regions` resends the whole item, so it counts as a change of every column.
+    def _may_have_changed_regions(self, key, revision, detail_lag):
+        periods = self._get_periods(key)["regions"]
+        values = {value for value, start, end in periods if start <= revision < end + detail_lag}
+        return len(values) > 1 and self._is_written_within_lag(key, "regions", revision, detail_lag)
+
+    def _list_values(self, key, name, revision, detail_lag=0):
+        """A detail column that was written within `detail_lag` may have any earlier value.
+
+        A new value of `regions` resends the whole item, so it counts as a write of every detail column.
         """
-        writes = self._get_writes(key)
         may_lag = (
             detail_lag
             and name in _DETAIL_NAMES
-            and any(
-                each.first <= revision < each.last + detail_lag
-                for each in chain(reversed(writes[name]), reversed(writes["regions"]))
+            and (
+                self._is_written_within_lag(key, name, revision, detail_lag)
+                or self._may_have_changed_regions(key, revision, detail_lag)
             )
         )
         periods = self._get_periods(key)[name]
