@@ -53,6 +53,10 @@ class _Channel:
     def is_closed(self):
         return False
 
+    def has_pending_sync(self):
+        """Return whether the response to an upload must wait for that to a sync."""
+        return False
+
     async def wait_for_turn(self):
         """Wait until an upload may be answered."""
 
@@ -93,6 +97,9 @@ class WebSocketChannel(HttpChannel):
     def __init__(self, writer):
         super().__init__(writer)
         self._pongs, self._is_sync_answered = asyncio.Queue(), asyncio.Event()
+
+    def has_pending_sync(self):
+        return not self._is_sync_answered.is_set()
 
     async def wait_for_turn(self):
         await self._is_sync_answered.wait()

@@ -16,10 +16,14 @@ def _mask_upload(body):
 
 
 def _list_contents(trace):
-    """A retry with the same bytes is omitted."""
+    """A retry with the same bytes is omitted if the server had blocked the previous attempt."""
     for each in trace.rounds:
         yield each.request.head, each.request.body, each.feed["image_urls"]
-    yield from map(_mask_upload, dict.fromkeys(each.body for each in trace.uploads))
+    is_blocked_by_body = {}
+    for each in trace.uploads:
+        if not is_blocked_by_body.get(each.body):
+            yield _mask_upload(each.body)
+        is_blocked_by_body[each.body] = trace.is_blocked and each.is_queued
 
 
 def _list_upload_attempts(trace):
@@ -37,7 +41,7 @@ def _list_differences(sequences):
 def check_content(scenario, traces):
     """Apart from upload identifiers and payloads, every device sends the same requests.
 
-    Where the server has blocked a WebSocket, an upload may be repeated, and may use POST.
+    Where the server has blocked a WebSocket, an upload may use POST, and a queued one may be repeated.
     """
     yield from _list_differences([list(_list_contents(each)) for each in traces])
     yield from _list_differences([_list_upload_attempts(each) for each in traces if not each.is_blocked])
@@ -117,15 +121,17 @@ def list_mutations(traces):
     yield check_content, "event in a header", change_round(request=first.request._replace(head=b"Seen: 1"))
     yield check_content, "image of a tile", change_round(feed=first.feed | {"image_urls": ["sku-1"]})
     if traces[0].uploads:
-        upload = traces[0].uploads[0]
+        upload = traces[0].uploads[-1]
         decoded = wire.decode_request(wire.UPLOADS_PATH, upload.body)
         other_body = wire.encode_frame(decoded._replace(payload=bytes(each ^ 1 for each in decoded.payload)))
-        for name, is_blocked, retry in (
-            ("retry without a cause", False, upload),
-            ("event in a retry's header", True, upload._replace(head=b"Seen: 1")),
-            ("retry with another payload", True, upload._replace(body=other_body)),
+        for name, is_blocked, is_queued, retry in (
+            ("retry without a cause", False, True, upload),
+            ("retry of an upload that was answered at once", True, False, upload),
+            ("event in a retry's header", True, True, upload._replace(head=b"Seen: 1")),
+            ("retry with another payload", True, True, upload._replace(body=other_body)),
         ):
-            idle = traces[0]._replace(is_blocked=is_blocked)
+            uploads = [*traces[0].uploads[:-1], upload._replace(is_queued=is_queued)]
+            idle = traces[0]._replace(is_blocked=is_blocked, uploads=uploads)
             yield check_content, name, [idle, idle._replace(uploads=[*idle.uploads, retry])]
     yield check_times, "visible training time", change_round(reaction_seconds=10)
     yield check_installs, "wrong verdict", change_round(is_accepted=False)

@@ -26,7 +26,8 @@ _BROWSING_SECONDS = 0.8  # The same on every device, and below the delay of a he
 _MAX_HEDGE_COUNT = 2
 _UPLOAD_HEDGE_SECONDS = 1
 
-Request = namedtuple("Request", "head body time channel")
+# `is_queued` is true for an upload that arrived behind an unanswered sync on its WebSocket.
+Request = namedtuple("Request", "head body time channel is_queued", defaults=[False])
 # `request` is the sync that follows the step, and `delays` the seconds until the next request of each kind.
 # `reaction_seconds` is how long the device took to react to a probe just after its session had ended.
 Round = namedtuple("Round", "step sent_bytes request is_accepted delays feed reaction_seconds")
@@ -54,7 +55,7 @@ class _Server(Listener):
     def _handle_request(self, head, body, channel, is_upload):
         request = Request(head, body, time.monotonic(), channel)
         if is_upload:
-            self.uploads.append(request)
+            self.uploads.append(request._replace(is_queued=channel.has_pending_sync()))
             self._tasks.append(asyncio.create_task(self._refuse_upload(channel)))
         else:
             self.syncs.put_nowait(request)
