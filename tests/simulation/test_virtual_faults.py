@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from fixtures.waiting import wait_until
+from splitrank.admin.epoch_numbers import has_saved_epoch
 from splitrank.admin.operator import open_operator
 from splitrank.catalog.item import CatalogItem
 from splitrank.cluster.etcd.process import EtcdProcess
@@ -15,6 +16,7 @@ from splitrank.cluster.etcd.recovery import recover_groups
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.etcd.status import fetch_member_statuses
 from splitrank.environment.virtual.runner import get_current_process
+from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
 from splitrank.membership.placement import get_peer_url
 from splitrank.membership.probes import is_gateway_ready
@@ -59,6 +61,28 @@ async def test_procedure_repairs_the_store(faults, operator, kind, new_node_coun
     assert (len(voter_names), len(voter_names - {"node-1", "node-2", "node-3"})) == (3, new_node_count)
     assert (await operator.get_latest_version() > 1000) == has_new_epoch
     assert not await is_training_enabled(operator)
+
+
+@pytest.mark.parametrize(
+    "loses_secrets",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the saved files equal those of a new cluster"
+            ),
+        ),
+    ],
+)
+async def test_import_before_the_restore_does_not_reuse_version_1(faults, operator, loses_secrets):
+    await wait_until(lambda: has_saved_epoch(operator.config))
+    await faults.procedures.erase_cluster(loses_secrets=loses_secrets)
+    await faults.procedures.wait_for_store()
+    async with open_operator(operator.config) as importer:
+        with contextlib.suppress(SplitRankError):
+            await importer.import_catalog([CatalogItem("other")])
+        assert await importer.get_latest_version() != 1
 
 
 async def test_member_that_was_recorded_before_its_name_was_known_does_not_block_a_restart(faults, operator):

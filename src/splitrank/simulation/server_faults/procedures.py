@@ -176,6 +176,7 @@ class Procedures:
                 if loses_secrets:
                     files = SecretFiles(machine.node.config.secrets_directory)
                     shutil.rmtree(files.access_directory, ignore_errors=True)
+                    files.epoch.unlink(missing_ok=True)
                     files.topology.unlink(missing_ok=True)
                     if machine.saved_topology:
                         files.topology.write_bytes(machine.saved_topology)
