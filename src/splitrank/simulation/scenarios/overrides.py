@@ -30,9 +30,19 @@ def _may_stop_store(record: FaultRecord, loss: FaultRecord, records: Sequence[Fa
     )
 
 
+def _has_outdated_topology(override: FaultRecord, records: Sequence[FaultRecord]) -> bool:
+    """Return whether the nodes are empty, and their saved files still list a lost majority."""
+    return any(
+        erasure.kind == "secrets_loss"
+        and _is_active(erasure, override.start_time, override.start_time)
+        and any(each.kind == "majority_loss" and each.start_time < erasure.start_time for each in records)
+        for erasure in records
+    )
+
+
 def is_override_justified(override: FaultRecord, records: Sequence[FaultRecord]) -> bool:
     """An empty or old disk never justifies it, and neither does a lost machine alone."""
-    return any(
+    return _has_outdated_topology(override, records) or any(
         loss.kind == "majority_loss" or any(_may_stop_store(each, loss, records) for each in records)
         for loss in records
         if (loss.is_permanent or loss.kind in ("machine_replacement", "majority_loss"))
