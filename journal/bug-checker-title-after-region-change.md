@@ -6,6 +6,8 @@
 The device's position, 141, was still before that row, and a later sync brought the new title. The check allowed an old value only
 after a change of the same column.
 
-**Fix.** A change of `regions` counts as a change of every column. Without a `detail_lag`, nothing is allowed, and the lag must still end.
+**Fix.** A new value of `regions` counts as a change of every detail column. Without a `detail_lag`, nothing is allowed, and the lag must still end.
 
-**Test.** No new one. The recorded history failed before and passes now, and the 13 planted violations of libraries are still detected.
+**Failed attempt.** The first fix counted every write of `regions`. About two in five of the workload's repeat the stored value, and resend nothing.
+
+**Test.** `tests/test_library_checks.py` produces the old title with the gateway's code. Five of its cases fail without the fix, and two with the first one.

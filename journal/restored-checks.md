@@ -14,10 +14,48 @@ A model-run review of release 0.3.0 listed them. A model that changed no product
 | nginx, Go, promtool and Kotlin | A failed install fails the tests | Nothing |
 | The upgrade's apps | One test draws a comparison | The server refused it |
 | Node weights (c35782f) | The narrowing follows from the cap on weights. At least five of six nodes must be below it, and no capped node may be the busiest | Nothing |
+| CI's 3 of 100 procedure pairs | Seeded by the contents of the product's Python files | |
+| `secrets_loss` in the simulator | Also deletes `secrets/epoch` | In 2 of 72 seeds with a lost cluster (253 and 401), [an early import](bug-import-before-restore.md) reused version numbers, and the restore was refused |
 
-Two gaps remain. After `secrets_loss`, the simulator keeps `secrets/epoch`, which a node that starts from its saved files lacks.
-The load generator (6efbe83, 1b3feac) gives a returning device the whole duration of a recent sync as its round trip, where the SDK
+The import's bug is open, as `test_import_before_the_restore_does_not_reuse_version_1` shows. The simulated operator therefore pauses imports from a
+`secrets_loss` until its restore, and still imports after a `cluster_loss`.
+
+Seed 361 showed that the rule for `store recover` was too narrow. After a lost majority and then a `secrets_loss`, the simulator's saved files list the lost
+machines, and the manual prescribes the override. That sequence is allowed again.
+
+One gap remains. The load generator (6efbe83, 1b3feac) gives a returning device the whole duration of a recent sync as its round trip, where the SDK
 caps each sample and averages them. That changes when it hedges, and not how latency is measured. Its effect on capacity was not measured.
+
+## Second review
+
+Another model, which had written none of them, read the changes to checks, tests and promises from a0b81d4 to 38c145cd.
+
+| Change | Weaker? |
+|---|---|
+| [Details lag after a write of `regions`](bug-checker-title-after-region-change.md) (2086a69) | Yes, beyond its reason. Narrowed |
+| [Retries on a blocked WebSocket](bug-checker-blocked-websocket.md) (802927d) | Yes, beyond its reason. Narrowed |
+| Stock-outs and swaps in `test_libraries.py` (cd319de) | Yes. The old assertions required [a bug](bug-unavailable-items-fill-library.md), and `test_plans.py` checks the new limits |
+| The gzipped bundle may have 72 KB instead of 70 (648c247) | Yes, as the cost of fixes. The manual states no limit |
+| The guarantees need all store nodes to resume after an outage (2f5542c) | Yes. The recovery page already said so, and it is a known issue with an expected failure |
+| The README's epsilon is a default, for an installation | In wording. A new installation already had a full budget |
+| P2 identifies a pack by its digest (3a5708e), and a killed app reports no install (1e1c87c) | No. The order of packs is still checked, and a killed process installs nothing |
+| Stale comparisons have no vote (cc1d591), and the checks in the first table | No, stricter |
+| `test_offers.py` compares imported items without their internal fields, and `test_replica.py` times a real wait | Slightly. Both follow changes of the implementation |
+| Currencies of other rows, overlapping imports, a failed withdrawal of consent, a reseed under the override, a stopped node of an earlier release | No. Each asserts the new behaviour as exactly |
+| React Native's corrupt records file | No. It has its own test |
+
+As in 0.3.0, a write of a detail column within the lag excuses an old value even if it changed nothing, and every import writes all of them.
+
+## Skipped tests
+
+A full run without `../shared/data` skipped 27 tests in `make test`, 4 in `make test-lowest`, and none in the other stages. None lacked a program.
+
+| Skipped in `make test` | Count | Runs in |
+|---|---|---|
+| `tests/react_native` | 13 | `make test-react-native` |
+| `tests/upgrade` | 7 | `make test-upgrade` |
+| The upgrade of etcd | 1 | `make test-store` |
+| Tests on third-party data, of which `make test-lowest` has the 4 of `test_real_exports` | 6 | No other stage. They need `../shared/data` beside the checkout, and passed with it |
 
 ## Runs
 
