@@ -14,7 +14,7 @@ A model-run review of release 0.3.0 listed them. A model that changed no product
 | nginx, Go, promtool and Kotlin | A failed install fails the tests | Nothing |
 | The upgrade's apps | One test draws a comparison | The server refused it |
 | Node weights (c35782f) | The narrowing follows from the cap on weights. At least five of six nodes must be below it, and no capped node may be the busiest | Nothing |
-| CI's 3 of 100 procedure pairs | Seeded by the contents of the product's Python files | |
+| CI's 3 of 100 procedure pairs | Seeded by the contents of the product's Python files | Nothing in three pairs. All 100 were not run again |
 | `secrets_loss` in the simulator | Also deletes `secrets/epoch` | In 2 of 72 seeds with a lost cluster (253 and 401), [an early import](bug-import-before-restore.md) reused version numbers, and the restore was refused |
 
 The import's bug is open, as `test_import_before_the_restore_does_not_reuse_version_1` shows. The simulated operator therefore pauses imports from a

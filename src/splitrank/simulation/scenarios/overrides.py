@@ -32,12 +32,13 @@ def _may_stop_store(record: FaultRecord, loss: FaultRecord, records: Sequence[Fa
 
 def _has_outdated_topology(override: FaultRecord, records: Sequence[FaultRecord]) -> bool:
     """Return whether the nodes are empty, and their saved files still list a lost majority."""
-    return any(
-        erasure.kind == "secrets_loss"
-        and _is_active(erasure, override.start_time, override.start_time)
-        and any(each.kind == "majority_loss" and each.start_time < erasure.start_time for each in records)
-        for erasure in records
-    )
+    is_outdated = False
+    for record in records:  # In the order of `start_time`.
+        if record.kind in ("majority_loss", "store_node_addition"):  # The latter saves the topology.
+            is_outdated = record.kind == "majority_loss"
+        elif record.kind == "secrets_loss" and _is_active(record, override.start_time, override.start_time):
+            return is_outdated
+    return False
 
 
 def is_override_justified(override: FaultRecord, records: Sequence[FaultRecord]) -> bool:
