@@ -8,6 +8,7 @@ import ssl
 
 import msgspec
 import pytest
+from aiohttp import test_utils, web
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from fixtures.admin import fetch_status_code
@@ -16,12 +17,13 @@ from fixtures.cluster import run_cluster
 from fixtures.etcd import EtcdCluster, write_value
 from fixtures.waiting import wait_until
 from splitrank.access.credentials import Scope
+from splitrank.access.gateway_nodes import GatewayAuthenticator
 from splitrank.admin.operator import open_operator
 from splitrank.aggregation.transport import CONNECTION_ERRORS, AggregatorConnector, AppendRequest, Channel
-from splitrank.cluster.certificates import load_authority, renew_certificates
+from splitrank.cluster.certificates import create_certificate_request, load_authority, renew_certificates
 from splitrank.cluster.deployment import add_authority
 from splitrank.cluster.etcd.reports import ReportClient
-from splitrank.cluster.joining import format_join_credential, join_cluster
+from splitrank.cluster.joining import JOIN_PATH, create_join_route, format_join_credential, join_cluster
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.cluster.peers import PeerClient
 from splitrank.errors import SplitRankError
@@ -242,3 +244,21 @@ async def test_refusal_of_a_majority_does_not_wait_for_a_silent_store_node(tmp_p
         async with (await open_stores(config)).control as store:
             with pytest.raises(NodeRevokedError):
                 await asyncio.wait_for(store.get_value("versions/latest"), 30)
+
+
+async def test_store_node_that_has_not_read_the_revocations_sends_no_keys(tmp_path):
+    async with run_cluster(tmp_path, settings=SETTINGS) as (cluster, operator):
+        config, files = (await cluster.add_gateway_node()).config, cluster.secret_files
+        await operator.revoke_gateway_node(config.name)
+        ignore = shutil.ignore_patterns("access", ".*")
+        new_files = SecretFiles(shutil.copytree(files.directory, tmp_path / "new", ignore=ignore))
+        application = web.Application()
+        authenticator = GatewayAuthenticator(operator.stores.control, new_files)
+        application.add_routes([create_join_route(cluster.config, authenticator)])
+        own_files = SecretFiles(config.secrets_directory)
+        certificate = create_certificate_request(own_files.node_certificate, own_files.node_key)
+        body = {"address": config.address, "node_certificate": certificate, "gateway_certificate": None}
+        headers = {"Authorization": f"Node {own_files.node_credential.read_text()}"}
+        async with test_utils.TestClient(test_utils.TestServer(application)) as client:
+            response = await client.post(JOIN_PATH, data=msgspec.json.encode(body), headers=headers)
+            assert response.status == 403

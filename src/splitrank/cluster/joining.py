@@ -146,6 +146,8 @@ def create_join_route(config: NodeConfig, authenticator: GatewayAuthenticator) -
 
     async def get_node_credential(presented: bytes, address: NodeAddress) -> bytes:
         if presented.startswith(b"Node "):
+            if not authenticator.has_polled:  # A revoked node would get the keys that have replaced its own.
+                raise SplitRankError("this store node has not read the revocations from the store yet")
             identity = authenticator.verify_credential(credential := presented.removeprefix(b"Node "))
             if (identity.name, *identity.hosts) != (address.name, address.host, address.public_host):
                 raise SplitRankError(

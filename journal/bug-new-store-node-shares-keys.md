@@ -1,0 +1,8 @@
+# A new store node gave a revoked gateway node the current keys
+
+- **Found by** an independent model-run test of operations, as a lead from reading. A test of the route confirmed it.
+- **Symptom.** A store node without `secrets/access` accepted a revoked node's credential until it reached the store, and sent it the token keys.
+- **Cause.** An absent list of revocations counted as an empty one.
+- **Fix.** A store node refreshes no gateway node's files until it has read the list since its start. The node's other requests need the store anyway.
+- **Cost.** If every store node restarts during an outage, gateway nodes get new keys and certificates only after it.
+- **Shown by** `test_store_node_that_has_not_read_the_revocations_sends_no_keys`.
