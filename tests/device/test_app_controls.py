@@ -132,10 +132,14 @@ def test_newer_device_takes_over_the_budget_version_and_consent(tmp_path, is_sql
 
 
 @pytest.mark.slow
-def test_second_process_is_refused_until_the_storage_is_closed(tmp_path):
+@pytest.mark.parametrize("deletes_locks", [False, True])
+def test_second_process_is_refused_until_the_storage_is_closed(tmp_path, deletes_locks):
     program = "import sys; from splitrank.device import SqliteStorage; SqliteStorage(sys.argv[1]).load()"
     command = [sys.executable, "-c", program, tmp_path / "feed.db"]
     phone = VirtualPhone(SqliteStorage(tmp_path / "feed.db"))
+    if deletes_locks:
+        for path in tmp_path.glob("*.lock"):
+            path.unlink()
     phone.run_session()
     assert b"in use by another process" in subprocess.run(command, capture_output=True, check=False).stderr
     phone.storage.close()

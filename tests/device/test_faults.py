@@ -1,6 +1,7 @@
 """Device faults. Whatever happens, versions rise, pairs match and no session is counted twice."""
 
 import multiprocessing
+import shutil
 from random import Random
 
 import numpy as np
@@ -435,3 +436,14 @@ def test_file_that_is_lost_while_the_app_runs_is_written_again(tmp_path, file_na
     client = phone.device.client
     assert (client.cache.model_version, client.cache.library.block_count) == (2, 2)
     assert [debit.epsilon for debit in client.uploader.budget.debits] == [4]
+
+
+def test_directory_that_is_deleted_while_the_app_runs_is_written_again(tmp_path):
+    phone = VirtualPhone(SqliteStorage(tmp_path / "feed" / "feed.db"))
+    phone.run_session()
+    phone.open_feed()
+    shutil.rmtree(tmp_path / "feed")
+    phone.sync_again()
+    phone.restart()
+    client = phone.device.client
+    assert (client.cache.library.block_count, len(client.uploader.budget.debits)) == (2, 1)

@@ -173,6 +173,18 @@ async def test_damaged_records_file_is_replaced_and_does_not_refill_the_budget(t
     assert second_result == {"createdUploadCount": 0, "offlineTileCount": 8}
 
 
+async def test_records_file_that_is_deleted_while_the_app_runs_is_written_again(tmp_path):
+    await bundle_script("two-sessions.mjs", tmp_path)
+    path = tmp_path / "cache" / "splitrank-records-1.db"
+    async with run_cluster(tmp_path / "cluster", create_items(40)) as (cluster, operator):
+        arguments = ["node", tmp_path / "phone.cjs", operator.issue_token("phone"), *cluster.gateway_urls]
+        await run_program(*arguments, PHONE_DIRECTORY=tmp_path, DELETED_PATH=path)
+    with closing(sqlite3.connect(path)) as connection:
+        assert {"budget", "cursor", "weights"} <= {
+            key for (key,) in connection.execute("SELECT key FROM records")
+        }
+
+
 async def test_shopper_uses_the_app_in_a_browser(tmp_path):
     async def get_file(request):
         return web.FileResponse(tmp_path / "app" / (request.path[1:] or "index.html"))

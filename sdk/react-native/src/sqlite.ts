@@ -6,6 +6,7 @@ import { type SQLiteDatabase, deleteDatabaseAsync, openDatabaseAsync } from "exp
 const FORMAT_VERSION = 1;
 const MARKER = { installed: Uint8Array.of(1) };
 const CORRUPTION_PATTERN = /malformed|not a database/;
+const DELETION_PATTERN = /readonly database/; // SQLITE_READONLY_DBMOVED: the file of an open connection is gone.
 
 /** One file with one table. It is opened at its first use, and tasks take turns on its connection. */
 class Database {
@@ -23,10 +24,10 @@ class Database {
     return `splitrank-${this.name}-${FORMAT_VERSION}.db`;
   }
 
-  /** Called before a corrupt file is deleted. */
+  /** Called before a corrupt or deleted file is replaced. */
   protected prepareDeletion?(): Promise<void>;
 
-  /** Fill the empty file that has replaced a corrupt one. */
+  /** Fill the empty file that has replaced a corrupt or deleted one. */
   protected restoreContent?(connection: SQLiteDatabase): Promise<void>;
 
   protected runTask<T>(task: (connection: SQLiteDatabase) => Promise<T>): Promise<T> {
@@ -37,11 +38,12 @@ class Database {
       return task(connection);
     };
     const result = this.lastTask.then(attemptTask).catch(async (error) => {
-      if (!CORRUPTION_PATTERN.test(String(error))) throw error;
+      const isCorrupt = CORRUPTION_PATTERN.test(String(error));
+      if (!isCorrupt && !DELETION_PATTERN.test(String(error))) throw error;
       await this.prepareDeletion?.();
       await this.connection?.closeAsync();
       this.connection = undefined;
-      await deleteDatabaseAsync(this.fileName, this.directory);
+      if (isCorrupt) await deleteDatabaseAsync(this.fileName, this.directory);
       this.isReplaced = true;
       return attemptTask();
     });

@@ -1,6 +1,7 @@
 // Replaces Expo and React Native in Node. SQLite is real, and so is the Kotlin code if BRIDGE_JAR is set.
 import { spawn } from "node:child_process";
 import { EventEmitter } from "node:events";
+import { existsSync } from "node:fs";
 import { rm } from "node:fs/promises";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -57,7 +58,11 @@ export async function openDatabaseAsync(name, _, directory) {
   return {
     closeAsync: async () => database.close(),
     execAsync: async (source) => database.exec(source),
-    runAsync: async (source, ...values) => database.run(source, values),
+    async runAsync(source, ...values) {
+      // The WebAssembly build lacks this check of native SQLite.
+      if (!existsSync(`${directory}/${name}`)) throw new Error("attempt to write a readonly database");
+      return database.run(source, values);
+    },
     getAllAsync: async (source, ...values) => database.all(source, values),
     getFirstAsync: async (source, ...values) => database.get(source, values),
     async withTransactionAsync(task) {

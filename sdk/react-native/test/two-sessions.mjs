@@ -1,4 +1,5 @@
 // Two sessions on the phone's storage, and a restart without a network. It prints JSON.
+import { rmSync } from "node:fs";
 import { Device } from "@splitrank/device";
 import { platform } from "@splitrank/react-native/src/platform.ts";
 
@@ -22,6 +23,7 @@ async function runSessions() {
     await device.endSession();
     createdUploadCount += device.getStatus().queuedUploadCount - previousCount;
   }
+  if (process.env.DELETED_PATH) rmSync(process.env.DELETED_PATH);
   await device.setConsent(false); // The next run starts with an empty queue.
   await device.close();
   console.log(JSON.stringify({ createdUploadCount, offlineTileCount }));

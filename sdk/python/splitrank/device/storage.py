@@ -78,6 +78,8 @@ class SqliteStorage:
         self.path = Path(path).resolve()
         self._paths = {"main": self.path, "budget": Path(budget_path or f"{path}.budget").resolve()}
         self._release_locks: Callable[[], object] | None = None
+        self._locks = ExitStack()
+        self._lock_inodes: list[int] = []  # Empty unless the locks are held.
         self._records: dict[str, bytes] = {}  # As committed, to refill a file that is lost while it is open.
         self._is_incomplete = False
 
@@ -89,8 +91,8 @@ class SqliteStorage:
         if previous := _lock_holders.get((os.getpid(), self.path)):
             previous.close()
         with self._translate_errors(), ExitStack() as locks:
-            for path in self._paths.values():
-                _lock_file(path, locks)
+            locks.callback(self._locks.close)
+            self._acquire_locks()
             records = {key: value for path in self._paths.values() for key, value in _load_file(path)}
             self._records = dict(records)
             records |= {key: b"" for key in ERASURE_KEYS if self._get_marker_path(key).exists()}
@@ -109,11 +111,15 @@ class SqliteStorage:
         """Store one of ERASURE_KEYS as an empty file, which needs no free block and waits for no commit."""
         self._check_open()
         with self._translate_errors():
+            self.path.parent.mkdir(parents=True, exist_ok=True)
             self._get_marker_path(key).touch(mode=0o600)
 
     def commit(self, changes: Changes) -> None:
         self._check_open()
         with self._translate_errors():
+            if not self._lock_inodes or self._lock_inodes != self._list_lock_inodes():
+                self._is_incomplete = True  # A lock file was deleted, so another process may have written.
+                self._acquire_locks()
             self._is_incomplete |= not all(
                 path.exists() and path.stat().st_size for path in self._paths.values()
             )
@@ -135,6 +141,16 @@ class SqliteStorage:
             for key in ERASURE_KEYS:
                 if key in changes and changes[key] is None:
                     self._get_marker_path(key).unlink(missing_ok=True)
+
+    def _acquire_locks(self) -> None:
+        self._lock_inodes = []
+        self._locks.close()
+        for path in self._paths.values():
+            _lock_file(path, self._locks)
+        self._lock_inodes = self._list_lock_inodes()
+
+    def _list_lock_inodes(self) -> list[int]:
+        return [path.stat().st_ino for path in map(_get_lock_path, self._paths.values()) if path.exists()]
 
     def _write_records(self, changes: Changes) -> None:
         with closing(sqlite3.connect(self._paths["main"])) as connection:
@@ -173,10 +189,14 @@ class SqliteStorage:
 _lock_holders: WeakValueDictionary[tuple[int, Path], SqliteStorage] = WeakValueDictionary()
 
 
+def _get_lock_path(path: Path) -> Path:
+    return Path(f"{path}.lock")
+
+
 def _lock_file(path: Path, locks: ExitStack) -> None:
     """Hold a transaction on an empty database beside `path`: a portable lock that needs no free space."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    connection = sqlite3.connect(f"{path}.lock", timeout=0, check_same_thread=False)
+    connection = sqlite3.connect(_get_lock_path(path), timeout=0, check_same_thread=False)
     locks.callback(connection.close)
     try:
         connection.executescript("PRAGMA journal_mode = OFF; BEGIN EXCLUSIVE")
