@@ -9,3 +9,9 @@ hidden there, and after an import JP showed 100 USD instead of a request's 15000
 variants share. The store does not record whether a request or a file hid a product in one region, so a product that is available by default stays hidden there.
 
 **Test.** `test_added_variant_has_its_own_stock_in_each_region` and `test_added_variant_keeps_the_regional_offers_of_a_request`.
+
+**Review.** A model-run review of the first fix found that a variant of 90 EUR inherited the 11 EUR of a single variant of 10 EUR. A regional price is now inherited only
+with an equal default price, or if variants of several prices share it (`test_added_variant_does_not_take_the_regional_price_of_a_cheaper_one`).
+Otherwise the new variant has its default price there, even if a request set the regional one.
+That test also showed that a new variant took all values of a single one that the same update named, which is fixed.
+A withdrawal without a regional price now also stays on a sold-out product (`test_added_variant_leaves_a_sold_out_product_hidden_in_a_region`).

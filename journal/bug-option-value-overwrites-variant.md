@@ -10,3 +10,6 @@ option column, which added variants beside the outdated ones.
 **Cost.** One more stored variant for such a product.
 
 **Test.** `test_another_option_value_is_not_the_only_stored_variant` and `test_update_without_one_of_the_option_columns_is_refused`.
+
+**Review.** A model-run review of the first fix found that a SKU from a request did not reach the newly stored variant, so a later row added a second one.
+It now does (`test_sku_of_a_request_names_the_only_variant`).

@@ -6,7 +6,11 @@ An independent model-run test of the clients and connectors gave DE a dated `sal
 
 **Fix.** The choice depends on the time, and maintenance repeats it at each date, as [for variants](bug-variant-choice-late.md).
 
-**Cost.** A device learns of the other sale only at its next sync. A catalog of 0.3.0 gets the fix with format 6, that is, with its first variant, compare-at
+**Cost.** A device learns of the other sale only at its next sync, so while the item's sale runs, it no longer starts a regional one offline. A catalog of 0.3.0 gets the fix with format 6, that is, with its first variant, compare-at
 price or recall after the upgrade, because a change would otherwise be refused in a mixed cluster.
 
 **Test.** `test_sale_of_the_item_applies_outside_the_dates_of_a_regional_sale`.
+
+**Review.** A model-run review of the first fix found that it sent the item's sale whenever the regional one was not running, so an offline device missed a regional
+start even if the item's sale had ended. The offer now holds whichever applies first, and ends before a dearer regional sale.
+`test_offer_holds_the_next_of_two_sales_and_never_a_price_too_low` tries every order of the dates.

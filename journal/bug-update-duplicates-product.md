@@ -10,3 +10,5 @@ The empty price of a variable product in WooCommerce's `ID,Regular price` cleare
 **Cost.** Any other update that adds a product scans the catalog once.
 
 **Test.** `test_update_without_the_identifying_columns_of_its_import_is_refused`.
+
+**Review.** A model-run review of the first fix found that it missed `ID,Sale price`, and a variation that a row names only by its `ID`. Both are now refused.

@@ -3,6 +3,7 @@
 import math
 
 import msgspec
+from msgspec.structs import replace
 
 from splitrank.errors import SplitRankError
 
@@ -110,8 +111,8 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
         """Return the offer that applies in `region`, with the item's own values filled in."""
         regional = self.get_offer(region)
         sale = regional if regional.price or regional.sale_price else self
-        if self.variant_period and self.sale_price and not regional.price:
-            sale = sale if _is_in_sale_period(regional, self.variant_period[0]) else self
+        if self.variant_period and self.sale_price and regional.sale_price and not regional.price:
+            sale = _choose_next_sale(self, regional, self.variant_period[0])
         price = regional.price or self.price
         if price and sale.sale_price and float(sale.sale_price) >= float(price):
             sale = Offer(region)  # A partial update has lowered the regular price.
@@ -127,14 +128,22 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
         )
 
 
-def _is_in_sale_period(offer: CatalogItem | Offer, unix_time: float) -> bool:
-    return (offer.sale_start or 0) <= unix_time < (offer.sale_end or math.inf)
+def _choose_next_sale(item: CatalogItem, regional: Offer, unix_time: int) -> CatalogItem | Offer:
+    """Return the sale that applies first from `unix_time` on. Between its dates, the regional one does."""
+    start, item_end = regional.sale_start or 0, item.sale_end or math.inf
+    if (regional.sale_end or math.inf) <= unix_time:
+        return item
+    if max(unix_time, item.sale_start or 0) >= min(start, item_end):
+        return regional
+    if start < item_end and float(item.sale_price) < float(regional.sale_price):
+        return replace(item, sale_end=start)  # An offline device must not keep the lower price.
+    return item
 
 
 def get_current_price(offer: CatalogItem | Offer, unix_time: float) -> str:
     is_on_sale = (
         offer.sale_price
-        and _is_in_sale_period(offer, unix_time)
+        and (offer.sale_start or 0) <= unix_time < (offer.sale_end or math.inf)
         and float(offer.sale_price) < float(offer.price or math.inf)
     )
     return offer.sale_price if is_on_sale else offer.price

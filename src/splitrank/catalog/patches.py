@@ -56,6 +56,7 @@ class ItemPatch(msgspec.Struct, frozen=True, omit_defaults=True):
     has_other_rows: bool = False  # Beside those of `variants`. If true, a single variant is stored too.
     is_removal: bool = False  # Of a variant.
     is_parent_row: bool = False  # If true, an empty `price` says nothing about the prices of variants.
+    has_variant_description: bool = False  # Whether `title`, `image` and `url` are from a variant's row.
 
     @property
     def needs_format_6(self) -> bool:

@@ -109,6 +109,16 @@ def find_skus(entries: Iterable[SourceEntry], skus: frozenset[str]) -> dict[str,
     return {item.item_id: skus.intersection(item.skus) for item in items if not skus.isdisjoint(item.skus)}
 
 
+def find_owner_ids(tables: Iterable[SourceTable], identifiers: frozenset[str]) -> set[str]:
+    """Return the items that have had one of `identifiers` as a SKU, or as that of a variant."""
+    items = (entry.item for table in tables for entry in table.read_entries() if entry.item)
+    return {
+        item.item_id
+        for item in (items if identifiers else ())
+        if any(not identifiers.isdisjoint(each.skus) for each in (item, *item.variants))
+    }
+
+
 def apply_entries(
     stored_entries: dict[str, SourceEntry], entries: Iterable[SourceEntry]
 ) -> dict[str, SourceEntry]:

@@ -46,7 +46,7 @@ def patch_item(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Catalog
             list_skipped_variants(item, patch)
         )
         if keeps_others and len(variants) > named_count:
-            patch = replace(patch, values=_drop_empty_values(patch.values))
+            patch = replace(patch, values=_drop_empty_values(_select_description(patch, variants)))
         implied_fields = {*item.implied_fields} - {"regions"}
         if all(variant.regions for variant in variants) and any(each.implied_fields for each in variants):
             implied_fields.add("regions")
@@ -65,6 +65,10 @@ def patch_item(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Catalog
     ):
         patch = replace(patch, added_skus=(*patch.added_skus, *patch.values.get("skus", item.skus)))
     patched = _apply_values(item, patch, unix_time)
+    if len(item.variants) == 1 and not (patch.variants or patch.is_parent_row):
+        (variant,) = item.variants
+        added_skus = sorted({*patched.skus}.difference(item.skus, variant.skus))
+        patched = replace(patched, variants=(replace(variant, skus=(*variant.skus, *added_skus)),))
     return _copy_prices(check_item(patched), patch, unix_time) if item.variants else patched
 
 
@@ -132,6 +136,15 @@ def _copy_stock(source: CatalogItem, item: CatalogItem, *, keeps_stockouts: bool
     return apply_patch(item, ItemPatch("", {"available": source.available, "offers": offers}))
 
 
+def _select_description(patch: ItemPatch, variants: Sequence[CatalogItem]) -> Mapping[str, Any]:
+    """Return `patch.values`. As in an import, only the first listed variant describes its product."""
+    first = next((each for each in variants if each.is_listed), variants[0])
+    names = {name for each in patch.variants for name in each.values["skus"]}
+    if not patch.has_variant_description or names.intersection(first.skus):
+        return patch.values
+    return {name: value for name, value in patch.values.items() if name not in ("title", "image", "url")}
+
+
 def _drop_empty_values(values: Mapping[str, Any]) -> dict[str, Any]:
     """An empty cell of some variants does not clear what the others may have given the product."""
     kept = {name: value for name, value in values.items() if value or name == "available"}
@@ -152,12 +165,18 @@ def _inherit_offer(
     """Return the values of `region` that belong to the product, and not to some of its `stored` variants."""
     offer = product.get_offer(region)
     values = select_values(offer, AVAILABILITY_FIELDS)
-    is_withheld = offer.available is False and (product.available or not addition.row_regions)
+    is_withheld = offer.available is False and (
+        product.available or not (addition.row_regions and offer.price)
+    )
     if "available" in addition.values and not is_withheld:
         values["available"] = None
     prices = [select_values(variant.get_offer(region), PRICE_FIELDS) for variant in stored]
     can_state_price = addition.row_regions or "price" in addition.values.get("offers", {}).get(region, {})
-    if prices[0]["price"] and not can_state_price and all(each == prices[0] for each in prices):
+    # A regional price of variants with one default price may be that price's conversion.
+    default_prices = {float(variant.price or 0) for variant in stored}
+    is_applicable = len(default_prices) > 1 or float(addition.values.get("price") or 0) in default_prices
+    is_shared = prices[0]["price"] and all(each == prices[0] for each in prices)
+    if is_shared and is_applicable and not can_state_price:
         values |= prices[0]
     return values
 
@@ -188,12 +207,14 @@ def _get_kind(name: str) -> str:
 
 
 def _list_single_variant(item: CatalogItem, patch: ItemPatch) -> list[CatalogItem]:
-    """Return `item`, which stores no variants, as a variant if `patch` names only other SKUs."""
+    """Return `item`, which stores no variants, as a variant if `patch` names other SKUs."""
     identifiers = [each.values["skus"] for each in patch.variants]
     is_rename = patch.variant_mode is not VariantMode.KEEP and not all(
         each.is_removal for each in patch.variants
     )
     is_named = any(name in item.skus for each in identifiers for name in each)
+    if is_named and len(item.skus) == 1 < len(identifiers) and patch.variant_mode is not VariantMode.REMOVE:
+        return [_extract_variant(item)]
     is_other = item.skus and "sku" in _list_kinds(identifiers) and not (is_rename or is_named)
     return [_extract_variant(item)] if is_other else []
 

@@ -85,7 +85,8 @@ def choose_prices(product: CatalogItem, variants: Sequence[CatalogItem], unix_ti
 def choose_sales(item: CatalogItem, unix_time: float) -> CatalogItem:
     """Return `item`, which has no variants, with its own sale outside the dates of each regional sale."""
     offers = tuple(each for each in item.offers if item.sale_price and each.sale_price and not each.price)
-    period = find_choice_period([CatalogItem("", offers=offers)], unix_time) if offers else None
+    has_dates = any(each.sale_start or each.sale_end for each in offers)
+    period = find_choice_period([replace(item, offers=offers)], unix_time) if has_dates else None
     return item if period == item.variant_period else replace(item, variant_period=period)
 
 

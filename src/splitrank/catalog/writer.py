@@ -19,9 +19,8 @@ from splitrank.catalog.planner import Planner
 from splitrank.catalog.rebuilds import (
     Rebuilder,
 )
-from splitrank.catalog.recalls import ItemFinder
 from splitrank.catalog.revisions import RevisionBuilder
-from splitrank.catalog.source import find_entries
+from splitrank.catalog.source import find_entries, find_owner_ids
 from splitrank.catalog.spaces import SpaceWriter
 from splitrank.environment import get_random
 from splitrank.store.interface import Store
@@ -91,9 +90,8 @@ class CatalogWriter:
     async def find_products(self, item_ids: Collection[str], skus: Collection[str]) -> list[CatalogItem]:
         """Return the items with one of `item_ids`, or that one of `skus` names. Only `skus` need a scan."""
         _, head = await self._committer.require_head()
-        entries = find_entries(await self._builder.load_tables(head.source), item_ids)
-        if skus:
-            entries |= await self._builder.find_items(head, ItemFinder(skus))
+        tables = await self._builder.load_tables(head.source)
+        entries = find_entries(tables, find_owner_ids(tables, frozenset(skus)).union(item_ids))
         return [entry.item for entry in entries.values() if entry.item]
 
     async def create_epoch_head(self, epoch: int) -> bytes:

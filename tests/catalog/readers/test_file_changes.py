@@ -1,6 +1,7 @@
 """What a sequence of files and requests leaves on the tiles."""
 
 from datetime import datetime
+from itertools import combinations, product
 from random import Random
 
 import msgspec
@@ -8,8 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from fixtures.catalog_files import StoredCatalog
-from splitrank.catalog.item import INTERNAL_FIELDS, CatalogError, CatalogItem, Offer
+from splitrank.catalog.item import INTERNAL_FIELDS, CatalogError, CatalogItem, Offer, get_current_price
 from splitrank.catalog.patches import describe_item
+from splitrank.catalog.rules import ChangeRules
 from splitrank.catalog.source import SourceEntry
 
 DAY = 86400
@@ -830,9 +832,11 @@ def test_sale_of_the_item_applies_outside_the_dates_of_a_regional_sale(catalog, 
     ("content", "cause"),
     [
         ("ID,Regular price\n7,\n11,15\n", "empty price of '7'"),
-        ("sku,title,price\nS,Jacket,15\n", "'S' is a SKU of the product '7'"),
-        ("Type,SKU,Name,Regular price\nsimple,Q,Cap,15\n", "'Q' is a SKU of the product '8'"),
-        ("ID,SKU,Name,Regular price\n11,S,Jacket - S,15\n", "'S' is a SKU of the product '7'"),
+        ("sku,title,price\nS,Jacket,15\n", "'S' belongs to the product '7'"),
+        ("Type,SKU,Name,Regular price\nsimple,Q,Cap,15\n", "'Q' belongs to the product '8'"),
+        ("ID,SKU,Name,Regular price\n13,S,Jacket - S,15\n", "'S' belongs to the product '7'"),
+        ("ID,Name,Regular price\n11,Jacket - S,15\n", "'id:11' belongs to the product '7'"),
+        ("ID,Sale price\n7,\n11,8\n", "empty price of '7'"),
     ],
 )
 def test_update_without_the_identifying_columns_of_its_import_is_refused(catalog, content, cause):
@@ -840,3 +844,48 @@ def test_update_without_the_identifying_columns_of_its_import_is_refused(catalog
     with pytest.raises(CatalogError, match=cause):
         catalog.update_file(content)
     assert catalog.update_file("sku,title,price\nS,Other,15\n", columns={"item_id": "sku"}).added_items
+
+
+@pytest.mark.parametrize("regional_price", ["60", "90"])
+def test_offer_holds_the_next_of_two_sales_and_never_a_price_too_low(catalog, regional_price):
+    catalog.import_file("id,title,price\na,A,100\n")
+    times = range(catalog.unix_time, catalog.unix_time + 6)
+    for own, regional, now in product(combinations(times, 2), combinations(times, 2), times):
+        offer = Offer("DE", "", "", regional_price, *regional)
+        item = replace(catalog["a"], sale_price="80", sale_start=own[0], sale_end=own[1], offers=(offer,))
+        held = ChangeRules(requires_description=True, unix_time=now).restrict_item(item).resolve_offer("DE")
+        has_sale_begun = False
+        for time in range(now, times.stop):
+            expected = regional_price if time in range(*regional) else "80" if time in range(*own) else "100"
+            price = get_current_price(held, time)
+            assert int(price) >= int(expected) if has_sale_begun else price == expected, (own, regional, now)
+            has_sale_begun |= expected != "100"
+
+
+def test_added_variant_does_not_take_the_regional_price_of_a_cheaper_one(catalog):
+    catalog.import_file("id,variant_id,title,region,price\na,S,A,,10\na,S,,DE,11\n")
+    catalog.update_file("id,variant_id,price,stock\na,M,90,1\na,S,10,0\n")
+    assert catalog.list_prices("DE") == {"a": "90"}
+
+
+def test_sku_of_a_request_names_the_only_variant(catalog):
+    catalog.import_file("Handle,Title,Option1 Value,Variant SKU,Variant Price\na,A,S,OLD,10\n")
+    catalog.send_upsert("a", skus=["NEW"])
+    catalog.update_file("Handle,Variant SKU,Variant Price\na,NEW,12\n")
+    assert catalog.list_prices() == {"a": "12"}
+
+
+@pytest.mark.parametrize("group", [{}, {"item_group_id": "a"}])
+def test_only_the_first_listed_variant_describes_its_product_in_an_update(catalog, group):
+    catalog.import_file("id,item_group_id,title,link,price\nS,a,Shirt S,/s,10\nXL,a,Shirt XL,/xl,20\n")
+    for name, expected in [("XL", ("Shirt S", "/s")), ("S", ("New S", "/S"))]:
+        catalog.update_file(create_feed({"id": name, "title": f"New {name}", "link": f"/{name}"} | group))
+        assert (catalog["a"].title, catalog["a"].url) == expected
+
+
+def test_added_variant_leaves_a_sold_out_product_hidden_in_a_region(catalog):
+    header = "id,variant_id,title,region,price,stock\n"
+    catalog.import_file(f"{header}a,S,A,,50,0\n")
+    catalog.send_upsert("a", offers={"DE": {"available": False}})
+    catalog.update_file(f"{header}a,M,A,,70,1\n")
+    assert (catalog.list_prices(), catalog.list_prices("DE")) == ({"a": "70"}, {})

@@ -92,6 +92,7 @@ class PatchBuilder:
             variants=(*variants, *_list_removals(item.item_id, rows)),
             variant_mode=self._choose_mode(rows, fields),
             has_other_rows=_has_other_rows(rows, fields),
+            has_variant_description=all(each.has_parent for each in listings),
         )
 
     def create_removal_patch(self, item_id: str) -> ItemPatch | None:

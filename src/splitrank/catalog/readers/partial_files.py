@@ -68,17 +68,18 @@ def _check_product_ids(path: Path, catalog: CatalogFile, stored_items: Mapping[s
     """Refuse a plain row that may not mean all variants of its product."""
     if catalog.format != CatalogFormat.CSV:
         return
-    unpriced_ids = {item.item_id for item in catalog.items + catalog.unavailable_items if not item.price}
+    items = catalog.items + catalog.unavailable_items
+    unpriced_ids = {item.item_id for item in items if not (item.price or item.sale_price)}
     for item_id, item in stored_items.items():
         if (
-            "price" in catalog.columns
+            not catalog.columns.keys().isdisjoint(("price", "sale_price"))
             and "region" not in catalog.columns
             and item_id in unpriced_ids
             and _has_variation_ids(item)
         ):
             raise CatalogError(
                 f"{path}: the empty price of {item_id[:80]!r} would clear those of its variations;"
-                " export the Type and Parent columns too"
+                f" export the Type and Parent columns too, or pass {_format_id_option(catalog)}"
             )
         if (
             "variant_id" not in catalog.columns
@@ -98,12 +99,14 @@ def _check_additions(
     items = catalog.items + catalog.unavailable_items
     added = [item for item in items if item.item_id not in stored_ids and has_description(item)]
     item_ids, skus = {item.item_id for item in added}, {sku for item in added for sku in item.skus}
+    if normalize_name(catalog.columns.get("item_id", "")) == "id":
+        item_ids |= {f"id:{item_id}" for item_id in item_ids}  # Of WooCommerce variations.
     for item in find_items((), item_ids | skus) if added else ():
-        if names := item_ids.intersection(item.skus) or (
+        if names := item_ids & {*item.skus, *_list_offer_ids(item)} or (
             _has_variation_ids(item) and skus.intersection(item.skus)
         ):
             raise CatalogError(
-                f"{path}: {min(names)[:80]!r} is a SKU of the product {item.item_id[:80]!r}; add a column"
+                f"{path}: {min(names)[:80]!r} belongs to the product {item.item_id[:80]!r}; add a column"
                 f" that names that product, or pass {_format_id_option(catalog)} to add another"
             )
 
