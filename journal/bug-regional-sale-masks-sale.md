@@ -6,8 +6,8 @@ An independent model-run test of the clients and connectors gave DE a dated `sal
 
 **Fix.** The choice depends on the time, and maintenance repeats it at each date, as [for variants](bug-variant-choice-late.md).
 
-**Cost.** A device learns of the other sale only at its next sync, so while the item's sale runs, it no longer starts a regional one offline. A catalog of 0.3.0 gets the fix with format 6, that is, with its first variant, compare-at
-price or recall after the upgrade, because a change would otherwise be refused in a mixed cluster.
+**Cost.** A device learns of the other sale only at its next sync, so while the item's sale runs, it no longer starts a regional one offline. A catalog of 0.3.0 gets the fix at the latest with its first
+import after the upgrade, because a change would otherwise be refused in a mixed cluster.
 
 **Test.** `test_sale_of_the_item_applies_outside_the_dates_of_a_regional_sale`.
 

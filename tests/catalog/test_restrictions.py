@@ -7,6 +7,7 @@ from functools import partial
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from fixtures.catalog import IndexClient, create_item, create_items, open_catalog, pause_build
 from fixtures.clocks import override_clock
@@ -279,3 +280,14 @@ async def test_product_stays_recalled_if_one_batch_adds_and_drops_its_sku(tmp_pa
         assert results[1].revision == results[2].revision
         await writer.apply_changes([create_item(1, price="1.00")], [])
         assert (await catalog.get_served_items()).keys() == {"item-0"}
+
+
+async def test_first_import_after_an_upgrade_applies_the_sale_after_a_regional_one(tmp_path):
+    item = create_item(
+        0, price="100", sale_price="80", offers=(Offer("DE", sale_price="60", sale_end=10**9),)
+    )
+    async with open_catalog(tmp_path, create_items(1)) as catalog:
+        head = replace(await read_head(catalog.store), format_version=5)
+        await catalog.store.commit(expected={}, puts={HEAD_KEY: encode_head(head)})
+        await catalog.writer.import_items([item])
+        assert (await catalog.get_served_items(region="DE"))["item-0"].offer.sale_price == "80"

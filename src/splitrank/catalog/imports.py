@@ -134,7 +134,7 @@ class Importer:
         async with self._journal.register_import(), self._rebuilder.start_rebuild() as base:
             if check_replacement:
                 check_replacement(base.head.item_count)
-            rules = await self._builder.load_rules(base.head)
+            rules = await self._builder.load_rules(base.head, is_import=True)
             differences = await asyncio.to_thread(
                 resolve_changes,
                 base.entries,
