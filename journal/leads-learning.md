@@ -16,3 +16,7 @@ acknowledged meanwhile, and counted once the registration had expired, about a m
 
 **A killed import.** `catalog import-views` was killed at ten moments on a running node. Seven seconds later, each fold used exactly the set of the stored import,
 and passed its audit.
+
+**Folds that stall after `import-views`.** An independent model-run test saw none for four minutes. It reproduced with three nodes and nine busy processes on
+three cores. Each node was building the new set's validator, which needs seconds of CPU, and steadily got 3% of a core. So it is a delay and no livelock: all 768
+uploads were counted once the busy processes had ended. It was left, because versions are at least five minutes apart by default, and an alert fires after an hour.
