@@ -124,8 +124,8 @@ test("a checksum changes when a run of equal words is zeroed", () => {
   expect(computeChecksum(record.slice().fill(0, 64, 128))).not.toBe(computeChecksum(record));
 });
 
-test.each(createRange(0, 40))(
-  "consent, budget and queue hold with a fault at any commit, seed %i",
+test.each(createRange(0, 56))(
+  "consent, budget and queue hold with a fault at any await, seed %i",
   async (seed) => {
     let state = 7919 * seed + 1;
     const draw = (count: number) => Math.floor(((state = (state * 48271) % 2147483647) / 2147483647) * count);
@@ -151,20 +151,33 @@ test.each(createRange(0, 40))(
       () => (remainingFailureCount = 1 + draw(6)),
       () => new Promise((resolve) => setTimeout(resolve, 40_000)),
     ];
-    interceptCommits(async () => {
+    async function interrupt() {
       if (isFaulty && draw(12) === 0) {
         const index = draw(interruptions.length);
         const result = interruptions[index]();
         if (index === 4) await result;
       }
+    }
+    interceptCommits(async () => {
+      await interrupt();
       if (isFaulty && remainingFailureCount-- > 0) await failCommit();
     });
-    phone.answer = (url, body, signal) => {
+    const interruptsOnlyCommits = seed < 40;
+    function interruptInstalls() {
+      const { runner } = phone.device["client"];
+      const { runInstallSteps } = runner;
+      if (interruptsOnlyCommits || vi.isMockFunction(runInstallSteps)) return;
+      vi.spyOn(runner, "runInstallSteps").mockImplementation((steps) =>
+        interrupt().then(() => runInstallSteps(steps)),
+      );
+    }
+    phone.answer = async (url, body, signal) => {
       if (url.endsWith("/uploads")) {
         const id = toHex(decodeMessage(UploadRequest, body).uploadId);
         if (!hasConsent || erasedIds.has(id)) violations.push(`${id} was sent after its erasure`);
         sentIds.add(id);
       }
+      if (!interruptsOnlyCommits) await Promise.resolve().then(interrupt);
       return phone.serve(url, body, signal);
     };
     async function settle(call: Promise<unknown>) {
@@ -185,6 +198,7 @@ test.each(createRange(0, 40))(
 
     for (let step = 0; step < 10; step++) {
       if (phone.device["client"].runner.isClosed || draw(4) === 0) await restart();
+      interruptInstalls();
       if (!hasConsent && draw(2)) await settle(phone.device.setConsent((hasConsent = true)));
       await settle(phone.runSession(1 + draw(80)));
       if (draw(3) === 0) await phone.uploadInBackground();
