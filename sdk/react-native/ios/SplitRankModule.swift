@@ -27,6 +27,10 @@ public class SplitRankModule: Module {
       return path.status != .satisfied || path.isExpensive || path.isConstrained
     }
 
+    Function("getUptime") { () -> Double in
+      Double(clock_gettime_nsec_np(CLOCK_MONOTONIC)) / 1e9
+    }
+
     Function("openSocket") { (socketId: Int, host: String, port: Int) in
       self.queue.async { self.openSocket(socketId, host, port) }
     }

@@ -29,6 +29,7 @@ export const platform: Platform = {
     getRandomValues,
     isInForeground: () => AppState.currentState !== "background",
     setBackgroundTimer: nativeModule?.sleep && setNativeTimer,
+    getUptime: nativeModule?.getUptime && (() => nativeModule!.getUptime!()),
   },
   photoStore: new SqlitePhotoStore(Paths.cache.uri),
   isMetered: () => nativeModule?.isNetworkMetered() ?? networkType !== Network.NetworkStateType.WIFI,

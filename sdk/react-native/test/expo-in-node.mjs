@@ -32,6 +32,7 @@ export function requireOptionalNativeModule() {
     getNoBackupDirectory: () => `${PHONE_DIRECTORY}/no-backup`,
     isNetworkMetered: () => false,
     sleep,
+    getUptime: process.uptime,
     openSocket: (socketId, host, port) => callJvm("open", socketId, host, port),
     sendDatagram: (socketId, datagram) => callJvm("send", socketId, Buffer.from(datagram).toString("base64")),
     closeSocket: (socketId) => callJvm("close", socketId),

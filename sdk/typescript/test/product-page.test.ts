@@ -98,3 +98,19 @@ test("the ended sale of a related item does not return when the clock is set bac
   phone.device.setRelatedItems([lamp]);
   expect(phone.device.getNextTiles(1)[0].price).toBe("30");
 });
+
+for (const hasUptime of [true, false])
+  (hasUptime ? test : test.fails)(
+    `a clock that is set forward ends no sale, uptime: ${hasUptime}`,
+    async () => {
+      let uptime = 0;
+      await phone.restart(true, { getUptime: hasUptime ? () => uptime : undefined });
+      await phone.listOrder();
+      phone.device.setRelatedItems([{ ...LAMP, sale_end: Math.floor(Date.now() / 1000) + 100 }]);
+      const [tile] = phone.device.getNextTiles(1);
+      vi.setSystemTime(Date.now() + 200_000);
+      expect(phone.device.refreshTile(tile)?.price).toBe("25");
+      uptime += 200;
+      expect(phone.device.refreshTile(tile)).toBeUndefined();
+    },
+  );

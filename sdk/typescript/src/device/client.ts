@@ -47,6 +47,7 @@ export class ProtocolClient {
     this.uploader = new Uploader(this.state, this.runner, options, settings);
     this.state.onChange = (changes, isReset) => this.handleForeignCommit(changes, isReset);
     this.feed = this.state.feed;
+    this.feed.getUptime = options.getUptime; // After the stored cache is installed, because that confirms no time.
   }
 
   static async open(options: DeviceOptions): Promise<ProtocolClient> {

@@ -102,6 +102,8 @@ export class Feed {
   behaviour = NO_BEHAVIOUR; // Its feature space is that of the pool and of the session's events.
   page = new ProductPage();
   resetCount = 0; // Erasures of the history or of a slate. A tile with a lower value is an earlier shopper's.
+  getUptime?: () => number;
+  private bootTime?: number; // The Unix time of uptime 0, as of the latest sync in this run.
   private clockOrigin = -Infinity; // The Unix time of monotonic time 0, as of the latest sync or start.
   private unsavedChanges: BehaviourChange[] = []; // To apply again to what another tab stores.
   private session: Omit<Session, "pool"> = { history: EMPTY_HISTORY, events: [] };
@@ -122,10 +124,11 @@ export class Feed {
   constructor(private readonly images: ImagePlanner) {}
 
   /**
-   * The server's Unix time, without any setting back of the clock since the latest sync. A clock that was set forward
-   * looks like a device that slept, during which monotonic time may stop.
+   * The server's Unix time, without any change of the clock since the latest sync. Without an uptime, a clock that was
+   * set forward looks like a sleep, which stops monotonic time.
    */
   get serverTime(): number {
+    if (this.bootTime) return this.bootTime + this.getUptime!() + this.pool.cache.clockOffset;
     const [unixTime, minTime] = [getUnixTime(), this.clockOrigin + getMonotonicTime()];
     return (minTime > unixTime + MAX_CLOCK_DRIFT_SECONDS ? minTime : unixTime) + this.pool.cache.clockOffset;
   }
@@ -167,8 +170,11 @@ export class Feed {
 
   installPool(pool: Pool): void {
     if (this.pool.cache.slate?.references.length && !pool.cache.slate?.references.length) this.resetCount++;
-    if (pool.cache.priceTime !== this.pool.cache.priceTime)
-      this.clockOrigin = Math.max(getUnixTime(), pool.cache.priceTime) - getMonotonicTime();
+    if (pool.cache.priceTime !== this.pool.cache.priceTime) {
+      const unixTime = Math.max(getUnixTime(), pool.cache.priceTime);
+      this.clockOrigin = unixTime - getMonotonicTime();
+      this.bootTime = this.getUptime && unixTime - this.getUptime();
+    }
     this.pool = pool;
     this.withdrawals.followCursor(pool.cache.cursor);
     if (this.setFeatureSpace(hashFeatureSpace(pool.cache.featureSpace))) this.takeSession();

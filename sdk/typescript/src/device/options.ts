@@ -45,6 +45,8 @@ export interface DeviceOptions {
   isInForeground?: () => boolean;
   /** Replaces `setTimeout` outside a session, because React Native on Android stops its timers in the background. */
   setBackgroundTimer?: SetTimer;
+  /** Return the seconds since boot, including sleep. With it, a clock that is set forward after a sync shifts no sale. */
+  getUptime?: () => number;
   onEvent?: (event: DeviceEvent) => void;
 }
 

@@ -4,6 +4,7 @@ import android.net.ConnectivityManager
 import android.net.Uri
 import android.os.Handler
 import android.os.Looper
+import android.os.SystemClock
 import expo.modules.kotlin.Promise
 import expo.modules.kotlin.exception.Exceptions
 import expo.modules.kotlin.modules.Module
@@ -19,6 +20,7 @@ class SplitRankModule : Module() {
     Events("onSocketEvent")
     Function("getNoBackupDirectory") { Uri.fromFile(context.noBackupFilesDir).toString() }
     Function("isNetworkMetered") { context.getSystemService(ConnectivityManager::class.java).isActiveNetworkMetered }
+    Function("getUptime") { SystemClock.elapsedRealtime() / 1000.0 }
     AsyncFunction("sleep") { delayMs: Double, promise: Promise ->
       Handler(Looper.getMainLooper()).postDelayed({ promise.resolve() }, delayMs.toLong())
     }
