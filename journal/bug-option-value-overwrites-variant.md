@@ -7,7 +7,7 @@ option column, which added variants beside the outdated ones.
 
 **Fix.** A single variant with option values is stored, from its next import on. An update without SKUs that has other option columns is refused.
 
-**Cost.** One more stored variant for such a product. Like any file with variants, its file is refused while a node runs 0.3.0.
+**Cost.** One more stored variant for such a product. It is not stored while a node runs 0.3.0, where the first fix had such files refused.
 
 **Test.** `test_another_option_value_is_not_the_only_stored_variant` and `test_update_without_one_of_the_option_columns_is_refused`.
 

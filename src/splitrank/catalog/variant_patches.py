@@ -90,6 +90,13 @@ def list_unmatched_removals(item: CatalogItem, patch: ItemPatch) -> list[str]:
     return [each.values["skus"][0] for index, each in pairs if index is None and each.is_removal]
 
 
+def drop_single_option(item: CatalogItem) -> CatalogItem:
+    """Return `item` without a variant that is stored only for its option values."""
+    if len(item.variants) == 1 and any(name.startswith("option:") for name in item.variants[0].skus):
+        return replace(item, variants=(), variant_period=None)
+    return item
+
+
 def refresh_prices(item: CatalogItem, unix_time: float) -> CatalogItem:
     """Return `item` with the prices of the variants that are cheapest at `unix_time`."""
     if (period := find_choice_period(item.variants, unix_time)) == item.variant_period:
@@ -165,10 +172,7 @@ def _inherit_offer(
     """Return the values of `region` that belong to the product, and not to some of its `stored` variants."""
     offer = product.get_offer(region)
     values = select_values(offer, AVAILABILITY_FIELDS)
-    is_withheld = offer.available is False and (
-        product.available or not (addition.row_regions and offer.price)
-    )
-    if "available" in addition.values and not is_withheld:
+    if "available" in addition.values and offer.available:
         values["available"] = None
     prices = [select_values(variant.get_offer(region), PRICE_FIELDS) for variant in stored]
     can_state_price = addition.row_regions or "price" in addition.values.get("offers", {}).get(region, {})

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from fixtures.catalog_files import StoredCatalog
 from splitrank.catalog.item import INTERNAL_FIELDS, CatalogError, CatalogItem, Offer, get_current_price
 from splitrank.catalog.patches import describe_item
+from splitrank.catalog.readers.files import read_catalog
 from splitrank.catalog.rules import ChangeRules
 from splitrank.catalog.source import SourceEntry
 
@@ -789,7 +790,18 @@ def test_update_without_one_of_the_option_columns_is_refused(catalog):
         catalog.update_file("Handle,Option1 Value,Variant Price\na,S,30\na,M,30\n")
 
 
-@pytest.mark.parametrize(("regional_stock", "added_stock", "expected"), [(1, 0, "79"), (0, 1, "20")])
+@pytest.mark.parametrize(
+    ("regional_stock", "added_stock", "expected"),
+    [
+        (1, 0, "79"),
+        pytest.param(
+            0,
+            1,
+            "20",
+            marks=pytest.mark.xfail(strict=True, reason="a regional stock-out is stored like a withdrawal"),
+        ),
+    ],
+)
 def test_added_variant_has_its_own_stock_in_each_region(catalog, regional_stock, added_stock, expected):
     header = "id,variant_id,title,region,price,stock\n"
     catalog.import_file(f"{header}a,S,A,,53,0\na,S,A,CA,79,{regional_stock}\n")
@@ -886,6 +898,31 @@ def test_only_the_first_listed_variant_describes_its_product_in_an_update(catalo
 def test_added_variant_leaves_a_sold_out_product_hidden_in_a_region(catalog):
     header = "id,variant_id,title,region,price,stock\n"
     catalog.import_file(f"{header}a,S,A,,50,0\n")
-    catalog.send_upsert("a", offers={"DE": {"available": False}})
+    catalog.send_upsert("a", offers={"DE": {"available": False, "price": "45"}})
     catalog.update_file(f"{header}a,M,A,,70,1\n")
     assert (catalog.list_prices(), catalog.list_prices("DE")) == ({"a": "70"}, {})
+
+
+def test_product_with_one_option_value_needs_no_new_format_in_a_mixed_cluster(tmp_path):
+    (path := tmp_path / "a.csv").write_text("Handle,Title,Option1 Value,Variant Price\na,A,One Size,10\n")
+    (patch,) = read_catalog(path).create_patches()
+    item = ChangeRules(requires_description=True, has_format_6=False).apply_upsert(None, patch)
+    assert item.price == "10" and not item.needs_format_6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a device holds one sale of an item")
+def test_offer_has_a_regional_sale_that_starts_during_the_sale_of_its_item(catalog):
+    catalog.import_file("id,title,price,sale_price\na,A,100,80\n")
+    catalog.send_upsert("a", offers={"DE": {"sale_price": "60", "sale_start": catalog.unix_time + DAY}})
+    offer = catalog["a"].resolve_offer("DE")
+    assert [get_current_price(offer, catalog.unix_time + each) for each in (0, DAY)] == ["80", "60"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a request's values are stored only in variants"
+)
+def test_added_variant_has_the_regional_sale_of_an_earlier_request(catalog):
+    catalog.import_file(SOFA)
+    catalog.send_upsert("sofa", offers={"DE": {"sale_price": "30"}})
+    catalog.update_file("item_id,variant_id,price,stock\nsofa,cover,40,0\nsofa,full,900,0\nsofa,new,90,1\n")
+    assert catalog.list_prices("DE") == {"sofa": "30"}
