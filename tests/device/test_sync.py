@@ -1,5 +1,6 @@
 import itertools
 import math
+from random import Random
 
 import pytest
 
@@ -7,6 +8,7 @@ from fixtures.scripted_gateway import GATEWAYS, VirtualPhone, create_refusal, cr
 from sdk.conformance.inputs import add_unknown_content
 from splitrank.device import Device, MemoryStorage
 from splitrank.device.exchange import Response
+from splitrank.device.gateways import GatewayList
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import SYNC_PATH, GatewayAddress
 from splitrank.protocol.refusals import RefusalCode
@@ -76,6 +78,21 @@ def test_device_leaves_a_draining_gateway_of_the_app_that_no_list_has():
     phone.answer, phone.gateway.response_overrides["is_draining"] = phone.gateway.answer, True
     phone.run_for(200)
     assert phone.sent[-1][1].gateways[0] in listed
+
+
+@pytest.mark.parametrize("is_draining", [True, False])
+def test_gateway_that_has_left_gets_no_early_retry_but_a_later_round(is_draining):
+    remaining, leaving = GATEWAYS[:2]
+    gateways = GatewayList([leaving], Random(0))
+    if is_draining:
+        gateways.set_listed([remaining], leaving, is_draining=True)
+    else:
+        gateways.set_listed([remaining, leaving], leaving)
+    for _ in range(2):
+        gateways.set_listed([remaining], remaining)
+        assert [gateways.rotate(index)[0] for index in range(3)] == [remaining, remaining, leaving]
+    gateways.set_listed([remaining, leaving], remaining)
+    assert gateways.ordered == (remaining, leaving)
 
 
 def test_gateway_that_is_cut_off_turns_switches_off_but_not_on():

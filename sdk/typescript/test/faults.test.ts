@@ -63,7 +63,7 @@ test("a device leaves a draining gateway of the app that no list has", async () 
   expect(gateways.ordered[0]).toBe("https://a.test");
   phone.device.requestSync();
   await runFor(5);
-  expect(gateways.ordered[0]).toBe("https://b.test");
+  expect(gateways.ordered).toEqual(["https://b.test", "https://b.test", "https://a.test"]);
 });
 
 test("a gateway that is cut off turns switches off, but not on", async () => {

@@ -510,7 +510,6 @@ class ProtocolClient:
         )
 
         gateways = message.gateways if message.gateways or not message.continuation else self.gateways.listed
-        kept_gateway = None if message.is_draining else response.gateway
         previous_stale = self.gateways.stale
         stale = previous_stale.record_sync(response.gateway.url, message.catalog_age_seconds)
 
@@ -524,7 +523,7 @@ class ProtocolClient:
             yield from self._installer.install_cache(cache, commit_changes)
         except StorageError:
             self.gateways.stale = stale
-            self.gateways.set_listed(gateways, kept_gateway)
+            self.gateways.set_listed(gateways, response.gateway, is_draining=message.is_draining)
             self._installer.activate_unsaved_cache(cache)
             # Other attempts have the previous cursor, and the new cursor refers to `message.packs`.
             self.scheduler.close_other_attempts(sent.attempt)
@@ -533,7 +532,7 @@ class ProtocolClient:
             self._report_install()
             raise
         self.gateways.stale = stale
-        self.gateways.set_listed(gateways, kept_gateway)
+        self.gateways.set_listed(gateways, response.gateway, is_draining=message.is_draining)
         self._has_sync_timed_out = False
         self.scheduler.record_sync_success(
             sent.attempt,

@@ -53,7 +53,7 @@ class GatewayList:
     One of the app's comes third, because a network may reach none of the listed addresses.
     """
 
-    __slots__ = ("_configured", "_is_tls_required", "listed", "ordered", "stale")
+    __slots__ = ("_configured", "_departed_urls", "_is_tls_required", "listed", "ordered", "stale")
 
     def __init__(self, configured: Sequence[GatewayAddress | str], random_source: Random) -> None:
         if not configured or isinstance(configured, str):
@@ -63,10 +63,17 @@ class GatewayList:
         self._is_tls_required = all(endpoint.is_tls for endpoint in endpoints)
         random_source.shuffle(self._configured)
         self.listed: tuple[GatewayAddress, ...] = ()
+        self._departed_urls: tuple[str, ...] = ()  # Of the app's gateways that drained or left the list.
         self.ordered = tuple(self._configured)
         self.stale = StaleGateways()  # `set_listed` puts them last.
 
-    def set_listed(self, listed: Iterable[GatewayAddress], current: GatewayAddress | None = None) -> None:
+    def set_listed(
+        self,
+        listed: Iterable[GatewayAddress],
+        current: GatewayAddress | None = None,
+        *,
+        is_draining: bool = False,
+    ) -> None:
         """Adopt a server's list. `current` stays first, unless the list dropped it or has a new first entry.
 
         So a device keeps its connection, leaves a draining gateway, and gives one that joins its share.
@@ -77,14 +84,18 @@ class GatewayList:
         is_dropped = current_url not in listed_urls and (
             not previous or any(each.url == current_url for each in previous)
         )
-        if is_dropped or (previous and previous[:1] != self.listed[:1]):
-            current_url = None
         unlisted = [gateway for gateway in self._configured if gateway.url not in listed_urls]
+        former_urls = {*self._departed_urls, *(each.url for each in previous), is_draining and current_url}
+        self._departed_urls = tuple(each.url for each in unlisted if each.url in former_urls)
+        if is_draining or is_dropped or (previous and previous[:1] != self.listed[:1]):
+            current_url = None
         gateways = (*self.listed[:2], *unlisted[:1], *self.listed[2:], *unlisted[1:])
         counts = dict(self.stale.entries)
         self.ordered = tuple(
             sorted(gateways, key=lambda each: (counts.get(each.url, 0), each.url != current_url))
         )
+        if len(self.ordered) == 2 and self.ordered[1].url in self._departed_urls:
+            self.ordered = self.ordered[0], *self.ordered  # An early retry goes to the second entry.
 
     def reset_order(self) -> None:
         self.set_listed(self.listed)

@@ -34,6 +34,7 @@ export class GatewayList {
   stale: Parsed<typeof StaleGateways> = []; // `setListed` puts them last, in this order.
   private readonly configured: string[];
   private listed: string[] = [];
+  private departed: string[] = []; // The app's gateways that drained or left the list.
 
   constructor(gateways: (GatewayAddress | string)[]) {
     const urls = Array.from(gateways, (each) => (typeof each === "string" ? each : each.url));
@@ -46,14 +47,16 @@ export class GatewayList {
   }
 
   /** Adopt a server's list. `current` stays first, unless the list dropped it or has a new first entry. */
-  setListed(urls = this.listed, current = ""): void {
+  setListed(urls = this.listed, current = "", isDraining = false): void {
     const [previous, listed] = [
       this.listed,
       (this.listed = urls.filter((url) => this.isUsable(url)).slice(0, MAX_GATEWAY_COUNT)),
     ];
     const isDropped = !listed.includes(current) && (previous.length === 0 || previous.includes(current));
-    if (isDropped || (previous.length > 0 && previous[0] !== listed[0])) current = "";
     const unlisted = this.configured.filter((url) => !listed.includes(url));
+    const former = [...this.departed, ...previous, isDraining && current];
+    this.departed = unlisted.filter((url) => former.includes(url));
+    if (isDraining || isDropped || (previous.length > 0 && previous[0] !== listed[0])) current = "";
     const all = [...listed.slice(0, 2), ...unlisted.slice(0, 1), ...listed.slice(2), ...unlisted.slice(1)];
     const stale = this.stale.map(({ url }) => url).filter((url) => all.includes(url));
     const others = all.filter((url) => !stale.includes(url));
@@ -62,6 +65,8 @@ export class GatewayList {
       ...others.filter((url) => url !== current),
       ...stale,
     ];
+    // An early retry goes to the second entry.
+    if (all.length === 2 && this.departed.includes(this.ordered[1])) this.ordered.unshift(this.ordered[0]);
   }
 
   /** Record a sync at `url`, whether or not it can be stored, and return the changes that store it. */

@@ -129,6 +129,7 @@ export class Runner {
     gateways.setListed(
       cursor.gateways.map(({ url }) => url),
       gatewayUrl,
+      cursor.isDraining,
     );
     this.scheduler.recordSyncSuccess(attempt, arrivalTime, cursor.nextSyncMs / 1000, cursor.retry);
     this.state.images.recordInstall();

@@ -107,7 +107,7 @@ export class Syncer {
             isCurrent,
           ));
         if (!update || !runner.scheduler.isOpen(attempt)) return runner.scheduler.cancel("sync");
-        runner.recordInstall(arrivalTime, attempt, state.cache.cursor.isDraining ? "" : gatewayUrl);
+        runner.recordInstall(arrivalTime, attempt, gatewayUrl);
         runner.requestUploads();
         packs.adoptList();
         const hasNewPacks = packs.isComplete && !downloaded.includes(packs.listContents().pop()!);
@@ -180,7 +180,7 @@ export class Syncer {
       );
       if (isCurrent()) {
         state.installPool(pool);
-        this.runner.gateways.setListed(undefined, response.isDraining ? "" : gatewayUrl);
+        this.runner.gateways.setListed(undefined, gatewayUrl, response.isDraining);
         this.runner.emit({ type: "install", modelVersion: state.cache.cursor.modelVersion });
       }
       throw error;
