@@ -5,8 +5,11 @@ its storage. A frozen tab resumed, wrote back its account, history and queue, an
 
 Cause: After an eviction, a tab restored its records from memory, although it had not read the last commits.
 
-Fix: A tab counts the messages and freezes since its last read. If it has any when it finds the database empty, it restores the library
-and the budget, and commits a logout and a withdrawal of consent.
+Fix: A tab counts the messages and freezes since its last read. If it has any when it finds the database recreated, it restores the library
+and the budget, and commits a logout and a withdrawal of consent. Records that another tab has stored since then take precedence.
+
+Failed attempt: checking for an empty database. A model-run review showed that a landing page can open a device first. Each new
+database now has an empty object store with a random name.
 
 Cost: An eviction while a tab is frozen also erases that tab's history and queue. It then needs `setToken` and `setConsent`, or a reload.
 

@@ -23,6 +23,13 @@ OPEN_DEVICE = """async ({ isNotified, ...options }) => {
   if (!isNotified) storage.onChange = undefined;  // As in a frozen tab.
   device.startSession();
 }"""
+# With a connection of its own, it acts as another tab that starts no session.
+OPEN_OTHER_DEVICE = """async (options) => {
+  const { Device, IndexedDbStorage } = await import("/splitrank.js");
+  const storage = new IndexedDbStorage();
+  await (await Device.open({ ...device.client.runner.options, ...options, storage, onEvent() {} })).close();
+  storage.close();
+}"""
 MAX_TRIAL_COUNT = 30
 GO_OFFLINE = "fetch = () => Promise.reject(new TypeError('offline')); WebSocket = undefined"
 LIST_KEYS = """new Promise((resolve) => {
@@ -77,7 +84,7 @@ async def site(tmp_path_factory):
         serve_storefront(operator, cluster.gateways) as url,
     ):
         identity = {"gateways": cluster.gateway_urls, "token": operator.issue_token("browser")}
-        yield browser, url, identity, operator.issue_token("browser", region="DE")
+        yield browser, url, identity, operator
 
 
 @pytest_asyncio.fixture(loop_scope="module")
@@ -340,31 +347,62 @@ async def test_closing_tabs_keep_their_changes_after_an_unread_commit(open_tab):
 
 
 async def test_older_tab_syncs_with_the_token_of_the_newest(open_tab, site):
-    older_tab, tab = await open_tab(), await open_tab(token=site[3])
+    older_tab, tab = await open_tab(), await open_tab(token=site[3].issue_token("browser", region="DE"))
     has_region = "String.fromCharCode(...device.client.state.cache.cursor.libraryId).endsWith('DE')"
     await older_tab.wait_for_function(has_region)
     await tab.evaluate("device.close()")
     await older_tab.evaluate("device.setConsent(true).then(() => (events.length = 0, device.requestSync()))")
     await older_tab.wait_for_function("events.includes('install')")
     assert await older_tab.evaluate(has_region)
+    await older_tab.evaluate("(token) => (device.setToken(token), device.requestSync())", site[2]["token"])
+    await older_tab.wait_for_function(f"!{has_region}")
     await older_tab.evaluate("device.reset()")
     assert await older_tab.evaluate("storage.getRecords().token.length") == 0
 
 
-@pytest.mark.parametrize("erase_call", ["setConsent(false)", "reset()"])
-async def test_frozen_tab_does_not_undo_an_erasure_in_a_cleared_storage(open_tab, erase_call):
+async def test_tab_returns_to_its_own_token_if_the_shared_one_is_refused(open_tab, site):
+    tab, token = await open_tab(), site[2]["token"]
+    await tab.evaluate(OPEN_OTHER_DEVICE, {"token": token[:-8] + "A" * 8})
+    await tab.wait_for_function("device.client.state.sharedToken")
+    await tab.evaluate("events.length = 0, device.requestSync()")
+    await tab.wait_for_function("events.includes('install') || events.includes('tokenRefused')")
+    assert "tokenRefused" not in await tab.evaluate("events")
+
+
+async def test_requested_sync_is_repeated_after_another_tab_sets_a_token(open_tab, site):
+    tab = await open_tab("""const send = fetch;
+      fetch = async (...values) => (await window.onFetch?.(), send(...values));
+      WebSocket = undefined;""")
+    await tab.evaluate("device.setConsent(false).then(() => device.endSession())")
+    script = f"""(options) => {{
+      window.onFetch = () => (delete window.onFetch, ({OPEN_OTHER_DEVICE})(options));
+      events.length = 0;
+      device.requestSync();
+    }}"""
+    await tab.evaluate(script, {"token": site[3].issue_token("browser")})
+    await tab.wait_for_function("events.includes('install')")
+
+
+@pytest.mark.parametrize(
+    ("erase_call", "is_reopened"), [("setConsent(false)", False), ("reset()", False), ("reset()", True)]
+)
+async def test_frozen_tab_does_not_undo_an_erasure_in_a_cleared_storage(open_tab, erase_call, is_reopened):
     frozen_tab = await open_tab()
     await frozen_tab.evaluate("device.hideItem('lamp'), device.endSession()")
     assert await frozen_tab.evaluate("device.getStatus().queuedUploadCount") == 1
-    await frozen_tab.evaluate("document.dispatchEvent(new Event('freeze'))")
+    await frozen_tab.evaluate("device.hideItem('unsaved'), document.dispatchEvent(new Event('freeze'))")
     tab = await open_tab(GO_OFFLINE)
     await tab.evaluate(f"device.{erase_call}.then(() => device.close()).then(() => storage.close())")
     parameters = {"origin": await tab.evaluate("origin"), "storageTypes": "indexeddb"}
     await (await tab.context.new_cdp_session(tab)).send("Storage.clearDataForOrigin", parameters)
+    if is_reopened:
+        await tab.evaluate(OPEN_OTHER_DEVICE, {"hasConsent": False})
     await frozen_tab.evaluate("document.dispatchEvent(new Event('resume')), device.allowBackgroundUpload()")
     await frozen_tab.wait_for_function("device.getStatus().queuedUploadCount === 0")
     assert not any(url.endswith("/uploads") for url in frozen_tab.sent_urls)
     assert await frozen_tab.evaluate("device.getStatus().uploadBlocker") == "noConsent"
+    await frozen_tab.evaluate("device.close()")
+    assert "tokenRefused" in await frozen_tab.evaluate("events")
     next_tab = await open_tab(GO_OFFLINE)
     assert await next_tab.evaluate("device.client.feed.behaviour.hiddenItems.size") == 0
     assert await next_tab.evaluate("device.client.state.cache.slate.references.length") == 0

@@ -147,10 +147,9 @@ export class ProtocolClient {
   setToken(tokenText: string): Promise<void> {
     const [previousToken, token] = [this.state.token, parseToken(tokenText)];
     this.state.token = token;
-    const isNew = !areBytesEqual(token, previousToken);
-    if (isNew || this.isTokenOutdated) this.state.shareToken(token);
+    this.state.shareToken(token);
     this.isTokenOutdated = false;
-    if (isNew) this.scheduler.recordNewToken();
+    if (!areBytesEqual(token, previousToken)) this.scheduler.recordNewToken();
     this.adoptIdentity();
     return this.saveAccount();
   }

@@ -35,6 +35,9 @@ function awaitReadable<T>(request: IDBRequest<T>): Promise<T | undefined> {
 const readValues = (store: IDBObjectStore, keys: IDBValidKey[]): Promise<Uint8Array[]> =>
   Promise.all(keys.map(async (key) => (await awaitReadable(store.get(key))) ?? NO_BYTES));
 
+/** A new database gets an empty store with a random name, by which a tab recognizes that it was recreated. */
+const getDatabaseId = (database: IDBDatabase) => Array.from(database.objectStoreNames).join();
+
 /**
  * It needs HTTPS or localhost. A conditional commit adds the next sequence number, which fails if another tab has
  * taken it. That needs no callback and no exclusive lock, so a closing tab can commit and a frozen one blocks no other.
@@ -42,7 +45,7 @@ const readValues = (store: IDBObjectStore, keys: IDBValidKey[]): Promise<Uint8Ar
 export class IndexedDbStorage implements SharedStorage {
   onChange?: () => void;
   getRecords?: () => Records;
-  getErasure?: () => Records;
+  onLostCommits?: () => void;
   private database?: IDBDatabase;
   private channel?: BroadcastChannel;
   private releaseLock?: () => void;
@@ -123,29 +126,36 @@ export class IndexedDbStorage implements SharedStorage {
     } catch (error) {
       if (!this.database || !LOST_CONNECTION_ERRORS.includes((error as DOMException | null)?.name ?? ""))
         throw error;
+      const previousId = getDatabaseId(this.database);
       this.database.close();
       this.database = await this.openDatabase();
       this.sequence = this.historySequence = 0; // The browser may also have evicted the database.
-      await this.restoreRecords(this.database);
+      await this.restoreRecords(this.database, previousId);
       return task(this.database);
     }
   }
 
   /** Later commits write only what changes, so add the records that an eviction removed and no other tab replaced. */
-  private async restoreRecords(database: IDBDatabase): Promise<void> {
+  private async restoreRecords(database: IDBDatabase, previousId: string): Promise<void> {
     const transaction = database.transaction([RECORDS, COMMITS], "readwrite");
     const store = transaction.objectStore(RECORDS);
     const keys = new Set(await awaitRequest(store.getAllKeys()));
-    const erasure = this.unreadCount > 0 && keys.size === 0 ? this.getErasure?.() : undefined;
-    if (erasure) transaction.objectStore(COMMITS).add(Object.keys(erasure), 1); // This tab loads it like another's.
-    for (const [key, value] of Object.entries({ ...this.getRecords?.(), ...erasure }))
+    if (this.unreadCount > 0 && getDatabaseId(database) !== previousId) {
+      // A commit that was prepared before the erasure must conflict.
+      const commits = transaction.objectStore(COMMITS);
+      if ((await awaitRequest(commits.count(1))) === 0) commits.add([], 1);
+      this.onLostCommits?.();
+    }
+    for (const [key, value] of Object.entries(this.getRecords?.() ?? {}))
       if (!keys.has(key)) store.put(value.slice(), key);
   }
 
   private async openDatabase() {
     const opening = indexedDB.open(this.name, DATABASE_VERSION);
     opening.onupgradeneeded = ({ oldVersion }) =>
-      [RECORDS, COMMITS].slice(oldVersion).forEach((name) => opening.result.createObjectStore(name));
+      [RECORDS, COMMITS, `id/${Math.random()}`]
+        .slice(oldVersion)
+        .forEach((name) => opening.result.createObjectStore(name));
     const database = await new Promise<IDBDatabase>((resolve, reject) => {
       const message = `the storage "${this.name}" is open in a tab with an older SDK; close that tab`;
       opening.onblocked = () => setTimeout(() => reject(new Error(message)), UPGRADE_TIMEOUT_MS);

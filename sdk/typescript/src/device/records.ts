@@ -71,7 +71,7 @@ export class RecordStore {
     await this.publishChanges(await this.shared!.loadChanges());
   }
 
-  private async publishChanges(records: Records, author?: Subscriber): Promise<void> {
+  async publishChanges(records: Records, author?: Subscriber): Promise<void> {
     const changes: Records = {};
     for (const [key, value] of Object.entries(records)) {
       const isCompared = this.subscribers.size > (author ? 1 : 0) && key in this.records;

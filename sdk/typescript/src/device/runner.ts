@@ -38,6 +38,7 @@ const MAX_INSTALL_STEP_SECONDS = 32; // Bounds the wait after an app was suspend
 interface ResponseHandlers {
   onSuccess(body: Uint8Array, gatewayUrl: string): Promise<void>;
   onPermanentRefusal?(code: string): Promise<void>;
+  onTokenRefusal?(): void; // Replaces the event and the backoff.
   onRateLimit?(): Promise<unknown>;
 }
 
@@ -260,7 +261,7 @@ export class Runner {
         attempt,
         code === "retry_elsewhere" ? undefined : retryAfterMs / 1000,
       );
-    this.state.sharedToken = undefined; // This tab's own token may still be valid.
+    if (handlers.onTokenRefusal) return handlers.onTokenRefusal();
     this.emit({ type: "tokenRefused" });
     this.scheduler.recordTokenRefusal(attempt, retryAfterMs / 1000);
   }

@@ -115,7 +115,7 @@ export class DeviceState {
     if (!records[BUDGET_KEY]) this.feed.changeBehaviour(() => ({ log: [] }));
     store.subscribers.add(this.adoptCommit);
     this.shareToken(token);
-    if (store.shared) store.shared.getErasure = () => this.encodeErasure();
+    if (store.shared) store.shared.onLostCommits = () => void store.publishChanges(this.encodeErasure());
   }
 
   get cache(): Cache {

@@ -33,8 +33,8 @@ export interface SharedStorage extends DeviceStorage {
   loadChanges(): Promise<Records>;
   /** Set by the SDK. The storage calls it after another writer's commit. */
   onChange?: () => void;
-  /** Set by the SDK. It returns the records to commit if the storage was cleared before another writer's commit was loaded. */
-  getErasure?: () => Records;
+  /** Set by the SDK. The storage calls it before `getRecords`, if it was cleared before another writer's commit was loaded. */
+  onLostCommits?: () => void;
 }
 
 export class MemoryStorage implements DeviceStorage {

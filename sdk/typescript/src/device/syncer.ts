@@ -106,6 +106,8 @@ export class Syncer {
             pending,
             isCurrent,
           ));
+        if (!update && runner.scheduler.isOpen(attempt) && state.sharedToken !== sharedToken)
+          return this.restartSync();
         if (!update || !runner.scheduler.isOpen(attempt)) return runner.scheduler.cancel("sync");
         runner.recordInstall(arrivalTime, attempt, gatewayUrl);
         runner.requestUploads();
@@ -118,8 +120,20 @@ export class Syncer {
         await runner.saveHistory();
         if (attempt.route === "probe") await state.update(() => ({})); // Store that this network blocks UDP.
       },
+      onTokenRefusal:
+        sharedToken &&
+        (() => {
+          if (state.sharedToken === sharedToken) state.sharedToken = undefined;
+          this.restartSync();
+        }),
       onPermanentRefusal: acceptsCompact ? async () => this.retryWithPlainRequest(attempt) : undefined,
     });
+  }
+
+  /** Replace the open attempts, whose token is no longer this tab's choice. */
+  private restartSync(): void {
+    this.runner.scheduler.cancel("sync");
+    this.runner.scheduler.request("sync");
   }
 
   /** The gateway may be of release 0.2.0. */
