@@ -5,7 +5,8 @@
   rows with `action` = `add_to_cart`, `is_fraud`, `payment_failed` or `success` = false were sales. In a device file with an `experiment` column, the
   `control` of another experiment was taken for this one's.
 - **Cause.** A log's unused columns were checked only for times, and an order file's only for statuses, refunds and tests.
-- **Fix.** `tables/event_columns.py` and `check_void_columns` refuse such a column by name. The device file's `experiment` is used.
+- **Fix.** `tables/event_columns.py` and `check_void_columns` refuse such a column by name. The device file's `experiment` is used, and
+  refused if it never names this one. An independent model-run test found that one device without an arm at first disabled that refusal.
 - **Cost.** A file whose unrelated column has two event names, such as a page type of `detail` and `cart`, needs `ignore=NAME`. Flags are recognized by
   name, so one with an unusual name is still missed.
 - **Test.** `test_column_that_shows_a_row_to_be_no_sale_is_refused` and the two tests after it in `tests/tables/test_order_columns.py`.

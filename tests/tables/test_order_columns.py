@@ -175,6 +175,12 @@ def test_time_zone_does_not_shift_a_utc_column(write_file):
         "user_id,order_id,sku,event,amount,refund\na,1,x,sale,9,\na,1,y,sale,10,\na,1,y,refund,,10\n",
         "user_id,sku,event\na,x,purchase\na,y,purchase\na,y,item_returned\n",
         "user_id,order_id,sku,total,refund\na,1,x,9,\na,2,y,30.0000,30.00\na,3,z,9.5,9.5000\n",
+        "user_id,order_id,sku,amount\na,1,x,49.9\na,1,,19.95\na,1,,-6.985\n",
+        "user_id,order_id,sku,qty,amount\na,1,x,1,10\na,1,y,1,20\na,1,coupon,1,-3\na,2,y,-1,-20\n",
+        "user_id,order_id,sku,event_name\na,1,x,purchase\na,1,y,purchase\na,R-1,y,return\n",
+        "user_id,order_id,sku,total\na,1,x,5\na,2,y,30\na,2,z,30\na,2,,-30\na,2,,-4\n",
+        "user_id,sku,event\na,x,purchase\na,x,view_return_policy\n",
+        "user_id,order_id,sku,amount\na,1,x,5\na,2,y,Free\na,2,z,20\na,2,,-20\n",
         "user_id,order_id,sku,event_name\na,7,x,refund\na,8,x,purchase\n",
     ],
 )
@@ -262,7 +268,7 @@ def test_event_log_refuses_an_unused_column_that_changes_its_events(
 
 
 def test_device_file_may_name_the_experiment_in_its_own_column(write_file):
-    path = write_file("device,experiment,arm\na,checkout,test\na,other,control\nb,other,control\n")
-    assert read_devices(path, OrderOptions(), "checkout") == {"a": "test", "b": ""}
+    path = write_file("device,experiment,arm\na,checkout,test\na,other,control\nb,other,control\nc,,\n")
+    assert read_devices(path, OrderOptions(), "checkout") == {"a": "test", "b": "", "c": ""}
     with pytest.raises(TableError, match="'experiment' never names 'holdout'"):
         read_devices(path, OrderOptions(), "holdout")

@@ -34,9 +34,10 @@ def read_devices(path: Path, options: TableOptions, experiment_name: str = "") -
     with open_fields(path, DEVICE_COLUMNS, [["device"]], options) as fields:
         check_device_column(table := StoredTable(fields, options))
         arms.update(table.convert_rows(convert_row))
-        if "experiment" in table.indexes and other_devices and not arms:
+        if "experiment" in table.indexes and other_devices and not any(arms.values()):
             raise TableError(
                 f"the column {table.header[table.indexes['experiment']][:60]!r} never names"
-                f" {experiment_name!r}; pass --column experiment= if every arm is one of that experiment"
+                f" {experiment_name!r}; pass --column experiment= if every arm is one of that experiment,"
+                " or --column arm= if none is"
             )
     return other_devices | arms

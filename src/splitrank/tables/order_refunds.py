@@ -3,7 +3,7 @@
 import math
 import re
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 from splitrank.tables.delimited import TableError
 from splitrank.tables.order_rows import OrderRow, OrderRows, is_same_amount
@@ -16,22 +16,29 @@ def _get_prefix(order_id: str) -> str:
     return re.sub(r"\d.*", "", order_id)
 
 
+def find_earlier_orders(rows: OrderRows) -> set[str]:
+    """Return the refunds' order identifiers that precede every order of their series in the file."""
+    first_keys: dict[str, tuple[int, str]] = {}
+    for order_id in {row.order_id for row in (*rows.sales, *rows.void_sales)} - {""} if rows.refunds else ():
+        prefix, key = _get_prefix(order_id), (len(order_id), order_id)
+        first_keys[prefix] = min(first_keys.get(prefix, key), key)
+    order_ids = {row.order_id for row in rows.refunds} - {""}
+    return {each for each in order_ids if (len(each), each) < first_keys.get(_get_prefix(each), (0, ""))}
+
+
 def match_refunds(
-    table: StoredTable,
-    rows: OrderRows,
-    times: Mapping[str, float],
-    refunds: Sequence[OrderRow],
-    reducible_sales: Sequence[OrderRow],
+    table: StoredTable, rows: OrderRows, times: Mapping[str, float]
 ) -> list[tuple[OrderRow, list[OrderRow]]]:
     """Return each refund with the sales that it may reduce: its order, or else its buyer's earlier ones."""
-    if not refunds:
+    if not rows.refunds:
         return []
     by_order: dict[str, list[OrderRow]] = {row.order_id: [] for row in (*rows.sales, *rows.void_sales)}
     by_order.pop("", None)
     by_buyer: dict[str, list[OrderRow]] = defaultdict(list)
-    for row in sorted(reducible_sales, key=lambda row: (-times.get(row.timestamp, 0), -row.line_number)):
-        by_order.get(row.order_id, []).append(row)
-        by_buyer[row.buyer].append(row)
+    for row in sorted(rows.sales, key=lambda row: (-times.get(row.timestamp, 0), -row.line_number)):
+        if row.buyer and row.revenue:
+            by_order.get(row.order_id, []).append(row)
+            by_buyer[row.buyer].append(row)
     recorded_amounts: dict[str, list[str]] = defaultdict(list)  # The refunds that orders' own rows show.
     for row in (*rows.sales, *rows.void_sales):
         if amount := row.revenue if row.void_statuses - FAILURE_STATUSES else row.refund:
@@ -64,4 +71,4 @@ def match_refunds(
             )
         return sorted(sales, key=lambda row: not refund.item_id or row.item_id != refund.item_id)
 
-    return [(refund, list_sales(refund)) for refund in refunds]
+    return [(refund, list_sales(refund)) for refund in rows.refunds]

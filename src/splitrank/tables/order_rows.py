@@ -36,6 +36,10 @@ from splitrank.tables.stored_table import StoredTable
 
 _WITHDRAWN_STATUSES = ("cancelled", "canceled", "void", "voided", "reversed")  # Of a refund.
 _ROW_KEY_NAME = re.compile(r"(entity|post|order|transaction|increment)?id|(order|invoice)(no|number)?")
+_REVERSAL_EVENT = re.compile(
+    r"(item|order|purchase|product|payment)?(cancel|refund|return|void)(l?ed|lation|s)?"
+    r"(item|order|purchase|product|payment|issued|created|processed|completed)?"
+)
 _SET_VALUE = re.compile(
     r"true|t|yes|y|x|ja|wahr|oui|vrai|s[ií]|-?1(\.0)?|(?=.*\d{4}|\d\d?[-./]\d).*", re.IGNORECASE
 )
@@ -158,7 +162,7 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
         item_id, revenue, refund, parent_id, *own_cells = cells[5 : len(cells) - len(status_indexes)]
         signed_quantity, event = _parse_quantity(quantity), normalize_event(event)
         if event not in SALE_EVENTS and event not in REFUND_EVENTS:
-            if (item_id or revenue or refund) and REVERSAL_TEXT.search(event):
+            if (item_id or revenue or refund) and _REVERSAL_EVENT.fullmatch(event):
                 raise TableError(
                     f"the event {row[2][:40]!r} in the column {table.header[table.indexes['event']][:60]!r}"
                     " may reverse a purchase; rename it to 'refund', or remove its rows"

@@ -19,10 +19,10 @@ from splitrank.tables.order_columns import (
     check_device_column,
     check_void_columns,
 )
-from splitrank.tables.order_refunds import match_refunds
+from splitrank.tables.order_refunds import find_earlier_orders, match_refunds
 from splitrank.tables.order_rows import OrderOptions, OrderRow, OrderRows, is_same_amount, read_order_rows
 from splitrank.tables.order_statuses import FAILURE_STATUSES
-from splitrank.tables.prices import parse_currency_prices, parse_prices
+from splitrank.tables.prices import parse_currency_prices
 from splitrank.tables.rows import open_fields
 from splitrank.tables.stored_table import StoredTable
 from splitrank.tables.time_columns import (
@@ -77,15 +77,10 @@ def read_purchases(path: Path, options: OrderOptions) -> list[tuple[str, str]]:
         void_quantities: dict[tuple[str, str], float] = defaultdict(float)  # A return may repeat these.
         for row in rows.void_sales:
             void_quantities[get_purchase(row)] += row.quantity * bool(row.void_statuses - FAILURE_STATUSES)
-        returns = [
-            row
-            for row in rows.refunds
-            if row.order_id not in refunded_orders and _is_return(row, amounts.get(get_purchase(row), ()))
-        ]
-        order_ids = {row.order_id for row in (*rows.sales, *rows.void_sales)} | {""}
-        for row, refunded_sales in match_refunds(table, rows, {}, returns, sales):
+        skipped_orders = refunded_orders | find_earlier_orders(rows)
+        for row in rows.refunds:
             purchase = get_purchase(row)
-            if refunded_sales or row.order_id in order_ids:  # Otherwise it returns an earlier order's item.
+            if row.order_id not in skipped_orders and _is_return(row, amounts[purchase]):
                 repeated_quantity = min(row.quantity, void_quantities[purchase])
                 void_quantities[purchase] -= repeated_quantity
                 quantities[purchase] -= row.quantity - repeated_quantity
@@ -119,24 +114,21 @@ def _find_refunded_orders(rows: OrderRows) -> set[str]:
     order_ids |= {row.order_id for row in rows.refunds if not (row.refund or row.revenue or row.item_id)}
     refunds = [row for row in rows.refunds if priced_sales[row.order_id] and is_for_order(row)]
     priced_rows = [row for refund in refunds for row in (refund, *priced_sales[refund.order_id])]
-    amounts = _parse_relative_amounts(priced_rows)
+    lines = _find_first_lines(priced_rows, "revenue", "refund")
+    # Purchases need no amounts, so one that is unreadable or ambiguous is unknown and refuses nothing.
+    prices = parse_currency_prices({}, None, {(text, frozenset()): line for text, line in lines.items()})
+    amounts = {text: Decimal(price.number) for (text, _), price in prices.items() if price.number}
     refund_totals: dict[str, Decimal] = defaultdict(Decimal)
     for row in refunds:
-        refund_totals[row.order_id] += amounts[row.refund or row.revenue]
-    for order_id, refund_total in refund_totals.items():
-        sale_amounts = [amounts[row.revenue] for row in priced_sales[order_id]]
+        refund_text, texts = row.refund or row.revenue, [each.revenue for each in priced_sales[row.order_id]]
+        refund_totals[row.order_id] += amounts.get(refund_text, 0)
+        total = sum(amounts.get(text, Decimal("inf")) for text in texts if re.search(r"\d", text))
         # Equal amounts may repeat the order's total.
-        if refund_total and (refund_total >= sum(sale_amounts) or set(sale_amounts) == {refund_total}):
-            order_ids.add(order_id)
+        if 0 < total <= refund_totals[row.order_id] or all(
+            is_same_amount(refund_text, each) for each in texts
+        ):
+            order_ids.add(row.order_id)
     return order_ids - {""}
-
-
-def _parse_relative_amounts(rows: Iterable[OrderRow]) -> dict[str, Decimal]:
-    """Three decimals are read as thousands, which leaves comparisons unchanged and no amount ambiguous."""
-    first_lines = _find_first_lines(rows, "revenue", "refund")
-    numbers = {text: re.sub(r"[.,](?=\d{3}(?!\d))", "", text) for text in first_lines}
-    prices = parse_prices({numbers[text]: line for text, line in first_lines.items()}, None)
-    return {text: Decimal(prices[number].number or 0) for text, number in numbers.items()}
 
 
 def _is_fully_refunded(row: OrderRow) -> bool:
@@ -300,9 +292,7 @@ def _sum_revenues(
     decimal_separator: str | None,
 ) -> dict[str, float]:
     order_lines = {row.line_number for row in orders}
-    matches = match_refunds(
-        table, rows, times, rows.refunds, [row for row in rows.sales if row.buyer and row.revenue]
-    )
+    matches = match_refunds(table, rows, times)
     matches = [each for each in matches if any(row.line_number in order_lines for row in each[1])]
     rows.ignored_counts["refund no order that counts"] = len(rows.refunds) - len(matches)
     sales = {row.line_number: row for row in (*orders, *(row for _, each in matches for row in each))}
