@@ -95,3 +95,16 @@ async def test_small_fleet_judges_weights_over_several_windows(
         model = (await harness.publish()).model
         assert (await audit_version(harness.stores, model.version)).is_match
     assert bool((await read_signal(harness)).alert) == bool(model.reference_weights) == has_alert
+
+
+async def test_first_reports_of_a_tiny_fleet_do_not_prolong_the_monitoring(start_harness, monkeypatch):
+    monkeypatch.setattr("splitrank.versions.folding.QUALITY_WINDOW", 3)
+    harness = await start_harness(comparison_round_seconds=1)
+    await harness.publish_override()
+    await harness.advance_cluster_time(2)
+    await harness.publish()
+    model = (await harness.publish()).model
+    device_ids = create_cohort_ids(model, 40)
+    for version, is_win in enumerate((False, True, True, True), model.version):
+        await publish_reports(harness, version, [(each, is_win) for each in device_ids])
+    assert not (await harness.publish()).model.reference_weights

@@ -80,7 +80,12 @@ async def _assess_draft(store: Store, draft: Draft) -> tuple[StoredAlert | None,
         each.model.reference_weights and each.kind not in (VersionKind.OVERRIDE, VersionKind.ROLLBACK)
         for each in window
     )
-    has_evidence = stored is not None and stored.evidence > _MAX_CLEARING_EVIDENCE
+    # Once a whole window brings no new device, the stored evidence can no longer reach the threshold.
+    has_evidence = (
+        stored
+        and stored.evidence > _MAX_CLEARING_EVIDENCE
+        and stored.parent_version >= window[0].parent_version
+    )
     min_report_count = 1 if is_window_full and not has_evidence else _MIN_CLEARING_REPORT_COUNT
     return stored, signal.evidence == 0 and signal.report_count >= min_report_count
 

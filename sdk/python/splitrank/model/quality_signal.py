@@ -38,7 +38,7 @@ class QualityAlert(msgspec.Struct, frozen=True):
 
 
 class StoredAlert(msgspec.Struct, frozen=True):
-    """The evidence at the latest fold that had reports, so that it outlasts their time in the window."""
+    """The evidence at the latest fold that added to it, so that it outlasts the window."""
 
     parent_version: int  # Of that fold.
     evidence: float  # As in QualitySignal.
@@ -199,6 +199,8 @@ def accumulate_evidence(
     if signal.alert:
         return StoredAlert(fold.parent_version, signal.evidence, signal.alert, device_buckets)
     if not stored or stored.evidence < 1:
+        if is_complete and not wins:
+            return stored
         evidence = _add_evidence(evidence, len(wins), sum(wins))
     if not evidence or not is_complete:  # With too many reports to list, the window has enough.
         return None
