@@ -14,6 +14,12 @@ receipt repeats. A receipt of another history reads `lost`.
 
 **Failed attempt.** The aggregator's reply first had the type `UInt32 | tuple[UInt32, bytes]`. A decoder of msgspec 0.23.0 for it crashes the garbage collector.
 
+An independent model-run review found three faults in the first fix. An aggregator of 0.3.0 issued receipts without the identifier, which read `lost` although
+they were counted, so the latest version now has a format byte that 0.3.0 refuses. The identifier of an unverified receipt was ignored. And the interim cluster
+called the backup's receipts `lost`, so it now answers `pending` for a day.
+
+**Remaining.** If the backup's cluster began before 0.4.0, and `receipt.key` is lost too, an identifier cannot be told from a MAC, and is ignored.
+
 **Cost.** To start again without a backup, the operator deletes that file. The identifier takes 4 of a receipt's 16 bytes of MAC, and one read for each
 version in each process. A node of 0.3.0 cannot join a cluster that 0.4.0 began.
 

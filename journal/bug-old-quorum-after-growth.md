@@ -10,7 +10,8 @@ are a minority of five. A recorded learner counted toward that majority too. A n
 
 **Fix.** A restart waits for every node if a quorum of the recorded voters is a minority of the nodes, and for any later topology that a peer reports.
 
-**Cost.** Three nodes that restart after two `add-node` commands wait until the added nodes run, or for `store recover`.
+**Cost.** Three nodes that restart after two `add-node` commands wait until the added nodes run, or for `store recover`. So do the three survivors of a recovery of five
+nodes, until the other two are replaced: their disks are the same if those two have rejoined, and two survivors were rolled back.
 
 **Remaining.** If the secrets of all three predate the `add-node` commands, [nothing on them shows the growth](bug-minority-forms-a-group.md).
 In one of two runs with the fix, the five nodes had no leader after 30 s. The third had been removed just before the power loss, apparently before any node

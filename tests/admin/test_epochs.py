@@ -6,13 +6,13 @@ import time
 
 import pytest
 
-from fixtures.aggregation import DAY_SECONDS, Harness, create_upload, erase_stores
+from fixtures.aggregation import DAY_SECONDS, Harness, advance_cluster_time, create_upload, erase_stores
 from fixtures.cluster import create_items
 from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import open_operator
-from splitrank.aggregation.version_records import HISTORY_ID_KEY
+from splitrank.aggregation.version_records import HISTORY_ID_KEY, LATEST_KEY
 from splitrank.cluster.etcd.recovery import _has_lost_log
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.errors import SplitRankError
@@ -226,9 +226,18 @@ async def test_upload_to_a_store_that_began_anew_before_the_restore_is_lost(
     receipts.append(await count_upload())
     assert parse_receipt(receipts[0]) == parse_receipt(receipts[1])
     counted, lost = OutcomeStatus.COUNTED, OutcomeStatus.LOST
+    assert await fetch_statuses(operator, receipt_key, device_id, receipts[:1]) == [OutcomeStatus.PENDING]
+    await advance_cluster_time(operator.stores.control, DAY_SECONDS)
+    await operator.publish()
     assert await fetch_statuses(operator, receipt_key, device_id, receipts) == [lost, counted]
     await erase_stores(operator.stores)
     await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
     assert await fetch_statuses(operator, receipt_key, device_id, receipts) == [counted, lost]
     await recover_store(operator)
     assert await fetch_statuses(operator, receipt_key, device_id, receipts) == [counted, lost]
+    # Release 0.3.0 reads only format 1, and would issue receipts without the history identifier.
+    assert ((await operator.stores.control.get_value(LATEST_KEY))[0] == 1) == is_from_earlier_release
+    if not is_from_earlier_release:
+        async with open_operator(LocalCluster.create(tmp_path / "new").config) as new_operator:
+            await restore_backup(new_operator, tmp_path / "backup", 100, ignore_progress)
+            assert await fetch_statuses(new_operator, b"other key", device_id, receipts) == [counted, lost]

@@ -16,7 +16,7 @@ from splitrank.gateway.admission import ShedLevel
 from splitrank.gateway.directory import GatewayDirectory
 from splitrank.gateway.variants import VariantSelector
 from splitrank.protocol.messages import Outcome, OutcomeStatus, SyncRequest, SyncResponse
-from splitrank.protocol.receipts import parse_receipt, verify_history_id
+from splitrank.protocol.receipts import parse_history_id, parse_receipt, verify_history_id
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.protocol.versions import Model
@@ -138,17 +138,23 @@ class SyncService:
             catalog_age_seconds=int(get_monotonic_time() - index.confirmed_at),
         )
 
+    def _find_outcome(self, device_id: bytes, receipt: bytes) -> Outcome:
+        versions = self._versions
+        if (position := parse_receipt(receipt)) is None:
+            return _INVALID_RECEIPT
+        if (history_id := verify_history_id(self._receipt_key, device_id, receipt)) is None:
+            if position.epoch > versions.unverified_epoch:
+                return _INVALID_RECEIPT
+            # An outcome follows from public manifests, so it reveals nothing if the signing key is unknown.
+            history_id = versions.history_id and parse_history_id(receipt)
+        if history_id == versions.history_id:
+            return versions.get_outcome(position)
+        # During its first day, a cluster may still be replaced by a restore of the receipt's history.
+        is_established = (record := versions.latest_record) and (record.epoch or record.aged_version)
+        return Outcome(OutcomeStatus.LOST if is_established else OutcomeStatus.PENDING, 0)
+
     def _resolve_receipt(self, device_id: bytes, receipt: bytes) -> bytes:
-        position = parse_receipt(receipt)
-        history_id = verify_history_id(self._receipt_key, device_id, receipt)
-        # An outcome follows from public manifests, so it reveals nothing if the signing key is unknown.
-        if position is None or (history_id is None and position.epoch > self._versions.unverified_epoch):
-            outcome = _INVALID_RECEIPT
-        elif history_id in (None, self._versions.history_id):
-            outcome = self._versions.get_outcome(position)
-        else:
-            outcome = Outcome(OutcomeStatus.LOST, 0)
-        label, field = _encode_outcome(outcome)
+        label, field = _encode_outcome(self._find_outcome(device_id, receipt))
         metrics.OUTCOMES.counts[label] += 1
         return field
 

@@ -238,13 +238,14 @@ async def commit_version(
         record = _create_record(manifest, parent, draft.upload_counts, cluster_time)
         record = await _advance_floors(record, cluster_time - settings.staleness_limit_seconds, records)
         puts = {
-            LATEST_KEY: encode_versioned(record),
             CLOCK_KEY: encode_versioned(ClusterTime(cluster_time, version)),
             get_record_key(version): encode_versioned(record),
             get_manifest_key(version): encode_versioned(manifest),
         }
         if parent is None and not await list_outdated_nodes(store, ProtocolVersion.RELEASE_0_4):
             puts[HISTORY_ID_KEY] = get_random().randbytes(HISTORY_ID_SIZE)
+        has_history_id = HISTORY_ID_KEY in puts or await store.get_value(HISTORY_ID_KEY) is not None
+        puts[LATEST_KEY] = encode_versioned(record, has_history_id=has_history_id)
         if draft.packed_reports:
             puts[get_reports_key(version)] = draft.packed_reports
         if draft.encoded_alert is not None:

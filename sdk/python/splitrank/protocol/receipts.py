@@ -32,10 +32,15 @@ def parse_receipt(receipt: bytes) -> LogPosition | None:
     return LogPosition(*_POSITION.unpack_from(receipt)) if len(receipt) == RECEIPT_SIZE else None
 
 
+def parse_history_id(receipt: bytes) -> bytes:
+    """If `receipt` was issued without a `history_id`, this is a part of its MAC."""
+    return receipt[_POSITION.size : _POSITION.size + HISTORY_ID_SIZE]
+
+
 def verify_history_id(receipt_key: bytes, device_id: bytes, receipt: bytes) -> bytes | None:
     """Return the `history_id` with which `receipt` was issued to `device_id` under `receipt_key`, or None."""
     if position := parse_receipt(receipt):
-        for history_id in (receipt[_POSITION.size : _POSITION.size + HISTORY_ID_SIZE], b""):
+        for history_id in (parse_history_id(receipt), b""):
             if hmac.compare_digest(receipt, sign_receipt(receipt_key, device_id, position, history_id)):
                 return history_id
     return None
