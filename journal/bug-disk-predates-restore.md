@@ -6,9 +6,11 @@
 
 **Cause.** Logs of two etcd clusters cannot be ranked, and nothing showed which cluster was the later one.
 
-**Fix.** A voter mark has its time. A disk counts as lost if a majority of the nodes has later marks of one other cluster.
+**Fix.** A voter mark has its time and the node's saved epoch. A disk counts as lost if a majority of the nodes has marks of one other cluster that are later by both.
 
-**Rejected.** The majority alone: a node that missed the restore and one old disk would erase the only current copy. With a wrong clock, the nodes still wait.
+**Rejected.** The majority alone: a node that missed the restore and one old disk would erase the only current copy.
+
+**Failed attempt.** At first only the time decided. An independent model-run review created a cluster under clocks that were an hour ahead, and two of its disks then replaced the current one.
 
 **Cost.** None.
 

@@ -373,7 +373,7 @@ def test_disks_from_before_a_restore_are_given_up_only_for_a_later_majority(name
     reports = {}
     for index, name in enumerate(names):
         cluster_id = 1 if index < old_count else 2
-        mark = VoterMark(name, cluster_id, ord(name), generation=0, created_at=cluster_id)
+        mark = VoterMark(name, cluster_id, ord(name), generation=0, created_at=cluster_id, epoch=cluster_id)
         reports[name] = create_report(
             name, 9 - cluster_id, voters=names, cluster_id=cluster_id, voter_mark=mark
         )
@@ -393,6 +393,16 @@ def test_new_nodes_are_awaited_if_a_quorum_of_the_recorded_voters_may_be_old(vot
         decide_without_quorum("A", reports | dict.fromkeys(silent_names), has_timed_out=True).action is WAIT
     )
     assert decide_without_quorum("A", reports | dict.fromkeys(silent_names, EMPTY)).action is START
+
+
+@pytest.mark.parametrize(("created_at", "epoch"), [(9, 1), (1, 9)], ids=["wrong clock", "began anew"])
+def test_old_majority_does_not_replace_the_only_current_disk(created_at, epoch):
+    reports = {
+        name: create_report(name, 5, voter_mark=VoterMark(name, 1, ord(name), 0, created_at, epoch))
+        for name in "AB"
+    }
+    reports["C"] = create_report("C", 5, cluster_id=2, voter_mark=VoterMark("C", 2, ord("C"), 0, 5, 5))
+    assert [decide_without_quorum(name, reports).action for name in "ABC"] == [WAIT] * 3
 
 
 def test_node_with_an_outdated_topology_does_not_restart_the_group():

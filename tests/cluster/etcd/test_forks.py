@@ -8,6 +8,8 @@ from aetcd import rpc
 
 from fixtures.etcd import EtcdCluster, write_value
 from fixtures.waiting import wait_until
+from splitrank.admin.epoch_numbers import save_epoch
+from splitrank.cluster.etcd.process import EtcdProcess
 from splitrank.cluster.etcd.recovery import override_waiting_members
 from splitrank.membership.connections import open_stores
 from splitrank.runtime.secrets import SecretFiles
@@ -77,9 +79,13 @@ async def test_node_that_missed_a_restore_names_the_cause(tmp_path):
 
 
 async def test_group_restarts_although_one_disk_predates_its_restore(tmp_path):
-    async def kill_marked_voters():
-        for index in range(3):
-            await wait_until((cluster.get_store_directory(index) / "group-0/member/voter").exists)
+    async def kill_marked_voters(epoch=0):
+        for config in cluster.configs:
+            save_epoch(config, epoch)
+        processes = [EtcdProcess(config, 0) for config in cluster.configs]
+        await wait_until(
+            lambda: all((mark := each.load_voter_mark()) and mark.epoch == epoch for each in processes)
+        )
         await cluster.kill(0, 1, 2)
 
     async with EtcdCluster(tmp_path / "cluster") as cluster:
@@ -90,7 +96,7 @@ async def test_group_restarts_although_one_disk_predates_its_restore(tmp_path):
         cluster.start(0, 1, 2)
         await write_value(cluster, "key")
         await cluster.wait_until_healthy()
-        await kill_marked_voters()
+        await kill_marked_voters(epoch=101)
         cluster.erase_disk(0)
         (tmp_path / "image").rename(cluster.get_store_directory(0))
         cluster.start(0, 1, 2)

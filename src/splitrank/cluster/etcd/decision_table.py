@@ -223,13 +223,15 @@ def _predates_restore(
 ) -> bool:
     """Return whether a majority of the nodes has voted in another etcd cluster, later than this disk did.
 
-    A majority alone could be one old disk and that of a node which was absent from the restore.
+    A majority alone could be one old disk and that of a node which was absent from the restore. A clock
+    can be wrong, and a cluster that began anew has epoch 0, so both must agree.
     """
     report = reports[name]
     if not report or not report.log:
         return False
     active_names = reports.keys() - removed_names
-    created_at = report.voter_mark.created_at if report.voter_mark else 0.0
+    own_mark = report.voter_mark
+    created_at, epoch = (own_mark.created_at, own_mark.epoch) if own_mark else (0.0, 0)
     mark_counts = Counter(
         mark.cluster_id
         for key in active_names
@@ -237,6 +239,7 @@ def _predates_restore(
         and (mark := other.voter_mark)
         and mark.cluster_id != report.log.cluster_id
         and mark.created_at > created_at
+        and mark.epoch > epoch
     )
     return max(mark_counts.values(), default=0) >= get_quorum_size(len(active_names))
 

@@ -19,7 +19,9 @@ class VoterMark(msgspec.Struct, frozen=True):
     cluster_id: int
     member_id: int
     generation: int  # See `get_generation`.
-    created_at: float = 0.0  # Unix time. It tells a disk from before a restore from a later one.
+    # Together, these tell a disk from before a restore from a later one.
+    created_at: float = 0.0  # Unix time.
+    epoch: int = 0  # The highest that the node has saved while this member ran.
 
     @property
     def key(self) -> bytes:

@@ -9,6 +9,9 @@ import signal
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
+from msgspec.structs import replace
+
+from splitrank.admin.epoch_numbers import load_saved_epoch
 from splitrank.cluster.etcd.decision_table import (
     REMOVED,
     Action,
@@ -423,9 +426,12 @@ class MemberSupervisor:
     async def _save_voter_mark(self) -> None:
         status = await self._group.local_member.get_status()
         header, generation = status.header, get_generation(status.raftTerm)
-        mark = VoterMark(self._config.name, header.cluster_id, header.member_id, generation, get_unix_time())
+        epoch = load_saved_epoch(self._config)
+        mark = VoterMark(
+            self._config.name, header.cluster_id, header.member_id, generation, get_unix_time(), epoch
+        )
         saved_mark = self._group.voter_mark
-        if not saved_mark or (saved_mark.cluster_id, saved_mark.key) != (mark.cluster_id, mark.key):
+        if not saved_mark or replace(saved_mark, created_at=mark.created_at) != mark:
             await self._group.commit_voter_mark(mark)
             await asyncio.to_thread(self._process.save_voter_mark, mark)
             self._group.voter_mark = mark
