@@ -18,9 +18,9 @@ An independent model-run review found three faults in the first fix. An aggregat
 they were counted, so the latest version now has a format byte that 0.3.0 refuses. The identifier of an unverified receipt was ignored. And the interim cluster
 called the backup's receipts `lost`, so it now answers `pending` for a day.
 
-**Remaining.** If the backup's cluster began before 0.4.0, and `receipt.key` is lost too, an identifier cannot be told from a MAC, and is ignored.
+**Remaining.** The interim cluster reuses version numbers from 1.
 
-**Cost.** To start again without a backup, the operator deletes that file. The identifier takes 4 of a receipt's 16 bytes of MAC, and one read for each
+**Cost.** To start again without a backup, the operator deletes that file. The identifier and its marker take 8 of a receipt's 16 bytes of MAC, and one read for each
 version in each process. A node of 0.3.0 cannot join a cluster that 0.4.0 began.
 
 **Test.** `test_import_into_an_erased_store_is_refused` and `test_upload_to_a_store_that_began_anew_before_the_restore_is_lost` in `tests/admin/test_epochs.py`.

@@ -237,7 +237,6 @@ async def test_upload_to_a_store_that_began_anew_before_the_restore_is_lost(
     assert await fetch_statuses(operator, receipt_key, device_id, receipts) == [counted, lost]
     # Release 0.3.0 reads only format 1, and would issue receipts without the history identifier.
     assert ((await operator.stores.control.get_value(LATEST_KEY))[0] == 1) == is_from_earlier_release
-    if not is_from_earlier_release:
-        async with open_operator(LocalCluster.create(tmp_path / "new").config) as new_operator:
-            await restore_backup(new_operator, tmp_path / "backup", 100, ignore_progress)
-            assert await fetch_statuses(new_operator, b"other key", device_id, receipts) == [counted, lost]
+    async with open_operator(LocalCluster.create(tmp_path / "new").config) as new_operator:
+        await restore_backup(new_operator, tmp_path / "backup", 100, ignore_progress)
+        assert await fetch_statuses(new_operator, b"other key", device_id, receipts) == [counted, lost]

@@ -146,7 +146,7 @@ class SyncService:
             if position.epoch > versions.unverified_epoch:
                 return _INVALID_RECEIPT
             # An outcome follows from public manifests, so it reveals nothing if the signing key is unknown.
-            history_id = versions.history_id and parse_history_id(receipt)
+            history_id = parse_history_id(receipt)
         if history_id == versions.history_id:
             return versions.get_outcome(position)
         # During its first day, a cluster may still be replaced by a restore of the receipt's history.

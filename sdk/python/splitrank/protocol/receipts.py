@@ -8,6 +8,7 @@ from typing import NamedTuple
 _POSITION = struct.Struct("<IHQI")
 _MAC_SIZE = 16
 HISTORY_ID_SIZE = 4
+_HISTORY_MARKER = b"hist"  # Precedes a `history_id`, so that it can be told from a MAC without the key.
 RECEIPT_SIZE = _POSITION.size + _MAC_SIZE
 
 
@@ -23,8 +24,9 @@ class LogPosition(NamedTuple):
 def sign_receipt(
     receipt_key: bytes, device_id: bytes, position: LogPosition, history_id: bytes = b""
 ) -> bytes:
-    """`history_id` is empty, or has HISTORY_ID_SIZE bytes and shortens the MAC by as many."""
-    packed, mac_size = _POSITION.pack(*position) + history_id, _MAC_SIZE - len(history_id)
+    """`history_id` is empty, or has HISTORY_ID_SIZE bytes and halves the MAC."""
+    packed = _POSITION.pack(*position) + (_HISTORY_MARKER + history_id if history_id else b"")
+    mac_size = RECEIPT_SIZE - len(packed)
     return packed + hashlib.blake2s(device_id + packed, key=receipt_key, digest_size=mac_size).digest()
 
 
@@ -33,8 +35,12 @@ def parse_receipt(receipt: bytes) -> LogPosition | None:
 
 
 def parse_history_id(receipt: bytes) -> bytes:
-    """If `receipt` was issued without a `history_id`, this is a part of its MAC."""
-    return receipt[_POSITION.size : _POSITION.size + HISTORY_ID_SIZE]
+    start = _POSITION.size + len(_HISTORY_MARKER)
+    return (
+        receipt[start : start + HISTORY_ID_SIZE]
+        if receipt[_POSITION.size : start] == _HISTORY_MARKER
+        else b""
+    )
 
 
 def verify_history_id(receipt_key: bytes, device_id: bytes, receipt: bytes) -> bytes | None:
