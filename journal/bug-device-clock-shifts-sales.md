@@ -8,7 +8,8 @@ compared with that of the request. The first fix missed a product page's related
 
 A clock that is set forward looks like a sleep, during which the monotonic clock stops. After a sync, Python therefore follows the
 uptime, which includes sleep (`CLOCK_BOOTTIME`, or Apple's `CLOCK_MONOTONIC`, which was not run). React Native passes
-its own as `getUptime`. Its Kotlin and Swift functions were not compiled.
+its own as `getUptime`. Its Kotlin and Swift functions were not compiled. The uptime also measures each exchange, because a
+model-run review showed that a clock set forward during one still counted as a sleep.
 
 Still open: A browser has no such clock. A change between two runs is not recognized either, because a stored uptime may be from
 before a reboot. Following the uptime before a run's first sync would ignore the correction of a clock that was wrong at the start.

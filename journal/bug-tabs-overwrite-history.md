@@ -12,7 +12,12 @@ transaction first, which cannot conflict. It stores an edit under a random key: 
 Every tab merges the stored edits when it loads the history, and a successful commit deletes those that it includes. Writing
 unconditionally on `pagehide` was rejected, because it loses the other tab's changes instead.
 
-Cost: One small entry for each save, until a tab opens alone. A hidden page writes three times as many bytes, still a fixed number.
+A model-run review still lost the hidden item in 2 of 30 tabs that closed within 20 ms of another's save, because their save waited
+for a read. `endSession` now stores an edit of the hidden and ordered items without waiting. Events can still be lost that way
+(`test_tab_that_closes_during_a_read_keeps_its_changes`). They are not in that edit, because a page that stays open may load it and
+then apply them again.
+
+Cost: One small entry for each save, until a tab opens alone. A hidden page writes five times as many bytes, still a fixed number.
 After a conflict of a hidden page, an event that both tabs recorded identically counts once, and the next session may repeat that
 page's tiles. A tab of 0.3.0 still writes unconditionally, and no newer code can prevent that.
 

@@ -112,3 +112,15 @@ def test_training_takes_its_fixed_time_without_a_runner():
     start_time = time.monotonic()
     device.end_session()
     assert time.monotonic() - start_time >= QUIET_PERIOD_SECONDS and device.client.uploader.queue.queued
+
+
+def test_sale_does_not_start_early_when_the_clock_is_set_forward_during_a_sync():
+    phone = VirtualPhone()
+    phone.clock.get_uptime = phone.clock.get_monotonic_time
+
+    def answer_and_set_clock(path, body):
+        phone.clock.unix_offset += 3 * 3600
+        return phone.gateway.answer(path, body)
+
+    phone.answer = answer_and_set_clock
+    assert get_sale_tile(phone, start=3600, end=86400).sale_price == ""

@@ -191,3 +191,14 @@ def test_cached_related_item_is_shown_after_the_removal_of_another_item(restarts
         phone.open_feed()
     phone.device.set_related_items(related_items)
     assert list_next_ids(phone, 1) == ["item-1500"]
+
+
+def test_related_items_of_the_previous_region_are_dropped(phone):
+    phone.device.set_related_items([LAMP, LAMP | {"item_id": "other", "item_number": 900_001}])
+    (tile,) = phone.device.get_next_tiles(1)
+    phone.gateway.response_overrides = {"library_id": b"DE"}
+    phone.sync_again()
+    assert (tile.item_id, phone.device.refresh_tile(tile)) == ("lamp", None)
+    assert "other" not in list_next_ids(phone, 4)
+    phone.device.set_related_items([LAMP | {"item_id": "other", "item_number": 900_001}])
+    assert phone.device.refresh_tile(*phone.device.get_next_tiles(1)).item_id == "other"

@@ -346,6 +346,35 @@ async def test_closing_tabs_keep_their_changes_after_an_unread_commit(open_tab):
     assert [key for key in await next_tab.evaluate(LIST_KEYS) if "history" in key] == ["history"]
 
 
+@pytest.mark.parametrize(
+    "count_path",
+    [
+        "hiddenItems.size",
+        pytest.param(
+            "history.interests.length",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="events wait for earlier tasks"
+            ),
+        ),
+    ],
+)
+async def test_tab_that_closes_during_a_read_keeps_its_changes(open_tab, count_path):
+    tab = await open_tab()
+    await tab.evaluate("""async () => {
+      await device.setConsent(true);
+      await new Promise((resolve) => {
+        storage.loadChanges = () => new Promise(() => resolve());
+        storage.onChange();
+      });
+      device.hideItem("lamp");
+      device.recordView("lamp");
+      addEventListener("pagehide", () => device.endSession());
+    }""")
+    await tab.reload()
+    next_tab = await open_tab()
+    assert await next_tab.evaluate(f"device.client.feed.behaviour.{count_path}") == 1
+
+
 async def test_older_tab_syncs_with_the_token_of_the_newest(open_tab, site):
     older_tab, tab = await open_tab(), await open_tab(token=site[3].issue_token("browser", region="DE"))
     has_region = "String.fromCharCode(...device.client.state.cache.cursor.libraryId).endsWith('DE')"

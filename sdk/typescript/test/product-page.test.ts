@@ -114,3 +114,24 @@ for (const hasUptime of [true, false])
       expect(phone.device.refreshTile(tile)).toBeUndefined();
     },
   );
+
+test("a clock that is set forward during a sync ends no sale", async () => {
+  await phone.restart(true, { getUptime: () => 0 });
+  const unixTime = Math.floor(Date.now() / 1000);
+  phone.slate = createSlate({ unixTime });
+  phone.answer = (...request) => (vi.setSystemTime(Date.now() + 200_000), phone.serve(...request));
+  await phone.listOrder();
+  phone.device.setRelatedItems([{ ...LAMP, sale_end: unixTime + 100 }]);
+  expect(phone.device.getNextTiles(1)[0].price).toBe("25");
+});
+
+test("the related items of the previous region are dropped", async () => {
+  phone.slate = createSlate({ libraryId: Uint8Array.of(1) });
+  await phone.listOrder();
+  phone.device.setRelatedItems([LAMP, { ...LAMP, item_id: "other", item_number: 900_001 }]);
+  const [tile] = phone.device.getNextTiles(1);
+  phone.slate = createSlate({ libraryId: Uint8Array.of(2) });
+  await runFor(76);
+  expect([tile.itemId, phone.device.refreshTile(tile)]).toEqual([LAMP.item_id, undefined]);
+  expect(listNextIds(4)).not.toContain("other");
+});

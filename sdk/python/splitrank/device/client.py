@@ -69,6 +69,7 @@ class _SentRequest(NamedTuple):
     downloaded_packs: Sequence[bytes] = ()  # Those that a sync reported.
     pack: PackReference | None = None  # Of a download.
     unix_time: float = 0.0  # At which a sync was sent.
+    uptime: float | None = None  # Likewise.
 
 
 class ProtocolClient:
@@ -389,6 +390,7 @@ class ProtocolClient:
                 receipts,
                 downloaded_packs=tuple(self.packs.contents),
                 unix_time=self.clock.get_unix_time(),
+                uptime=self.clock.get_uptime(),
             )
             path, body = SYNC_PATH, encode_message(self._create_sync_request(sent.receipts))
         else:
@@ -500,11 +502,14 @@ class ProtocolClient:
             self.packs.spend_bytes(len(response.body))  # Its new blocks take the place of packs.
         yield
         unix_time = self.clock.get_unix_time()
-        was_suspended = unix_time - sent.unix_time > _MAX_EXCHANGE_SECONDS * self.clock.time_scale
+        send_time = sent.unix_time
+        if sent.uptime is not None and (uptime := self.clock.get_uptime()) is not None:
+            send_time = unix_time - (uptime - sent.uptime)  # The clock may have been set since.
+        was_suspended = unix_time - send_time > _MAX_EXCHANGE_SECONDS * self.clock.time_scale
         cache = yield from apply_sync_response_in_steps(
             self.cache,
             body,
-            sent.unix_time if was_suspended else unix_time,
+            send_time if was_suspended else unix_time,
             max_feature_schema=options.max_feature_schema,
             keeps_items=options.keeps_items,
         )

@@ -141,6 +141,7 @@ class Feed:
 
     def set_related_items(self, items: Sequence[RelatedItem]) -> None:
         with self._lock:
+            self._adopt_candidates()
             self._page = ProductPage(items, self._clock.get_unix_time())
 
     def exclude_item(self, item_id: str, *, is_order: bool) -> None:
@@ -213,6 +214,8 @@ class Feed:
                 return None
             if (row := candidates.find_row(tile.item_id)) is None:
                 state, now = candidates.cache.state, self._clock.get_unix_time()
+                if tile.library_id != state.library_id:
+                    return None
                 age_seconds = max(state.price_time - tile.price_time, abs(now - tile.price_time))
                 has_sale_ended = (
                     tile.sale_end_time is not None and tile.sale_end_time <= self._get_sale_time()
@@ -259,6 +262,7 @@ class Feed:
         fields["can_show_image"] = self._images.can_show_image(fields["image"])
         fields["preview"] = self._images.get_preview(fields["image"])
         fields["catalog_revision"] = self._adopted.cache.state.catalog_revision
+        fields["library_id"] = self._adopted.cache.state.library_id
         fields["is_in_library"] = row < self._adopted.cache.library.slot_count
         return fields
 
@@ -313,7 +317,8 @@ class Feed:
                 cache, withdrawals = self._adopted.cache, self._adopted.cache.withdrawals
                 fields = self._page.read_fields(item, self._get_sale_time(), cache.state.clock_offset_seconds)
                 revision = item.catalog_revision or withdrawals.start_revision
-                tile = self._complete_tile(fields | {"catalog_revision": revision}, position)
+                fields.update(catalog_revision=revision, library_id=cache.state.library_id)
+                tile = self._complete_tile(fields, position)
                 is_allowed = not (
                     is_withheld(item, cache) or withdrawals.may_be_withdrawn(item.item_number, revision)
                 )
@@ -350,6 +355,8 @@ class Feed:
                 self._restart_examples(self.behaviour._replace(history=history, feature_space=feature_space))
             if candidates.cache.state.library_id != self._adopted.cache.state.library_id:
                 self._verified_items.clear()
+                if self._adopted.cache.state.library_id:
+                    self._page = ProductPage()  # It may have the previous region's prices.
             self._adopted = candidates
             self._campaigns.set_candidates(candidates)
             self._rebuild_masks()

@@ -37,6 +37,7 @@ class Tile:
     feature_space: bytes = field(repr=False)
     is_in_library: bool = field(repr=False)  # False if only a slate or a campaign carried the item.
     catalog_revision: int = field(default=0, repr=False)  # At which the item was last known to be available.
+    library_id: bytes = field(default=b"", repr=False)  # It identifies the region of the prices.
     reset_count: int = field(repr=False)  # Of the feed, when it returned this tile.
 
     @property

@@ -94,6 +94,7 @@ export class ProtocolClient {
   }
 
   endSession(): Promise<void> {
+    this.state.saveExclusions();
     const training = this.uploader.endSession(this.feed.endSession());
     this.scheduler.endSession();
     this.runner.resumeInstall?.(); // Timers may stop once the app is hidden.

@@ -40,7 +40,7 @@ import {
 import { BURY } from "../protocol/messages.js";
 import { ProductPage, isWithheld } from "./product-page.js";
 import { type RowFilter, findRelatives, listServerOrder, retrieveRows } from "../model/retrieval.js";
-import { hashText, readOrSkip, text, uint32 } from "../protocol/framing.js";
+import { computeCrc32, hashText, readOrSkip, text, uint32 } from "../protocol/framing.js";
 import { Withdrawals } from "./withdrawals.js";
 import { Scorer } from "../model/scoring.js";
 import { MAX_RESERVED_TILE_GAP, TileSelector } from "../model/ranking.js";
@@ -70,6 +70,7 @@ export interface Tile extends DisplayFields, Offer {
   saleStartTime?: number; // Of a future sale. Unix time on the server's clock, like `saleEndTime`.
   catalogRevision: number; // At which the item was last known to be available.
   item: Item;
+  libraryCode: number; // It identifies the region of the prices.
   featureSpace: string;
   historyId: number;
   resetCount: number;
@@ -77,7 +78,7 @@ export interface Tile extends DisplayFields, Offer {
 
 type TileContent = Omit<
   Tile,
-  "isReranked" | "modelVersion" | "position" | "featureSpace" | "historyId" | "resetCount"
+  "isReranked" | "modelVersion" | "position" | "libraryCode" | "featureSpace" | "historyId" | "resetCount"
 >;
 
 export type BehaviourChange = (behaviour: Behaviour) => Partial<Behaviour>;
@@ -104,6 +105,7 @@ export class Feed {
   resetCount = 0; // Erasures of the history or of a slate. A tile with a lower value is an earlier shopper's.
   getUptime?: () => number;
   private bootTime?: number; // The Unix time of uptime 0, as of the latest sync in this run.
+  private libraryCode = 0; // The CRC-32 of the library's identifier.
   private clockOrigin = -Infinity; // The Unix time of monotonic time 0, as of the latest sync or start.
   private unsavedChanges: BehaviourChange[] = []; // To apply again to what another tab stores.
   private session: Omit<Session, "pool"> = { history: EMPTY_HISTORY, events: [] };
@@ -141,6 +143,15 @@ export class Feed {
     return [isInSession ? { ...this.behaviour, ...this.mergeTiles() } : this.behaviour, markSaved];
   }
 
+  /** Return `stored` with the unsaved changes of the hidden and ordered items. Unlike events, those may be applied twice. */
+  addUnsavedExclusions(stored: Behaviour): Behaviour {
+    const { hiddenItems, orderedItems } = this.unsavedChanges.reduce<Behaviour>(
+      (each, change) => ({ ...each, ...change(each) }),
+      stored,
+    );
+    return { ...stored, hiddenItems, orderedItems };
+  }
+
   /** Continue from what an earlier run or another tab stored. */
   importBehaviour(stored: Behaviour): void {
     const { historyId, featureSpace } = this.behaviour;
@@ -175,7 +186,9 @@ export class Feed {
       this.clockOrigin = unixTime - getMonotonicTime();
       this.bootTime = this.getUptime && unixTime - this.getUptime();
     }
-    this.pool = pool;
+    const libraryCode = computeCrc32(pool.cache.cursor.libraryId);
+    if (this.libraryCode && this.libraryCode !== libraryCode) this.page = new ProductPage();
+    [this.pool, this.libraryCode] = [pool, libraryCode];
     this.withdrawals.followCursor(pool.cache.cursor);
     if (this.setFeatureSpace(hashFeatureSpace(pool.cache.featureSpace))) this.takeSession();
   }
@@ -251,6 +264,7 @@ export class Feed {
     const shared = {
       isReranked: this.weights !== undefined,
       modelVersion: pool.cache.cursor.modelVersion,
+      libraryCode: this.libraryCode,
       featureSpace,
       historyId,
       resetCount: this.resetCount,
@@ -265,8 +279,14 @@ export class Feed {
     const row = findRow(pool, tile.itemId);
     if (row !== undefined)
       return pool.columns.availability[row] === 1
-        ? { ...tile, ...this.readCurrentFields(row), label: tile.label && this.findLabel(row, tile.label) }
+        ? {
+            ...tile,
+            ...this.readCurrentFields(row),
+            libraryCode: this.libraryCode,
+            label: tile.label && this.findLabel(row, tile.label),
+          }
         : undefined;
+    if (tile.libraryCode !== this.libraryCode) return undefined;
     if (this.withdrawals.mayBeWithdrawn(tile.item.itemNumber, tile.catalogRevision ?? 0)) return undefined;
     const hasLeftLibrary = tile.isInLibrary && pool.cache.cursor.hiddenBlockCount === 0;
     const hasSaleEnded = (tile.saleEndTime ?? Infinity) <= this.serverTime;

@@ -79,11 +79,13 @@ export class IndexedDbStorage implements SharedStorage {
   }
 
   async commitHistoryIfCurrent(history: Uint8Array) {
+    const editCount = this.editKeys.length;
     const isCommitted = await this.writeIfCurrent(
       { [HISTORY_KEY]: history },
       () => -this.historySequence - 1,
     );
-    if (isCommitted) [this.historySequence, this.editKeys] = [this.historySequence + 1, []];
+    if (isCommitted)
+      [this.historySequence, this.editKeys] = [this.historySequence + 1, this.editKeys.slice(editCount)];
     return isCommitted;
   }
 
@@ -200,7 +202,8 @@ export class IndexedDbStorage implements SharedStorage {
       awaitRequest(transaction.objectStore(COMMITS).count(IDBKeyRange.upperBound(0))),
     ]);
     const values = await readValues(store, keys);
-    [this.editKeys, this.historySequence] = [keys.filter((key) => key !== HISTORY_KEY), sequence];
+    this.editKeys.push(...keys.filter((key) => key !== HISTORY_KEY && !this.editKeys.includes(key)));
+    this.historySequence = sequence;
     return keys.length > 0 ? { [HISTORY_KEY]: joinBytes(values) } : {};
   }
 

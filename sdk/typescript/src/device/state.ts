@@ -211,6 +211,15 @@ export class DeviceState {
     }
   }
 
+  /** A closing page may be gone before its queued tasks run, so this write does not wait for them. */
+  saveExclusions(): void {
+    const { shared, records } = this.store;
+    const stored = shared && !isPageInteractive() && decodeHistory(records[HISTORY_KEY]);
+    if (!stored || stored.historyId !== this.account.historyId) return;
+    const history = encodeBehaviour(this.feed.addUnsavedExclusions(stored));
+    shared.appendHistory?.(encodeEdit(records[HISTORY_KEY], history)!).catch(() => {}); // `saveHistory` follows.
+  }
+
   async saveImageSpending(): Promise<void> {
     const update = await this.update(() => {
       const [spending, markSaved] = this.images.exportSpending() ?? [];

@@ -84,7 +84,8 @@ export class Syncer {
       featureSpace,
       receipts,
     });
-    const sendTime = getUnixTime();
+    const getTime = state.feed.getUptime ?? getUnixTime;
+    const startTime = getTime();
     // False if another tab has installed a response or set a token since this request, or the shopper has changed.
     const isCurrent = () =>
       state.cache === cache &&
@@ -100,7 +101,7 @@ export class Syncer {
           (await this.installResponse(
             response,
             gatewayUrl,
-            sendTime,
+            getUnixTime() - (getTime() - startTime),
             downloaded,
             maxBlockCount,
             pending,
