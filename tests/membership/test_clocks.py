@@ -3,17 +3,27 @@
 import time
 from datetime import UTC, datetime
 
+import aiohttp
+import msgspec
 import pytest
 
+from fixtures.admin import create_headers
 from fixtures.clocks import override_clock
+from fixtures.cluster import create_items
+from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.deployment import create_node_configs
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import NodeAddress
 from splitrank.gateway.variants import SettingsFollower
-from splitrank.membership.heartbeats import MembershipFollower, send_heartbeat
+from splitrank.membership.heartbeats import Heartbeat, MembershipFollower, get_heartbeat_key, send_heartbeat
 from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY, decode_seeds, rotate_ticket_seeds
+from splitrank.protocol.messages import SYNC_PATH, SyncRequest
 from splitrank.protocol.rules import MAX_RULE_COUNT
+from splitrank.protocol.sync_body import decode_sync_body
+from splitrank.protocol.token_format import parse_token
+from splitrank.protocol.wire import encode_message
+from splitrank.simulation.server_faults.injector import ServerFaults
 from splitrank.store.sqlite import SqliteStore
 
 
@@ -43,6 +53,7 @@ async def test_node_uses_the_time_of_most_store_nodes(tmp_path, offsets):
                     if name == config.name:
                         await follower.poll_store()
                         served_time = follower.clock.get_unix_time()
+                        assert not follower.clock.is_settled or served_time == pytest.approx(1.8e9, abs=3)
     assert served_time == pytest.approx(1.8e9, abs=3)
 
 
@@ -74,3 +85,37 @@ async def test_seeds_rotate_daily_after_a_clock_was_ahead(tmp_path):
             with shift_clock(day * 86401):
                 await rotate_ticket_seeds(store, lambda: None)
         assert len(decode_seeds(await store.get_value(TICKET_SEEDS_KEY))) == 5
+
+
+@pytest.mark.slow
+async def test_admin_api_and_syncs_of_a_node_whose_clock_is_ahead_use_the_majority_time(tmp_path):
+    async with (
+        ServerFaults(tmp_path, node_count=3, kinds={"server_clock_step"}) as faults,
+        open_operator(faults.cluster.config) as operator,
+        aiohttp.ClientSession() as session,
+    ):
+        await operator.import_catalog(create_items(20))
+        await operator.feed.set_campaign(
+            "short", item_ids=["a"], end=datetime.fromtimestamp(time.time() + 3600, UTC)
+        )
+        await faults.cluster.wait_until_ready()
+        machine, store = faults.machines[0], operator.stores.control
+        headers = create_headers(faults.cluster.secret_files.admin_credential.read_text())
+        campaigns_url = f"http://127.0.0.1:{machine.node.config.address.admin_port}/v1/campaigns"
+        request = encode_message(SyncRequest(token=parse_token(operator.issue_token("phone"))))
+
+        async def has_stepped():
+            value = await store.get_value(get_heartbeat_key(machine.node.config.name))
+            return value and msgspec.msgpack.decode(value, type=Heartbeat).sent_at > time.time() + 3600
+
+        async def lists_campaign():
+            return "short" in await (await session.get(campaigns_url, headers=headers)).json()
+
+        async def serves_majority_time():
+            response = await session.post(faults.cluster.gateway_urls[0] + SYNC_PATH, data=request)
+            body = await response.read()
+            return response.ok and abs(decode_sync_body(body).response.unix_time - time.time()) < 60
+
+        async with machine.offset_clock(7200):
+            for condition in (has_stepped, lists_campaign, serves_majority_time):
+                await wait_until(condition)

@@ -225,7 +225,11 @@ class Operator:
             return await update_controls(stores.control, **changes)
 
     def get_access_records(self, stores: Stores) -> AccessRecords:
-        return AccessRecords(stores.control, SecretFiles(self.config.secrets_directory), read_cluster_time)
+        return AccessRecords(
+            stores.control,
+            SecretFiles(self.config.secrets_directory),
+            lambda store: read_cluster_time(store, self.config.time_scale),
+        )
 
     async def list_credentials(self) -> list[credentials.Credential]:
         return await credentials.list_credentials(self.get_access_records(self.stores))

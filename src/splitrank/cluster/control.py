@@ -168,11 +168,14 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
                 group.create_task(run_service(service))
         for service in (
             versions.run,
-            lambda: run_catalog_maintenance(config, stores, lambda: versions.latest),
-            lambda: run_admin_listener(operator, create_routes(operator, registry, overviews)),
             lambda: _repeat_action(announce_node, HEARTBEAT_INTERVAL_SECONDS),
             lambda: _repeat_action(inspector.inspect_members, _REPORT_INTERVAL_SECONDS),
             lambda: _repeat_action(share_report, _REPORT_INTERVAL_SECONDS),
             lambda: _repeat_action(report_format_error, _MAINTENANCE_INTERVAL_SECONDS),
         ):
             group.create_task(run_service(service))
+        for service in (
+            lambda: run_catalog_maintenance(config, stores, lambda: versions.latest),
+            lambda: run_admin_listener(operator, create_routes(operator, registry, overviews)),
+        ):
+            group.create_task(run_service(service), context=announcer.membership.clock.create_context())

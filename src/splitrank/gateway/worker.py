@@ -253,7 +253,7 @@ class GatewayWorker:
             service.is_draining = True
             live_nodes = tuple(node for node in live_nodes if node.name != self._config.name)
         service.directory.set_live_nodes(live_nodes, _MAX_NEW_NODES_PER_POLL if service.release else None)
-        has_polled = self._membership.has_polled and self._revocations.has_polled
+        has_polled = self._membership.clock.is_settled and self._revocations.has_polled
         if manifest is None or settings is None or not has_polled:
             return
         model = manifest.model

@@ -1,14 +1,27 @@
 """The time on which most nodes agree, so that one wrong clock starts no sale and ends no campaign."""
 
-from splitrank.environment import get_monotonic_time, get_unix_time
+import contextvars
+from collections.abc import Sequence
+from dataclasses import replace
+
+from splitrank.environment import CURRENT_ENVIRONMENT, get_environment, get_monotonic_time, get_unix_time
 
 _TOLERANCE_SECONDS = 10.0  # It exceeds the delay of a sampled heartbeat.
 _MAX_SAMPLE_AGE_SECONDS = 8.0
+_SAMPLING_POLL_COUNT = 3  # By then, each live node's heartbeat has changed.
 
 
 class MajorityClock:
     def __init__(self) -> None:
         self._samples: dict[str, tuple[float, float]] = {}  # A Unix and a monotonic time, by node name.
+        self._poll_count = 0
+        self.is_settled = False  # Until then, this node's clock is in doubt, and samples may be missing.
+
+    def record_poll(self, heartbeat_times: Sequence[float]) -> None:
+        """`heartbeat_times` are of the other nodes' last heartbeats, which may be old."""
+        self._poll_count += 1
+        difference = min((abs(each - get_unix_time()) for each in heartbeat_times), default=0.0)
+        self.is_settled |= difference <= _TOLERANCE_SECONDS or self._poll_count >= _SAMPLING_POLL_COUNT
 
     def record_sample(self, node_name: str, unix_time: float, monotonic_time: float) -> None:
         """Another node's clock showed `unix_time` shortly after this process's `monotonic_time`."""
@@ -16,14 +29,27 @@ class MajorityClock:
 
     def get_majority_time(self) -> float | None:
         """Return the Unix time of a clock with which most agree, preferably this node's; otherwise None."""
-        now, times = get_monotonic_time(), [get_unix_time()]
-        for unix_time, monotonic_time in self._samples.values():
+        return self._select_time(get_unix_time())
+
+    def get_unix_time(self) -> float:
+        return self.get_majority_time() or get_unix_time()
+
+    def create_context(self) -> contextvars.Context:
+        """Return a context for tasks whose Unix time is this clock's. Heartbeats must not use it."""
+        environment, context = get_environment(), contextvars.copy_context()
+        get_own_time = environment.clock.get_unix_time
+        clock = replace(
+            environment.clock, get_unix_time=lambda: self._select_time(get_own_time()) or get_own_time()
+        )
+        context.run(CURRENT_ENVIRONMENT.set, replace(environment, clock=clock))
+        return context
+
+    def _select_time(self, own_time: float) -> float | None:
+        now, times = get_monotonic_time(), [own_time]
+        for unix_time, monotonic_time in list(self._samples.values()):  # Other threads read it too.
             if (age_seconds := now - monotonic_time) <= _MAX_SAMPLE_AGE_SECONDS:
                 times.append(unix_time + age_seconds)
         for time in times:
             if 2 * sum(abs(other - time) <= _TOLERANCE_SECONDS for other in times) > len(times):
                 return time
         return None
-
-    def get_unix_time(self) -> float:
-        return self.get_majority_time() or get_unix_time()

@@ -199,6 +199,8 @@ class MembershipFollower:
         for key, value in entries.items():
             name = key.removeprefix(HEARTBEAT_PREFIX)
             self._record_heartbeat(name, _HEARTBEAT_DECODER.decode(value), is_store_node=name in store_names)
+        other_names = (store_names - {self._config.name}) & self._heartbeats.keys()
+        self.clock.record_poll([self._heartbeats[name].sent_at for name in other_names])
         ready_nodes = {node.name: node for node in self.list_nodes() if self.is_ready(node.name)}
         has_same_names = ready_nodes.keys() == {node.name for node in self.live_nodes}
         if ready_nodes and (not has_same_names or get_monotonic_time() >= self._reweighting_time):

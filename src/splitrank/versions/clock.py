@@ -18,10 +18,10 @@ class ClusterTime(Message, frozen=True):
     version: int  # Changed by each publication, so that earlier time is never added after it.
 
 
-async def read_cluster_time(store: StoreReader) -> float | None:
-    """Return None before the first version."""
+async def read_cluster_time(store: StoreReader, time_scale: float = 1.0) -> float | None:
+    """Return it in wall seconds, or None before the first version."""
     value = await store.get_value(CLOCK_KEY)
-    return None if value is None else decode_versioned(value, ClusterTime).seconds
+    return None if value is None else decode_versioned(value, ClusterTime).seconds / time_scale
 
 
 class ClockDriver:
