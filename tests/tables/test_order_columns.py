@@ -272,3 +272,11 @@ def test_device_file_may_name_the_experiment_in_its_own_column(write_file):
     assert read_devices(path, OrderOptions(), "checkout") == {"a": "test", "b": "", "c": ""}
     with pytest.raises(TableError, match="'experiment' never names 'holdout'"):
         read_devices(path, OrderOptions(), "holdout")
+
+
+def test_columns_that_change_nothing_are_not_refused(write_file):
+    path = write_file("device,experiment_id,arm\na,4711,test\nb,4711,control\nc,,\n")
+    assert read_devices(path, OrderOptions(), "checkout") == {"a": "test", "b": "control", "c": ""}
+    assert sum_orders(write_file("device,total,ad_event\na,1,click\na,2,view\n")) == {"a": 3}
+    path = write_file("user_id,item_id,attribution_type,checkout_session_id\nu,x,click,\nu,y,view,cs_1\n")
+    assert len(read_events(path, EventOptions()).kinds) == 2

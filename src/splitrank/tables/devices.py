@@ -15,6 +15,13 @@ DEVICE_COLUMNS: ColumnNames = {
 }
 
 
+def _has_one_experiment(table: StoredTable) -> bool:
+    """The shop may have its own key for it. The report checks the arms' names, but all have a `control`."""
+    arm_names = table.read_values(table.indexes["arm"]) if "arm" in table.indexes else set()
+    has_own_arm = bool(set(map(str.casefold, arm_names)) - {"control"})
+    return has_own_arm and len(table.read_values(table.indexes["experiment"])) == 1
+
+
 def read_devices(path: Path, options: TableOptions, experiment_name: str = "") -> dict[str, str]:
     """Return each device's arm, which is empty unless the file names one of `experiment_name`."""
     arms: dict[str, str] = {}
@@ -33,6 +40,8 @@ def read_devices(path: Path, options: TableOptions, experiment_name: str = "") -
 
     with open_fields(path, DEVICE_COLUMNS, [["device"]], options) as fields:
         check_device_column(table := StoredTable(fields, options))
+        if "experiment" in table.indexes and _has_one_experiment(table):
+            del table.indexes["experiment"]
         arms.update(table.convert_rows(convert_row))
         if "experiment" in table.indexes and other_devices and not any(arms.values()):
             raise TableError(

@@ -25,16 +25,25 @@ _EVENT_GROUPS = [
     )
 ]
 _MAX_EVENT_NAME_COUNT = 500  # A column with more values holds text or identifiers.
-_SESSION_NAME = re.compile(r".*(session|visit)(id|uuid|guid|key|token|hash)")
+_SESSION_NAME = re.compile(
+    r"(?!.*(checkout|payment|stripe|paypal|cart|chat|replay)).*(session|visit)(id|uuid|guid|key|token|hash)"
+)
+_CONTEXT_NAME = re.compile(
+    r"attribution|source|medium|channel|referr|page|screen|placement|previous|last|next"
+)
 _TAP_FLAG_NAME = re.compile(r"(is|was|has)?(click(ed|s)?|tap(ped|s)?)(flag|count)?")
 FALSE_VALUE = re.compile(r"0(\.0)?|false|f|no|n", re.IGNORECASE)
 
 
-def check_event_columns(table: StoredTable) -> None:
+def check_event_columns(table: StoredTable, *, is_order_file: bool = False) -> None:
     """Without an `event` column, every row would be taken for the same kind of event."""
     for index in table.list_unused_indexes() if table.is_field_free("event") else ():
         values = table.read_values(index)
         names = set(map(normalize_name, values)) if len(values) <= _MAX_EVENT_NAME_COUNT else set()
+        if _CONTEXT_NAME.search(table.normalized_header[index]) or (
+            is_order_file and names.isdisjoint(PURCHASE_EVENTS)
+        ):
+            continue  # It describes what led to the row.
         if sum(not names.isdisjoint(group) for group in _EVENT_GROUPS) > 1:
             raise table.create_column_error(index, "event", "the kind of each event")
 

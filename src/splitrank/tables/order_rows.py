@@ -116,7 +116,7 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
             " --column refund=NAME for an amount, or --column cancelled_at=NAME for a flag"
         )
     extra_indexes = assign_status_columns(table, validities)
-    check_event_columns(table)
+    check_event_columns(table, is_order_file=True)
     status_indexes = [index for indexes in extra_indexes.values() for index in indexes]
     status_fields = [*extra_indexes, *(field for field, indexes in extra_indexes.items() for _ in indexes)]
     column_indexes = [*map(table.indexes.get, extra_indexes), *status_indexes]
