@@ -8,6 +8,7 @@
   [a few devices](bug-alert-expires.md) still cannot raise the alert. The cohort changes after each `comparison_round_seconds`. Monitoring does not end on
   a few reports while that evidence is over a quarter of the threshold, and new devices still add to it.
 - **Failed attempt.** Without that last condition, an independent model-run test kept 40 devices monitored for good, because only their first reports count.
+  For the same reason, an alert that four wins had ended never returned, so an alert now empties the bitmap.
 - **Rejected.** Keeping the listed reports for longer, because they tie each answer to a device and are promised to expire after 264 versions.
 - **Cost.** The store keeps 10 bits of each reporting device's identifier, which an erasure does not remove. About 4% of the first 76 devices share a bucket.
   Over many days, any 76 colluding devices of an otherwise idle cluster can raise the alert; before, they had to be in one cohort.

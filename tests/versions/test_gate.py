@@ -274,7 +274,8 @@ async def test_attackers_are_a_share_of_all_devices_and_not_of_the_voters(
         [create_comparison(model.version, each, True) for each in create_cohort_ids(model, 16)]
         + [create_upload(model.version) for _ in range(old_app_count)]
     )
-    latest = await publish_next_round(harness)
+    await publish_next_round(harness)
+    latest = await publish_next_round(harness)  # The trial continues through a round without uploads.
     assert (latest.model.weights != FIRST_WEIGHTS.tobytes()) == is_accepted
     await audit_versions(harness, latest)
 

@@ -108,3 +108,15 @@ async def test_first_reports_of_a_tiny_fleet_do_not_prolong_the_monitoring(start
     for version, is_win in enumerate((False, True, True, True), model.version):
         await publish_reports(harness, version, [(each, is_win) for each in device_ids])
     assert not (await harness.publish()).model.reference_weights
+
+
+async def test_alert_of_a_small_fleet_returns_after_a_few_wins_ended_it(start_harness, monkeypatch):
+    for module in ("admin.status", "versions.folding"):
+        monkeypatch.setattr(f"splitrank.{module}.QUALITY_WINDOW", 2)
+    harness = await start_harness()
+    device_ids = create_cohort_ids(await harness.publish_override(), 120)
+    steps = [(0, False, False), (60, False, True), (0, True, False), (60, False, True)]
+    for version, (start, is_win, has_alert) in enumerate(steps, 2):
+        reports = [(each, is_win) for each in device_ids[start : start + (30 if is_win else 60)]]
+        await publish_reports(harness, version, reports)
+        assert bool((await read_signal(harness)).alert) == has_alert

@@ -95,7 +95,7 @@ def advance_gate(
 ) -> Gate:
     """Return the gate of the fold `version`, which covers `tallies`. An audit may need an earlier rule.
 
-    `voter_share` is the share of the round's cohort whose apps take part in trials.
+    `voter_share` is the share of the trial's cohorts whose apps take part in trials.
     """
     (weights, candidate, previous), training_weights = parent, round_weights(training_weights)
     reports = [

@@ -8,12 +8,12 @@ _PAGE_LENGTH = 128
 
 
 async def read_voter_share(store: StoreReader, parent: Manifest, fold: Manifest) -> float:
-    """Return a lower bound for the round that `fold` ends, because each DELTA counts as another device."""
+    """Return a lower bound for the trial through `fold`, because each DELTA counts as another device."""
     if not parent.model.candidate_weights:
         return 1.0
     base_versions, tallies = set(), list(fold.tallies)
     end_version = parent.model.version + 1
-    for version in range(parent.training.validation.round_version, end_version, _PAGE_LENGTH):
+    for version in range(parent.training.validation.trial_version, end_version, _PAGE_LENGTH):
         for manifest in await read_manifests(store, version, min(_PAGE_LENGTH, end_version - version)):
             tallies += manifest.tallies
             if manifest.model.training_weights:  # Otherwise the apps of all releases send a DELTA.

@@ -186,7 +186,8 @@ def accumulate_evidence(
     fold = manifests[-1]
     evidence = _continue_alert(stored, manifests) if stored else 0.0
     stored = stored if evidence else None
-    bitmap = int.from_bytes(stored.device_buckets, "little") if stored else 0
+    # Any report can end an alert, so afterwards every device may add one again.
+    bitmap = int.from_bytes(stored.device_buckets, "little") if stored and stored.evidence < 1 else 0
     reports, wins = np.frombuffer(new_reports, REPORT_DTYPE), []
     tallies = [tally for tally in fold.tallies if tally.base_version >= fold.min_base_version]
     is_complete = len(reports) == sum(tally.comparison_count for tally in tallies)
@@ -197,7 +198,7 @@ def accumulate_evidence(
             wins.append(is_win)
     device_buckets = bitmap.to_bytes(_DEVICE_BUCKET_COUNT // 8, "little")
     if signal.alert:
-        return StoredAlert(fold.parent_version, signal.evidence, signal.alert, device_buckets)
+        return StoredAlert(fold.parent_version, signal.evidence, signal.alert)
     if not stored or stored.evidence < 1:
         if is_complete and not wins:
             return stored
