@@ -5,8 +5,11 @@
 
 **Cause.** A check reaches one worker, which answered for itself. `up` waited only for the gateways, and without a catalog for nothing.
 
-**Fix.** Each ready worker renews a file in the node's shared memory directory four times a second. `/readyz` fails if another worker's file
+**Fix.** Each ready worker renews a file in the node's shared memory directory four times a second. `/readyz` fails if any worker's file
 is absent or 5 s old. `up` also waits until the admin port and the gateway port of each node accept. The generator no longer repeats its first sync.
+
+At first a worker ignored its own file, so it could pass a check 0.25 s before the others did. That is the likely cause of one failed CI run,
+in which a worker was killed just after the first successful check. `test_no_worker_is_ready_before_its_own_record` shows the difference.
 
 **Cost.** While one crashed worker reloads the catalog, its node leaves the balancer and the directory. Its other workers still answer.
 

@@ -14,6 +14,7 @@ from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.cli.cluster import _run_local_cluster
 from splitrank.cluster.launcher import LocalCluster
+from splitrank.gateway.readiness import SharedReadiness
 from splitrank.membership.probes import NodeState, is_gateway_ready, probe_gateway
 from splitrank.simulation.harness.resources import get_process_role
 
@@ -55,6 +56,14 @@ async def test_node_is_not_ready_before_its_last_worker(tmp_path):
         assert (await wait_until(is_first_worker_ready)).state is NodeState.STARTING
         start_path.touch()
         await cluster.wait_until_ready()
+
+
+def test_no_worker_is_ready_before_its_own_record(tmp_path):
+    first, second = (SharedReadiness([tmp_path / "0", tmp_path / "1"], index) for index in range(2))
+    first.record_readiness(True)
+    assert first.get_unready_reason() == second.get_unready_reason() != ""
+    second.record_readiness(True)
+    assert first.get_unready_reason() == second.get_unready_reason() == ""
 
 
 async def test_node_is_not_ready_while_a_worker_is_absent(tmp_path):

@@ -16,7 +16,7 @@ class SharedReadiness:
 
     def __init__(self, paths: Sequence[Path], worker_index: int) -> None:
         self._own_path = paths[worker_index]
-        self._other_paths = [path for path in paths if path != self._own_path]
+        self._paths = paths
 
     def record_readiness(self, is_ready: bool) -> None:
         with contextlib.suppress(OSError):  # The other workers then report this one.
@@ -26,9 +26,12 @@ class SharedReadiness:
                 self._own_path.unlink(missing_ok=True)
 
     def get_unready_reason(self) -> str:
-        """Return why another worker should get no traffic, or an empty string."""
+        """Return why a worker should get no traffic, or an empty string.
+
+        It reads this worker's own record too, so that every worker gives the same answer.
+        """
         now = get_monotonic_time()
-        for record_time in map(get_progress_time, self._other_paths):
+        for record_time in map(get_progress_time, self._paths):
             if not record_time:
                 return "a worker of this gateway is catching up with the store"
             if now - record_time > _MAX_RECORD_AGE_SECONDS:
