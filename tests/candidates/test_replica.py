@@ -62,7 +62,10 @@ async def test_withdrawal_does_not_wait_for_the_interval(tmp_path, monkeypatch, 
         (feature_space,) = (await writer.get_summary()).feature_spaces
 
         def is_withdrawn():
-            (client := IndexClient()).sync(catalog.replica.get_index(feature_space))
+            try:
+                (client := IndexClient()).sync(catalog.replica.get_index(feature_space))
+            except EncodingPendingError:
+                return False
             return "item-0" not in client.get_items()
 
         await wait_until(is_withdrawn)

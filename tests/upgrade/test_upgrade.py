@@ -240,6 +240,7 @@ class Shop:
         for machine in self.machines:
             shutil.rmtree(machine.node_directory / "data")
             machine.start()
+        poll_until((machine.node_directory / "data").is_dir)  # With SQLite, `store status` asks no node.
         poll_until(machine.has_healthy_store)
         machine.run_command("store", "restore", self.backup_path, "--version-floor", 1000)
         run_in_parallel(Machine.wait_until_ready, self.machines)
