@@ -121,7 +121,9 @@ async def test_node_whose_data_and_secrets_predate_a_growth_acknowledges_no_writ
             await asyncio.wait_for(write_value(cluster, "key"), 60)
 
 
-@pytest.mark.xfail(reason="the old disk cannot be told from that of a follower that was behind")
+@pytest.mark.xfail(
+    raises=AssertionError, reason="the old disk cannot be told from that of a follower that was behind"
+)
 async def test_recovery_with_one_lost_and_one_old_disk_keeps_no_replaced_write(tmp_path):
     async with EtcdCluster(tmp_path / "cluster") as cluster:
         leader = await cluster.find_leader()
