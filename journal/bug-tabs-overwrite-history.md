@@ -12,10 +12,14 @@ transaction first, which cannot conflict. It stores an edit under a random key: 
 Every tab merges the stored edits when it loads the history, and a successful commit deletes those that it includes. Writing
 unconditionally on `pagehide` was rejected, because it loses the other tab's changes instead.
 
-A model-run review still lost the hidden item in 2 of 30 tabs that closed within 20 ms of another's save, because their save waited
-for a read. `endSession` now stores an edit of the hidden and ordered items without waiting. Events can still be lost that way
+A model-run review still lost the hidden item in 2 of 30 tabs that closed within 20 ms of another's save. The guess was that their save
+waited for earlier tasks, so `endSession` now stores an edit of the hidden and ordered items at once. Events can still be lost that way
 (`test_tab_that_closes_during_a_read_keeps_its_changes`). They are not in that edit, because a page that stays open may load it and
 then apply them again.
+
+That attempt did not fix the review's case, which then lost 4 of 30. Chromium drops a closing page's write if it must wait for another
+transaction (`test_tab_that_closes_during_another_transaction_keeps_its_hidden_item`), so this stays open. Storing the edit in
+`localStorage`, whose writes wait for nothing, has not been tried.
 
 Cost: One small entry for each save, until a tab opens alone. A hidden page writes five times as many bytes, still a fixed number.
 After a conflict of a hidden page, an event that both tabs recorded identically counts once, and the next session may repeat that

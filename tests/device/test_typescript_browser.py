@@ -375,6 +375,22 @@ async def test_tab_that_closes_during_a_read_keeps_its_changes(open_tab, count_p
     assert await next_tab.evaluate(f"device.client.feed.behaviour.{count_path}") == 1
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a closing page's transaction is aborted if it must wait")
+async def test_tab_that_closes_during_another_transaction_keeps_its_hidden_item(open_tab):
+    tab = await open_tab()
+    await tab.evaluate("""async () => {
+      await device.setConsent(true);
+      const store = storage.database.transaction(["records", "commits"]).objectStore("commits");
+      const readForever = () => void (store.count().onsuccess = readForever);
+      readForever();
+      device.hideItem("lamp");
+      addEventListener("pagehide", () => device.endSession());
+    }""")
+    await tab.reload()
+    next_tab = await open_tab()
+    assert await next_tab.evaluate("device.client.feed.behaviour.hiddenItems.size") == 1
+
+
 async def test_older_tab_syncs_with_the_token_of_the_newest(open_tab, site):
     older_tab, tab = await open_tab(), await open_tab(token=site[3].issue_token("browser", region="DE"))
     has_region = "String.fromCharCode(...device.client.state.cache.cursor.libraryId).endsWith('DE')"
