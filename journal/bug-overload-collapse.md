@@ -49,6 +49,18 @@ The first fix costs a device whose gateway is silent its priority at the next on
 Allowing 3 handshakes instead of 16 after such a round recovered 30 s sooner, but would leave devices without UDP 2% of the worker. Ending the round after 96 syncs,
 or after 16 refusals, left most of the spare time to the probes.
 
+**Real processes did not confirm a gain.** These runs had one worker, slowed five times, with `overload --devices 13000 --rate 450`, which is about 40% of its capacity.
+They shared three cores with the generator, on a busy machine.
+
+| Code, in the order of the runs | Sync p99 before the surge | Normal after | Sync p99 just after the surge, over UDP | With HTTPS |
+|---|--:|--:|--:|--:|
+| With the three fixes | 40 ms | 69 s | 130 ms | 52 s |
+| Without | 24 ms | 31 s | 250 ms | 13 s |
+| With | 48 ms | 72 s | 120 ms | 46 s |
+
+The machine was faster in the second run, so the cause of the difference is unknown. The longer rounds probably explain a part of it: handshakes fell by half just after the surge.
+In virtual time, which has no devices without UDP, the fixes leave the recovery at 25%, 40% and 50% as fast as before. No real run had a load of 60%.
+
 **Still open.** At 90% of the capacity, about 2% of the new syncs stay slow on a worker for 500 syncs a second, and the waiting sessions do not shrink unless they end.
 Probes fill the share of handshakes that devices without UDP need, and a gateway recognizes a probe only after its handshake. Apps up to 0.3.0 lack the first
 two fixes. With a variant of the third, they recovered at 50% and not at 60%.
