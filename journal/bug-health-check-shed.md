@@ -14,3 +14,4 @@ The admin listener would take serving nodes out of the balancer whenever their c
 **Cost.** A balancer must check port 7401. A worker keeps 64 connections there, so few devices of 0.2.0 can hold one.
 
 **Test.** `test_health_checks_succeed_while_connections_of_devices_are_reset` in `tests/cluster/test_readiness.py`. It fails on the devices' port.
+The original case checks that port, so it no longer applies. Pointed at the port for checks, it passed 20 of 20.
