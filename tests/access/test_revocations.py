@@ -48,6 +48,16 @@ async def test_revocations_expire_are_never_shortened_and_are_bounded(tmp_path, 
         assert follower.device_ids == {permanent, excess}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a command dates a revocation by its own clock")
+async def test_revocation_applies_although_the_clock_of_its_writer_is_behind(tmp_path):
+    device_id, earlier_time = bytes(16), time.time() - 7200
+    async with SqliteStore(tmp_path / "store") as store:
+        with override_clock(get_unix_time=lambda: earlier_time):
+            await revoke_devices(AccessRecords(store, SecretFiles(tmp_path)), [device_id], 0.05)
+        await (follower := RevocationFollower(store)).refresh()
+        assert follower.device_ids == {device_id}
+
+
 async def set_cluster_time(store, seconds):
     await store.commit(expected={}, puts={CLOCK_KEY: encode_versioned(ClusterTime(float(seconds), 1))})
 

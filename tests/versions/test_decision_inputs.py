@@ -149,7 +149,23 @@ async def test_monitoring_outlasts_a_round_without_reports(start_harness, win_co
     assert bool((await operator.get_status()).quality.alert) == has_alert
 
 
-async def test_validation_set_has_the_sequences_of_every_region(start_harness):
+@pytest.mark.parametrize(
+    "are_libraries_full",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a set has four full libraries"
+            ),
+        ),
+    ],
+)
+async def test_validation_set_has_the_sequences_of_every_region(
+    start_harness, monkeypatch, are_libraries_full
+):
+    if are_libraries_full:
+        monkeypatch.setattr("splitrank.catalog.held_out._MAX_SET_SLOT_COUNT", 4 * 100)
     regions = (("US",), ("DE",), ("JP",), ("FR",), ("GB",), ("IT",))
     items = [replace(item, regions=regions[index // 100]) for index, item in enumerate(ITEMS)]
     harness, operator = await start_shop(start_harness, items)
