@@ -61,6 +61,15 @@ They shared three cores with the generator, on a busy machine.
 The machine was faster in the second run, so the cause of the difference is unknown. The longer rounds probably explain a part of it: handshakes fell by half just after the surge.
 In virtual time, which has no devices without UDP, the fixes leave the recovery at 25%, 40% and 50% as fast as before. No real run had a load of 60%.
 
+Old and new code then ran side by side, on separate cores. A saturation run beside the second row measured a capacity of 750 syncs a second. No acknowledged upload was lost.
+
+| Arguments | Surge | Normal after, with the three fixes | Without | UDP alone, with | Without |
+|---|--:|--:|--:|--:|--:|
+| `--devices 7000 --rate 568` | 2.3 times | 45, 48, 46 s | 41 s | 0, 0, 46 s | 40 s |
+| `--devices 12000 --rate 1000` | 4 times | Not within `--seconds 240`, three times | 155 s | 43, 94, 32 s | 119 s |
+
+The generator missed its own bound in all runs of the second row. Still, they suggest that the fixes move the cost of a large surge to devices without UDP.
+
 **Still open.** At 90% of the capacity, about 2% of the new syncs stay slow on a worker for 500 syncs a second, and the waiting sessions do not shrink unless they end.
 Probes fill the share of handshakes that devices without UDP need, and a gateway recognizes a probe only after its handshake. Apps up to 0.3.0 lack the first
 two fixes. With a variant of the third, they recovered at 50% and not at 60%.
