@@ -149,18 +149,7 @@ async def test_monitoring_outlasts_a_round_without_reports(start_harness, win_co
     assert bool((await operator.get_status()).quality.alert) == has_alert
 
 
-@pytest.mark.parametrize(
-    "are_libraries_full",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a set has four full libraries"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("are_libraries_full", [False, True])
 async def test_validation_set_has_the_sequences_of_every_region(
     start_harness, monkeypatch, are_libraries_full
 ):
@@ -178,6 +167,8 @@ async def test_validation_set_has_the_sequences_of_every_region(
     assert await load_validator(
         harness.stores.control, (await harness.publish()).training.validation.set_name
     )
+    limited_set = build_validation_set(view, head.feature_spaces[0], quota_bytes=5_000_000)
+    assert len(limited_set.other_libraries) == (4 if are_libraries_full else 5)
 
 
 @pytest.mark.parametrize("change", ["validation_set", "pause"])

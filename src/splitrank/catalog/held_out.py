@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from splitrank.catalog.segments import Segment, create_table
 from splitrank.catalog.view import DEFAULT_REGION, HELD_OUT, SINGLE_KEY, Availability, CatalogView
+from splitrank.config.store import DEFAULT_QUOTA_BYTES
 from splitrank.environment import get_unix_time
 from splitrank.model.arrays import MaskArray, count_earlier_occurrences
 from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT
@@ -28,7 +29,8 @@ MIN_SEQUENCE_COUNT = 100  # Fewer could not show a gain.
 MAX_SEQUENCE_COUNT = 4000
 _MAX_LIBRARY_COUNT = 256  # A library's index is one byte.
 _MAX_FULL_LIBRARY_COUNT = 4  # Each takes up to 2 MB in each of the retained sets.
-_MAX_SET_SLOT_COUNT = 100_000  # Of more libraries than that, which then take about the same space.
+_MAX_SET_SLOT_COUNT = 100_000  # Of more libraries than that, unless they have mostly separate items.
+_QUOTA_BYTES_PER_SLOT = 10_000  # The retained sets of such libraries then take at most 7% of the quota.
 _REFRESH_INTERVAL_SECONDS = 86400.0
 _MAX_SEQUENCE_LENGTH = 1 + MAX_RETRIEVAL_LIST_COUNT
 
@@ -64,7 +66,7 @@ def invalidate_validation_set(view: CatalogView) -> Segment:
 
 
 def _assign_regions(
-    view: CatalogView, item_numbers: NDArray[np.uint32], max_library_count: int
+    view: CatalogView, item_numbers: NDArray[np.uint32], max_library_count: int, quota_bytes: int
 ) -> dict[str, MaskArray]:
     """Return the sequences of each region, which are those of which it shows the most items, at least two."""
 
@@ -77,12 +79,14 @@ def _assign_regions(
 
     regions = [DEFAULT_REGION, *sorted(view.list_used_regions() | view.planned_regions - {DEFAULT_REGION})]
     scores = {region: score_sequences(region) for region in regions if len(view.get_plan(region)[0])}
+    item_count = len(np.unique(np.concatenate([view.get_plan(region)[0] for region in regions])))
+    max_slot_count = max(_MAX_SET_SLOT_COUNT, min(2 * item_count, quota_bytes // _QUOTA_BYTES_PER_SLOT))
     masks: dict[str, MaskArray] = {}
     best_scores = np.zeros(len(item_numbers) // _MAX_SEQUENCE_LENGTH, np.int16)
     while len(masks) < min(max_library_count, len(scores)):
         region = max(scores, key=lambda each: int((scores[each] - best_scores).clip(0).sum()))
         slot_count = sum(len(view.get_plan(each)[0]) for each in (*masks, region))
-        is_full = len(masks) >= _MAX_FULL_LIBRARY_COUNT and slot_count > _MAX_SET_SLOT_COUNT
+        is_full = len(masks) >= _MAX_FULL_LIBRARY_COUNT and slot_count > max_slot_count
         if is_full or not (is_better := scores[region] > best_scores).any():
             break
         masks = {each: mask & ~is_better for each, mask in masks.items()} | {region: is_better}
@@ -99,11 +103,16 @@ def _copy_library(view: CatalogView, region: str, feature_space: bytes) -> tuple
 
 
 def build_validation_set(
-    view: CatalogView, feature_space: bytes, max_library_count: int = _MAX_LIBRARY_COUNT
+    view: CatalogView,
+    feature_space: bytes,
+    max_library_count: int = _MAX_LIBRARY_COUNT,
+    quota_bytes: int = DEFAULT_QUOTA_BYTES,
 ) -> ValidationSet | None:
     for source in get_args(Source):
         item_numbers = np.frombuffer(view.get_chain(HELD_OUT + source).get_contents(SINGLE_KEY)[0], "<u4")
-        masks = _assign_regions(view, item_numbers, max_library_count) if len(item_numbers) else {}
+        if not len(item_numbers):
+            continue
+        masks = _assign_regions(view, item_numbers, max_library_count, quota_bytes)
         rows: list[tuple[int, int, bytes]] = []
         for library_index, (region, mask) in enumerate(masks.items()):
             is_visible = view.get_availabilities(region, item_numbers).reshape(len(mask), -1) > 0
@@ -135,5 +144,7 @@ async def refresh_validation_set(
         library_count = (
             1 if await list_outdated_nodes(store, ProtocolVersion.RELEASE_0_4) else _MAX_LIBRARY_COUNT
         )
-        validation_set = await asyncio.to_thread(build_validation_set, view, feature_space, library_count)
+        validation_set = await asyncio.to_thread(
+            build_validation_set, view, feature_space, library_count, store.quota_bytes
+        )
         await save_validation_set(store, validation_set, feature_space, revision + 1, head.number)
