@@ -1,11 +1,14 @@
-# An isolated node turned re-ranking and training on again
+# An outdated gateway turned re-ranking and training on again
 
-- **Found by** an independent model-run test of the cluster's recorded history, behind nginx.
-- **Symptom.** A device that had installed `reranking off` re-ranked again whenever the balancer chose a node that was cut off.
-- **Cause.** Versions, the catalog and rules have revisions that keep a device from going back. The switches have none.
-- **Fix.** In both SDKs, a response whose catalog is over 10 s old can turn a switch off, but not on. A revision would need a new stored format on devices, and an order across restores.
-- **Limits.** A device that syncs twice in the partition's first 10 s can still go back, as can apps up to 0.3.0.
-  A later model-run test found that the age covers only the catalog: after a hung follower, a gateway served an old switch with a fresh age for under a second, in 3 of 5 rounds.
-  That is open, and has no test. The age should cover the oldest of the followed records.
-- **Cost.** A switch that was turned on just before an outage of the store reaches the remaining devices after it.
-- **Shown by** `test_gateway_that_is_cut_off_turns_switches_off_but_not_on` and `faults.test.ts`.
+- **Found by** an independent model-run test of the cluster's recorded history, behind nginx. A later one found the case of the hung follower.
+- **Symptom.** A device that had installed `reranking off` re-ranked again whenever it reached a node that was cut off, or whose follower process had hung.
+- **Cause.** Versions, the catalog and rules have revisions that keep a device from going back. The switches had none.
+- **First attempt.** A response over 10 s old can turn a switch off, but not on. That left a partition's first 10 s. The age also covered only the catalog,
+  and counted from an answer's arrival, so it was fresh just after a hung follower. The rule stays, for gateways and commands of 0.3.0.
+- **Fix.** The switches' record has a revision, which each response carries. Both SDKs store the highest, and ignore older switches. The clock and a restore's epoch
+  raise the revision above lost ones. It is stored in an entry's name, because 0.3.0 refuses other values than Booleans, and other keys in the polled range.
+  The age now covers the version, the settings and the switches too, and a late answer counts from the time at which it was due.
+- **Limits.** Apps up to 0.3.0 can still go back. Older switches that arrive with new rules can turn a switch off until the next sync, because the cause may be a new arm.
+- **Cost.** 7 to 10 bytes in each response. A switch that was turned on just before an outage of the store reaches the remaining devices after it.
+- **Shown by** `test_device_never_returns_to_older_switches`, `faults.test.ts`, `test_reported_age_covers_the_version_the_settings_and_the_switches`,
+  `test_late_answer_is_no_recent_confirmation` and `test_surviving_gateway_keeps_its_settings_and_switches_until_the_restore`.

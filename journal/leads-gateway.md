@@ -12,7 +12,7 @@ Independent model-run reviews of 0.3.0 left these unconfirmed.
 
 ## Old state with a current catalog
 
-`catalog_age_seconds` describes only the catalog. A worker follows versions, settings and switches separately. It polls the switches every second, and combines all
+`catalog_age_seconds` [described only the catalog](bug-isolated-node-undoes-switches.md). A worker follows versions, settings and switches separately. It polls the switches every second, and combines all
 of them every 0.25 s. A client synced about 20 times a second with one of three nodes:
 
 | Old state was served for at most | Switch | Campaign | Version |

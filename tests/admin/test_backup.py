@@ -6,11 +6,13 @@ import os
 import shutil
 import sqlite3
 import sys
+import time
 
 import aiohttp
 import pytest
 
 from fixtures.aggregation import erase_stores
+from fixtures.clocks import override_clock
 from fixtures.cluster import create_items
 from fixtures.waiting import wait_until
 from splitrank.access.change_log import read_entries
@@ -279,7 +281,8 @@ async def test_surviving_gateway_keeps_its_settings_and_switches_until_the_resto
     async with open_operator(LocalCluster.create(tmp_path / "cluster").config) as operator:
         await operator.import_catalog(create_items())
         await create_backup(operator, tmp_path / "backup", ignore_progress)
-        await operator.set_controls(is_reranking_enabled=False)
+        with override_clock(get_unix_time=lambda: time.time() + 86400):
+            await operator.set_controls(is_reranking_enabled=False)
         await operator.set_campaign("campaign", item_ids=["item-1"])
         follower = SettingsFollower(operator.stores.control)
         membership = MembershipFollower(operator.config, operator.stores.control)
@@ -290,8 +293,10 @@ async def test_surviving_gateway_keeps_its_settings_and_switches_until_the_resto
             return follower.get_settings(0).settings, membership.controls.is_reranking_enabled
 
         lost_settings, _ = await read_served_state()
+        lost_revision = membership.controls_revision
         await erase_stores(operator.stores)
         assert await read_served_state() == (lost_settings, False)
         await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
         settings, is_reranking_enabled = await read_served_state()
     assert is_reranking_enabled and not settings.campaigns and settings.revision > lost_settings.revision
+    assert membership.controls_revision > lost_revision

@@ -12,6 +12,7 @@ from splitrank.device.gateways import GatewayList
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import SYNC_PATH, GatewayAddress
 from splitrank.protocol.refusals import RefusalCode
+from splitrank.protocol.rules import FeedRules
 
 
 def get_gaps(phone):
@@ -112,6 +113,31 @@ def test_gateway_that_is_cut_off_turns_switches_off_but_not_on():
             "catalog_age_seconds": age_seconds,
         }
         phone.sync_again()
+        state = phone.device.client.cache.state
+        assert state.is_training_enabled == state.is_reranking_enabled == expected
+
+
+def test_device_never_returns_to_older_switches():
+    phone = VirtualPhone()
+    for is_enabled, revision, rules, expected in [
+        (False, 5, None, False),
+        (True, 4, None, False),
+        (True, 4, FeedRules(), False),
+        (True, 6, None, True),
+        (False, 5, None, True),
+        (False, 0, None, False),  # From a gateway of release 0.3.0.
+        (True, 4, None, False),
+        (True, 6, None, True),
+        (False, 5, FeedRules(), False),  # A new arm may be the cause.
+    ]:
+        phone.gateway.response_overrides = {
+            "is_training_enabled": is_enabled,
+            "is_reranking_enabled": is_enabled,
+            "switch_revision": revision,
+            "rules": rules,
+        }
+        phone.open_feed()
+        phone.restart()
         state = phone.device.client.cache.state
         assert state.is_training_enabled == state.is_reranking_enabled == expected
 

@@ -14,13 +14,15 @@ from fixtures.clocks import override_clock
 from fixtures.http_client import HttpConnection
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
+from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.cluster.launcher import LocalCluster
+from splitrank.feed_settings.records import SETTINGS_KEY
 from splitrank.gateway.admission import ShedLevel
 from splitrank.gateway.https.messages import RequestHead
 from splitrank.gateway.service import Reply
 from splitrank.gateway.worker import GatewayWorker
-from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key, send_heartbeat
+from splitrank.membership.heartbeats import CONTROLS_KEY, Heartbeat, get_heartbeat_key, send_heartbeat
 from splitrank.protocol.datagrams import PROBE_QUERY
 from splitrank.protocol.framing import decode_frame
 from splitrank.protocol.messages import (
@@ -293,9 +295,35 @@ async def test_retry_parameters_reach_devices(gateway):
 
 
 async def test_operator_switches_reach_devices(gateway):
+    first = await gateway.sync()
     await gateway.operator.set_controls(is_training_enabled=False)
-    assert (await gateway.sync_until(lambda message: not message.is_training_enabled)).is_reranking_enabled
-    await gateway.operator.set_controls(is_training_enabled=True)
+    second = await gateway.sync_until(lambda message: not message.is_training_enabled)
+    assert second.is_reranking_enabled
+    with override_clock(get_unix_time=lambda: time.time() - 3600):
+        await gateway.operator.set_controls(is_training_enabled=True)
+    third = await gateway.sync_until(lambda message: message.is_training_enabled)
+    assert 0 < first.switch_revision < second.switch_revision < third.switch_revision
+
+
+@pytest.mark.parametrize("delayed_key", [LATEST_KEY, SETTINGS_KEY, CONTROLS_KEY])
+async def test_reported_age_covers_the_version_the_settings_and_the_switches(gateway, delayed_key):
+    worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)
+    reads = {
+        LATEST_KEY: worker._versions.refresh,
+        SETTINGS_KEY: worker._settings.refresh,
+        CONTROLS_KEY: worker._membership.poll_store,
+    }
+    with override_clock(get_monotonic_time=lambda: time.monotonic() - 600):
+        await reads.pop(delayed_key)()
+    for read_record in (*reads.values(), worker._revocations.refresh, worker._catalog.refresh):
+        await read_record()
+    while not worker._membership.clock.is_settled:
+        worker._membership.clock.record_poll([])
+    worker._update_release()
+    request = encode_message(SyncRequest(token=gateway.issue_token()))
+    reply = worker.service.handle_message(SyncRequest, request, 0.0, BYTE_LIMIT)
+    reply = reply if isinstance(reply, Reply) else await reply
+    assert decode_sync_body(reply.content).response.catalog_age_seconds >= 600
 
 
 @pytest.mark.slow

@@ -1,5 +1,6 @@
 import asyncio
 
+from fixtures.clocks import override_clock
 from fixtures.waiting import wait_until
 from splitrank.store import follower
 from splitrank.store.follower import KeyFollower
@@ -39,3 +40,23 @@ async def test_confirmation_advances_only_while_the_current_value_is_adopted(tmp
         await wait_until(lambda: recorder.confirmed_at > failure_time)
         assert recorder.values == [None, b"1"]
         task.cancel()
+
+
+async def test_late_answer_is_no_recent_confirmation(tmp_path):
+    now = 0.0
+
+    class PausedStore(SqliteStore):
+        async def wait_for_change(self, key, known_value, timeout):
+            nonlocal now
+            if now:
+                await asyncio.Event().wait()
+            now += 60
+            return known_value
+
+    async with PausedStore(tmp_path / "store") as store, asyncio.TaskGroup() as tasks:
+        recorder = RecordingFollower(store)
+        with override_clock(get_monotonic_time=lambda: now):
+            task = tasks.create_task(recorder.run())
+        await wait_until(lambda: now)
+        task.cancel()
+    assert recorder.confirmed_at == follower.CONFIRMATION_INTERVAL_SECONDS

@@ -3,7 +3,7 @@
 import { expect, test, vi } from "vitest";
 import { computeChecksum } from "../src/device/library.js";
 import { UploadQueue } from "../src/device/uploads.js";
-import { UploadRequest } from "../src/protocol/messages.js";
+import { FeedRules, UploadRequest } from "../src/protocol/messages.js";
 import { decodeMessage } from "../src/protocol/wire.js";
 import type { Records } from "../src/index.js";
 import { createRange, createSlate, encodePlanes, selectSlots } from "./gateway.js";
@@ -78,6 +78,31 @@ test("a gateway that is cut off turns switches off, but not on", async () => {
       isTrainingEnabled: isEnabled,
       isRerankingEnabled: isEnabled,
       catalogAgeSeconds,
+    });
+    phone.device.requestSync();
+    await runFor(5);
+    const { cursor } = phone.device["client"].runner.state.cache;
+    expect([cursor.isTrainingEnabled, cursor.isRerankingEnabled]).toEqual([expected, expected]);
+  }
+});
+
+test("a device never returns to older switches", async () => {
+  for (const [isEnabled, switchRevision, rules, expected] of [
+    [false, 5, undefined, false],
+    [true, 4, undefined, false],
+    [true, 4, FeedRules.defaultValue, false],
+    [true, 6, undefined, true],
+    [false, 5, undefined, true],
+    [false, 0, undefined, false], // From a gateway of release 0.3.0.
+    [true, 4, undefined, false],
+    [true, 6, undefined, true],
+    [false, 5, FeedRules.defaultValue, false], // A new arm may be the cause.
+  ] as const) {
+    phone.slate = createSlate({
+      isTrainingEnabled: isEnabled,
+      isRerankingEnabled: isEnabled,
+      switchRevision,
+      rules,
     });
     phone.device.requestSync();
     await runFor(5);

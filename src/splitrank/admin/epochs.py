@@ -71,7 +71,7 @@ async def start_epoch(
     ]
     # Gateways that have outlived the store keep their settings and switches while these records are absent.
     await renew_settings(stores.control)
-    await update_controls(stores.control)
+    await update_controls(stores.control, epoch)
     access_records = operator.get_access_records(stores)
     await access_records.reconcile_copies()
     if erased_ids := await list_erased_devices(access_records):

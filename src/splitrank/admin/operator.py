@@ -110,6 +110,8 @@ class Operator:
                 items, report_progress, create_patch=create_patch, check_replacement=check_replacement
             )
             feature_space = (await _require_summary(catalog)).feature_spaces[0]
+            if not await self.get_latest_version():  # Devices may hold an erased cluster's switch revision.
+                await update_controls(stores.control)
             await releases.publish_initial_version(self.config, stores, feature_space, read_space_condition)
             return result
 

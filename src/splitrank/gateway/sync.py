@@ -35,6 +35,7 @@ class Release(NamedTuple):
     model: Model
     candidates: CandidateIndex
     variants: VariantSelector
+    confirmed_at: float  # The monotonic time of the oldest read of the version, settings and switches.
 
 
 class SyncService:
@@ -80,7 +81,7 @@ class SyncService:
         self, request: SyncRequest, claims: TokenClaims, shed_level: ShedLevel, max_bytes: int
     ) -> bytes:
         """Return the response's body. It may raise EncodingPendingError."""
-        model, index, variants = self.get_release()
+        model, index, variants, confirmed_at = self.get_release()
         revision = index.revision
         if request.model_version > model.version or request.catalog_revision > revision:
             raise RefusalError(
@@ -94,7 +95,7 @@ class SyncService:
             self._server_time = int(now * self._time_scale)
             self._shared_fields_key, self._shared_fields = (
                 key,
-                self._encode_shared_fields(now, shed_level, index),
+                self._encode_shared_fields(now, shed_level, min(confirmed_at, index.confirmed_at)),
             )
             self.pack_lister.is_overloaded = shed_level > ShedLevel.NONE
         server_time = self._server_time
@@ -126,7 +127,7 @@ class SyncService:
         metrics.SYNC_LAGS.counts[min(lag, _MAX_REPORTED_LAG) if request.model_version else "none"] += 1
         return body
 
-    def _encode_shared_fields(self, unix_time: float, shed_level: ShedLevel, index: CandidateIndex) -> bytes:
+    def _encode_shared_fields(self, unix_time: float, shed_level: ShedLevel, confirmed_at: float) -> bytes:
         interval_factor = 1 if shed_level < ShedLevel.SLATE_REFRESHES else _OVERLOAD_INTERVAL_FACTOR
         return encode_fields(
             SyncResponse,
@@ -135,7 +136,7 @@ class SyncService:
             next_sync_ms=self._sync_interval_ms * interval_factor,
             server_time=int(unix_time * self._time_scale),
             unix_time=int(unix_time),
-            catalog_age_seconds=int(get_monotonic_time() - index.confirmed_at),
+            catalog_age_seconds=int(get_monotonic_time() - confirmed_at),
         )
 
     def _find_outcome(self, device_id: bytes, receipt: bytes) -> Outcome:

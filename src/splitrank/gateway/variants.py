@@ -105,8 +105,10 @@ def _create_frozen_model(manifest: Manifest, feature_space: bytes) -> Model:
 class VariantSelector:
     """The variants of one state of the settings, the switches and the feature space."""
 
-    def __init__(self, served: ServedSettings, controls: Controls, feature_space: bytes) -> None:
-        self.inputs = served, controls, feature_space
+    def __init__(
+        self, served: ServedSettings, controls: Controls, feature_space: bytes, switch_revision: int = 0
+    ) -> None:
+        self.inputs = served, controls, feature_space, switch_revision
         self._experiments = served.settings.list_running_experiments()
         self._assign_arms = ArmAssigner(*self._experiments).assign_arms
         self._segments = {
@@ -159,7 +161,7 @@ class VariantSelector:
     def _create_variant(
         self, arm_digits: int, arm_code: int | None, segment: str | None, region: bytes
     ) -> FeedVariant:
-        (settings, manifests, _), controls, feature_space = self.inputs
+        (settings, manifests, _), controls, feature_space, switch_revision = self.inputs
         arms = self._list_arms(arm_digits, arm_code)
         arm_paths = {f"{name}/{arm.name}" for name, arm in arms.items()}
         campaign_indexes = tuple(
@@ -181,6 +183,7 @@ class VariantSelector:
             is_training_enabled=controls.is_training_enabled and not frozen,
             is_reranking_enabled=controls.is_reranking_enabled and is_arm_reranked,
             is_reranking_disabled_by_arm=controls.is_reranking_enabled and not is_arm_reranked,
+            switch_revision=switch_revision,
         )
         excluded_sources = {source for arm in arms.values() for source in arm.excluded_sources}
         return FeedVariant(

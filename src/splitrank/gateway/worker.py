@@ -253,7 +253,8 @@ class GatewayWorker:
             service.is_draining = True
             live_nodes = tuple(node for node in live_nodes if node.name != self._config.name)
         service.directory.set_live_nodes(live_nodes, _MAX_NEW_NODES_PER_POLL if service.release else None)
-        has_polled = self._membership.clock.is_settled and self._revocations.has_polled
+        membership = self._membership
+        has_polled = membership.clock.is_settled and self._revocations.has_polled
         if manifest is None or settings is None or not has_polled:
             return
         model = manifest.model
@@ -266,9 +267,12 @@ class GatewayWorker:
         if index := self._catalog.get_index(model.feature_space) or (previous and previous.candidates):
             if previous is None and self._config.gateway.niceness:
                 BlobStore.pace_downloads()  # The store and the follower outrank this worker.
-            inputs = settings, self._membership.controls, model.feature_space
+            inputs = settings, membership.controls, model.feature_space, membership.controls_revision
             variants = previous.variants if previous and previous.variants.inputs == inputs else None
-            service.release = Release(model, index, variants or VariantSelector(*inputs))
+            confirmed_at = min(
+                self._versions.confirmed_at, self._settings.confirmed_at, membership.controls_confirmed_at
+            )
+            service.release = Release(model, index, variants or VariantSelector(*inputs), confirmed_at)
             self.load_monitor.is_starting = False
 
     def _reload_token_keys(self) -> None:

@@ -29,6 +29,9 @@ _REWEIGHTING_INTERVAL_SECONDS = 5.0  # Each change of `live_nodes` makes a gatew
 # One range read returns the switches and all heartbeats.
 _PREFIX = "membership/"
 CONTROLS_KEY = _PREFIX + "controls"
+# The record's revision is the rest of an entry's name, because release 0.3.0 requires Boolean values.
+_REVISION_NAME_PREFIX = "revision="
+_REVISIONS_PER_EPOCH = 1 << 20
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +65,13 @@ def _decode_controls(value: bytes | None) -> Controls:
     return Controls() if value is None else msgspec.msgpack.decode(value, type=Controls)
 
 
+def _decode_controls_revision(value: bytes | None) -> int:
+    """Return at least 1, by which devices tell this release's gateways from earlier ones."""
+    names = msgspec.msgpack.decode(value, type=dict[str, object]) if value else ()
+    suffixes = [name.removeprefix(_REVISION_NAME_PREFIX) for name in names]
+    return max(map(int, filter(str.isdecimal, suffixes)), default=1)
+
+
 async def read_controls(store: Store) -> Controls:
     return _decode_controls(await store.get_value(CONTROLS_KEY))
 
@@ -72,11 +82,18 @@ def merge_controls(*values: bytes | None) -> bytes:
     return msgspec.msgpack.encode({name: switch for record in records for name, switch in record.items()})
 
 
-async def update_controls(store: Store, **changes: bool) -> Controls:
-    """Set the given fields of `Controls`, keeping concurrent changes to the others."""
+async def update_controls(store: Store, new_epoch: int = 0, /, **changes: bool) -> Controls:
+    """Set the given fields of `Controls`, keeping concurrent changes to the others.
+
+    The revision increases. The clock and `new_epoch` each raise it above those of a lost store.
+    """
     while True:
         value = await store.get_value(CONTROLS_KEY)
-        merged = merge_controls(value, msgspec.msgpack.encode(changes))
+        min_revision = new_epoch * _REVISIONS_PER_EPOCH + int(get_unix_time())
+        revision = max(_decode_controls_revision(value) + 1, min_revision)
+        record = msgspec.msgpack.decode(merge_controls(value, msgspec.msgpack.encode(changes)))
+        switches = {name: each for name, each in record.items() if not name.startswith(_REVISION_NAME_PREFIX)}
+        merged = msgspec.msgpack.encode(switches | {f"{_REVISION_NAME_PREFIX}{revision}": True})
         if await store.commit(expected={CONTROLS_KEY: value}, puts={CONTROLS_KEY: merged}):
             return _decode_controls(merged)
 
@@ -124,6 +141,8 @@ class MembershipFollower:
         self._missed_counts: dict[str, int] = {}
         self.live_nodes: tuple[NodeAddress, ...] = (config.address,)  # Ready, by name; never empty.
         self.controls = Controls()
+        self.controls_revision = _decode_controls_revision(None)
+        self.controls_confirmed_at = -math.inf  # The monotonic time of their last read.
         self.has_polled = False  # Until then, `controls` holds the defaults and not the operator's choice.
 
     def is_alive(self, node_name: str) -> bool:
@@ -190,8 +209,9 @@ class MembershipFollower:
     async def poll_store(self) -> None:
         poll_time = get_monotonic_time()
         entries = dict(await self._store.get_range(*get_prefix_range(_PREFIX), limit=MAX_NODE_COUNT))
+        self.controls_confirmed_at = poll_time
         if value := entries.pop(CONTROLS_KEY, None):  # Only the loss of the store removes the record.
-            self.controls = _decode_controls(value)
+            self.controls, self.controls_revision = _decode_controls(value), _decode_controls_revision(value)
         for name in [name for name in self._heartbeats if get_heartbeat_key(name) not in entries]:
             del self._heartbeats[name], self._missed_counts[name]
             self._loss_times.pop(name, None)

@@ -64,14 +64,16 @@ class KeyFollower(ABC):
         adopted_value, has_adopted = None, False
         while True:
             try:
-                self._read_deadline = get_monotonic_time() + 2 * CONFIRMATION_INTERVAL_SECONDS
+                due_time = get_monotonic_time() + CONFIRMATION_INTERVAL_SECONDS
+                self._read_deadline = due_time + CONFIRMATION_INTERVAL_SECONDS
                 if has_adopted and not self._is_failing:
                     value = await self._store.wait_for_change(
                         self._key, adopted_value, CONFIRMATION_INTERVAL_SECONDS
                     )
                 else:
                     value = await self._store.get_value(self._key)
-                read_time, self._read_deadline = get_monotonic_time(), math.inf
+                # A late answer may have waited in a paused process since `due_time`.
+                read_time, self._read_deadline = min(get_monotonic_time(), due_time), math.inf
                 if not has_adopted or value != adopted_value:
                     await self._adopt_value(value)
                 adopted_value, has_adopted, self._is_failing = value, True, False

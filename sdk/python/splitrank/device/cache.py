@@ -49,6 +49,7 @@ class SyncState(Message, frozen=True, kw_only=True):
     detail_lag: UInt53 = 0
     is_reranking_disabled_by_arm: bool = False
     withdrawals: Withdrawals | None = None  # None if nothing is known before `catalog_revision`.
+    switch_revision: UInt53 = 0  # The highest ever installed.
 
 
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
@@ -228,10 +229,14 @@ def apply_sync_response_in_steps(
         promoted = promoted.resize_blocks(-(-rules.promoted_item_count // BLOCK_SIZE))
         promoted = yield from promoted.apply_updates(promoted_updates)
         slate = create_slate(body.groups, response.group_scores, promoted, library)
-    # A gateway that is cut off from the store may not know that a switch was turned off.
-    allowed = cache.state if response.catalog_age_seconds > _MAX_CURRENT_AGE_SECONDS else SyncState()
+    # Older switches apply only with new rules, whose arms they include.
+    has_older_switches = 0 < response.switch_revision < cache.state.switch_revision
+    switches = cache.state if has_older_switches and not response.rules else response
+    # An outdated gateway may not know that a switch was turned off.
+    is_outdated = has_older_switches or response.catalog_age_seconds > _MAX_CURRENT_AGE_SECONDS
+    allowed = cache.state if is_outdated else SyncState()
     may_rerank = allowed.is_reranking_enabled or allowed.is_reranking_disabled_by_arm
-    is_training_enabled = response.is_training_enabled and allowed.is_training_enabled
+    is_training_enabled = switches.is_training_enabled and allowed.is_training_enabled
     withdrawals = None
     if keeps_items and cache.state.library_id in (b"", response.library_id):
         withdrawals = cache.withdrawals.add_response(response, cache.state.catalog_revision)
@@ -246,15 +251,16 @@ def apply_sync_response_in_steps(
         total_block_count=response.total_block_count,
         ordered_item_numbers=response.ordered_item_numbers,
         is_training_enabled=is_training_enabled and not rules.frozen_model,
-        is_reranking_enabled=response.is_reranking_enabled and may_rerank,
+        is_reranking_enabled=switches.is_reranking_enabled and may_rerank,
         clock_offset_seconds=(response.unix_time or unix_time) - float(unix_time),
         price_time=float(unix_time) - response.catalog_age_seconds,
         rules=rules,
         continuation=response.continuation,
         hidden_block_count=response.hidden_block_count,
         detail_lag=response.detail_lag,
-        is_reranking_disabled_by_arm=response.is_reranking_disabled_by_arm and may_rerank,
+        is_reranking_disabled_by_arm=switches.is_reranking_disabled_by_arm and may_rerank,
         withdrawals=withdrawals,
+        switch_revision=max(response.switch_revision, cache.state.switch_revision),
     )
     weights = get_usable_weights(rules.frozen_model or model, model.feature_space, max_feature_schema)
     return Cache(state=state, model=model, weights=weights, slate=slate).replace_library(library)

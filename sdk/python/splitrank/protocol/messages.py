@@ -153,6 +153,7 @@ class SyncResponse(Message, frozen=True, kw_only=True):
     withdrawn_item_numbers: Annotated[bytes, msgspec.Meta(max_length=4 * MAX_WITHDRAWAL_COUNT)] = b""
     withdrawal_start_revision: UInt53 = 0
     is_draining: bool = False
+    switch_revision: UInt53 = 0
 
 
 class UploadKind(IntEnum):

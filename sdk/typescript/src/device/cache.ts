@@ -188,13 +188,19 @@ export function* applySyncResponse(
     promotedUpdates,
     dictionary,
   );
-  // A gateway that is cut off from the store may not know that a switch was turned off.
-  const allowed = (response.catalogAgeSeconds > MAX_CURRENT_AGE_SECONDS ? previous : EMPTY_CACHE).cursor;
+  const switchRevision = Math.max(response.switchRevision, previous.cursor.switchRevision);
+  // Older switches apply only with new rules, whose arms they include.
+  const hasOlderSwitches = response.switchRevision > 0 && response.switchRevision < switchRevision;
+  const source = hasOlderSwitches && !response.rules ? previous.cursor : response;
+  // An outdated gateway may not know that a switch was turned off.
+  const isOutdated = hasOlderSwitches || response.catalogAgeSeconds > MAX_CURRENT_AGE_SECONDS;
+  const allowed = (isOutdated ? previous : EMPTY_CACHE).cursor;
   const mayRerank = allowed.isRerankingEnabled || allowed.isRerankingDisabledByArm;
   const switches = {
-    isTrainingEnabled: response.isTrainingEnabled && allowed.isTrainingEnabled && !rules?.frozenModel,
-    isRerankingEnabled: response.isRerankingEnabled && mayRerank,
-    isRerankingDisabledByArm: response.isRerankingDisabledByArm && mayRerank,
+    isTrainingEnabled: source.isTrainingEnabled && allowed.isTrainingEnabled && !rules?.frozenModel,
+    isRerankingEnabled: source.isRerankingEnabled && mayRerank,
+    isRerankingDisabledByArm: source.isRerankingDisabledByArm && mayRerank,
+    switchRevision,
   };
   const keepsGateways = response.continuation.length > 0 && response.gateways.length === 0;
   const { gateways } = keepsGateways ? previous.cursor : response;

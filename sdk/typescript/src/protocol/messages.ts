@@ -184,6 +184,7 @@ export const SyncResponse = defineMessage("SyncResponse", {
   withdrawnItemNumbers: [35, BYTES],
   withdrawalStartRevision: [36, UINT64],
   isDraining: [37, BOOL],
+  switchRevision: [38, UINT64],
 });
 export type SyncResponse = Decoded<typeof SyncResponse>;
 
