@@ -71,9 +71,10 @@ def _build_validator(encoded: bytes, set_name: str) -> Validator:
 
 async def load_validator(store: Store, set_name: str) -> Validator | None:
     """Return None if the store no longer has the set."""
-    encoded = bytearray()
-    while part := await store.get_value(f"{_SET_PREFIX}{set_name}/{len(encoded)}"):
-        encoded += part
+    buffer = bytearray()
+    while part := await store.get_value(f"{_SET_PREFIX}{set_name}/{len(buffer)}"):
+        buffer += part
+    encoded = bytes(buffer)
     if not set_name.endswith(compute_digest(encoded).hex()):
         return None
-    return await asyncio.to_thread(_build_validator, bytes(encoded), set_name)
+    return await asyncio.to_thread(_build_validator, encoded, set_name)
