@@ -77,7 +77,6 @@ async def test_read_may_miss_only_a_write_that_is_unacknowledged_lost_or_recent(
 
 
 LOSS = ("machine_replacement", "c", 10, 90)
-MAJORITY_LOSS = ("majority_loss", "bc", 10, 30)
 
 
 @pytest.mark.parametrize(
@@ -87,11 +86,6 @@ MAJORITY_LOSS = ("majority_loss", "bc", 10, 30)
         ([LOSS, ("rolling_restart", "abc", 8, 12)], True),
         ([LOSS, ("rolling_restart", "ab", 15, 19), ("partition", "a", 14, 18)], True),
         ([("majority_loss", "bc", 10, 90)], True),
-        ([MAJORITY_LOSS, ("secrets_loss", "ade", 40, 90)], True),
-        ([MAJORITY_LOSS, ("secrets_loss", "ade", 40, 50)], False),
-        ([MAJORITY_LOSS, ("cluster_loss", "ade", 40, 90)], False),
-        ([("machine_replacement", "c", 10, 30), ("secrets_loss", "abd", 40, 90)], False),
-        ([MAJORITY_LOSS, ("store_node_addition", "af", 32, 38), ("secrets_loss", "def", 40, 90)], False),
         ([LOSS], False),
         ([LOSS, ("rolling_restart", "ab", 15, 19)], False),
         ([LOSS, ("process_pause", "b", 15, 16)], False),

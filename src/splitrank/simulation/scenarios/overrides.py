@@ -30,20 +30,9 @@ def _may_stop_store(record: FaultRecord, loss: FaultRecord, records: Sequence[Fa
     )
 
 
-def _has_outdated_topology(override: FaultRecord, records: Sequence[FaultRecord]) -> bool:
-    """Return whether the nodes are empty, and their saved files still list a lost majority."""
-    is_outdated = False
-    for record in records:  # In the order of `start_time`.
-        if record.kind in ("majority_loss", "store_node_addition"):  # The latter saves the topology.
-            is_outdated = record.kind == "majority_loss"
-        elif record.kind == "secrets_loss" and _is_active(record, override.start_time, override.start_time):
-            return is_outdated
-    return False
-
-
 def is_override_justified(override: FaultRecord, records: Sequence[FaultRecord]) -> bool:
     """An empty or old disk never justifies it, and neither does a lost machine alone."""
-    return _has_outdated_topology(override, records) or any(
+    return any(
         loss.kind == "majority_loss" or any(_may_stop_store(each, loss, records) for each in records)
         for loss in records
         if (loss.is_permanent or loss.kind in ("machine_replacement", "majority_loss"))

@@ -250,9 +250,13 @@ class ServerFaults:
             await new_machine.start_if_due()
             await self.procedures.remove_machine(old_machine)
             if not is_replacement:  # As deployment.md says.
-                for machine in self.machines:
-                    machine.save_topology()
+                self._save_topologies()
             record.end_time = get_unix_time()
+
+    def _save_topologies(self) -> None:
+        """The operator omits this after one replacement, so that restores also start from outdated files."""
+        for machine in self.machines:
+            machine.save_topology()
 
     async def _run_disaster(self, event: TimelineEvent) -> None:
         """Begin with a healthy store. Faults that lose no disk may overlap the procedure."""
@@ -283,6 +287,8 @@ class ServerFaults:
                 await self._sleep_until_repair(event.duration_s)
                 await procedures.replace_machines(machines)
             await procedures.wait_for_store()
+            if event.kind == "majority_loss":  # Step 6 of "Replace a lost machine" in recovery.md.
+                self._save_topologies()
             record.end_time = get_unix_time()
 
     @contextlib.asynccontextmanager
