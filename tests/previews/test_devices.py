@@ -10,7 +10,7 @@ import subprocess
 from functools import partial
 
 import pytest
-from aiohttp import web
+from aiohttp import ClientSession, web
 from msgspec.structs import replace
 from PIL import Image
 
@@ -26,6 +26,7 @@ from splitrank.device import (
     MemoryStorage,
     SqliteStorage,
 )
+from splitrank.device.exchange import Response
 from splitrank.device.previews import PreviewCache
 from splitrank.device.runner import ClientRunner
 from splitrank.device.transport import Transport
@@ -153,12 +154,24 @@ def test_pack_that_is_corrupted_in_storage_is_dropped():
     assert not storage.load()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only BackgroundRunner downloads previews")
-async def test_client_runner_downloads_previews(tmp_path):
-    async with serve_previews(tmp_path) as (open_device, _):
+async def test_client_runner_and_own_io_download_previews(tmp_path):
+    async with serve_previews(tmp_path) as (open_device, _), ClientSession(raise_for_status=True) as session:
         device = open_device(storage=MemoryStorage())
         with contextlib.closing(ClientRunner(device.client, Transport())):
             device.start_session()
-            await wait_until(lambda: device.client.cache.state.rules.preview_index_url)
-            await asyncio.sleep(1)
+            await wait_until(lambda: device.images.preview_count == 20)
+
+        async def download_file(url):
+            async with session.get(url) as response:
+                return await response.read()
+
+        device = open_device(storage=MemoryStorage())
+        device.start_session()
+        request = device.client.poll_request()
+        async with session.post(request.gateways[0].url + request.path, data=request.body) as response:
+            device.client.handle_response(request, Response(200, await response.read(), request.gateways[0]))
+        await device.download_previews(lambda url: download_file(url + "-absent"))
+        assert device.images.preview_count == 0
+        device.images.set_candidates(device._feed.candidates)  # As the next sync does.
+        await asyncio.gather(*(device.download_previews(download_file) for _ in range(2)))
         assert device.images.preview_count == 20

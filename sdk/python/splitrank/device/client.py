@@ -2,7 +2,7 @@
 
 import logging
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from http import HTTPStatus
 from typing import NamedTuple
 
@@ -55,6 +55,8 @@ _CDN_RETRY_SECONDS = 2.0
 _MAX_EXCHANGE_SECONDS = 30.0  # After a longer one, the response's time is closer to that of the request.
 _MAX_HIDING_SYNC_COUNT = 16  # Outside a session, no timer follows such a response, so the next sync does.
 
+DownloadFile = Callable[[str], Awaitable[bytes]]  # Returns the body of a successful GET of a URL, or raises.
+
 _logger = logging.getLogger(__name__)
 
 
@@ -101,6 +103,7 @@ class ProtocolClient:
         self.last_error = ""  # Why the latest failed request failed; for diagnostics.
         self.on_change: Callable[[], None] = _ignore_call
         self.on_install: Callable[[Cache], None] = _ignore_call
+        self.download_previews: Callable[[DownloadFile], Awaitable[None]] | None = None  # Set by a `Device`.
         # Training and installs take fixed durations. A simulated clock would not advance during that wait.
         self.hides_durations = type(options.clock) is Clock
         self.supports_datagrams = False  # Set by a runner whose transport sends `Request.datagram`.

@@ -9,11 +9,12 @@ from typing import Any
 
 from splitrank.device.behaviour import load_behaviour, save_behaviour
 from splitrank.device.cache import Cache
-from splitrank.device.client import ProtocolClient, validate_consent
+from splitrank.device.client import DownloadFile, ProtocolClient, validate_consent
 from splitrank.device.feed import Feed
 from splitrank.device.images import IMAGE_SPENDING_KEY, ImagePlanner, ImageSpending
 from splitrank.device.observer import guard_observer
 from splitrank.device.options import DEFAULT_OPTIONS, DeviceOptions
+from splitrank.device.preview_downloader import PreviewDownloader
 from splitrank.device.previews import PreviewCache
 from splitrank.device.product_page import parse_related_items
 from splitrank.device.records import RecordStore, read_record
@@ -70,7 +71,6 @@ class Device:
     ) -> None:
         self._token = parse_token(token)
         self.observer = guard_observer(options.observer)
-        self.on_sync: Callable[[], None] = lambda: None  # For the runner.
         self._random = options.secret_random_source
         self._pending_erasures: set[str] = set()  # Of ERASURE_KEYS: applied in memory, and not yet stored.
         self._dispatched_erasures: list[
@@ -115,6 +115,10 @@ class Device:
         self._pending_shopper_change_count = 0  # Not yet applied by the client's thread.
         self._install_cache(self.client.cache)
         self.client.on_install = self._handle_install
+        self._downloader = PreviewDownloader(
+            self.client, self.images, self.observer, self.save_image_spending
+        )
+        self.client.download_previews = self.download_previews
         if PENDING_LOGOUT_KEY in interrupted_erasures:
             self.reset()
         if PENDING_WITHDRAWAL_KEY in interrupted_erasures:
@@ -216,13 +220,19 @@ class Device:
     def unhide_item(self, item_id: str) -> None:
         self._feed.unhide_item(_normalize_item_id(item_id))
 
+    async def download_previews(self, download_file: DownloadFile) -> None:
+        """Without a runner, await it on the client's thread after each response."""
+        await self._downloader.download_previews(download_file)
+
     def set_cached_images(self, byte_counts: Mapping[str, int]) -> None:
         """At each start, pass the size of every prefetched image that the app still has, by URL."""
         self.images.set_cached_images(byte_counts)
 
     def get_prefetch_urls(self, *, is_metered: bool = True) -> list[str]:
         """Return the next images to fetch, in order. Report each, and call again until the list is empty."""
-        urls = self.images.list_urls(is_metered=is_metered)
+        urls = self.images.list_urls(
+            is_metered=is_metered, has_preview_downloader=self.client.supports_downloads
+        )
         self.dispatch(self.save_image_spending)
         return urls
 
@@ -351,7 +361,6 @@ class Device:
     def _handle_install(self, cache: Cache) -> None:
         self._install_cache(cache)
         self._save_behaviour()
-        self.on_sync()
 
     def _save_behaviour(self) -> None:
         device_id = self.client.uploader.queue.device_id

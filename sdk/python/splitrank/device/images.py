@@ -47,9 +47,6 @@ class ImagePlanner:
         self._are_previews_postponed = False  # Like `_has_anonymous_path`, until the next install.
         self._has_anonymous_path = policy.has_anonymous_path
         self.spending = spending
-        self.has_preview_downloader = (
-            False  # Set by a runner. Without one, photos must not wait for previews.
-        )
         self._policy = policy
         self._clock = clock
         self._lock = threading.Lock()
@@ -125,10 +122,10 @@ class ImagePlanner:
             self._sizes, self._cached_bytes = dict(sizes), sum(sizes.values())
             self._rebuild_photo_mask()
 
-    def list_urls(self, *, is_metered: bool) -> list[str]:
+    def list_urls(self, *, is_metered: bool, has_preview_downloader: bool = False) -> list[str]:
         with self._lock:
             free_bytes = self._get_free_bytes(is_metered)
-            if is_metered and self.has_preview_downloader and self._find_preview_file(is_metered):
+            if is_metered and has_preview_downloader and self._find_preview_file(is_metered):
                 free_bytes = 0  # Previews come first.
             reservation = _Reservation(is_metered, max(self._policy.max_image_bytes, self._get_mean_size()))
             urls = [url for url, each in self._reservations.items() if each.is_metered == is_metered]

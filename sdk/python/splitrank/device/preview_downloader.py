@@ -2,10 +2,11 @@
 
 import asyncio
 import logging
-import ssl
+from collections.abc import Callable
 
-from splitrank.device.device import Device
-from splitrank.device.transport import Transport
+from splitrank.device.client import DownloadFile, ProtocolClient
+from splitrank.device.images import ImagePlanner
+from splitrank.device.observer import Observer
 from splitrank.errors import SplitRankError
 
 _TIMEOUT_SECONDS = 60.0
@@ -13,26 +14,44 @@ _TIMEOUT_SECONDS = 60.0
 _logger = logging.getLogger(__name__)
 
 
-async def download_previews(device: Device, gateway_tls_context: ssl.SSLContext | None = None) -> None:
-    """Download files until none is missing, the day's budget is spent, or one fails."""
-    client, images = device.client, device.images
-    gateway_url = client.gateways.ordered[0].url
-    is_served_by_gateway = client.cache.state.rules.preview_index_url.startswith("/")
-    transport = Transport(gateway_tls_context if is_served_by_gateway else None)
-    try:
-        while client.scheduler.is_in_session and (
-            file := images.reserve_preview_file(client.packs.is_metered)
-        ):
-            url = gateway_url + file.url if is_served_by_gateway else file.url
-            if gateway_url.startswith("https:") and not url.startswith("https:"):
-                raise SplitRankError(f"previews need HTTPS, as the gateways have, got {url!r}")
-            device.save_image_spending()
-            async with asyncio.timeout(_TIMEOUT_SECONDS):
-                content = await transport.download(url)
-            images.add_preview_file(file, content)
-            device.observer.on_previews()
-    except (SplitRankError, TimeoutError, ValueError) as error:
-        images.postpone_previews()
-        _logger.warning("cannot download previews: %r", error)
-    finally:
-        transport.close_idle_connection()
+class PreviewDownloader:
+    def __init__(
+        self,
+        client: ProtocolClient,
+        images: ImagePlanner,
+        observer: Observer,
+        save_spending: Callable[[], None],
+    ) -> None:
+        self._client = client
+        self._images = images
+        self._observer = observer
+        self._save_spending = save_spending
+        self._is_running = False
+
+    async def download_previews(self, download_file: DownloadFile) -> None:
+        """Download files until none is missing, the day's budget is spent, or one fails."""
+        if self._is_running:
+            return
+        self._is_running = True
+        try:
+            while self._client.scheduler.is_in_session and await self._download_next_file(download_file):
+                self._observer.on_previews()
+        except Exception as error:  # An app's HTTP library has its own types.
+            self._images.postpone_previews()
+            _logger.warning("cannot download previews: %r", error)
+        finally:
+            self._is_running = False
+
+    async def _download_next_file(self, download_file: DownloadFile) -> bool:
+        """Return False if no file is due."""
+        if (file := self._images.reserve_preview_file(self._client.packs.is_metered)) is None:
+            return False
+        gateway_url = self._client.gateways.ordered[0].url
+        url = gateway_url + file.url if file.url.startswith("/") else file.url
+        if gateway_url.startswith("https:") and not url.startswith("https:"):
+            raise SplitRankError(f"previews need HTTPS, as the gateways have, got {url!r}")
+        self._save_spending()
+        async with asyncio.timeout(_TIMEOUT_SECONDS):
+            content = await download_file(url)
+        self._images.add_preview_file(file, content)
+        return True

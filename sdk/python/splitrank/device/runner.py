@@ -12,7 +12,6 @@ from typing import Self
 from splitrank.device.client import ProtocolClient
 from splitrank.device.device import Device, call_now
 from splitrank.device.exchange import Request
-from splitrank.device.preview_downloader import download_previews
 from splitrank.device.transport import Transport, TransportError
 from splitrank.protocol.messages import SYNC_PATH
 from splitrank.protocol.steps import Steps, run_steps
@@ -44,6 +43,7 @@ class ClientRunner:
         self._is_closed = False
         self._response_lock = asyncio.Lock()
         self._idle_waiter: asyncio.Future[None] | None = None
+        self._preview_task: asyncio.Task[None] | None = None
         client.on_change = self._handle_change
         self._handle_change()
 
@@ -56,6 +56,8 @@ class ClientRunner:
     def close(self) -> None:
         """Stop at once. Queued uploads stay in storage."""
         self._is_closed = True
+        if self._preview_task:
+            self._preview_task.cancel()
         self._handle_change()
         self._transport.close_idle_connection()
 
@@ -121,6 +123,16 @@ class ClientRunner:
                     raise TransportError("the runner was closed during an install")
                 start_time = clock.get_monotonic_time()
 
+    async def _download_previews(self) -> None:
+        is_for_gateway = self._client.cache.state.rules.preview_index_url.startswith("/")
+        transport = self._transport.create_download_transport(is_for_gateway=is_for_gateway)
+        try:
+            if self._client.download_previews:
+                await self._client.download_previews(transport.download)
+        finally:
+            self._preview_task = None
+            transport.close_idle_connection()
+
     async def _send(self, request: Request) -> None:
         try:
             if not await self._update_network(request):
@@ -131,8 +143,12 @@ class ClientRunner:
             async with self._response_lock:  # Responses take effect in the order of their arrival.
                 del self._tasks[request]
                 arrival_time = self._client.clock.get_monotonic_time()
+                slate_counter = self._client.cache.state.slate_counter
                 await self._run_steps(self._client.handle_response_in_steps(request, response))
             self._client.hide_install_duration(arrival_time)
+            state = self._client.cache.state
+            if state.slate_counter != slate_counter and state.rules.preview_index_url:
+                self._preview_task = self._preview_task or self._loop.create_task(self._download_previews())
             self._handle_change()
         except Exception as error:  # A request that stayed in flight would block all later ones.
             if not isinstance(error, TransportError):
@@ -162,10 +178,8 @@ class BackgroundRunner:
         self._device = device
         self._drain_timeout_seconds = drain_timeout_seconds
         self._loop = asyncio.new_event_loop()
-        self._stop_event, self._sync_event = asyncio.Event(), asyncio.Event()
-        self._tls_context = tls_context
-        device.images.has_preview_downloader = True
-        device.on_sync = self._sync_event.set
+        self._stop_event = asyncio.Event()
+        device.client.supports_downloads = True  # Before the thread starts, photos must already wait.
         self._thread = threading.Thread(
             target=self._run_thread, args=(Transport(tls_context),), name="splitrank", daemon=True
         )
@@ -190,15 +204,8 @@ class BackgroundRunner:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.run(self._run(transport))
 
-    async def _download_previews(self) -> None:
-        while await self._sync_event.wait():
-            self._sync_event.clear()
-            await download_previews(self._device, self._tls_context)
-
     async def _run(self, transport: Transport) -> None:
         with contextlib.closing(_ThreadClientRunner(self._device.client, transport)) as runner:
-            preview_task = asyncio.create_task(self._download_previews())
             await self._stop_event.wait()
-            preview_task.cancel()
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(runner.wait_until_idle(), self._drain_timeout_seconds)

@@ -73,6 +73,11 @@ class Transport:
             self.close_idle_connection()
         return await self._exchange_datagrams(_get_endpoint(request), request.datagram, on_progress)
 
+    def create_download_transport(self, *, is_for_gateway: bool) -> "Transport":
+        """Return a transport with its own connection. The system's roots verify hosts other than gateways."""
+        tls_context = self._tls_context if is_for_gateway else None
+        return Transport(tls_context, create_connection=self._create_connection)
+
     async def download(self, url: str) -> bytes:
         """Return the body of a GET of `url`, of at most MAX_RESPONSE_BYTES, or raise TransportError."""
         try:
