@@ -4,18 +4,20 @@ import asyncio
 import contextlib
 import socket
 import ssl
+import time
 
 import aiohttp
 import pytest
 
 from benchmarks.fleet.local import get_slowdown_environment
+from fixtures.clocks import override_clock
 from fixtures.cluster import create_items, run_cluster
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.cli.cluster import _run_local_cluster
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.gateway.readiness import SharedReadiness
-from splitrank.membership.probes import NodeState, is_gateway_ready, probe_gateway
+from splitrank.gateway.readiness import AdminReadiness, SharedReadiness
+from splitrank.membership.probes import NodeState, probe_gateway
 from splitrank.simulation.harness.resources import get_process_role
 
 pytestmark = pytest.mark.slow
@@ -66,6 +68,13 @@ def test_no_worker_is_ready_before_its_own_record(tmp_path):
     assert first.get_unready_reason() == second.get_unready_reason() == ""
 
 
+def test_broken_control_process_delays_readiness_only_for_a_limited_time(tmp_path):
+    readiness = AdminReadiness(tmp_path / "absent")
+    assert readiness.get_unready_reason()
+    with override_clock(get_monotonic_time=lambda: time.monotonic() + 30):
+        assert not readiness.get_unready_reason()
+
+
 async def test_node_is_not_ready_while_a_worker_is_absent(tmp_path):
     async with run_cluster(tmp_path, settings={"gateway": {"worker_count": 2}}) as (cluster, _):
         supervisor, *children = cluster.nodes[0].list_processes()
@@ -87,10 +96,14 @@ async def test_up_reports_running_only_once_the_admin_port_accepts(tmp_path, cap
     start_path = block_process_start(cluster, tmp_path, "control", 0)
     if has_catalog:
         await import_catalog(cluster)
+
+    async def get_settled_health():
+        health = await probe_gateway(cluster.config, cluster.config.address)
+        return health and not (has_catalog and "no catalog was imported" in health.detail) and health
+
     command = asyncio.create_task(_run_local_cluster(cluster, None))
     try:
-        await wait_until(lambda: probe_gateway(cluster.config, cluster.config.address))
-        await wait_until(lambda: not has_catalog or is_gateway_ready(cluster.config))
+        assert (await wait_until(get_settled_health)).state is NodeState.STARTING
         await asyncio.sleep(0.5)
         assert "Running." not in capsys.readouterr().out
         start_path.touch()

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ssl
+from collections.abc import Callable
 from importlib import resources
 from typing import Any, Literal
 
@@ -217,7 +218,9 @@ def create_application(
     return application
 
 
-async def run_admin_listener(operator: Operator, routes: list[Route]) -> None:
+async def run_admin_listener(
+    operator: Operator, routes: list[Route], on_listening: Callable[[], None] = lambda: None
+) -> None:
     """Serve until cancelled: plain HTTP on loopback, and TLS with the node's certificate elsewhere."""
     config = operator.config
     secret_files = SecretFiles(config.secrets_directory)
@@ -241,6 +244,7 @@ async def run_admin_listener(operator: Operator, routes: list[Route]) -> None:
         await web.TCPSite(
             runner, config.admin_listen_host, config.address.admin_port, ssl_context=tls_context, backlog=4096
         ).start()
+        on_listening()
         async with asyncio.TaskGroup() as group:
             group.create_task(verifier.run())
             group.create_task(_wait_for_current_credentials(operator, verifier))

@@ -57,6 +57,11 @@ def get_heartbeat_progress_path(config: NodeConfig) -> Path:
     return get_metrics_directory(config) / "heartbeat.progress"
 
 
+def get_admin_progress_path(config: NodeConfig) -> Path:
+    """The file exists once the admin port has accepted connections."""
+    return get_metrics_directory(config) / "admin.progress"
+
+
 def list_readiness_paths(config: NodeConfig) -> list[Path]:
     """Return one path for each gateway worker."""
     directory = get_metrics_directory(config)

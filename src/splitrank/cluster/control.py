@@ -18,7 +18,11 @@ from splitrank.admin.status import read_recent_manifests
 from splitrank.admin.store_format import check_store_format
 from splitrank.catalog.maintenance import run_catalog_maintenance
 from splitrank.cluster.announcer import NodeAnnouncer
-from splitrank.cluster.children import get_heartbeat_progress_path, get_metrics_directory
+from splitrank.cluster.children import (
+    get_admin_progress_path,
+    get_heartbeat_progress_path,
+    get_metrics_directory,
+)
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.health import NodeInspector
 from splitrank.config.node import NodeConfig
@@ -176,6 +180,10 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
             group.create_task(run_service(service))
         for service in (
             lambda: run_catalog_maintenance(config, stores, lambda: versions.latest),
-            lambda: run_admin_listener(operator, create_routes(operator, registry, overviews)),
+            lambda: run_admin_listener(
+                operator,
+                create_routes(operator, registry, overviews),
+                lambda: record_progress(get_admin_progress_path(config)),
+            ),
         ):
             group.create_task(run_service(service), context=announcer.membership.clock.create_context())

@@ -21,6 +21,7 @@ from splitrank.cluster.children import (
     ROLE_INDEX_VARIABLE,
     ProcessSlot,
     Role,
+    get_admin_progress_path,
     get_heartbeat_progress_path,
     get_metrics_directory,
     get_process_slot,
@@ -90,7 +91,7 @@ async def _run_role(
         return await run_node(config, config_path)
     relay_path = get_metrics_directory(config) / "store.sock"
     if role is Role.GATEWAY:
-        from splitrank.gateway.readiness import SharedReadiness
+        from splitrank.gateway.readiness import AdminReadiness, SharedReadiness
         from splitrank.gateway.worker import GatewayWorker, run_gateway_worker
 
         _lower_thread_priority(config)
@@ -103,6 +104,7 @@ async def _run_role(
             _get_forwarder_path(config),
             functools.partial(get_progress_time, get_heartbeat_progress_path(config)),
             SharedReadiness(readiness_paths, slot.role_index) if len(readiness_paths) > 1 else None,
+            AdminReadiness(get_admin_progress_path(config)),
             worker_type or GatewayWorker,
         )
     async with contextlib.AsyncExitStack() as stack:

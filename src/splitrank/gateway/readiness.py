@@ -1,4 +1,4 @@
-"""The readiness of a node's other workers, because a health check reaches only one of them."""
+"""The readiness of a node's other processes, because a health check reaches only one worker."""
 
 import contextlib
 from collections.abc import Sequence
@@ -9,6 +9,7 @@ from splitrank.runtime.progress import get_progress_time, record_progress
 
 READINESS_INTERVAL_SECONDS = 0.25
 _MAX_RECORD_AGE_SECONDS = 5.0
+_ADMIN_START_TIMEOUT_SECONDS = 30.0  # After that, a broken control process must not keep devices away.
 
 
 class SharedReadiness:
@@ -36,4 +37,18 @@ class SharedReadiness:
                 return "a worker of this gateway is catching up with the store"
             if now - record_time > _MAX_RECORD_AGE_SECONDS:
                 return "a worker of this gateway does not answer"
+        return ""
+
+
+class AdminReadiness:
+    """The control process creates `path` once the admin port listens."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._deadline = get_monotonic_time() + _ADMIN_START_TIMEOUT_SECONDS
+
+    def get_unready_reason(self) -> str:
+        if get_monotonic_time() < self._deadline and not self._path.exists():
+            return "this node's admin listener is catching up with the store"
+        self._deadline = 0.0
         return ""

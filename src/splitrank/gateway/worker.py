@@ -28,7 +28,7 @@ from splitrank.gateway.certificate import GatewayCertificate, export_expiry_time
 from splitrank.gateway.datagram.tickets import TicketSealer
 from splitrank.gateway.https.downloads import DownloadService
 from splitrank.gateway.https.routes import HttpRoutes
-from splitrank.gateway.readiness import READINESS_INTERVAL_SECONDS, SharedReadiness
+from splitrank.gateway.readiness import READINESS_INTERVAL_SECONDS, AdminReadiness, SharedReadiness
 from splitrank.gateway.service import DeviceService
 from splitrank.gateway.staleness import StalenessDetector
 from splitrank.gateway.sync import Release, SyncService
@@ -90,9 +90,11 @@ class GatewayWorker:
         forwarder_path: Path | None = None,
         get_heartbeat_time: Callable[[], float] = lambda: 0.0,
         shared_readiness: SharedReadiness | None = None,
+        admin_readiness: AdminReadiness | None = None,
     ) -> None:
         self._config = config
         self._shared_readiness = shared_readiness  # None if the node has no other worker.
+        self._admin_readiness = admin_readiness
         self._secret_files = SecretFiles(config.secrets_directory)
         self._versions = VersionFollower(stores)
         self._catalog = CatalogReplica(stores.control, get_cache_directory(config), config.time_scale)
@@ -208,8 +210,10 @@ class GatewayWorker:
 
     def get_unready_reason(self) -> str:
         """Return why this node should get no traffic, or an empty string."""
-        shared = self._shared_readiness
-        return self._get_own_unready_reason() or (shared.get_unready_reason() if shared else "")
+        reasons = (
+            each.get_unready_reason() for each in (self._shared_readiness, self._admin_readiness) if each
+        )
+        return self._get_own_unready_reason() or next(filter(None, reasons), "")
 
     def _share_readiness(self) -> None:
         if self._shared_readiness:
@@ -304,8 +308,11 @@ async def run_gateway_worker(
     forwarder_path: Path | None,
     get_heartbeat_time: Callable[[], float],
     shared_readiness: SharedReadiness | None,
+    admin_readiness: AdminReadiness,
     worker_type: type[GatewayWorker] = GatewayWorker,
 ) -> None:
-    worker = worker_type(config, stores, forwarder_path, get_heartbeat_time, shared_readiness)
+    worker = worker_type(
+        config, stores, forwarder_path, get_heartbeat_time, shared_readiness, admin_readiness
+    )
     gc.freeze()  # Imported modules are permanent; excluding them shortens every full collection.
     await worker.run()
