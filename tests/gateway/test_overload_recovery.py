@@ -196,6 +196,24 @@ async def test_service_returns_after_a_threefold_surge(tmp_path, monkeypatch, no
     assert simulation.monitor.shed_level is ShedLevel.NONE and not simulation.route_counts[Route.HTTPS]
 
 
+async def test_few_returning_syncs_do_not_prolong_the_round_for_which_https_waits(tmp_path, monkeypatch):
+    async with open_simulation(tmp_path, monkeypatch, 0.25) as simulation:
+        clock, simulation._arrival_time = simulation._clock, math.inf
+        for index in range(4 * CAPACITY):  # Refused syncs return at twice the capacity for 2 s.
+            session = Session(clock, simulation._rng, simulation._sealer)
+            syncs = session.scheduler._syncs
+            syncs.failure_count, syncs.due_time = 1, START_TIME + index / (2 * CAPACITY)
+            simulation._poll_session(session)
+        simulation.monitor.record_dropped_syncs()
+        simulation._advance_clock(0.05)
+        round_seconds = []
+        while (start_time := clock.time) < START_TIME + 2:
+            simulation._server._serve_round()
+            round_seconds.append(clock.time - start_time)
+            simulation._advance_clock(0.001)
+    assert 4 / CAPACITY < max(round_seconds) < 16 / CAPACITY
+
+
 @pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="probes and refusals take the spare capacity")
 async def test_backlog_of_a_surge_shrinks_at_nine_tenths_of_the_capacity(tmp_path, monkeypatch):

@@ -175,6 +175,7 @@ class DatagramServer:
     def _serve_round(self) -> bool:
         request_count = self._serve_requests(now := get_monotonic_time(), _OVERLOAD_DELAYED_PER_ROUND)
         for _ in range(_REFUSALS_PER_ROUND // _REFUSALS_PER_BATCH):
+            # Each step of a connection waits for the round, so only a backlog of refusals prolongs it.
             if not (self._is_deferring() and self._defer_syncs(now)):
                 break
             request_count += self._serve_requests(now := get_monotonic_time(), 1)
@@ -198,7 +199,7 @@ class DatagramServer:
         )
 
     def _defer_syncs(self, now: float) -> bool:
-        """Refuse a batch of delayed syncs, and return whether there were any.
+        """Refuse a batch of delayed syncs, and return whether it was full.
 
         After silence, each waiting device would probe HTTPS, and the handshakes would displace syncs.
         """
@@ -206,7 +207,7 @@ class DatagramServer:
             self._endpoint.refuse_packets(packets, lambda: self._retry_schedule.create_refusal(now))
             if self._retry_schedule.has_backlog(now):
                 self._load_monitor.record_dropped_syncs()
-        return bool(packets)
+        return len(packets) == _REFUSALS_PER_BATCH
 
     def _update_filter(self, now: float) -> None:
         should_filter = self._queue.count_packets(RequestKind.DELAYED_SYNC) > _MAX_DELAYED_COUNT
