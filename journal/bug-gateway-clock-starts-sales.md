@@ -5,6 +5,6 @@
 - **Cause.** A device takes the time from its last sync response, and the gateway sent its own.
 - **Fix.** A node compares its clock with the times in the store nodes' heartbeats of the last 8 s. If most of those clocks agree within 10 s and its own does not, it serves their time.
 - **Same cause.** A model-run review of that fix found that a wrong clock also hid valid items, showed expired ones, shortened revocations, and deleted a sale's end or a large campaign. The admin API and the catalog's maintenance now run on the majority's time as a whole.
-- **Limits.** With fewer than three clocks, or without the store, a node cannot tell which is wrong, and uses its own. So do commands, and the admin API and maintenance for their first seconds.
+- **Limits.** With fewer than three clocks, or without the store, a node cannot tell which is wrong, and uses its own. So do the admin API and maintenance for their first seconds. [Commands and revocations](bug-wrong-clock-shortens-revocations.md) had the same cause.
 - **Cost.** The corrected time is up to a few seconds off. A worker whose clock agrees with no other node's last heartbeat is ready 2 s later.
 - **Shown by** `test_node_uses_the_time_of_most_store_nodes` and `test_admin_api_and_syncs_of_a_node_whose_clock_is_ahead_use_the_majority_time`.

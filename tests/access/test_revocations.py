@@ -18,6 +18,7 @@ from splitrank.aggregation.encoding import encode_versioned
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.revoked_devices import RevokedDevices
 from splitrank.errors import SplitRankError
+from splitrank.membership.heartbeats import send_heartbeat
 from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, SyncRequest, UploadKind, UploadRequest
 from splitrank.protocol.token_format import compute_shard, get_device_id, parse_token
 from splitrank.protocol.wire import encode_message
@@ -48,14 +49,34 @@ async def test_revocations_expire_are_never_shortened_and_are_bounded(tmp_path, 
         assert follower.device_ids == {permanent, excess}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a command dates a revocation by its own clock")
-async def test_revocation_applies_although_the_clock_of_its_writer_is_behind(tmp_path):
-    device_id, earlier_time = bytes(16), time.time() - 7200
+@pytest.mark.parametrize(
+    ("writer_offset", "node_offsets"),
+    [
+        (-7200, [0]),
+        (-7200, [-7200, 0]),
+        (-7200, [-7200, 0, 0]),
+        (0, [0, 0, 7200]),
+        pytest.param(
+            -7200,
+            [-7200],
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="every clock is behind"),
+        ),
+    ],
+)
+async def test_revocation_lasts_its_duration_although_a_clock_is_wrong(tmp_path, writer_offset, node_offsets):
+    def shift_clock(seconds):
+        return override_clock(get_unix_time=lambda: time.time() + seconds)
+
     async with SqliteStore(tmp_path / "store") as store:
-        with override_clock(get_unix_time=lambda: earlier_time):
-            await revoke_devices(AccessRecords(store, SecretFiles(tmp_path)), [device_id], 0.05)
-        await (follower := RevocationFollower(store)).refresh()
-        assert follower.device_ids == {device_id}
+        for index, offset in enumerate(node_offsets):
+            with shift_clock(offset):
+                await send_heartbeat(store, f"node-{index}", is_ready=True)
+        with shift_clock(writer_offset):
+            await revoke_devices(AccessRecords(store, SecretFiles(tmp_path)), [bytes(16)], 1 / 24)
+        for elapsed_seconds, expected in ((3000, {bytes(16)}), (3700, set())):
+            with shift_clock(elapsed_seconds):
+                await (follower := RevocationFollower(store)).refresh()
+            assert follower.device_ids == expected
 
 
 async def set_cluster_time(store, seconds):

@@ -1,5 +1,6 @@
 """One node's wrong clock starts no sale, ends no campaign, and does not stop the rotation of ticket seeds."""
 
+import asyncio
 import time
 from datetime import UTC, datetime
 
@@ -12,6 +13,7 @@ from fixtures.clocks import override_clock
 from fixtures.cluster import create_items
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
+from splitrank.cli.common import run_operator
 from splitrank.cluster.deployment import create_node_configs
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import NodeAddress
@@ -116,6 +118,23 @@ async def test_admin_api_and_syncs_of_a_node_whose_clock_is_ahead_use_the_majori
             body = await response.read()
             return response.ok and abs(decode_sync_body(body).response.unix_time - time.time()) < 60
 
+        revoked_request = encode_message(SyncRequest(token=parse_token(operator.issue_token("revoked"))))
+
+        async def is_refused(body):
+            return (
+                b"revoked"
+                in await (await session.post(faults.cluster.gateway_urls[0] + SYNC_PATH, data=body)).read()
+            )
+
         async with machine.offset_clock(7200):
             for condition in (has_stepped, lists_campaign, serves_majority_time):
                 await wait_until(condition)
+            with shift_clock(7200):
+                settings = await asyncio.to_thread(
+                    run_operator, machine.node.config_path, lambda operator: operator.feed.read_settings()
+                )
+            assert "short" in settings.campaigns
+            await operator.revoke_devices(["revoked"], 1 / 24)
+            await operator.revoke_devices(["phone"])
+            await wait_until(lambda: is_refused(request))
+            assert await is_refused(revoked_request)

@@ -37,6 +37,7 @@ from splitrank.cli.common import (
     run_operator,
     show_progress,
 )
+from splitrank.environment import get_unix_time
 from splitrank.tables.delimited import DEFAULT_ENCODING
 
 if TYPE_CHECKING:
@@ -189,7 +190,8 @@ def import_catalog(
                     "`splitrank catalog update` for a partial file, or pass --allow-shrink"
                 )
 
-        async with (await operator.start_command()).catalog.start_import(context.obj):
+        start_time = context.obj and context.obj + (get_unix_time() - time.time())  # On the command's clock.
+        async with (await operator.start_command()).catalog.start_import(start_time):
             catalog = await asyncio.to_thread(_read_file, path, catalog_options, report_progress)
             items, previous_count = catalog.items + catalog.unavailable_items, len(catalog.items)
             result = await operator.import_catalog(

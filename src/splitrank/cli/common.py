@@ -114,9 +114,11 @@ def show_progress() -> Iterator[Callable[[str, float], None]]:
 
 
 def run_operator(config_path: Path, action: Callable[["Operator"], Awaitable[ResultT]]) -> ResultT:
-    """Connect to the cluster of `config_path`, and return the result of `action`."""
+    """Connect to the cluster of `config_path`, and return the result of `action`, run on most nodes' time."""
     from splitrank.admin.operator import open_operator
     from splitrank.config.node import load_node_config
+    from splitrank.membership.clocks import create_clock_context
+    from splitrank.membership.heartbeats import measure_clock_offset
 
     config = load_node_config(config_path)
     # The operator shares the node's catalog cache and, with SQLite, its store.
@@ -128,7 +130,9 @@ def run_operator(config_path: Path, action: Callable[["Operator"], Awaitable[Res
 
     async def run_action() -> ResultT:
         async with open_operator(config, timeout=_STORE_TIMEOUT_SECONDS) as operator:
-            return await action(operator)
+            offset_seconds = await measure_clock_offset(config, operator.stores.control)
+            context = create_clock_context(lambda own_time: own_time + offset_seconds)
+            return await context.run(lambda: asyncio.ensure_future(action(operator)))
 
     return asyncio.run(run_action())
 

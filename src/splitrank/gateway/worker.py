@@ -35,6 +35,7 @@ from splitrank.gateway.sync import Release, SyncService
 from splitrank.gateway.transports import run_transports
 from splitrank.gateway.utilization import UtilizationMeter
 from splitrank.gateway.variants import SettingsFollower, VariantSelector
+from splitrank.membership.clocks import create_clock_context
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, MembershipFollower
 from splitrank.protocol.refusals import RefusalError
 from splitrank.protocol.tokens import TokenVerifier
@@ -160,8 +161,6 @@ class GatewayWorker:
                 self._versions.run(),
                 self._catalog.run(),
                 self._membership.run(),
-                self._revocations.run(),
-                _call_periodically(self._revocations.drop_expired_devices, RATE_WINDOW_SECONDS),
                 self._settings.run(),
                 _call_periodically(self._update_release, release_poll_seconds),
                 _call_periodically(self.load_monitor.end_window, LOAD_WINDOW_SECONDS),
@@ -172,6 +171,11 @@ class GatewayWorker:
                 _reload_on_change([self._secret_files.token_keys], self._reload_token_keys),
             ):
                 group.create_task(service)
+            for service in (
+                self._revocations.run(),
+                _call_periodically(self._revocations.drop_expired_devices, RATE_WINDOW_SECONDS),
+            ):
+                group.create_task(service, context=create_clock_context(self._membership.clock.limit_time))
             if self._config.gateway.datagrams_enabled:
                 group.create_task(self.sealer.run())
                 group.create_task(_call_periodically(self.sealer.update_keys, _TICKET_KEY_INTERVAL_SECONDS))

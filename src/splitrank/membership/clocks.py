@@ -1,7 +1,7 @@
 """The time on which most nodes agree, so that one wrong clock starts no sale and ends no campaign."""
 
 import contextvars
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 from splitrank.environment import CURRENT_ENVIRONMENT, get_environment, get_monotonic_time, get_unix_time
@@ -9,6 +9,22 @@ from splitrank.environment import CURRENT_ENVIRONMENT, get_environment, get_mono
 _TOLERANCE_SECONDS = 10.0  # It exceeds the delay of a sampled heartbeat.
 _MAX_SAMPLE_AGE_SECONDS = 8.0
 _SAMPLING_POLL_COUNT = 3  # By then, each live node's heartbeat has changed.
+
+
+def select_latest_time(heartbeat_times: Sequence[float]) -> float:
+    """Return this process's Unix time if most of `heartbeat_times` agree with it, or else the latest time."""
+    own_time = get_unix_time()
+    agreeing_count = sum(abs(each - own_time) <= _TOLERANCE_SECONDS for each in heartbeat_times)
+    return own_time if 2 * agreeing_count > len(heartbeat_times) else max([own_time, *heartbeat_times])
+
+
+def create_clock_context(convert_time: Callable[[float], float]) -> contextvars.Context:
+    """Return a context for tasks whose Unix time is `convert_time` of this process's."""
+    environment, context = get_environment(), contextvars.copy_context()
+    get_own_time = environment.clock.get_unix_time
+    clock = replace(environment.clock, get_unix_time=lambda: convert_time(get_own_time()))
+    context.run(CURRENT_ENVIRONMENT.set, replace(environment, clock=clock))
+    return context
 
 
 class MajorityClock:
@@ -36,13 +52,16 @@ class MajorityClock:
 
     def create_context(self) -> contextvars.Context:
         """Return a context for tasks whose Unix time is this clock's. Heartbeats must not use it."""
-        environment, context = get_environment(), contextvars.copy_context()
-        get_own_time = environment.clock.get_unix_time
-        clock = replace(
-            environment.clock, get_unix_time=lambda: self._select_time(get_own_time()) or get_own_time()
-        )
-        context.run(CURRENT_ENVIRONMENT.set, replace(environment, clock=clock))
-        return context
+        return create_clock_context(lambda own_time: self._select_time(own_time) or own_time)
+
+    def limit_time(self, own_time: float) -> float:
+        """Return the earlier of `own_time`, by which tokens expire, and the majority's time."""
+        return min(own_time, self._select_time(own_time) or own_time)
+
+    def get_offset_seconds(self) -> float:
+        """Return the majority's time minus this node's, which is 0 unless this node's clock is wrong."""
+        own_time = get_unix_time()
+        return (self._select_time(own_time) or own_time) - own_time
 
     def _select_time(self, own_time: float) -> float | None:
         now, times = get_monotonic_time(), [own_time]

@@ -122,6 +122,27 @@ async def send_heartbeat(
     await store.commit(expected={}, puts={get_heartbeat_key(node_name): value})
 
 
+async def read_heartbeat_times(store: Store) -> list[float]:
+    """Return the Unix time of each store node's last heartbeat."""
+    times = []
+    for _, value in await store.get_range(*get_prefix_range(HEARTBEAT_PREFIX), limit=MAX_NODE_COUNT):
+        heartbeat = _HEARTBEAT_DECODER.decode(value)
+        if not (heartbeat.load and heartbeat.load.is_gateway_node):
+            times.append(heartbeat.sent_at)
+    return times
+
+
+async def measure_clock_offset(config: NodeConfig, store: Store) -> float:
+    """Return the seconds to add to this machine's clock. It takes 2 s if no other node confirms the clock."""
+    membership = MembershipFollower(config, store)
+    with contextlib.suppress(StoreUnavailableError, CorruptRecordError, *DECODING_ERRORS):
+        await membership.poll_store()
+        while not membership.clock.is_settled:
+            await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+            await membership.poll_store()
+    return membership.clock.get_offset_seconds()
+
+
 class MembershipFollower:
     """Polls the store, and keeps its last view while the store is down.
 
