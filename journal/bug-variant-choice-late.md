@@ -9,9 +9,24 @@ Expirations had the same delay.
 
 **Cost.** At most one more adoption a second, while dates pass.
 
-**Still open.** A device holds one variant's prices, and shows them until its next sync. They are true for that variant. One variant's regular price with
-another's sale would give the lowest price on both sides of a boundary, but show a discount that no variant has. An exact fix needs several offers
-for an item in the protocol, which was not attempted.
-
 **Test.** The `date` case of `test_withdrawal_does_not_wait_for_the_interval`.
-`test_device_has_the_cheapest_variant_for_the_end_of_a_sale_without_a_sync` is expected to fail.
+
+## Offline devices
+
+A device held one variant's prices with one sale, and showed them until its next sync.
+
+**Fix.** An item has a price schedule: the prices that maintenance will write at its next dates, from the same functions. Both SDKs store and follow it. Earlier
+SDKs ignore the new fields, and get the same prices as before.
+
+| Rejected on paper | Why |
+|---|---|
+| One variant's regular price with another's sale | It shows a discount that no variant has |
+| The schedule after the display fields, where every SDK already stores it | Details lag behind offers, so a cancelled sale would still start |
+| A longer offer text in rows | SDKs of 0.3.0 refuse the response |
+
+**Cost.** About 25 to 50 bytes for each entry before compression, only for items whose variant or sale will change. A write of such an item takes a pass over its variants for each of up to 32 dates.
+
+**Limits.** A schedule has 255 characters, so that an item fits a datagram exchange. After its last entry, the device keeps that variant, with the dates of its sale.
+An item that an earlier SDK or index stored gets its schedule with its next change of price, at the latest at its next date.
+
+**Test.** `tests/candidates/test_price_schedules.py`, `tile-list.test.ts` and the `compact_syncs` conformance vectors.

@@ -24,7 +24,7 @@ from splitrank.protocol.compression import deflate
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import ProtocolError, read_single_frame
 from splitrank.protocol.integers import encode_rice_list, encode_slot_list
-from splitrank.protocol.messages import Offers, PackReference, SlateGroup, SyncResponse
+from splitrank.protocol.messages import Offers, PackReference, PriceSchedule, SlateGroup, SyncResponse
 from splitrank.protocol.rows import encode_items, encode_rows
 from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.protocol.tables import DERIVED_BUCKETS, NO_SLOT, PRIOR_DTYPE, SALE_PERIOD_DTYPE, encode_table
@@ -123,6 +123,24 @@ def generate_mutated_changes(count):
             yield encode_response(**{list_name: (msgspec.structs.replace(message, **{name: value}),)})
 
 
+def create_schedule_steps(changes):
+    """The states are described at time 0, so only the first two entries of `schedule` apply."""
+
+    def encode_prices(schedules):
+        table = create_overlay([0, 2], prices=["8", "9"], price_schedules=schedules)
+        return encode_response(offers=(Offers(table=read_single_frame(encode_table(table))),))
+
+    schedule = "0 1 EUR   ;0 7.50 GBP 6.25  9;5 3 EUR   ;"
+    fields = tuple(PriceSchedule(item_number, schedule) for item_number in (0, 20, 30))
+    return [
+        ("schedule in a table", encode_prices([schedule, ""])),
+        ("price without a schedule", encode_prices(None)),
+        ("schedules of rows and inline items", encode_response(**changes, price_schedules=fields)),
+        ("long schedule", encode_prices([7 * schedule, ""])),
+        ("invalid schedule", encode_response(price_schedules=(PriceSchedule(0, "0 1;"),))),
+    ]
+
+
 def create_compact_syncs(mutation_count=40):
     half_weights = np.frombuffer(MODEL.weights, "<f4").astype("<f2")
     digest = compute_digest(half_weights.astype("<f4").tobytes())
@@ -164,6 +182,7 @@ def create_compact_syncs(mutation_count=40):
             (f"restocked blocks {start} to {end}", encode_response(offers=(create_restock(start, end),)))
             for start, end in ((1, 0), (0, 256), (255, 0), (1, 255), (0, 1))
         ),
+        *create_schedule_steps(changes),
         *(("mutated", body) for body in generate_mutated_changes(mutation_count) if len(body) < 1000),
     ]
     return [

@@ -14,7 +14,7 @@ from fixtures.clocks import override_clock
 from fixtures.cluster import run_cluster
 from fixtures.waiting import wait_until
 from splitrank.catalog.head import HEAD_KEY, encode_head, read_head
-from splitrank.catalog.item import Offer, get_current_price
+from splitrank.catalog.item import Offer
 from splitrank.catalog.maintenance import GarbageCollector
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers.files import read_catalog
@@ -215,16 +215,6 @@ async def test_device_gets_the_cheapest_variant_after_a_sale_ends(tmp_path):
                 await catalog.writer.expire_items()
             offer = (await catalog.get_served_items())["a"].offer
             assert (offer.sale_price or offer.price) == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a device holds the prices of one variant")
-async def test_device_has_the_cheapest_variant_for_the_end_of_a_sale_without_a_sync(tmp_path):
-    path, sale_end = tmp_path / "products.csv", int(time.time()) + 86400
-    path.write_text(f"id,sku,title,price,sale_price,sale_end\na,S,A,100,40,{sale_end}\na,M,A,60,,\n")
-    async with open_catalog(tmp_path, create_items(1)) as catalog:
-        file = read_catalog(path)
-        await catalog.writer.import_items(file.items, create_patch=file.create_import_patch)
-        assert get_current_price((await catalog.get_served_items())["a"].offer, sale_end) == "60"
 
 
 async def test_import_replays_a_change_as_of_its_own_time(tmp_path):

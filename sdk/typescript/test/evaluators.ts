@@ -54,10 +54,11 @@ function listItems(cache: Cache, unixTime: number) {
   const pool = runSteps(createPool(cache, unixTime));
   return Array.from(
     listServerOrder(pool, (row) => pool.isListed[row] === 1, pool.isListed.length),
-    (row) => ({
-      item: getItem(pool.columns, row),
-      tile: { ...getDisplay(pool, row), ...getOffer(pool, row, unixTime) },
-    }),
+    (row) => {
+      const tile = { ...getDisplay(pool, row), ...getOffer(pool, row, unixTime) };
+      delete tile.priceChangeTime; // Only TileList needs it.
+      return { item: getItem(pool.columns, row), tile };
+    },
   );
 }
 

@@ -2,7 +2,7 @@
 
 import { expect, test, vi } from "vitest";
 import { type Photo, PhotoCache, TileList } from "../src/index.js";
-import { createSlate, encodeLines, encodePlanes, selectSlots } from "./gateway.js";
+import { createItems, createSlate, encodeLines, encodePlanes, selectSlots } from "./gateway.js";
 import { Phone, phone, restartClock, runFor } from "./phone.js";
 
 const PHOTO_BYTES = 20_000;
@@ -45,6 +45,27 @@ test("a list fills after the first sync, and follows prices, removals and a logo
   expect(list.tiles.filter((tile) => !before.includes(tile))).toMatchObject([{ itemId: "4", price: "1.23" }]);
   await phone.device.reset();
   expect(list.tiles.filter(({ historyId }) => historyId === before[0].historyId)).toEqual([]);
+  list.close();
+});
+
+test("an offline list follows a price schedule, also after a restart", async () => {
+  const [start, end] = [20, 30].map((seconds) => Math.floor(Date.now() / 1000) + seconds);
+  const priceSchedules = encodeLines([`${start} 20.00 EUR 12.00 ${start} ${end};${end} 18.00 EUR   ;`]);
+  const items = { ...createItems([0]), salePrices: encodeLines(["16.00"]), priceSchedules };
+  phone.slate = createSlate({ updates: [items] });
+  await phone.runSession(2, 0);
+  phone.slate = new Uint8Array();
+  await phone.restart();
+  const list = new TileList(phone.device, () => {});
+  list.appendTiles(1);
+  for (const [time, price, regularPrice] of [
+    [start - 2, "16.00", "20.00"],
+    [start + 2, "12.00", "20.00"],
+    [end + 2, "18.00", "18.00"],
+  ] as const) {
+    await runFor(time - Date.now() / 1000);
+    expect(list.tiles).toMatchObject([{ price, regularPrice }]);
+  }
   list.close();
 });
 

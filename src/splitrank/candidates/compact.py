@@ -13,7 +13,7 @@ import msgspec
 from splitrank.candidates.change_counts import round_start
 from splitrank.candidates.details import INDEX_BITS
 from splitrank.candidates.encoding_budget import EncodingPendingError
-from splitrank.candidates.fields import encode_cursor, encode_prefix, encode_value
+from splitrank.candidates.fields import encode_cursor, encode_value
 from splitrank.candidates.library import RegionLibrary
 from splitrank.candidates.offers import select_chunks
 from splitrank.candidates.packs import PACK_BOUNDARIES, Pack, PackKey, PackKind, PackStore
@@ -282,9 +282,9 @@ class LibraryUpdate:
                     if not lister.is_overloaded
                     else min(max_bytes, _OVERLOAD_ROW_BYTES)
                 )
-                rows, position, remaining_bytes = log.read_rows(self._position, max_bytes)
+                row_fields, position, remaining_bytes = log.read_rows(self._position, max_bytes)
                 self._position = position or revision + 1 << INDEX_BITS
-                fields += encode_prefix("rows", len(rows)) + rows
+                fields += row_fields
                 if remaining_bytes > _SHORT_BACKLOG_BYTES and lister.admit_early_request():
                     interval_ms = interval_ms or _BACKLOG_INTERVAL_MS
         fields += encode_cursor(self.kept_count, self.block_count, self.vector_count, len(self.frames))

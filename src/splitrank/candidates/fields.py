@@ -3,7 +3,7 @@
 from functools import lru_cache
 
 from splitrank.protocol.integers import encode_varint
-from splitrank.protocol.messages import SyncResponse
+from splitrank.protocol.messages import PriceSchedule, SyncResponse
 from splitrank.protocol.wire import MESSAGE_CLASSES, encode_fields
 
 _LENGTH_DELIMITED = 2  # The wire type.
@@ -18,6 +18,13 @@ def encode_cursor(kept_count: int, block_count: int, vector_count: int, update_c
         vector_block_count=vector_count,
         update_count=update_count,
     )
+
+
+def encode_price_schedule(item_number: int, schedule: str) -> bytes:
+    """Return the field that accompanies a row or an inline item."""
+    if not schedule:
+        return b""
+    return encode_fields(SyncResponse, price_schedules=(PriceSchedule(item_number, schedule),))
 
 
 @lru_cache(maxsize=256)

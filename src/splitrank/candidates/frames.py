@@ -402,6 +402,7 @@ class FrameEncoder:
                 columns[name] = lines
         if "sale_prices" in columns:
             columns["sale_periods"] = rows[["start", "end"]]
+        columns["price_schedules"] = self.view.get_price_schedules(self.region, item_numbers)
         return columns
 
     def _get_related_slots(self, item_numbers: ItemNumbers) -> NDArray[np.uint16]:

@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.candidates.fields import encode_prefix
+from splitrank.candidates.fields import encode_prefix, encode_price_schedule
 from splitrank.candidates.frames import encode_references
 from splitrank.candidates.library import RegionLibrary
 from splitrank.candidates.ordered_items import OrderedItem
@@ -249,7 +249,7 @@ class SlateBuilder:
             self._discard_groups()
         (list_items, argument, held_count), encoder = key, self._encoder
         score, max_inline_count = _GROUP_KINDS[list_items]
-        slots, items = array("H"), list[bytes]()
+        slots, items = array("H"), list[tuple[int, bytes]]()
         self._dependencies.extend(item_numbers := list_items(self, argument))
         if list_items is SlateBuilder._list_related_items:
             self._dependencies.append(argument)
@@ -263,7 +263,7 @@ class SlateBuilder:
                     row = encoder.read_inline_item(item_number, self._omits_buckets)
                     item = self._inline_items[item_number] = encode_item(row) if row else b""
                 if item:
-                    items.append(item)
+                    items.append((item_number, item))
         group = self._encode_references(slots.tobytes(), b"", score) if slots else _EMPTY_GROUP
         while items:
             content, scores = self._encode_items(items, score)
@@ -285,11 +285,17 @@ class SlateBuilder:
         )
         return _Group(encode_references(slots, popularities), bytes([score]))
 
-    def _encode_items(self, items: list[bytes], score: int) -> _Group:
-        table = decode_items(b"".join(items), len(items))
+    def _encode_items(self, items: list[tuple[int, bytes]], score: int) -> _Group:
+        """Each of `items` is an item number and the content of its row."""
+        table = decode_items(b"".join(content for _, content in items), len(items))
+        if any(schedules := [self._read_schedule(number) for number, _ in items]):
+            table = replace(table, price_schedules=schedules)
         assert table.priors is not None
         table = replace(table, feature_space=self._encoder.feature_space, scores=table.priors["popularity"])
         return _Group(encode_table(table), bytes([score]))
+
+    def _read_schedule(self, item_number: int) -> str:
+        return self._encoder.view.read_price_schedule(self._encoder.region, item_number)
 
     def _list_explored_items(self, turn: int) -> list[int]:
         return _sample_range(0, self._counts.first_new_item_number, turn, EXPLORATION_GROUP_SIZE)
@@ -352,8 +358,10 @@ class CompactSlateBuilder(SlateBuilder):
     def _encode_references(self, slots: bytes, popularities: bytes, score: int) -> _Group:
         return _encode_compact_references(slots, score)
 
-    def _encode_items(self, items: list[bytes], score: int) -> _Group:
-        return _create_compact_group(score=score, items=b"".join(items))
+    def _encode_items(self, items: list[tuple[int, bytes]], score: int) -> _Group:
+        group = _create_compact_group(score=score, items=b"".join(content for _, content in items))
+        schedules = (encode_price_schedule(number, self._read_schedule(number)) for number, _ in items)
+        return _Group(group.content + b"".join(schedules), b"")
 
 
 def _create_compact_group(**fields: object) -> _Group:

@@ -11,6 +11,7 @@ from splitrank.catalog.display_encoder import create_dictionary, encode_displays
 from splitrank.catalog.edits import index_edits
 from splitrank.catalog.encoder import ItemEncoder, compute_popularity
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
+from splitrank.catalog.price_schedules import compute_schedules, has_later_period
 from splitrank.catalog.segments import Segment, assign_revision, create_table, merge_segments
 from splitrank.catalog.source import SourceEntry, compute_item_keys
 from splitrank.catalog.validation import MAX_REGION_COUNT
@@ -25,10 +26,12 @@ from splitrank.catalog.view import (
     ITEMS,
     KEY_DTYPE,
     KEYS,
+    OVERRIDE_DTYPE,
     PASSED_DATES,
     PRICE_DTYPE,
     PRICES,
     PRIORS,
+    SCHEDULES,
     SINGLE_KEY,
     VECTOR_DTYPE,
     VECTORS,
@@ -174,6 +177,32 @@ def _list_prices(item: CatalogItem) -> _RegionalRows:
     return rows
 
 
+def _index_scheduled_prices(changes: Iterable[ItemChange]) -> Segment:
+    """Write a row of PRICES and one of SCHEDULES if either changes, because devices follow only the first."""
+
+    def list_rows(item: CatalogItem | None) -> dict[str, tuple[tuple[object, ...], str | None]]:
+        rows, schedules = (_list_prices(item), compute_schedules(item)) if item else ({}, {})
+        return {
+            region: (rows.get(region, rows[DEFAULT_REGION]), schedules.get(region))
+            for region in (*rows, *schedules)
+        }
+
+    unset_row = tuple(np.zeros(1, PRICE_DTYPE).tolist()[0]), None
+    tables: dict[str, dict[int, tuple[tuple[object, ...], str | None]]] = defaultdict(dict)
+    for old_item, entry in changes:
+        old_rows, rows = list_rows(old_item), list_rows(entry.item)
+        if rows != old_rows:  # All regions are written, because an older index has no schedule of `old_item`.
+            for region in rows | old_rows:
+                tables[region][entry.item_number] = rows.get(region, unset_row)
+    segment = {}
+    for region, table in tables.items():
+        keys, (prices, schedules) = np.fromiter(table, np.uint32), zip(*table.values(), strict=True)
+        flags = np.array([(each is not None,) for each in schedules], OVERRIDE_DTYPE)
+        segment[PRICES + region] = create_table(keys, np.array(list(prices), PRICE_DTYPE))
+        segment[SCHEDULES + region] = create_table(keys, flags, [(each or "").encode() for each in schedules])
+    return segment
+
+
 def _list_availabilities(item: CatalogItem) -> _RegionalRows:
     is_available = item.is_offer_available()
     if is_available and not (item.regions or item.offers):
@@ -243,8 +272,14 @@ def _index_batch(
 
     segment = _index_regional_rows(AVAILABILITIES, AVAILABILITY_DTYPE, _list_availabilities, changes)
     # A removal also unsets regional prices, which would count toward MAX_REGION_COUNT.
-    priced = ((old, entry) for old, entry in changes if entry.item or (old and old.offers))
-    segment |= _index_regional_rows(PRICES, PRICE_DTYPE, _list_prices, priced)
+    priced, scheduled = [], []
+    for old, entry in changes:
+        if has_later_period(old) or has_later_period(entry.item):
+            scheduled.append((old, entry))
+        elif entry.item or (old and old.offers):
+            priced.append((old, entry))
+    prices = _index_regional_rows(PRICES, PRICE_DTYPE, _list_prices, priced)
+    segment |= merge_segments([prices, _index_scheduled_prices(scheduled)])
     expiring = ((old, entry) for old, entry in changes if _has_dates(old) or _has_dates(entry.item))
     segment |= _index_regional_rows(EXPIRATIONS, EXPIRATION_DTYPE, _list_expirations, expiring)
     if described := [entry for _, entry in select_changes(_get_description)]:

@@ -23,6 +23,7 @@ ITEMS = "items"  # A row's content is the compressed display fields. It is also 
 PRIORS = "priors"
 POPULARITY_OFFSETS = "priors/offsets"  # Written by release 0.2.0, and added to the popularity in PRIORS.
 PRICES = "prices/"
+SCHEDULES = "schedules/"  # The content is the price schedule of the row in PRICES, which changes with it.
 AVAILABILITIES = "availabilities/"
 EXPIRATIONS = "expirations"  # The next date at which the item, an offer or a variant changes; 0 for none.
 PASSED_DATES = EXPIRATIONS + "/passed"  # Likewise the last such date before the item's write.
@@ -142,7 +143,22 @@ class CatalogView:
 
     def read_regional_row(self, prefix: str, region: str, item_number: int, *names: str) -> list[Any] | None:
         row = region and self.get_chain(prefix + region).read_row(item_number, *names, "is_set")
-        return row if row and row.pop() else self.get_chain(prefix).read_row(item_number, *names)
+        return row if row and row.pop(len(names)) else self.get_chain(prefix).read_row(item_number, *names)
+
+    def get_price_schedules(self, region: str, item_numbers: ItemNumbers) -> list[str] | None:
+        """Return None if none of the items has one."""
+        if SCHEDULES not in self._chains:
+            return None
+        schedules = self._chains[SCHEDULES].get_contents(item_numbers)
+        if region and (chain := self._chains.get(SCHEDULES + region)):
+            indexes = np.flatnonzero(chain.get_rows(item_numbers, OVERRIDE_DTYPE)["is_set"])
+            for index, each in zip(indexes.tolist(), chain.get_contents(item_numbers[indexes]), strict=True):
+                schedules[index] = each
+        return [each.decode() for each in schedules] if any(schedules) else None
+
+    def read_price_schedule(self, region: str, item_number: int) -> str:
+        row = self.read_regional_row(SCHEDULES, region, item_number) if SCHEDULES in self._chains else None
+        return str(row[0], "ascii") if row else ""
 
     def list_changed_items(self, prefix: str, region: str, since_revision: int) -> ItemNumbers:
         item_numbers = self.get_chain(prefix).list_keys(since_revision)

@@ -910,14 +910,6 @@ def test_product_with_one_option_value_needs_no_new_format_in_a_mixed_cluster(tm
     assert item.price == "10" and not item.needs_format_6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a device holds one sale of an item")
-def test_offer_has_a_regional_sale_that_starts_during_the_sale_of_its_item(catalog):
-    catalog.import_file("id,title,price,sale_price\na,A,100,80\n")
-    catalog.send_upsert("a", offers={"DE": {"sale_price": "60", "sale_start": catalog.unix_time + DAY}})
-    offer = catalog["a"].resolve_offer("DE")
-    assert [get_current_price(offer, catalog.unix_time + each) for each in (0, DAY)] == ["80", "60"]
-
-
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a request's values are stored only in variants"
 )

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from splitrank.device.library import EMPTY_SLOT, Library, create_library
+from splitrank.device.library import EMPTY_SLOT, EMPTY_TEXTS, Library, create_library
 from splitrank.protocol.framing import Message
 from splitrank.protocol.messages import BLOCK_SIZE
 
@@ -40,7 +40,7 @@ BLOCK_PARTS = (
             "sale_start",
             "sale_end",
         ),
-        ("price", "sale_price", "currency"),
+        ("price", "sale_price", "currency", "price_schedule"),
         is_text_compressed=True,
     ),
 )
@@ -63,6 +63,8 @@ def encode_part(library: Library, part: BlockPart, block_index: int) -> bytes:
     columns = (library.columns[name][slots] for name in part.column_names)
     planes = b"".join(column.view(np.uint8).reshape(BLOCK_SIZE, -1).tobytes("F") for column in columns)
     texts = [library.texts[name][block_index] for name in part.text_names]
+    if part.text_names[-1:] == ("price_schedule",) and texts[-1] == EMPTY_TEXTS:
+        texts.pop()  # As in the records of release 0.3.0.
     if part.is_text_compressed:
         texts = list(map(_compress_bytes, texts))
     return msgspec.msgpack.encode(_PartRecord(_compress_bytes(planes), texts))
@@ -82,6 +84,12 @@ def find_changed_blocks(previous: Library, library: Library, part: BlockPart) ->
     return indexes
 
 
+def _decode_texts(record: _PartRecord, part: BlockPart, index: int) -> bytes:
+    if index >= len(record.texts):
+        return EMPTY_TEXTS
+    return zlib.decompress(record.texts[index]) if part.is_text_compressed else record.texts[index]
+
+
 def decode_library(blocks: Sequence[Sequence[bytes]], dictionary: bytes) -> Library:
     """Each of `blocks` has the records of BLOCK_PARTS, in that order."""
     if not blocks:
@@ -96,6 +104,5 @@ def decode_library(blocks: Sequence[Sequence[bytes]], dictionary: bytes) -> Libr
             rows, planes = planes[:, : empty.nbytes].swapaxes(1, 2).copy(), planes[:, empty.nbytes :]
             columns[name] = rows.view(empty.dtype).reshape(-1, *empty.shape[1:])
         for index, name in enumerate(part.text_names):
-            stored = (record.texts[index] for record in records)
-            texts[name] = tuple(map(zlib.decompress, stored) if part.is_text_compressed else stored)
+            texts[name] = tuple(_decode_texts(record, part, index) for record in records)
     return Library(columns, texts, dictionary)

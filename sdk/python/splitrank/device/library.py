@@ -23,6 +23,7 @@ from splitrank.protocol.items import (
 )
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.previews import compute_image_key
+from splitrank.protocol.price_schedules import Prices, apply_schedule
 from splitrank.protocol.steps import Steps
 from splitrank.protocol.tables import DERIVED_BUCKETS, MAX_RELATED_COUNT, NO_SLOT, ItemTable, move_unused_last
 
@@ -41,11 +42,11 @@ EMPTY_SLOT = np.zeros(
 )
 EMPTY_SLOT["item_number"], EMPTY_SLOT["related_slots"] = NO_ITEM_NUMBER, NO_SLOT
 COLUMN_NAMES = EMPTY_SLOT.dtype.names or ()
-TEXT_NAMES = ("display", "price", "sale_price", "currency")
+TEXT_NAMES = ("display", "price", "sale_price", "currency", "price_schedule")
 
 _DISPLAYS_PER_STEP = 8
 _TEXT_LENGTHS = struct.Struct(f"<{BLOCK_SIZE}H")
-_EMPTY_TEXTS = bytes(_TEXT_LENGTHS.size)
+EMPTY_TEXTS = bytes(_TEXT_LENGTHS.size)
 
 
 @dataclass(frozen=True, slots=True, eq=False, weakref_slot=True)
@@ -80,6 +81,14 @@ class Library:
         start, end = self.columns["sale_start"][slots], self.columns["sale_end"][slots]
         return np.asarray(((start == 0) | (start <= server_time)) & ((end == 0) | (server_time < end)))
 
+    def get_prices(self, slot: int, server_time: float) -> Prices:
+        """Return the prices at `server_time`."""
+        prices = Prices(self.get_text("price", slot).decode(), self.get_text("currency", slot).decode())
+        if self.columns["sale_price_bucket"][slot]:
+            start, end = (int(self.columns[name][slot]) for name in ("sale_start", "sale_end"))
+            prices = Prices(*prices[:2], self.get_text("sale_price", slot).decode(), start, end)
+        return apply_schedule(prices, self.get_text("price_schedule", slot).decode(), server_time)
+
     def resize_blocks(self, block_count: int) -> "Library":
         """Return the leading `block_count` blocks, with empty ones added as needed."""
         if block_count == self.block_count:
@@ -91,9 +100,7 @@ class Library:
             )
             for name, column in self.columns.items()
         }
-        texts = {
-            name: each[:block_count] + (_EMPTY_TEXTS,) * added_count for name, each in self.texts.items()
-        }
+        texts = {name: each[:block_count] + (EMPTY_TEXTS,) * added_count for name, each in self.texts.items()}
         return Library(columns, texts, self.dictionary)
 
     def drop_vectors(self) -> "Library":
@@ -176,6 +183,9 @@ class _Editor:
                 if name != "currency":
                     buckets = {price: compute_price_bucket(price.decode()) for price in set(texts[name])}
                     values[f"{name}_bucket"] = np.array([buckets[price] for price in texts[name]])
+        if table.prices is not None or table.attributes is not None:
+            schedules = table.price_schedules
+            texts["price_schedule"] = [schedules[row].encode() if schedules else b"" for row in rows.tolist()]
         if table.displays is not None:
             derived = []
             for index, display in enumerate(texts["display"]):

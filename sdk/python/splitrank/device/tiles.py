@@ -6,7 +6,9 @@ from typing import Any
 
 import numpy as np
 
+from splitrank.device.cache import SyncState
 from splitrank.device.candidates import CandidateSet
+from splitrank.protocol.price_schedules import Prices
 
 
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
@@ -48,20 +50,20 @@ class Tile:
 def read_catalog_fields(candidates: CandidateSet, row: int, unix_time: float) -> dict[str, Any]:
     """Return the fields of a Tile from `item_id` to `price_time`."""
     (library, slot), state = candidates.locate_row(row), candidates.cache.state
-    display, regular_price = library.get_display(slot), library.get_text("price", slot).decode()
-    sale_price, sale_end_time = "", None
-    if library.columns["sale_price_bucket"][slot] and library.is_on_sale(
-        slot, unix_time + state.clock_offset_seconds
-    ):
-        sale_price = library.get_text("sale_price", slot).decode()
-        if sale_end := int(library.columns["sale_end"][slot]):
-            sale_end_time = sale_end - state.clock_offset_seconds
-    return display._asdict() | {
-        "attributes": dict(display.attributes),
-        "price": sale_price or regular_price,
-        "regular_price": regular_price,
+    display, server_time = library.get_display(slot), unix_time + state.clock_offset_seconds
+    price_fields = create_price_fields(library.get_prices(slot, server_time), state, server_time)
+    return display._asdict() | {"attributes": dict(display.attributes)} | price_fields
+
+
+def create_price_fields(prices: Prices, state: SyncState, server_time: float) -> dict[str, Any]:
+    """Return the fields of a Tile from `price` to `price_time`."""
+    sale_price = prices.sale_price if prices.is_on_sale(server_time) else ""
+    has_sale_end = sale_price and prices.sale_end
+    return {
+        "price": sale_price or prices.price,
+        "regular_price": prices.price,
         "sale_price": sale_price,
-        "currency": library.get_text("currency", slot).decode(),
-        "sale_end_time": sale_end_time,
+        "currency": prices.currency,
+        "sale_end_time": prices.sale_end - state.clock_offset_seconds if has_sale_end else None,
         "price_time": state.price_time,
     }

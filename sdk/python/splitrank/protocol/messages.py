@@ -6,6 +6,7 @@ from typing import Annotated
 import msgspec
 
 from splitrank.protocol.framing import Message, UInt32, UInt53
+from splitrank.protocol.price_schedules import SCHEDULE_SOURCE
 from splitrank.protocol.rules import FeedRules, RulesDigest
 from splitrank.protocol.versions import Model
 
@@ -113,6 +114,11 @@ class SlateGroup(Message, frozen=True, kw_only=True):
     items: bytes = b""
 
 
+class PriceSchedule(Message, frozen=True):
+    item_number: UInt32
+    schedule: Annotated[str, msgspec.Meta(pattern=rf"\A{SCHEDULE_SOURCE}\Z")]
+
+
 class SyncResponse(Message, frozen=True, kw_only=True):
     """The first frame of the answer to a sync. The library's updates and the slate's groups follow it."""
 
@@ -149,6 +155,7 @@ class SyncResponse(Message, frozen=True, kw_only=True):
     packs: Annotated[tuple[PackReference, ...], msgspec.Meta(max_length=MAX_PACK_COUNT)] = ()
     pack_url: str = ""
     half_weights: bytes = b""
+    price_schedules: tuple[PriceSchedule, ...] = ()
     is_reranking_disabled_by_arm: bool = False
     withdrawn_item_numbers: Annotated[bytes, msgspec.Meta(max_length=4 * MAX_WITHDRAWAL_COUNT)] = b""
     withdrawal_start_revision: UInt53 = 0

@@ -1,6 +1,6 @@
 """The whole answer to a sync: the response, the library's updates and the slate's groups."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from itertools import chain, islice
 from typing import NamedTuple
@@ -105,6 +105,14 @@ def _decode_group(group: SlateGroup) -> ItemTable:
     return replace(table, score_offsets=offsets)
 
 
+def _add_schedules(table: ItemTable, schedules: Mapping[int, str]) -> ItemTable:
+    """`table` was decoded from rows, which have no field for a schedule. `schedules` is by item number."""
+    if not schedules or table.attributes is None:
+        return table
+    item_numbers = table.attributes["item_number"].tolist()
+    return replace(table, price_schedules=[schedules.get(number, "") for number in item_numbers])
+
+
 def _split_body(body: bytes) -> tuple[SyncResponse, list[bytes]]:
     """Return the response, with its model's weights restored, and the contents of the frames after it."""
     content, offset = read_frame(body)
@@ -153,11 +161,14 @@ def decode_sync_body(body: bytes, packs: Sequence[bytes] = ()) -> SyncBody:
         *map(_iterate_frames, packs[: response.applied_pack_count]), contents[: response.update_count]
     )
     offers = chain.from_iterable(map(_decode_offers, response.offers))
-    tables = chain(map(decode_table, frames), offers, decode_rows(response.rows))
+    schedules = {each.item_number: each.schedule for each in response.price_schedules}
+    rows = (_add_schedules(table, schedules) for table in decode_rows(response.rows))
+    tables = chain(map(decode_table, frames), offers, rows)
     updates = _limit_tables(tables, "updates", MAX_UPDATE_COUNT, MAX_UPDATE_ROW_COUNT)
     if any(update.slots is None for update in updates):
         raise ProtocolError("a library update must have slots")
-    tables = chain(map(decode_table, contents[response.update_count :]), map(_decode_group, response.groups))
+    compact_groups = (_add_schedules(_decode_group(group), schedules) for group in response.groups)
+    tables = chain(map(decode_table, contents[response.update_count :]), compact_groups)
     groups = _limit_tables(tables, "groups", MAX_SLATE_GROUP_COUNT, MAX_SLATE_ITEM_COUNT)
     if any(
         group.scores is None or (group.slots is None) == (group.attributes is None)

@@ -16,13 +16,14 @@ from splitrank.protocol.compression import deflate, inflate
 from splitrank.protocol.framing import ProtocolError, create_frame
 from splitrank.protocol.items import VECTOR_DIMENSION
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
+from splitrank.protocol.price_schedules import MAX_SCHEDULE_LENGTH, PRICE_SOURCE, SCHEDULE_SOURCE
 from splitrank.protocol.wire import MESSAGE_CLASSES, parse_message
 
 MAX_SLOT_COUNT = MAX_BLOCK_COUNT * BLOCK_SIZE
 NO_SLOT = 0xFFFF
 MAX_RELATED_COUNT = 8
 MAX_PRICE_LENGTH = 32
-PRICE_PATTERN = rb"(?:[0-9]{1,20}(?:\.[0-9]{1,11})?)?"
+PRICE_PATTERN = PRICE_SOURCE.encode()
 VECTOR_SIZE = VECTOR_DIMENSION // 2
 
 # These fields have the same names and meanings as in ITEM_DTYPE.
@@ -46,6 +47,7 @@ _TEXT_COLUMNS = {
     "prices": _PRICE_LINES,
     "sale_prices": _PRICE_LINES,
     "currencies": re.compile(rb"(?:(?:[A-Z]{3})?\n)*+"),
+    "price_schedules": re.compile(rb"(?:%b\n)*+" % SCHEDULE_SOURCE.encode()),
 }
 
 
@@ -65,6 +67,7 @@ class ItemTable:
     currencies: Sequence[str] | None = None
     sale_prices: Sequence[str] | None = None  # Empty for no sale.
     sale_periods: NDArray[np.void] | None = None
+    price_schedules: Sequence[str] | None = None  # Without it, `prices` clears them.
     related_slots: NDArray[np.uint16] | None = None  # MAX_RELATED_COUNT a row, best first, then NO_SLOT.
     scores: NDArray[np.uint8] | None = None
     # Only the other parts of a compact response are decoded to these.
@@ -132,7 +135,8 @@ def encode_table(table: ItemTable) -> bytes:
 
 
 def _decode_lines(column: bytes, row_count: int, name: str) -> list[str]:
-    text = inflate(column, row_count * (MAX_PRICE_LENGTH + 1))
+    max_length = MAX_SCHEDULE_LENGTH if name == "price_schedules" else MAX_PRICE_LENGTH
+    text = inflate(column, row_count * (max_length + 1))
     if text.count(b"\n") != row_count or not _TEXT_COLUMNS[name].fullmatch(text):
         raise ProtocolError(f"{name} must have {row_count} valid lines, got {text[:40]!r}")
     return text.decode().split("\n")[:-1]

@@ -1,6 +1,13 @@
 /** The stored form of the cache. The cursor's record holds a checksum of each record that belongs to it. */
 
-import { type Block, PART_NAMES, alignRecord, computeChecksum, computeFormat2Checksum } from "./library.js";
+import {
+  type Block,
+  PART_NAMES,
+  SCHEDULES,
+  alignRecord,
+  computeChecksum,
+  computeFormat2Checksum,
+} from "./library.js";
 import { type Cache, EMPTY_CACHE, limitBlocks, listHeldBlocks, selectWeights } from "./cache.js";
 import { Model, SyncResponse } from "../protocol/messages.js";
 import { FORMAT_1_KEYS, loadFormat1Cache } from "./migration.js";
@@ -88,6 +95,7 @@ function* loadBlocks(records: Records, prefix: string, blockChecksums: number[][
   const blocks: Block[] = [];
   for (const expected of blockChecksums) {
     const block = PART_NAMES.map((_, part) => {
+      if (part === SCHEDULES && expected.length === part) return NO_BYTES; // The cursor of an earlier SDK.
       const key = getBlockKey(prefix, blocks.length, part);
       const record = alignRecord(records[key] ?? NO_BYTES, part);
       if (record?.length) records[key] = record;

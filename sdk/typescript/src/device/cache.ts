@@ -19,6 +19,7 @@ const EMPTY_BULK = {
   offers: [],
   rows: NO_BYTES,
   groups: [],
+  priceSchedules: [],
 };
 
 /** In server order. */

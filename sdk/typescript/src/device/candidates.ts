@@ -3,11 +3,13 @@
 import {
   type Block,
   COLUMNS,
+  type Column,
   ITEMS,
   type IntegerArray,
   PRIORS,
   RELATED,
   SALES,
+  SCHEDULES,
   TEXT_COLUMNS,
   joinColumn,
   readText,
@@ -21,6 +23,7 @@ import { type KeyName, type SlotOrders, createOrders } from "../model/library-in
 import type { Neighbours } from "../model/retrieval.js";
 import { createView, decodeText, hashText } from "../protocol/framing.js";
 import { decodeDisplay } from "../protocol/displays.js";
+import { type Prices, applySchedule } from "../protocol/price-schedules.js";
 import type { Steps } from "./clock.js";
 
 const JOINED_NAMES = [
@@ -109,26 +112,41 @@ export interface Offer {
   regularPrice: string;
   salePrice: string; // Empty unless a sale is running.
   saleEndTime: number | null; // In Unix seconds.
+  priceChangeTime?: number; // When these prices next change without a sync, like `saleEndTime`.
   currency: string;
   priceTime: number; // When the price was last known to be current, in Unix seconds on the device's clock.
 }
 
 export function getOffer({ blocks, cache }: Pool, row: number, unixTime: number): Offer {
-  const regularPrice = decodeText(readText(blocks, TEXT_COLUMNS.price, row));
-  const hasSalePrice = readValues(blocks, COLUMNS.salePriceBucket, row)[0] > 0;
-  const end = hasSalePrice ? readValues(blocks, COLUMNS.saleEnd, row)[0] : 0;
-  const isOnSale =
-    hasSalePrice &&
-    isWithinPeriod(unixTime + cache.clockOffset, readValues(blocks, COLUMNS.saleStart, row)[0], end);
-  const salePrice = isOnSale ? decodeText(readText(blocks, TEXT_COLUMNS.salePrice, row)) : "";
+  const readString = (column: Column) => decodeText(readText(blocks, column, row));
   const currency = readValues(blocks, COLUMNS.currency, row) as Uint8Array;
+  const prices: Prices = [readString(TEXT_COLUMNS.price), currency[0] ? decodeText(currency) : "", "", 0, 0];
+  if (readValues(blocks, COLUMNS.salePriceBucket, row)[0] > 0) {
+    prices[2] = readString(TEXT_COLUMNS.salePrice);
+    prices[3] = readValues(blocks, COLUMNS.saleStart, row)[0];
+    prices[4] = readValues(blocks, COLUMNS.saleEnd, row)[0];
+  }
+  const hasSchedules = blocks[Math.floor(row / BLOCK_SIZE)][SCHEDULES].length > 0;
+  const schedule = hasSchedules ? readString(TEXT_COLUMNS.priceSchedule) : "";
+  return createOffer(prices, schedule, unixTime + cache.clockOffset, cache.priceTime);
+}
+
+export function createOffer(prices: Prices, schedule: string, serverTime: number, priceTime: number): Offer {
+  const [[regularPrice, currency, datedPrice, start, end], entryTime] = applySchedule(
+    prices,
+    schedule,
+    serverTime,
+  );
+  const salePrice = isWithinPeriod(serverTime, start, end) ? datedPrice : "";
+  const changeTimes = [start, end, entryTime].filter((time) => time > serverTime);
   return {
     price: salePrice || regularPrice,
     regularPrice,
     salePrice,
-    saleEndTime: (isOnSale && end) || null,
-    currency: currency[0] ? decodeText(currency) : "",
-    priceTime: cache.priceTime,
+    saleEndTime: (salePrice !== "" && end) || null,
+    priceChangeTime: changeTimes.length > 0 ? Math.min(...changeTimes) : undefined,
+    currency,
+    priceTime,
   };
 }
 

@@ -25,7 +25,6 @@ import {
   listEvents,
 } from "../model/history.js";
 import type { ImagePlanner } from "./images.js";
-import { COLUMNS, readValues } from "./library.js";
 import { Item, SCALAR_NAMES, VECTOR_SIZE, getItem } from "../protocol/items.js";
 import {
   type Offer,
@@ -67,7 +66,6 @@ export interface Tile extends DisplayFields, Offer {
   modelVersion: number;
   position: number; // Index in the result of `getNextTiles`.
   isInLibrary: boolean; // False if only a slate or a campaign carried the item.
-  saleStartTime?: number; // Of a future sale. Unix time on the server's clock, like `saleEndTime`.
   catalogRevision: number; // At which the item was last known to be available.
   item: Item;
   libraryCode: number; // It identifies the region of the prices.
@@ -369,11 +367,9 @@ export class Feed {
 
   private readCurrentFields(row: number) {
     const display = getDisplay(this.pool, row);
-    const [start] = readValues(this.pool.blocks, COLUMNS.saleStart, row);
     const own = Object.assign(this.images.getPictureFields(display.image), {
       isInLibrary: row < this.pool.slotCount,
       catalogRevision: this.pool.cache.cursor.catalogRevision,
-      saleStartTime: start > this.serverTime ? start : undefined,
     });
     return Object.assign(
       display,

@@ -16,8 +16,8 @@ import { NO_BYTES, areBytesEqual, encodeText, hashText, joinBytes, readOrSkip } 
 import { MAX_RELATED_COUNT, type Table } from "../protocol/tables.js";
 import type { Steps } from "./clock.js";
 
-export const PART_NAMES = ["items", "priors", "vectors", "related", "offers", "sales"];
-export const [ITEMS, PRIORS, VECTORS, RELATED, OFFERS, SALES] = [0, 1, 2, 3, 4, 5];
+export const PART_NAMES = ["items", "priors", "vectors", "related", "offers", "sales", "schedules"];
+export const [ITEMS, PRIORS, VECTORS, RELATED, OFFERS, SALES, SCHEDULES] = [0, 1, 2, 3, 4, 5, 6];
 
 const CURRENCY_LENGTH = 3;
 const MAX_ITEM_ID_LENGTH = 255; // In code points.
@@ -76,6 +76,7 @@ export const TEXT_COLUMNS = {
   display: defineColumn(ITEMS, Uint16Array),
   price: defineColumn(OFFERS, Uint8Array),
   salePrice: defineColumn(SALES, Uint8Array),
+  priceSchedule: defineColumn(SCHEDULES, Uint8Array),
 };
 
 const ZERO_RECORD = new Uint8Array(Math.max(...textOffsets));
@@ -283,6 +284,10 @@ function applyRow(
     [computePriceBucket(price)]
   );
   if (isWhole || table.prices) derived.priceBucket = setPrice(TEXT_COLUMNS.price, table.prices?.[index]);
+  if (isWhole || table.prices) {
+    const schedule = table.priceSchedules?.[index];
+    editor.setText(TEXT_COLUMNS.priceSchedule, row, schedule ? encodeText(schedule) : NO_BYTES);
+  }
   if (isWhole || table.salePrices)
     derived.salePriceBucket = setPrice(TEXT_COLUMNS.salePrice, table.salePrices?.[index]);
   if (table.currencies?.[index]) derived.currency = encodeText(table.currencies[index]);

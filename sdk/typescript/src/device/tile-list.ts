@@ -63,7 +63,7 @@ export class TileList {
 
   private checkSales(): void {
     const { serverTime } = this.device;
-    const hasChanged = (tile: Tile) => (tile.saleStartTime ?? tile.saleEndTime ?? Infinity) <= serverTime;
+    const hasChanged = (tile: Tile) => (tile.priceChangeTime ?? tile.saleEndTime ?? Infinity) <= serverTime;
     if (++this.checkCount % CHECKS_PER_FULL_REFRESH === 0) this.scheduleRefresh();
     else if (this.tiles.some(hasChanged)) this.scheduleRefresh(hasChanged);
   }

@@ -146,6 +146,11 @@ export const SlateGroup = defineMessage("SlateGroup", {
 });
 export type SlateGroup = Decoded<typeof SlateGroup>;
 
+export const PriceSchedule = defineMessage("PriceSchedule", {
+  itemNumber: [1, UINT32],
+  schedule: [2, STRING],
+});
+
 export const SyncResponse = defineMessage("SyncResponse", {
   modelVersion: [1, UINT32],
   model: [2, defineNested(Model)],
@@ -185,6 +190,7 @@ export const SyncResponse = defineMessage("SyncResponse", {
   withdrawalStartRevision: [36, UINT64],
   isDraining: [37, BOOL],
   switchRevision: [38, UINT64],
+  priceSchedules: [40, defineRepeated(defineNested(PriceSchedule))],
 });
 export type SyncResponse = Decoded<typeof SyncResponse>;
 
@@ -205,6 +211,7 @@ export const ItemTable = defineMessage("ItemTable", {
   relatedSlots: [14, BYTES],
   scores: [15, BYTES],
   deflatedVectors: [16, BYTES],
+  priceSchedules: [17, BYTES],
 });
 
 export const UploadRequest = defineMessage("UploadRequest", {

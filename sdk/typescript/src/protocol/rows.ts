@@ -3,7 +3,8 @@
 import { check, decodeText } from "./framing.js";
 import { ByteReader } from "./integers.js";
 import { DERIVED_DEPARTMENT, VECTOR_SIZE } from "./items.js";
-import { MAX_RELATED_COUNT, PRICE_SOURCE, type Table } from "./tables.js";
+import { PRICE_SOURCE } from "./price-schedules.js";
+import { MAX_RELATED_COUNT, type Table } from "./tables.js";
 import type { Steps } from "../device/clock.js";
 
 const ROWS_PER_STEP = 32;

@@ -12,6 +12,7 @@ import {
   type SlateGroup,
   SyncResponse,
 } from "./messages.js";
+import { SCHEDULE_PATTERN } from "./price-schedules.js";
 import { decodeItems, decodeRows, formatPrice } from "./rows.js";
 import { type Table, decodePlanes, decodeTable } from "./tables.js";
 import type { Steps } from "../device/clock.js";
@@ -69,6 +70,8 @@ function checkLimits(response: SyncResponse, downloadedPackCount: number): void 
     listSizes.every((size) => size % 4 === 0),
     "item_numbers has a partial number",
   );
+  for (const { schedule } of response.priceSchedules)
+    check(SCHEDULE_PATTERN.test(schedule), "invalid PriceSchedule");
   for (const { name, digest, size } of response.packs)
     check(
       /^[\w-]{1,128}$/.test(name) && digest.length === 16 && size <= MAX_PACK_BYTES,
@@ -119,6 +122,12 @@ function decodeGroup({ score, slots, scoreOffsets, items }: SlateGroup): Table {
   return { ...table, scoreOffsets: Array.from(codes, (code) => score + code - ZERO_OFFSET) };
 }
 
+/** `table` was decoded from rows, which have no field for a schedule. `schedules` is by item number. */
+const addSchedules = (table: Table, schedules: Map<number, string>): Table => ({
+  ...table,
+  priceSchedules: table.itemNumber && Array.from(table.itemNumber, (each) => schedules.get(each) ?? ""),
+});
+
 /** Return a function that appends to `tables`, and throws at the first table that exceeds a limit. */
 function createAppender(tables: Table[], name: string, maxCount: number, maxRowCount: number) {
   const message = `a response has at most ${maxCount} ${name} with ${maxRowCount} rows in all`;
@@ -160,8 +169,9 @@ export function* decodeSyncBody(body: Uint8Array, packs: Uint8Array[] = []): Ste
     for (const table of decodeOffers(offers)) yield addUpdate(table);
     if (offers.table.length > 0) addUpdate(yield* decodeTable(offers.table));
   }
-  for (const table of yield* decodeRows(response.rows)) addUpdate(table);
-  for (const group of response.groups) yield addGroup(decodeGroup(group));
+  const schedules = new Map(response.priceSchedules.map((each) => [each.itemNumber, each.schedule]));
+  for (const table of yield* decodeRows(response.rows)) addUpdate(addSchedules(table, schedules));
+  for (const group of response.groups) yield addGroup(addSchedules(decodeGroup(group), schedules));
   for (const frame of iterateFrames(response.promotedUpdates)) {
     check(promotedUpdates.length < MAX_PROMOTED_UPDATE_COUNT, "promoted_updates has too many tables");
     yield void promotedUpdates.push(yield* decodeTable(frame, MAX_PROMOTED_ITEM_COUNT));

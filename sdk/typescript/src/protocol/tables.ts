@@ -12,19 +12,20 @@ import {
 import { VECTOR_SIZE } from "./items.js";
 import { BLOCK_SIZE, ItemTable, MAX_BLOCK_COUNT } from "./messages.js";
 import { check, decodeText } from "./framing.js";
+import { MAX_SCHEDULE_LENGTH, PRICE_SOURCE, SCHEDULE_PATTERN } from "./price-schedules.js";
 import type { Steps } from "../device/clock.js";
 
 export const MAX_RELATED_COUNT = 8;
 export const MAX_SLOT_COUNT = MAX_BLOCK_COUNT * BLOCK_SIZE;
-export const PRICE_SOURCE = /(?:\d{1,20}(?:\.\d{1,11})?)?/.source;
 
 const FAST_PATH_MARGIN = 8; // pako leaves its fast loop near the end of the input. Bytes past the end read as 0.
 const MAX_LINE_BYTES = 33;
 const PRICE_PATTERN = new RegExp(`^${PRICE_SOURCE}$`);
 const LINE_COLUMNS = [
-  ["prices", PRICE_PATTERN],
-  ["salePrices", PRICE_PATTERN],
-  ["currencies", /^([A-Z]{3})?$/],
+  ["prices", PRICE_PATTERN, MAX_LINE_BYTES],
+  ["salePrices", PRICE_PATTERN, MAX_LINE_BYTES],
+  ["currencies", /^([A-Z]{3})?$/, MAX_LINE_BYTES],
+  ["priceSchedules", SCHEDULE_PATTERN, MAX_SCHEDULE_LENGTH + 1],
 ] as const;
 
 // The fields of each column of planes, with their sizes in bytes.
@@ -48,6 +49,7 @@ export interface Table extends Partial<Record<PlaneField | "slots", ArrayLike<nu
   prices?: string[];
   salePrices?: string[];
   currencies?: string[];
+  priceSchedules?: string[]; // Without it, `prices` clears them.
   // Only the other parts of a compact response are decoded to these.
   keptLengths?: number[]; // Each of `displays` follows this many bytes of the held one.
   scoreOffsets?: number[]; // The server score minus the item's popularity.
@@ -100,9 +102,14 @@ export function decodePlanes<K extends string>(
   return fields;
 }
 
-function decodeLines(column: Uint8Array, rowCount: number, pattern: RegExp): string[] | undefined {
+function decodeLines(
+  column: Uint8Array,
+  rowCount: number,
+  pattern: RegExp,
+  maxLineBytes: number,
+): string[] | undefined {
   if (column.length === 0) return undefined;
-  const lines = decodeText(inflateInto(column, new Uint8Array(rowCount * MAX_LINE_BYTES))).split(
+  const lines = decodeText(inflateInto(column, new Uint8Array(rowCount * maxLineBytes))).split(
     "\n",
     rowCount + 2,
   );
@@ -134,8 +141,8 @@ export function* decodeTable(content: Uint8Array, maxRowCount = MAX_SLOT_COUNT):
   check(rowCount > 0 && rowCount <= maxRowCount, `row_count must be in [1, ${maxRowCount}], got ${rowCount}`);
   const table: Table = { rowCount, featureSpace };
   yield;
-  for (const [name, pattern] of LINE_COLUMNS)
-    yield void (table[name] = decodeLines(message[name], rowCount, pattern));
+  for (const [name, pattern, maxLineBytes] of LINE_COLUMNS)
+    yield void (table[name] = decodeLines(message[name], rowCount, pattern, maxLineBytes));
   for (const name of Object.keys(PLANE_COLUMNS) as PlaneColumn[])
     if (message[name].length > 0)
       yield void Object.assign(table, decodePlanes<string>(message[name], rowCount, PLANE_COLUMNS[name]));

@@ -1,0 +1,122 @@
+"""An offline device shows the price that applies at each time, whichever way the item reached it."""
+
+from functools import partial
+from random import Random
+
+import numpy as np
+import pytest
+
+from fixtures.catalog import CompactClient, IndexClient, create_claims, create_items
+from fixtures.catalog_phone import CatalogPhone
+from fixtures.clocks import override_clock
+from fixtures.shop_model import CURRENCIES, DAY, START_TIME, draw_shop, list_tiles, write_file
+from splitrank.candidates.local import LocalCatalog
+from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.readers.files import read_catalog
+from splitrank.catalog.view import SCHEDULES, CatalogView, compact_segments
+from splitrank.device.candidates import build_candidate_set
+from splitrank.device.tiles import read_catalog_fields
+
+
+def import_file(catalog, path, content):
+    path.write_text(content)
+    file, stored = read_catalog(path), {key: entry.item for key, entry in catalog.entries.items()}
+    items = file.items + file.unavailable_items
+    catalog.apply_changes([file.create_import_patch(each, stored.get(each.item_id)) for each in items])
+
+
+def list_offline_tiles(client, unix_time):
+    candidates, device_time = (
+        build_candidate_set(client.cache, 0),
+        unix_time - client.cache.state.clock_offset_seconds,
+    )
+    tiles = (
+        read_catalog_fields(candidates, row, device_time) for row in np.flatnonzero(candidates.pool.is_listed)
+    )
+    return {
+        each["item_id"]: (each["title"], each["brand"], int(each["price"]), each["currency"])
+        for each in tiles
+        if not each["item_id"].startswith("item-")
+    }
+
+
+def open_phone(catalog, region=""):
+    phone = CatalogPhone(catalog, create_claims(region=region))
+    return phone, int(phone.clock.get_unix_time())
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_offline_prices_are_those_of_the_shop_model(tmp_path, seed):
+    random, catalog, shop = Random(seed), LocalCatalog(create_items(3)), {}
+    clients = [kind(region=region) for kind in (IndexClient, CompactClient) for region in CURRENCIES]
+    for sync_time in range(START_TIME - DAY, START_TIME + 2 * DAY, DAY // 2):
+        shop |= draw_shop(random, "csv")
+        with override_clock(get_unix_time=partial(float, sync_time)):
+            import_file(catalog, tmp_path / "a.csv", write_file(shop, "csv"))
+        if random.random() < 0.3:
+            catalog.view = CatalogView([compact_segments(catalog.view.segments, [catalog.feature_space])])
+        for client in random.sample(clients, 6):
+            client.catch_up(catalog) if isinstance(client, CompactClient) else client.sync(
+                catalog.get_index()
+            )
+            for unix_time in range(sync_time, START_TIME + 4 * DAY, DAY):
+                expected = list_tiles(shop, client.claims.region.decode(), unix_time)
+                assert list_offline_tiles(client, unix_time) == expected
+
+
+@pytest.mark.parametrize("is_compact", [False, True])
+def test_item_outside_the_library_has_its_schedule(tmp_path, is_compact):
+    catalog, client = LocalCatalog(create_items(1100)), CompactClient(max_block_count=4)
+    rows = (f"{index},S,A,100,40,{START_TIME}\n{index},M,A,60,,\n" for index in range(300))
+    import_file(
+        catalog, tmp_path / "a.csv", "id,variant_id,title,price,sale_price,sale_end\n" + "".join(rows)
+    )
+    client.sync_catalog(catalog, max_bytes=10**6) if is_compact else client.sync(catalog.get_index())
+    inline_items = client.cache.slate.inline_items
+    assert any(inline_items.get_text("price_schedule", slot) for slot in range(inline_items.slot_count))
+    assert {tile[2] for tile in list_offline_tiles(client, START_TIME).values()} == {60}
+
+
+def test_regional_sale_starts_and_ends_offline_during_the_sale_of_its_item():
+    catalog = LocalCatalog(create_items(1))
+    phone, now = open_phone(catalog, "DE")
+    offer = {"sale_price": "60", "sale_start": now + DAY, "sale_end": now + 2 * DAY}
+    values = {"price": "100", "sale_price": "80", "sale_end": now + 3 * DAY, "offers": {"DE": offer}}
+    with override_clock(get_unix_time=partial(float, now)):
+        catalog.apply_changes([ItemPatch("item-0", values)])
+    phone.open_feed()
+    phone.answer = lambda *_: (503, b"")
+    for expected in ("80", "60", "80", "100"):
+        phone.restart()
+        (tile,) = phone.device.get_next_tiles(1)
+        assert (tile.price, tile.regular_price) == (expected, "100")
+        phone.run_for(DAY)
+
+
+def test_schedule_that_does_not_fit_never_shows_a_sale_outside_its_dates(tmp_path):
+    catalog, client = LocalCatalog(create_items(1)), CompactClient()
+    times = range(START_TIME, START_TIME + 50 * DAY, DAY)
+    rows = (f"a,{index},A,100,{index + 1},{time},{time + DAY}\n" for index, time in enumerate(times))
+    import_file(
+        catalog, tmp_path / "a.csv", "id,sku,title,price,sale_price,sale_start,sale_end\n" + "".join(rows)
+    )
+    client.catch_up(catalog)
+    prices = [list_offline_tiles(client, time)["a"][2] for time in times]
+    assert prices == [1, 2, 3, 4, 5, 6, 7, *[100] * 43]
+
+
+def test_index_without_schedules_gets_regional_prices_at_the_next_date(tmp_path):
+    catalog = LocalCatalog(create_items(1))
+    content = (
+        "id,sku,title,price,sale_price,sale_start,sale_end,offers.DE.available\n"
+        f"a,S,A,100,40,{START_TIME},{START_TIME + DAY},no\na,M,A,60,,,,\n"
+    )
+    import_file(catalog, tmp_path / "a.csv", content)
+    catalog.view = CatalogView(
+        [{k: v for k, v in each.items() if not k.startswith(SCHEDULES)} for each in catalog.view.segments]
+    )
+    with override_clock(get_unix_time=partial(float, START_TIME)):
+        catalog.apply_changes([ItemPatch("a", {})])
+    for region, expected in [("", 40), ("DE", 60)]:
+        (client := CompactClient(region=region)).catch_up(catalog)
+        assert list_offline_tiles(client, START_TIME)["a"][2] == expected
