@@ -10,13 +10,14 @@
 **Fix.** A worker reads the head every 0.4 s during an adoption too. Once it lacks a withdrawal, it ends the pacing, also that of another process whose
 download it awaits. If the adoption takes another 0.4 s, syncs wait for it. The same runs now take 0.56, 0.66 and 0.92 s.
 
-Two designs were rejected on paper. Applying the recall to the old view needs a revision between two committed ones, which would mean different content
-on different workers. Refusing syncs leaves the item on the device too, and gives new devices no feed.
+Applying the recall to the old view was rejected on paper. It needs a revision between two committed ones, which would mean different content on different workers.
 
-**Cost.** An import that removes an item is downloaded unpaced, which [takes a node's core](devices-per-core.md) for seconds in a large catalog.
+**Second fix.** A worker delays at most 512 syncs, for 5 s, and answered the others from the older revision. It now refuses them, so their devices retry within seconds
+instead of keeping the item for a sync interval. Each delayed sync had also counted twice. A sync waits only for the withdrawals that preceded it, because otherwise a stream
+of them would starve it.
 
-**Still open.** A worker delays at most 512 syncs, for 5 s, because a delayed device retries over HTTPS, and the store may be down. Other syncs get
-the older revision while the unpaced download lasts.
+**Cost.** An import that removes an item is downloaded unpaced, which [takes a node's core](devices-per-core.md) for seconds in a large catalog. New devices beyond the limit
+get no feed meanwhile. If the store fails during the download, the worker refuses syncs for 10 s, and then serves its last catalog like any
+[isolated node](bug-isolated-node-serves-recalls.md).
 
-**Test.** `test_syncs_wait_for_a_recall_that_follows_a_slow_download`, whose case beyond the limit is expected to fail, and
-`test_urgent_reader_ends_the_pacing_of_a_shared_download`.
+**Test.** `tests/candidates/test_replica.py`, and `test_urgent_reader_ends_the_pacing_of_a_shared_download`.

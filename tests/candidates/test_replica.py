@@ -8,9 +8,12 @@ from fixtures.catalog import IndexClient, create_item, create_items, open_catalo
 from fixtures.clocks import override_clock
 from fixtures.waiting import wait_until
 from splitrank.candidates.encoding_budget import EncodingPendingError
+from splitrank.candidates.pending_withdrawal import PendingWithdrawal
 from splitrank.candidates.replica import ADOPTION_INTERVAL_SECONDS, CatalogReplica
 from splitrank.catalog.head import HEAD_KEY, decode_head
 from splitrank.catalog.patches import ItemPatch
+from splitrank.protocol.messages import SyncRequest
+from splitrank.protocol.refusals import RefusalError
 
 
 async def test_replica_skips_the_older_head_that_precedes_a_new_epoch(tmp_path):
@@ -85,8 +88,8 @@ def block_downloads(catalog, monkeypatch):
     return has_started, may_continue
 
 
-async def list_synced_ids(index):
-    client = IndexClient()
+async def list_synced_ids(index, max_block_count=255):
+    client = IndexClient(max_block_count)
     while True:
         try:
             client.sync(index)
@@ -95,11 +98,7 @@ async def list_synced_ids(index):
             await asyncio.wait([error.future])
 
 
-@pytest.mark.parametrize(
-    "sync_count",
-    [4, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="a worker delays a limited number"))],
-)
-async def test_syncs_wait_for_a_recall_that_follows_a_slow_download(tmp_path, monkeypatch, sync_count):
+async def test_syncs_wait_for_a_recall_that_follows_a_slow_download(tmp_path, monkeypatch):
     for name, value in {"GRACE_SECONDS": 0, "TIMEOUT_SECONDS": 1e6, "MAX_DELAYED_SYNC_COUNT": 4}.items():
         monkeypatch.setattr(f"splitrank.candidates.pending_withdrawal.{name}", value)
     async with open_catalog(tmp_path, create_items(50)) as catalog:
@@ -110,19 +109,41 @@ async def test_syncs_wait_for_a_recall_that_follows_a_slow_download(tmp_path, mo
         assert "item-0" in await list_synced_ids(index) and not catalog.replica._builder.blobs.is_urgent
         await catalog.writer.set_recalls(["item-0"], is_recalled=True)
         await wait_until(lambda: catalog.replica._builder.blobs.is_urgent)
-        syncs = asyncio.gather(*(list_synced_ids(index) for _ in range(sync_count)))
+        syncs = asyncio.gather(*(list_synced_ids(index, 4 + each) for each in range(4)))
         await asyncio.sleep(0)
+        with pytest.raises(RefusalError, match="removal or recall"):
+            await list_synced_ids(index)
         may_continue.set()
-        assert [len(item_ids) for item_ids in await syncs] == [49] * sync_count
+        assert [len(item_ids) for item_ids in await syncs] == [49] * 4
         assert not catalog.replica._builder.blobs.is_urgent
 
 
-async def test_sync_is_answered_although_the_download_of_a_recall_hangs(tmp_path, monkeypatch):
-    for name, value in {"GRACE_SECONDS": 0, "TIMEOUT_SECONDS": 0.3}.items():
+async def test_sync_is_refused_while_a_recall_cannot_be_loaded_unless_the_store_is_down(
+    tmp_path, monkeypatch
+):
+    for name, value in {"GRACE_SECONDS": 0, "TIMEOUT_SECONDS": 0.3, "STORE_TIMEOUT_SECONDS": 1e6}.items():
         monkeypatch.setattr(f"splitrank.candidates.pending_withdrawal.{name}", value)
     async with open_catalog(tmp_path, create_items(50)) as catalog:
         index = await catalog.wait_for_index()
         has_started, _ = block_downloads(catalog, monkeypatch)
         await catalog.writer.set_recalls(["item-0"], is_recalled=True)
         await has_started.wait()
-        assert "item-1" in await list_synced_ids(index)
+        await wait_until(lambda: index.pending_withdrawal)
+        with pytest.raises(RefusalError, match="removal or recall"):
+            await list_synced_ids(index)
+        with override_clock(get_monotonic_time=lambda: time.monotonic() + 2e6):
+            assert "item-1" in await list_synced_ids(index)
+
+
+async def test_delayed_sync_waits_for_earlier_withdrawals_only(monkeypatch):
+    for name, value in {"GRACE_SECONDS": 0, "TIMEOUT_SECONDS": 1e6, "STORE_TIMEOUT_SECONDS": 1e6}.items():
+        monkeypatch.setattr(f"splitrank.candidates.pending_withdrawal.{name}", value)
+    pending, requests = PendingWithdrawal(), [SyncRequest(token=b"1"), SyncRequest(token=b"2")]
+    for revision, request in enumerate(requests, 1):
+        pending.add_revision(revision)
+        with pytest.raises(EncodingPendingError):
+            pending.admit_sync(request)
+    pending.remove_revisions(1)
+    pending.admit_sync(requests[0])
+    with pytest.raises(EncodingPendingError):
+        pending.admit_sync(requests[1])

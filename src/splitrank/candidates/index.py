@@ -213,7 +213,7 @@ class CandidateIndex:
     ) -> bytes:
         """Return the body. `other_fields` are encoded fields of the SyncResponse."""
         if self.pending_withdrawal:
-            self.pending_withdrawal.admit_sync()
+            self.pending_withdrawal.admit_sync(request)
         region = self._current_regions.get(claims.region) or self._follow_region(claims.region)
         has_space = request.feature_space == self.feature_space
         contents, cursor = region.library.list_updates(
@@ -260,7 +260,7 @@ class CandidateIndex:
     ) -> bytes:
         """Return a body that exceeds `max_bytes` only if the model, the rules and the first blocks do."""
         if self.pending_withdrawal:
-            self.pending_withdrawal.admit_sync()
+            self.pending_withdrawal.admit_sync(request)
         region = self._current_regions.get(claims.region) or self._follow_region(claims.region)
         sent, directory_code = decode_continuation(request.continuation), zlib.crc32(gateways_field)
         shared_fields = other_fields

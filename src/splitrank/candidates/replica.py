@@ -76,10 +76,9 @@ class CatalogReplica(KeyFollower):
             finally:
                 polling.cancel()
             self._withdrawal_revision = head.withdrawal_revision
-            if (pending := self._pending_withdrawal) and pending.revision <= head.revision:
-                pending.release_syncs()
-                pending = None
-            self._set_pending_withdrawal(pending)
+            if pending := self._pending_withdrawal:
+                pending.remove_revisions(head.revision)
+            self._set_pending_withdrawal(pending if pending and pending.has_revisions else None)
             due_time = min(max(self._next_adoption_time, earliest_time), get_monotonic_time())
             self._next_adoption_time = due_time + self._adoption_interval
 
@@ -93,8 +92,8 @@ class CatalogReplica(KeyFollower):
 
     def _record_withdrawal(self, head: CatalogHead) -> None:
         if any(index.revision < head.withdrawal_revision for index in self._indexes.values()):
-            pending = self._pending_withdrawal or PendingWithdrawal(head.withdrawal_revision)
-            pending.revision = head.withdrawal_revision
+            pending = self._pending_withdrawal or PendingWithdrawal()
+            pending.add_revision(head.withdrawal_revision)
             self._set_pending_withdrawal(pending)
 
     def _set_pending_withdrawal(self, pending: PendingWithdrawal | None) -> None:
