@@ -28,6 +28,7 @@ class Offer(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, forbid_un
     available: bool | None = None  # None: the item's own availability applies.
     expiration_date: int | None = None  # The item's own applies too.
     has_derived_sale: bool = False
+    is_sold_out: bool = False  # `available` became false in a variant's row, so it says nothing of others.
 
 
 DEFAULT_OFFER = Offer("")
@@ -37,7 +38,7 @@ PRICE_FIELDS = ("price", "currency", *SALE_FIELDS, "has_derived_sale")
 # Of CatalogItem and Offer. They are not part of an upsert.
 INTERNAL_FIELDS = (
     "passed_expiration_date", "has_derived_sale", "variants", "variant_period", "implied_fields",
-    "row_fields",
+    "row_fields", "is_sold_out", "shared_prices",
 )  # fmt: skip
 
 
@@ -76,6 +77,7 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
     implied_fields: tuple[str, ...] = ()  # Those with a value from a fallback, which another may replace.
     # Reader fields that the last import's rows had without a column. The next import counts them as columns.
     row_fields: tuple[str, ...] = ()
+    shared_prices: tuple[tuple[str, str], ...] = ()  # Field names and regions; see shared_prices.py.
 
     @property
     def is_listed(self) -> bool:
@@ -84,10 +86,9 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
 
     @property
     def needs_format_6(self) -> bool:
-        has_derived_sale = self.has_derived_sale or any(offer.has_derived_sale for offer in self.offers)
-        return bool(
-            has_derived_sale or self.variants or self.variant_period or self.implied_fields or self.row_fields
-        )
+        has_marks = self.has_derived_sale or self.implied_fields or self.row_fields or self.shared_prices
+        has_marked_offer = any(offer.has_derived_sale or offer.is_sold_out for offer in self.offers)
+        return bool(has_marks or has_marked_offer or self.variants or self.variant_period)
 
     def is_offer_available(self, offer: Offer = DEFAULT_OFFER) -> bool:
         has_expired = self.passed_expiration_date and any(

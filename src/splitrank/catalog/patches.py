@@ -57,6 +57,7 @@ class ItemPatch(msgspec.Struct, frozen=True, omit_defaults=True):
     is_removal: bool = False  # Of a variant.
     is_parent_row: bool = False  # If true, an empty `price` says nothing about the prices of variants.
     has_variant_description: bool = False  # Whether `title`, `image` and `url` are from a variant's row.
+    is_import: bool = False  # If true, `values` without `variants` are those of the only variant.
 
     @property
     def needs_format_6(self) -> bool:
@@ -213,6 +214,8 @@ def _complete_offers(
         _complete_sale(offer, values, old_currency, currency, unix_time)
         if offer.available and item_values.get("available") is False and not patch.is_regional:
             values.setdefault("available", None)
+        if values.get("is_sold_out") and offer.available is False:
+            values["is_sold_out"] = offer.is_sold_out  # A withdrawal lasts until a restock.
         has_own_sale = offer.price or "sale_end" in values
         if _is_new_sale(item, item_values) and _has_ended(offer, unix_time) and not has_own_sale:
             values.setdefault("sale_price", None)
@@ -229,6 +232,8 @@ def apply_patch(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
         for region, offer_values in values["offers"].items():
             offer = offers.pop(region, Offer(region))
             if offer_values is not None:
+                if "available" in offer_values:
+                    offer_values = {"is_sold_out": False, **offer_values}
                 offers[region] = replace(offer, **_fill_defaults(offer_values, DEFAULT_OFFER))
         values["offers"] = tuple(offer for region, offer in sorted(offers.items()) if offer != Offer(region))
     return replace(item, **values)

@@ -14,6 +14,7 @@ from splitrank.catalog.patches import (
     apply_patch,
     complete_patch,
 )
+from splitrank.catalog.shared_prices import inherit_shared_prices, mark_shared_prices
 from splitrank.catalog.validation import check_item, check_variant_count
 from splitrank.catalog.variants import (
     AVAILABILITY_FIELDS,
@@ -28,11 +29,16 @@ from splitrank.catalog.variants import (
 
 def patch_item(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem | None:
     """Return `item` after `patch`, or None if that removes its last variant."""
+    patched = _patch_product(item, patch, unix_time)
+    return patched and mark_shared_prices(item, patch, patched)
+
+
+def _patch_product(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem | None:
     if patch.variants and _stays_hidden(item, patch):
-        shown = patch_item(_copy_stock(fold_availability(item, item.variants), item), patch, unix_time)
+        shown = _patch_product(_copy_stock(fold_availability(item, item.variants), item), patch, unix_time)
         return shown and _copy_stock(item, shown, keeps_stockouts=True)
     if patch.variants and item.variants and (offers := _find_hidden_offers(item, patch)):
-        shown = patch_item(apply_patch(item, ItemPatch("", {"offers": offers})), patch, unix_time)
+        shown = _patch_product(apply_patch(item, ItemPatch("", {"offers": offers})), patch, unix_time)
         hidden_offers = {region: {"available": False} for region in offers}
         return shown and apply_patch(shown, ItemPatch("", {"offers": hidden_offers}))
     if patch.variants:
@@ -69,7 +75,22 @@ def patch_item(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Catalog
         (variant,) = item.variants
         added_skus = sorted({*patched.skus}.difference(item.skus, variant.skus))
         patched = replace(patched, variants=(replace(variant, skus=(*variant.skus, *added_skus)),))
-    return _copy_prices(check_item(patched), patch, unix_time) if item.variants else patched
+    if not item.variants:
+        return patched
+    return _copy_prices(check_item(_clear_stockouts(patched, patch)), patch, unix_time)
+
+
+def _clear_stockouts(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
+    """A withdrawal of the whole product from a region outlasts the stock-outs of its variants."""
+    offers = {
+        region: {"is_sold_out": False}
+        for region, values in (patch.values.get("offers") or {}).items()
+        if values and values.get("available") is False
+    }
+    if not offers:
+        return item
+    variant_patch = ItemPatch("", {"offers": offers})
+    return replace(item, variants=tuple(apply_patch(each, variant_patch) for each in item.variants))
 
 
 def list_skipped_variants(item: CatalogItem, patch: ItemPatch) -> list[str]:
@@ -90,8 +111,11 @@ def list_unmatched_removals(item: CatalogItem, patch: ItemPatch) -> list[str]:
     return [each.values["skus"][0] for index, each in pairs if index is None and each.is_removal]
 
 
-def drop_single_option(item: CatalogItem) -> CatalogItem:
-    """Return `item` without a variant that is stored only for its option values."""
+def drop_optional_fields(item: CatalogItem) -> CatalogItem:
+    """Return `item` without the marks for later variants, and a variant that only stores option values."""
+    if item.shared_prices or any(offer.is_sold_out for offer in item.offers):
+        offers = tuple(replace(offer, is_sold_out=False) for offer in item.offers)
+        item = replace(item, shared_prices=(), offers=offers)
     if len(item.variants) == 1 and any(name.startswith("option:") for name in item.variants[0].skus):
         return replace(item, variants=(), variant_period=None)
     return item
@@ -172,7 +196,9 @@ def _inherit_offer(
     """Return the values of `region` that belong to the product, and not to some of its `stored` variants."""
     offer = product.get_offer(region)
     values = select_values(offer, AVAILABILITY_FIELDS)
-    if "available" in addition.values and offer.available:
+    offers = (variant.get_offer(region) for variant in stored)
+    is_sold_out = {each.is_sold_out for each in offers if each.available is False} == {True}
+    if "available" in addition.values and (offer.available or is_sold_out):
         values["available"] = None
     prices = [select_values(variant.get_offer(region), PRICE_FIELDS) for variant in stored]
     can_state_price = addition.row_regions or "price" in addition.values.get("offers", {}).get(region, {})
@@ -266,12 +292,14 @@ def _patch_variants(item: CatalogItem, patch: ItemPatch, unix_time: float) -> li
         if index is None and _is_skipped(stored, patch, variant_patch):
             continue
         base = product if index is None else stored[index]
-        if index is None and stored and _has_price(variant_patch.values):
+        if is_addition := index is None and stored and _has_price(variant_patch.values):
             base = _create_addition(product, stored, variant_patch)
             variant_patch = replace(
                 variant_patch, replaced_offer_fields=variant_patch.replaced_offer_fields or ()
             )
         variant = _apply_values(base, variant_patch, unix_time)
+        if is_addition:
+            variant = inherit_shared_prices(item, stored, variant_patch, variant)
         check_item(replace(variant, item_id=item.item_id))
         if index is not None and keeps_others:
             variant = replace(variant, skus=tuple(sorted({*base.skus, *variant.skus})))
@@ -313,9 +341,10 @@ def _copy_availability(item: CatalogItem) -> list[CatalogItem]:
     def patch_variants(variants: Sequence[CatalogItem], values: Mapping[str, Any]) -> list[CatalogItem]:
         return [apply_patch(variant, ItemPatch("", values)) for variant in variants]
 
-    values = list_changes(fold_availability(item, item.variants), item, (*AVAILABILITY_FIELDS, "regions"))
-    if "regions" in values:
-        values["implied_fields"] = _extract_variant(item).implied_fields
+    folded = fold_availability(item, item.variants)
+    values = list_changes(folded, item, AVAILABILITY_FIELDS)
+    if {*folded.regions} != {*item.regions}:
+        values.update(regions=item.regions, implied_fields=_extract_variant(item).implied_fields)
     variants = patch_variants(item.variants, values)
     folded = fold_availability(item, variants)
     offers = {

@@ -794,12 +794,7 @@ def test_update_without_one_of_the_option_columns_is_refused(catalog):
     ("regional_stock", "added_stock", "expected"),
     [
         (1, 0, "79"),
-        pytest.param(
-            0,
-            1,
-            "20",
-            marks=pytest.mark.xfail(strict=True, reason="a regional stock-out is stored like a withdrawal"),
-        ),
+        (0, 1, "20"),
     ],
 )
 def test_added_variant_has_its_own_stock_in_each_region(catalog, regional_stock, added_stock, expected):
@@ -910,11 +905,17 @@ def test_product_with_one_option_value_needs_no_new_format_in_a_mixed_cluster(tm
     assert item.price == "10" and not item.needs_format_6
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a request's values are stored only in variants"
-)
 def test_added_variant_has_the_regional_sale_of_an_earlier_request(catalog):
     catalog.import_file(SOFA)
     catalog.send_upsert("sofa", offers={"DE": {"sale_price": "30"}})
     catalog.update_file("item_id,variant_id,price,stock\nsofa,cover,40,0\nsofa,full,900,0\nsofa,new,90,1\n")
     assert catalog.list_prices("DE") == {"sofa": "30"}
+
+
+@pytest.mark.parametrize("regions", [("DE", "JP"), ("JP", "DE")])
+def test_update_keeps_each_variant_in_its_own_regions(catalog, regions):
+    catalog.import_file(
+        "id,variant_id,title,region,price,stock\na,S,A,{},5,1\na,M,A,{},6,1\n".format(*regions)
+    )
+    catalog.update_file(f"id,variant_id,region,stock\na,M,{regions[1]},0\n")
+    assert [catalog.list_prices(region) for region in regions] == [{"a": "5"}, {}]

@@ -72,7 +72,6 @@ class PatchBuilder:
             fallbacks.pop("skus", None)
         if self._lacks_parent_row(rows):  # A variation's name and image are not those of its product.
             values, fallbacks = {}, {}
-        variants = [self._create_variant_patch(variant, None) for variant in rows.variants]
         patch = ItemPatch(
             item.item_id,
             values,
@@ -84,7 +83,10 @@ class PatchBuilder:
             listing.has_parent or (listing.is_variant and self._format in _SHOP_FORMATS)
         )
         if not (others or rows.excluded_variants) and (is_parent_row or not listing.identifiers):
-            return replace(_merge_patches(patch, variants[0]), is_parent_row=is_parent_row)
+            product_row = rows.variants[0]._replace(listing=replace(listing, identifiers=()))
+            patch = _merge_patches(patch, self._create_variant_patch(product_row, None))
+            return replace(patch, is_parent_row=is_parent_row)
+        variants = [self._create_variant_patch(variant, None) for variant in rows.variants]
         if any(each.exclusion and not each.has_quantity for each in rows.parents):
             values["available"] = False
         return replace(
@@ -149,7 +151,7 @@ class PatchBuilder:
         )
         has_other_rows = _has_other_rows(rows, fields)
         if len(variants) == 1 and not (has_other_rows or (stored and stored.variants and names_variants)):
-            return _merge_patches(patch, variants[0])
+            return replace(_merge_patches(patch, variants[0]), is_import=True)
         mode = VariantMode.RENAME if is_supplement else VariantMode.REMOVE
         return replace(patch, variants=tuple(variants), variant_mode=mode, has_other_rows=has_other_rows)
 
@@ -228,6 +230,8 @@ class PatchBuilder:
                 names |= {"available"}  # A status can withdraw an offer, but it states no stock.
             candidates = self._list_candidates(regional.offer, region, regional.compare_at_price)
             offers[region] = _select_offer_values(offer, names, candidates, is_import)
+            if offer.available is False and listing.identifiers and not regional.is_withdrawal:
+                offers[region]["is_sold_out"] = True
         row_regions = [each.offer.region for each in listing.regional_listings if each.is_row]
         row_regions += [""] if not listing.region and (fields.has_region or row_regions) else []
         patch = ItemPatch(

@@ -206,7 +206,13 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
                     item,
                     row_id=row_id,
                     regional_listings=(
-                        RegionalListing(offer, compare_at_price, is_row=True, row_fields=row_fields),
+                        RegionalListing(
+                            offer,
+                            compare_at_price,
+                            is_row=True,
+                            row_fields=row_fields,
+                            is_withdrawal=bool(exclusion),
+                        ),
                     ),
                     region=offer.region,
                     identifiers=identifiers,

@@ -175,7 +175,9 @@ def _inherit_values(variants: list[Listing], parents: list[Listing]) -> list[Lis
         regional_listings = shared_listings | {each.offer.region: each for each in variant.regional_listings}
         for region, each in regional_listings.items():
             if region in shared_listings and shared_listings[region].offer.available is False:
-                regional_listings[region] = replace(each, offer=replace(each.offer, available=False))
+                regional_listings[region] = replace(
+                    each, offer=replace(each.offer, available=False), is_withdrawal=True
+                )
         for region in excluded_regions:
             template = next(
                 each
@@ -184,7 +186,7 @@ def _inherit_values(variants: list[Listing], parents: list[Listing]) -> list[Lis
                 if each.offer.region == region
             )
             regional_listings[region] = replace(
-                template, offer=Offer(region, available=False), compare_at_price=""
+                template, offer=Offer(region, available=False), compare_at_price="", is_withdrawal=True
             )
         listing = replace(variant, regional_listings=tuple(regional_listings.values()))
         for name in ("regions", "expiration_date"):

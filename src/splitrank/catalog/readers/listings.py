@@ -32,6 +32,9 @@ class RegionalListing(msgspec.Struct, frozen=True, gc=False):
     excludes_product: bool = False  # In this region, with all of its variants.
     is_row: bool = False  # False if it comes from columns such as `offers.DE.price`.
     row_fields: frozenset[str] = frozenset()  # As in Listing.
+    is_withdrawal: bool = (
+        False  # `offer` is unavailable by its status or its product's row, and not by stock.
+    )
 
 
 class Listing(msgspec.Struct, gc=False):
