@@ -1,4 +1,4 @@
-# An item that changes its slot loses its tile (open)
+# An item that changed its slot lost its tile
 
 **Found by** reading, in an independent model-run test of the catalog.
 
@@ -13,6 +13,14 @@
 | Also do not wait for a pack | The tiles stay. Every device's next response has 144 KB of rows where a datagram exchange has room for 10 KB, which is the surge that packs prevent |
 
 Keeping the tile on the device was rejected on paper: the device cannot tell a move from a recall once over 64 items were withdrawn, and it lacks the new price.
-A fix needs a field for moves in the offers, in both SDKs, which was not attempted.
 
-**Test.** `test_tiles_stay_with_current_prices_while_their_items_change_slots` is expected to fail.
+**Fix.** While a device lacks such rows, each response lists the moved items' numbers and prices in `moved_offers`, and both SDKs refresh tiles from it. The list replaces
+the previous one, so a later recall or price needs no other mechanism.
+
+**Cost.** Up to half of the space for rows, while they do not fit one response. An overloaded gateway omits the list.
+
+**Still open.** A tile also goes if its new price does not fit the response, or if its item leaves the device's blocks. No bounded response can keep every tile. A request
+must not depend on which tiles are visible, so the response would have to give the price of every item that the device may show. Five thousand random prices of 20 bits
+take 12.5 KB, and an exchange has about 10 KB, so two such catalogs get the same response and differ in a tile's price. Keeping that tile would show a wrong price in one of them.
+
+**Test.** `test_tiles_stay_with_current_prices_while_their_items_change_slots` and `tile-list.test.ts`. `test_tiles_stay_while_all_prices_change` is expected to fail.

@@ -1,6 +1,7 @@
 """A device's downloads of packs, on a virtual clock."""
 
 from itertools import pairwise
+from random import Random
 
 import pytest
 
@@ -124,8 +125,8 @@ def test_sync_outside_a_session_continues_until_no_block_is_hidden(catalog):
     assert 6 <= len(phone.sent) <= 9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a moved item's offer arrives with its details")
-def test_tiles_stay_with_current_prices_while_their_items_change_slots(catalog):
+@pytest.mark.parametrize("lists_packs", [False, True])
+def test_tiles_stay_with_current_prices_while_their_items_change_slots(catalog, lists_packs):
     phone = CatalogPhone(catalog)
     phone.open_feed()
     phone.run_for(30)
@@ -135,7 +136,22 @@ def test_tiles_stay_with_current_prices_while_their_items_change_slots(catalog):
         [ItemPatch(f"item-{index}", {"available": False}) for index in range(1000)]
         + [ItemPatch(item_id, {"price": price}) for item_id, price in prices.items()]
     )
+    catalog.pack_lister.lists_packs = lists_packs
+    for removed_count in range(3):
+        phone.sync_again()
+        tiles = list(filter(None, map(phone.device.refresh_tile, tiles)))
+        assert len(tiles) == 4000 - removed_count
+        assert {tile.item_id: tile.price for tile in tiles if tile.item_id in prices} == prices
+        catalog.apply_changes([], [prices.popitem()[0]])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the changed prices exceed one response")
+def test_tiles_stay_while_all_prices_change(catalog):
+    phone = CatalogPhone(catalog)
+    phone.open_feed()
+    phone.run_for(30)
+    tiles, random = phone.device.get_next_tiles(5000)[::10], Random(0)
+    prices = (f"{random.randrange(10**6)}.99" for _ in range(5000))
+    catalog.apply_changes([ItemPatch(f"item-{index}", {"price": each}) for index, each in enumerate(prices)])
     phone.sync_again()
-    refreshed_tiles = list(filter(None, map(phone.device.refresh_tile, tiles)))
-    assert len(refreshed_tiles) == 4000
-    assert {tile.item_id: tile.price for tile in refreshed_tiles if tile.item_id in prices} == prices
+    assert all(map(phone.device.refresh_tile, tiles))

@@ -2,6 +2,9 @@
 
 import { expect, test, vi } from "vitest";
 import { type Photo, PhotoCache, TileList } from "../src/index.js";
+import { readFrame } from "../src/protocol/framing.js";
+import { ItemTable } from "../src/protocol/messages.js";
+import { encodeMessage } from "../src/protocol/wire.js";
 import { createItems, createSlate, encodeLines, encodePlanes, selectSlots } from "./gateway.js";
 import { Phone, phone, restartClock, runFor } from "./phone.js";
 
@@ -67,6 +70,20 @@ test("an offline list follows a price schedule, also after a restart", async () 
     expect(list.tiles).toMatchObject([{ price, regularPrice }]);
   }
   list.close();
+});
+
+test("a tile follows its item's price while the item changes its slot", async () => {
+  await phone.runSession(2, 0);
+  const tile = phone.device.getNextTiles(256).find(({ itemId }) => itemId === "9")!;
+  const table = { rowCount: 1, itemNumbers: encodePlanes([4, [9]]), prices: encodeLines(["1.50"]) };
+  const movedOffers = [readFrame(encodeMessage(ItemTable, table))[0]];
+  phone.slate = createSlate({ updates: [createItems([0])], movedOffers });
+  await phone.runSession(90, 0);
+  await phone.restart();
+  expect(phone.device.refreshTile(tile)?.price).toBe("1.50");
+  phone.slate = createSlate({ updates: [createItems([0])] });
+  await phone.runSession(90, 0);
+  expect(phone.device.refreshTile(tile)).toBeUndefined();
 });
 
 test("a list whose tiles all become unavailable gets new ones", async () => {

@@ -277,16 +277,18 @@ class LibraryUpdate:
                 self._position = revision + 1 << INDEX_BITS
             elif not (pack_kind == PackKind.DETAILS and awaits_pack):
                 log = library.get_detail_log(self._position, self.block_count)
-                max_bytes = (
-                    max_bytes - len(fields)
-                    if not lister.is_overloaded
-                    else min(max_bytes, _OVERLOAD_ROW_BYTES)
-                )
-                row_fields, position, remaining_bytes = log.read_rows(self._position, max_bytes)
+                row_bytes = max_bytes - len(fields)
+                if lister.is_overloaded:
+                    row_bytes = min(row_bytes, _OVERLOAD_ROW_BYTES)
+                elif log.count_bytes(self._position) > row_bytes:
+                    row_bytes -= len(library.get_moved_offers(self.detail_revision, row_bytes // 2))
+                row_fields, position, remaining_bytes = log.read_rows(self._position, row_bytes)
                 self._position = position or revision + 1 << INDEX_BITS
                 fields += row_fields
                 if remaining_bytes > _SHORT_BACKLOG_BYTES and lister.admit_early_request():
                     interval_ms = interval_ms or _BACKLOG_INTERVAL_MS
+        if not lister.is_overloaded:
+            fields += library.get_moved_offers(self.detail_revision, max_bytes - len(fields))
         fields += encode_cursor(self.kept_count, self.block_count, self.vector_count, len(self.frames))
         if self._applied_count:
             fields += encode_value("applied_pack_count", self._applied_count)

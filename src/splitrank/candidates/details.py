@@ -41,6 +41,9 @@ class DetailLog(NamedTuple):
     schedules: bytes  # The `price_schedules` fields of the rows.
     total_offsets: list[int]  # Each of `offsets` plus the row's offset in `schedules`.
 
+    def count_bytes(self, position: int) -> int:
+        return self.total_offsets[-1] - self.total_offsets[bisect_left(self.positions, position)]
+
     def read_rows(self, position: int, max_bytes: int) -> tuple[bytes, int | None, int]:
         """Return the fields of the rows from `position` that fit, the next position, and the bytes left."""
         offsets = self.total_offsets

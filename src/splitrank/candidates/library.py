@@ -29,6 +29,7 @@ from splitrank.candidates.frames import (
     deflate_vectors,
     find_changed_slots,
 )
+from splitrank.candidates.moved_offers import MovedOffers
 from splitrank.candidates.offers import OfferOverlay, list_offer_overlays
 from splitrank.candidates.overlays import OverlayCache, OverlayKey, share_encoding
 from splitrank.candidates.steps import LibraryStep, summarize_slots
@@ -98,6 +99,7 @@ class RegionLibrary:
         self._full_updates: dict[tuple[int, int], Updates] = {}  # For full libraries, at this revision.
         self._offer_chains: dict[int, list[OfferOverlay]] = {}  # By starting revision.
         self._detail_logs: dict[int, DetailLog] = {}  # By block count.
+        self._moved_offers: MovedOffers | None = None
         self._returns: list[tuple[int, int]] | None = None  # Revisions and slots.
         self._returned_vectors: dict[tuple[int, bytes], bytes] = {}
         discard_rows(self._rows, step.changed_slots)
@@ -306,6 +308,12 @@ class RegionLibrary:
             if len(self._offer_chains) < _MAX_MEMOIZED_COUNT:
                 self._offer_chains[since_revision] = overlays
         return overlays
+
+    def get_moved_offers(self, detail_revision: int, max_bytes: int) -> bytes:
+        if detail_revision >= self.encoder.plan.last_revision:
+            return b""
+        self._moved_offers = self._moved_offers or MovedOffers(self.last_step, self.is_available)
+        return self._moved_offers.get_fields(detail_revision, max_bytes)
 
     def get_detail_log(self, position: int, block_count: int) -> DetailLog:
         """Return a log that has the rows from `position` on, for at least `block_count` blocks."""

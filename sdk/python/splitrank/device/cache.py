@@ -50,6 +50,7 @@ class SyncState(Message, frozen=True, kw_only=True):
     is_reranking_disabled_by_arm: bool = False
     withdrawals: Withdrawals | None = None  # None if nothing is known before `catalog_revision`.
     switch_revision: UInt53 = 0  # The highest ever installed.
+    moved_offers: tuple[bytes, ...] = ()
 
 
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
@@ -260,6 +261,7 @@ def apply_sync_response_in_steps(
         detail_lag=response.detail_lag,
         is_reranking_disabled_by_arm=switches.is_reranking_disabled_by_arm and may_rerank,
         withdrawals=withdrawals,
+        moved_offers=response.moved_offers if keeps_items else (),
         switch_revision=max(response.switch_revision, cache.state.switch_revision),
     )
     weights = get_usable_weights(rules.frozen_model or model, model.feature_space, max_feature_schema)

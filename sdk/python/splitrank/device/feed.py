@@ -17,9 +17,10 @@ from splitrank.device.campaigns import CampaignPlanner, Placement
 from splitrank.device.candidates import NO_CANDIDATES, CandidateSet, build_candidate_set
 from splitrank.device.clock import Clock
 from splitrank.device.images import ImagePlanner
+from splitrank.device.moved_offers import find_moved_prices
 from splitrank.device.observer import Observer, Ranking
 from splitrank.device.product_page import ProductPage, is_withheld
-from splitrank.device.tiles import Tile, read_catalog_fields
+from splitrank.device.tiles import Tile, create_price_fields, read_catalog_fields
 from splitrank.device.trainers import SessionExamples
 from splitrank.model.arrays import MaskArray, has_true_element
 from splitrank.model.examples import MAX_SESSION_EVENT_COUNT
@@ -216,6 +217,10 @@ class Feed:
                 state, now = candidates.cache.state, self._clock.get_unix_time()
                 if tile.library_id != state.library_id:
                     return None
+                server_time = self._get_sale_time() + state.clock_offset_seconds
+                if prices := find_moved_prices(state.moved_offers, tile.item_number, server_time):
+                    fields = create_price_fields(prices, state, server_time)
+                    return replace(tile, **fields, catalog_revision=state.catalog_revision)
                 age_seconds = max(state.price_time - tile.price_time, abs(now - tile.price_time))
                 has_sale_ended = (
                     tile.sale_end_time is not None and tile.sale_end_time <= self._get_sale_time()

@@ -22,6 +22,7 @@ MAX_RECEIPTS_PER_SYNC = 16
 MAX_DICTIONARY_BYTES = 1 << 15
 UPLOAD_ID_SIZE = 16
 MAX_WITHDRAWAL_COUNT = 64
+MAX_MOVED_TABLE_COUNT = 16
 MAX_PACK_COUNT = 32
 MAX_PACK_BYTES = 4 << 20
 
@@ -156,6 +157,7 @@ class SyncResponse(Message, frozen=True, kw_only=True):
     pack_url: str = ""
     half_weights: bytes = b""
     price_schedules: tuple[PriceSchedule, ...] = ()
+    moved_offers: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=MAX_MOVED_TABLE_COUNT)] = ()
     is_reranking_disabled_by_arm: bool = False
     withdrawn_item_numbers: Annotated[bytes, msgspec.Meta(max_length=4 * MAX_WITHDRAWAL_COUNT)] = b""
     withdrawal_start_revision: UInt53 = 0

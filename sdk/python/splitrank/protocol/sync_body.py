@@ -157,6 +157,8 @@ def decode_sync_body(body: bytes, packs: Sequence[bytes] = ()) -> SyncBody:
             f"applied_pack_count {response.applied_pack_count} exceeds the {len(packs)} downloaded packs, "
             f"or detail_lag {response.detail_lag} exceeds catalog_revision"
         )
+    for content in response.moved_offers:
+        decode_table(content, BLOCK_SIZE)
     frames = chain(
         *map(_iterate_frames, packs[: response.applied_pack_count]), contents[: response.update_count]
     )

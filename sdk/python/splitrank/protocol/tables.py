@@ -41,6 +41,7 @@ _ARRAY_COLUMNS: dict[str, DTypeLike] = {
     "availabilities": "u1",
     "sale_periods": SALE_PERIOD_DTYPE,
     "scores": "u1",
+    "item_numbers": "<u4",
 }
 _PRICE_LINES = re.compile(rb"(?:%b\n)*+" % PRICE_PATTERN)
 _TEXT_COLUMNS = {
@@ -70,6 +71,7 @@ class ItemTable:
     price_schedules: Sequence[str] | None = None  # Without it, `prices` clears them.
     related_slots: NDArray[np.uint16] | None = None  # MAX_RELATED_COUNT a row, best first, then NO_SLOT.
     scores: NDArray[np.uint8] | None = None
+    item_numbers: NDArray[np.uint32] | None = None
     # Only the other parts of a compact response are decoded to these.
     kept_lengths: Sequence[int] | None = None  # Each of `displays` follows this many bytes of the held one.
     score_offsets: NDArray[np.int64] | None = None  # The server score minus the item's popularity.

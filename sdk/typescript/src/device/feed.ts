@@ -37,6 +37,7 @@ import {
   isWithinPeriod,
 } from "./candidates.js";
 import { BURY } from "../protocol/messages.js";
+import { findMovedOffer } from "./moved-offers.js";
 import { ProductPage, isWithheld } from "./product-page.js";
 import { type RowFilter, findRelatives, listServerOrder, retrieveRows } from "../model/retrieval.js";
 import { computeCrc32, hashText, readOrSkip, text, uint32 } from "../protocol/framing.js";
@@ -285,6 +286,8 @@ export class Feed {
           }
         : undefined;
     if (tile.libraryCode !== this.libraryCode) return undefined;
+    const offer = findMovedOffer(pool.cache, tile.item.itemNumber, this.serverTime);
+    if (offer) return { ...tile, ...offer, catalogRevision: pool.cache.cursor.catalogRevision };
     if (this.withdrawals.mayBeWithdrawn(tile.item.itemNumber, tile.catalogRevision ?? 0)) return undefined;
     const hasLeftLibrary = tile.isInLibrary && pool.cache.cursor.hiddenBlockCount === 0;
     const hasSaleEnded = (tile.saleEndTime ?? Infinity) <= this.serverTime;

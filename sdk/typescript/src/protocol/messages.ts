@@ -191,6 +191,7 @@ export const SyncResponse = defineMessage("SyncResponse", {
   isDraining: [37, BOOL],
   switchRevision: [38, UINT64],
   priceSchedules: [40, defineRepeated(defineNested(PriceSchedule))],
+  movedOffers: [41, defineRepeated(BYTES)],
 });
 export type SyncResponse = Decoded<typeof SyncResponse>;
 
@@ -212,6 +213,7 @@ export const ItemTable = defineMessage("ItemTable", {
   scores: [15, BYTES],
   deflatedVectors: [16, BYTES],
   priceSchedules: [17, BYTES],
+  itemNumbers: [18, BYTES],
 });
 
 export const UploadRequest = defineMessage("UploadRequest", {

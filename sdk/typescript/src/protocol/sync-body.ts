@@ -61,6 +61,7 @@ function checkLimits(response: SyncResponse, downloadedPackCount: number): void 
     ["hidden_block_count", response.hiddenBlockCount, response.blockCount],
     ["detail_lag", response.detailLag, response.catalogRevision],
     ["applied_pack_count", response.appliedPackCount, downloadedPackCount],
+    ["the number of moved_offers", response.movedOffers.length, 16],
     ["the number of packs", response.packs.length, MAX_PACK_COUNT],
   ])
     check(value <= maximum, `${name} must be at most ${maximum}, got ${value}`);
@@ -169,6 +170,7 @@ export function* decodeSyncBody(body: Uint8Array, packs: Uint8Array[] = []): Ste
     for (const table of decodeOffers(offers)) yield addUpdate(table);
     if (offers.table.length > 0) addUpdate(yield* decodeTable(offers.table));
   }
+  for (const content of response.movedOffers) yield* decodeTable(content, BLOCK_SIZE);
   const schedules = new Map(response.priceSchedules.map((each) => [each.itemNumber, each.schedule]));
   for (const table of yield* decodeRows(response.rows)) addUpdate(addSchedules(table, schedules));
   for (const group of response.groups) yield addGroup(addSchedules(decodeGroup(group), schedules));
