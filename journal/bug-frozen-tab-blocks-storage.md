@@ -5,12 +5,20 @@ that it never finished.
 
 Fix: A tab ignores these messages between `freeze` and `resume`, and then loads the changes.
 
-Still open: A frozen tab of 0.3.0 starts that transaction (`test_device_opens_while_an_older_tab_holds_a_transaction`). IndexedDB runs
-conflicting transactions in order, and no tab can abort another's, so no newer code can read past it. Two designs were rejected
-without being built:
+A frozen tab of 0.3.0 still starts that transaction, and the next write waits for it, with every later read. Each transaction therefore has a
+timeout of 15 s. `Device.open` then rejects with the remedy, and an open device acts as on a full disk, so removals and prices reach the screen.
+With the real bundle of 0.3.0 in a frozen tab, opening rejected after 15.4 s, and succeeded once that tab had resumed.
+
+Still open: No device opens meanwhile. IndexedDB runs conflicting transactions in order, and no tab can abort another's.
+
+Failed attempt: Beside an older tab, a write made no change until it had started, and was aborted after 3 s, so that reads could pass. In
+Chromium 156 an aborted write still blocks them, also reads that begin after the abort, and also after its connection is closed.
+
+Two designs were rejected without being built:
 
 - Opening in memory after a timeout. That device knows neither the highest version, the hidden items nor the spent budget.
-- A new channel name, so that tabs of 0.3.0 get no messages. A visible one would then miss a logout, and overwrite newer histories
-  whenever it saves. That replaces a wait with a loss.
+- A new channel name, so that tabs of 0.3.0 get no messages. A visible one would then miss a logout, and show items that another tab has
+  hidden. That replaces an error with a wrong answer.
 
-Test: `test_frozen_tab_reads_the_storage_only_after_it_resumes`.
+Tests: `test_frozen_tab_reads_the_storage_only_after_it_resumes`, `test_opening_ends_while_an_older_tab_holds_a_transaction` and
+`test_write_that_succeeds_after_its_timeout_does_not_undo_a_withdrawal`.

@@ -36,6 +36,37 @@ LIST_KEYS = """new Promise((resolve) => {
   const request = storage.database.transaction("records").objectStore("records").getAllKeys();
   request.onsuccess = () => resolve(request.result);
 })"""
+# Like a tab of release 0.3.0, it holds the storage's lock once, and writes the history unconditionally.
+OPEN_OLDER_STORAGE = """async () => {
+  await new Promise((resolve) =>
+    navigator.locks.request("splitrank", { mode: "shared" }, () => new Promise(() => resolve())));
+  const awaitRequest = (request) =>
+    new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+  window.database = await awaitRequest(indexedDB.open("splitrank"));
+  const getStore = () => database.transaction("records", "readwrite").objectStore("records");
+  window.loadHistory = async () => void (window.loaded = await awaitRequest(getStore().get("history")));
+  window.saveHistory = () => awaitRequest(getStore().put(loaded, "history"));
+}"""
+# As in a frozen tab, the transaction does not end while `isHeld` is true.
+HOLD_TRANSACTION = """() => {
+  const connection = window.database ?? storage.database;
+  const store = connection.transaction(["records", "commits"]).objectStore("commits");
+  const readAgain = () => isHeld && (store.count().onsuccess = readAgain);
+  window.isHeld = true;
+  readAgain();
+}"""
+# Intervals run only when the test calls `advanceSeconds`, so the machine's load causes no timeout.
+MOCK_INTERVALS = """const callbacks = new Set();
+  setInterval = (callback) => (callbacks.add(callback), callback);
+  clearInterval = (callback) => callbacks.delete(callback);
+  window.advanceSeconds = (count) => {
+    while (count--) callbacks.forEach((callback) => callback());
+    return callbacks.size;
+  };"""
+COUNT_CHANGES = """() => {
+  const { hiddenItems, history } = device.client.feed.behaviour;
+  return [hiddenItems.size, history.interests.length];
+}"""
 RUN_SESSIONS = """async (count) => {
   for (let index = 0; index < count; index++) await (device.startSession(), device.endSession());
   return events.filter((type) => type === "queued").length;
@@ -308,17 +339,74 @@ async def test_frozen_tab_reads_the_storage_only_after_it_resumes(open_tab):
     assert await frozen_tab.evaluate(script) == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="opening waits for another tab's transaction")
-async def test_device_opens_while_an_older_tab_holds_a_transaction(open_tab):
-    """A frozen tab of release 0.3.0 starts a transaction for each notification, and never ends it."""
+async def open_older_tab(open_tab):
     tab = await open_tab()
-    await tab.evaluate("""() => {
-      const store = storage.database.transaction(["records", "commits"]).objectStore("commits");
-      const readForever = () => void (store.count().onsuccess = readForever);
-      readForever();
-      storage.database.transaction(["records", "commits"], "readwrite");  // A live tab's next commit.
-    }""")
-    await asyncio.wait_for(open_tab(), 5)
+    await tab.evaluate("device.close().then(() => storage.close())")
+    await tab.evaluate(OPEN_OLDER_STORAGE)
+    return tab
+
+
+@pytest.mark.parametrize(
+    "expected",
+    [
+        'the storage "splitrank" is blocked; close the other tabs of this site',
+        pytest.param(
+            "opened",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="opening waits for another tab's transaction"
+            ),
+        ),
+    ],
+)
+async def test_opening_ends_while_an_older_tab_holds_a_transaction(open_tab, expected):
+    """A frozen tab of release 0.3.0 starts a transaction for each notification, and never ends it."""
+    tab = await open_older_tab(open_tab)
+    await tab.evaluate(HOLD_TRANSACTION)
+    await tab.evaluate(f"""() => {{
+      {MOCK_INTERVALS}
+      database.transaction(["records", "commits"], "readwrite");  // A live tab's next commit.
+      ({OPEN_OTHER_DEVICE})().then(() => "opened", (error) => error.message).then((text) => (result = text));
+    }}""")
+    await tab.wait_for_function("advanceSeconds(1), window.result")
+    assert await tab.evaluate("result") == expected
+
+
+async def test_write_that_succeeds_after_its_timeout_does_not_undo_a_withdrawal(open_tab):
+    tab = await open_tab(MOCK_INTERVALS)
+    await tab.evaluate("device.hideItem('lamp'), device.endSession()")
+    await tab.evaluate(HOLD_TRANSACTION)
+    await tab.evaluate("void device.client.runner.enqueue(() => device.client.state.update(() => ({})))")
+    await tab.wait_for_function("advanceSeconds(1), storage.isBlocked")
+    assert "is blocked" in await tab.evaluate("device.setConsent(false).catch((error) => error.message)")
+    await tab.evaluate("events.length = 0, device.requestSync()")
+    await tab.wait_for_function("events.includes('install')")
+    await tab.wait_for_function("isHeld = false, !storage.isBlocked")
+    await tab.evaluate("device.close()")
+    next_tab = await open_tab(GO_OFFLINE)
+    assert await next_tab.evaluate("device.getStatus().queuedUploadCount") == 0
+    assert await next_tab.evaluate(COUNT_CHANGES) == [1, 0]
+
+
+async def test_older_tab_that_missed_a_commit_does_not_overwrite_it(open_tab):
+    older_tab = await open_older_tab(open_tab)
+    tab = await open_tab()
+    await older_tab.evaluate("loadHistory()")
+    await tab.evaluate("device.hideItem('lamp'), device.recordView('lamp'), device.close()")
+    await tab.close()
+    await older_tab.evaluate("saveHistory()")
+    assert await (await open_tab()).evaluate(COUNT_CHANGES) == [1, 1]
+
+
+async def test_tab_does_not_overwrite_an_unread_history_of_an_older_tab(open_tab):
+    older_tab = await open_tab()
+    await older_tab.evaluate("device.hideItem('lamp'), device.setConsent(true)")
+    await older_tab.evaluate(OPEN_OLDER_STORAGE)
+    await older_tab.evaluate("loadHistory().then(() => (device.unhideItem('lamp'), device.close()))")
+    tab = await open_tab(GO_OFFLINE)
+    await tab.evaluate("device.setConsent(true)")
+    await older_tab.evaluate("saveHistory()")
+    await tab.evaluate("device.hideItem('sofa'), device.close()")
+    assert await (await open_tab()).evaluate(COUNT_CHANGES) == [2, 0]
 
 
 async def test_closing_tabs_keep_their_changes_after_an_unread_commit(open_tab):
@@ -342,23 +430,11 @@ async def test_closing_tabs_keep_their_changes_after_an_unread_commit(open_tab):
     shown_ids = await next_tab.evaluate("device.getNextTiles(1000).map((tile) => tile.itemId)")
     assert {unhidden_id, *item_ids}.intersection(shown_ids) == {unhidden_id}
     assert await next_tab.evaluate("device.client.feed.behaviour.history.interests.length") == 3
-    await next_tab.evaluate("device.setConsent(true)")
+    await next_tab.evaluate("device.close()")
     assert [key for key in await next_tab.evaluate(LIST_KEYS) if "history" in key] == ["history"]
 
 
-@pytest.mark.parametrize(
-    "count_path",
-    [
-        "hiddenItems.size",
-        pytest.param(
-            "history.interests.length",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="events wait for earlier tasks"
-            ),
-        ),
-    ],
-)
-async def test_tab_that_closes_during_a_read_keeps_its_changes(open_tab, count_path):
+async def test_tab_that_closes_during_a_read_keeps_its_changes(open_tab):
     tab = await open_tab()
     await tab.evaluate("""async () => {
       await device.setConsent(true);
@@ -372,23 +448,79 @@ async def test_tab_that_closes_during_a_read_keeps_its_changes(open_tab, count_p
     }""")
     await tab.reload()
     next_tab = await open_tab()
-    assert await next_tab.evaluate(f"device.client.feed.behaviour.{count_path}") == 1
+    assert await next_tab.evaluate(COUNT_CHANGES) == [1, 1]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a closing page's transaction is aborted if it must wait")
+async def close_during_transaction(tab):
+    """Leave a hidden item and an event that only `localStorage` holds."""
+    await tab.evaluate("device.setConsent(true)")
+    await tab.evaluate(HOLD_TRANSACTION)
+    await tab.evaluate("device.hideItem('lamp'), device.recordView('lamp')")
+    await tab.evaluate("addEventListener('pagehide', () => device.endSession())")
+    await tab.reload()
+
+
 async def test_tab_that_closes_during_another_transaction_keeps_its_hidden_item(open_tab):
     tab = await open_tab()
-    await tab.evaluate("""async () => {
-      await device.setConsent(true);
-      const store = storage.database.transaction(["records", "commits"]).objectStore("commits");
-      const readForever = () => void (store.count().onsuccess = readForever);
-      readForever();
-      device.hideItem("lamp");
-      addEventListener("pagehide", () => device.endSession());
-    }""")
-    await tab.reload()
+    await close_during_transaction(tab)
+    entries = await tab.evaluate("Object.entries(localStorage)")
     next_tab = await open_tab()
-    assert await next_tab.evaluate("device.client.feed.behaviour.hiddenItems.size") == 1
+    assert await next_tab.evaluate(COUNT_CHANGES) == [1, 1]
+    await next_tab.evaluate("device.close()")
+    assert entries and await next_tab.evaluate("localStorage.length") == 0
+
+
+async def test_pending_edit_that_was_not_deleted_is_applied_once(open_tab):
+    await close_during_transaction(await open_tab())
+    tab = await open_tab("Storage.prototype.removeItem = () => {}")
+    await tab.evaluate("device.unhideItem('lamp'), device.close()")
+    assert await (await open_tab()).evaluate(COUNT_CHANGES) == [0, 1]
+
+
+@pytest.mark.parametrize("is_cleared", [False, True])
+async def test_pending_edit_does_not_outlast_a_reset_or_a_cleared_database(open_tab, is_cleared):
+    tab, other_tab = await open_tab(), await open_tab(GO_OFFLINE)
+    await other_tab.evaluate("device.close()" if is_cleared else "device.setConsent(true)")
+    await close_during_transaction(tab)
+    await other_tab.wait_for_function("localStorage.length > 0")
+    if is_cleared:
+        parameters = {"origin": await tab.evaluate("origin"), "storageTypes": "indexeddb"}
+        await (await tab.context.new_cdp_session(tab)).send("Storage.clearDataForOrigin", parameters)
+        await (await open_tab()).evaluate("device.close()")
+    else:
+        await other_tab.evaluate("device.reset()")
+    await other_tab.wait_for_function("localStorage.length === 0")
+    assert await (await open_tab()).evaluate(COUNT_CHANGES) == [0, 0]
+
+
+async def test_tab_that_closes_after_an_unread_withdrawal_leaves_no_training_events(open_tab):
+    tab = await open_tab(isNotified=False)
+    await tab.evaluate("device.setConsent(true)")
+    await tab.evaluate(OPEN_OTHER_DEVICE, {"hasConsent": False})
+    await tab.evaluate("device.recordView('lamp'), addEventListener('pagehide', () => device.endSession())")
+    await tab.reload()
+    await (await open_tab(hasConsent=False)).evaluate("device.close()")
+    next_tab = await open_tab(hasConsent=False)
+    assert await next_tab.evaluate(COUNT_CHANGES) == [0, 1]
+    assert await next_tab.evaluate("device.client.feed.behaviour.log.length") == 0
+
+
+@pytest.mark.parametrize("script", ["", "Object.defineProperty(window, 'localStorage', { get: () => null })"])
+async def test_hidden_tabs_that_save_during_their_own_tasks_store_each_change_once(open_tab, script):
+    tabs = [await open_tab(script) for _ in range(3)]
+    run_sessions = """async (tabIndex) => {
+      Object.defineProperty(document, "visibilityState", { value: "hidden" });
+      for (let index = 0; index < 10; index++) {
+        device.startSession();
+        device.hideItem(`${10 * tabIndex + index}`);
+        device.recordView(`${10 * tabIndex + index}`);
+        void device.endSession();
+        await new Promise((resolve) => setTimeout(resolve, 3 * index));
+      }
+      await device.close();
+    }"""
+    await asyncio.gather(*(tab.evaluate(run_sessions, index) for index, tab in enumerate(tabs)))
+    assert await (await open_tab()).evaluate(COUNT_CHANGES) == [30, 30]
 
 
 async def test_older_tab_syncs_with_the_token_of_the_newest(open_tab, site):

@@ -48,6 +48,25 @@ export function addImpression(
   );
 }
 
+/** Return `current` plus the tiles that `edited` has counted since `base`. Each campaign keeps its latest day. */
+export function mergeImpressions(
+  current: ImpressionCount[],
+  base: ImpressionCount[],
+  edited: ImpressionCount[],
+): ImpressionCount[] {
+  for (const [campaignId, day, tileCount] of edited) {
+    const getCount = (impressions: ImpressionCount[]) =>
+      countImpressions(impressions, day * DAY_SECONDS).get(campaignId) ?? 0;
+    const addedCount = tileCount - getCount(base);
+    if (addedCount > 0 && !current.some((each) => each[0] === campaignId && each[1] > day))
+      current = [
+        ...current.filter((each) => each[0] !== campaignId),
+        [campaignId, day, getCount(current) + addedCount],
+      ];
+  }
+  return current.slice(-MAX_RULE_COUNT);
+}
+
 export function listActiveCampaigns(
   pool: Pool,
   impressions: ImpressionCount[],

@@ -94,7 +94,7 @@ export class ProtocolClient {
   }
 
   endSession(): Promise<void> {
-    this.state.saveExclusions();
+    this.state.saveEdit();
     const training = this.uploader.endSession(this.feed.endSession());
     this.scheduler.endSession();
     this.runner.resumeInstall?.(); // Timers may stop once the app is hidden.
@@ -229,8 +229,8 @@ export class ProtocolClient {
       if (isReset || !this.state.hasCurrentIdentity) this.runner.emit({ type: "tokenRefused" });
     }
     this.runner.abortClosedRequests();
-    // This erases a history that this device stored at the moment of the reset.
-    void this.runner.enqueue(async () => isReset && this.runner.saveHistory());
+    // This erases a history that this device stored at the moment of the reset or withdrawal.
+    void this.runner.enqueue(async () => changes.account && this.runner.saveHistory());
   }
 
   private poll(): void {

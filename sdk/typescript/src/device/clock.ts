@@ -73,9 +73,10 @@ export async function runInSlices<T>(steps: Steps<T>, pause: () => unknown, slic
 /** For work that the app waits for, where each pause delays the result. */
 export const runInLongSlices = <T>(steps: Steps<T>) => runInSlices(steps, yieldThread, 4 * SLICE_MS);
 
+export const isPageClosing = () => /pagehide|unload/.test(globalThis.event?.type ?? "");
+
 /** A hidden page's timers are slow, and a closing page's never fire. */
-export const isPageInteractive = () =>
-  globalThis.document?.visibilityState === "visible" && !/pagehide|unload/.test(globalThis.event?.type ?? "");
+export const isPageInteractive = () => globalThis.document?.visibilityState === "visible" && !isPageClosing();
 
 /** Block the thread until a multiple of `periodMs` has passed since `startTime`. */
 function padDuration(startTime: number, periodMs: number): void {

@@ -80,7 +80,7 @@ type TileContent = Omit<
   "isReranked" | "modelVersion" | "position" | "libraryCode" | "featureSpace" | "historyId" | "resetCount"
 >;
 
-export type BehaviourChange = (behaviour: Behaviour) => Partial<Behaviour>;
+export type BehaviourChange = ((behaviour: Behaviour) => Partial<Behaviour>) & { isEvent?: boolean };
 
 /** Return a private copy of the item of `tile`, or throw TypeError. */
 function parseTile(tile: Tile): Item {
@@ -142,13 +142,9 @@ export class Feed {
     return [isInSession ? { ...this.behaviour, ...this.mergeTiles() } : this.behaviour, markSaved];
   }
 
-  /** Return `stored` with the unsaved changes of the hidden and ordered items. Unlike events, those may be applied twice. */
-  addUnsavedExclusions(stored: Behaviour): Behaviour {
-    const { hiddenItems, orderedItems } = this.unsavedChanges.reduce<Behaviour>(
-      (each, change) => ({ ...each, ...change(each) }),
-      stored,
-    );
-    return { ...stored, hiddenItems, orderedItems };
+  /** Return `stored` with the unsaved changes, which then count as saved. */
+  takeUnsavedChanges(stored: Behaviour): Behaviour {
+    return this.unsavedChanges.splice(0).reduce((each, change) => ({ ...each, ...change(each) }), stored);
   }
 
   /** Continue from what an earlier run or another tab stored. */
@@ -161,9 +157,18 @@ export class Feed {
     if (this.displayed.size === 0) this.selector.reservation = this.behaviour.reservation;
   }
 
-  changeBehaviour(change: BehaviourChange): void {
+  changeBehaviour(change: BehaviourChange, isEvent = false): void {
     this.behaviour = Object.assign({}, this.behaviour, change(this.behaviour));
-    if (this.unsavedChanges.push(change) > MAX_UNSAVED_COUNT) this.unsavedChanges.shift();
+    change.isEvent ??= isEvent;
+    if (this.unsavedChanges.push(change) <= MAX_UNSAVED_COUNT) return;
+    // Later events displace the oldest from the history anyway, unlike a hidden item or an impression.
+    this.unsavedChanges.splice(
+      Math.max(
+        this.unsavedChanges.findIndex((each) => each.isEvent),
+        0,
+      ),
+      1,
+    );
   }
 
   reset(historyId: number): void {
@@ -365,7 +370,7 @@ export class Feed {
   private copyReservation(): void {
     const { reservation } = this.selector;
     if (reservation.some((value, index) => value !== this.behaviour.reservation[index]))
-      this.changeBehaviour(() => ({ reservation }));
+      this.changeBehaviour(() => ({ reservation }), true);
   }
 
   private readCurrentFields(row: number) {
@@ -412,9 +417,12 @@ export class Feed {
       this.session.events.push(event);
     this.selector.addEvent(event);
     this.copyReservation();
-    this.changeBehaviour(({ history, featureSpace }) => ({
-      history: addEvents(history, [eventSpace === featureSpace ? event : dropVector(event)]),
-    }));
+    this.changeBehaviour(
+      ({ history, featureSpace }) => ({
+        history: addEvents(history, [eventSpace === featureSpace ? event : dropVector(event)]),
+      }),
+      true,
+    );
   }
 
   /** Rows are tested only as retrieval reaches them, so no work after an install depends on behaviour. */
@@ -518,7 +526,7 @@ export class Feed {
       const [{ campaign, rows }, { campaigns }] = [placement, pool];
       lastPositions.set(campaign.campaignId, position);
       this.changeBehaviour(({ impressions }) => ({
-        impressions: addImpression(impressions, campaign, campaigns, serverTime),
+        impressions: addImpression(impressions, campaign, campaigns, this.serverTime),
       }));
       const rowSet = new Set(scorer ? [] : rows); // Only server order needs the filter.
       return this.selectRows(1, (row) => rowSet.has(row), scorer, rows).map((row) =>

@@ -4,6 +4,7 @@ import {
   type Behaviour,
   MAX_HIDDEN_COUNT,
   MAX_ORDERED_COUNT,
+  NO_BEHAVIOUR,
   decodeBehaviour,
   encodeBehaviour,
 } from "./behaviour.js";
@@ -11,8 +12,12 @@ import { EMPTY_HISTORY, addEvents, dropVector, listEvents } from "../model/histo
 import { MAX_LOG_LENGTH, encodeEvent } from "../model/training-log.js";
 import { NO_BYTES, joinBytes, readFrame, readOrSkip } from "../protocol/framing.js";
 import { MAX_RULE_COUNT } from "../protocol/messages.js";
+import { mergeImpressions } from "./campaigns.js";
 
-/** Apply to `current` what changed from `base` to `edited`. Applying it twice has the same result. */
+/** It is stored as the day of an impression of campaign 0, which release 0.3.0 keeps when it saves a history. */
+const getCommitId = ({ impressions }: Behaviour) => impressions.find(([campaignId]) => campaignId === 0)?.[1];
+
+/** Apply to `current` what changed from `base` to `edited`. Applying it twice repeats only its impressions. */
 function applyEdit(current: Behaviour, base: Behaviour, edited: Behaviour): Behaviour {
   function mergeLists<T>(
     listValues: (behaviour: Behaviour) => Iterable<T>,
@@ -31,22 +36,27 @@ function applyEdit(current: Behaviour, base: Behaviour, edited: Behaviour): Beha
       .filter(([key]) => !baseValues.has(key) || (currentValues.has(key) && editedValues.has(key)))
       .map(([, value]) => value);
   }
-  if (edited.historyId !== current.historyId) return current;
-  const isSameSpace = edited.featureSpace === current.featureSpace;
+  const isIncluded =
+    getCommitId(edited) !== getCommitId(base) && getCommitId(edited) === getCommitId(current);
+  if (isIncluded || edited.historyId !== current.historyId) return current;
+  const { featureSpace } = current;
   const listCurrentEvents = (each: Behaviour) =>
-    listEvents(each.history).map((event) =>
-      each.featureSpace === current.featureSpace ? event : dropVector(event),
-    );
+    listEvents(each.history).map((event) => (each.featureSpace === featureSpace ? event : dropVector(event)));
+  const chooseLatest = (name: "previousTiles" | "reservation" | "trainingId") =>
+    `${edited[name]}` === `${base[name]}` ? current : edited;
+  const { trainingId } = chooseLatest("trainingId");
   return {
-    ...current,
+    ...chooseLatest("previousTiles"),
+    featureSpace,
+    trainingId,
+    reservation: chooseLatest("reservation").reservation,
     history: addEvents(EMPTY_HISTORY, mergeLists(listCurrentEvents, encodeEvent)),
     hiddenItems: new Set(mergeLists((each) => each.hiddenItems).slice(-MAX_HIDDEN_COUNT)),
     orderedItems: new Set(mergeLists((each) => each.orderedItems).slice(-MAX_ORDERED_COUNT)),
-    impressions: mergeLists((each) => each.impressions).slice(-MAX_RULE_COUNT),
-    log:
-      isSameSpace && edited.trainingId === current.trainingId
-        ? mergeLists((each) => each.log).slice(-MAX_LOG_LENGTH)
-        : current.log,
+    impressions: mergeImpressions(current.impressions, base.impressions, edited.impressions),
+    log: mergeLists((each) =>
+      each.featureSpace === featureSpace && each.trainingId === trainingId ? each.log : [],
+    ).slice(-MAX_LOG_LENGTH),
   };
 }
 
@@ -66,8 +76,22 @@ export function decodeHistory(record: Uint8Array = NO_BYTES): Behaviour | undefi
   return behaviour;
 }
 
-/** Return the edit that turns the stored `record` into `history`, unless `record` is missing or corrupt. */
-export function encodeEdit(record: Uint8Array | undefined, history: Uint8Array): Uint8Array | undefined {
-  const base = decodeHistory(record);
-  return base && joinBytes([encodeBehaviour(base), history]);
+export const encodeEdit = (base: Behaviour, edited: Behaviour) =>
+  joinBytes([base, edited].map(encodeBehaviour));
+
+/** Return the record of `behaviour`, and an edit that applies only if a tab that has not loaded the record overwrites it. */
+export function encodeRecoverableHistory(
+  base: Behaviour,
+  behaviour: Behaviour,
+  commitId: number,
+): Uint8Array[] {
+  const impressions = behaviour.impressions
+    .filter(([campaignId]) => campaignId !== 0)
+    .slice(1 - MAX_RULE_COUNT);
+  impressions.push([0, commitId, 1]);
+  const edited = { ...behaviour, impressions };
+  // The edit must hold nothing that a reset or a withdrawal has erased.
+  if (base.historyId !== edited.historyId) base = NO_BEHAVIOUR;
+  if (edited.log.length === 0 || base.trainingId !== edited.trainingId) base = { ...base, log: [] };
+  return [encodeBehaviour(edited), encodeEdit(base, edited)];
 }

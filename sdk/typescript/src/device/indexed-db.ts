@@ -1,6 +1,8 @@
 /** The storage for browsers, which all tabs of an origin share. */
 
-import { NO_BYTES, joinBytes } from "../protocol/framing.js";
+import { NO_BYTES, areBytesEqual, joinBytes } from "../protocol/framing.js";
+import { isPageClosing } from "./clock.js";
+import { PendingEdits } from "./pending-edits.js";
 import { HISTORY_KEY, type Records, type SharedStorage } from "./storage.js";
 
 // Raising it would stop the syncs of tabs with an older SDK, and a frozen one would block every newer tab.
@@ -13,8 +15,11 @@ const RECORDS_PER_READ = 32; // The browser deserializes each result in a task o
 const PREVIEW_PACKS_PER_READ = 4;
 const REQUESTS_PER_TASK = 64; // Only an install has more records, so a closing tab can commit all others.
 const UPGRADE_TIMEOUT_MS = 3000;
+const TRANSACTION_TIMEOUT_SECONDS = 15;
 const LIFECYCLE_EVENTS = ["freeze", "resume"];
 const LOST_CONNECTION_ERRORS = ["InvalidStateError", "UnknownError", "AbortError"];
+
+type TransactionTask<T> = (transaction: IDBTransaction) => Promise<T>;
 
 export function awaitRequest<T>(request: IDBRequest<T>): Promise<T> {
   return new Promise((resolve, reject) => {
@@ -46,53 +51,80 @@ export class IndexedDbStorage implements SharedStorage {
   onChange?: () => void;
   getRecords?: () => Records;
   onLostCommits?: () => void;
+  hasOlderWriter = false;
   private database?: IDBDatabase;
   private channel?: BroadcastChannel;
   private releaseLock?: () => void;
   private previews?: IndexedDbStorage;
   private sequence = 0;
   private historySequence = 0;
-  private editKeys: IDBValidKey[] = []; // Of the edits that this tab has loaded or written.
+  private history: Uint8Array = NO_BYTES; // As this tab last loaded or wrote it, without edits.
+  private readonly editKeys = new Set<string>(); // Of the edits that this tab has loaded or written.
+  private readonly pendingEdits: PendingEdits;
+  private isBlocked = false; // A transaction has timed out, and has not ended.
   private unreadCount = 0; // Messages and freezes since the latest load. Each may stand for another tab's commit.
   private isFrozen = false;
   private holdsPreviews = false;
 
-  constructor(private readonly name = "splitrank") {}
+  constructor(private readonly name = "splitrank") {
+    this.pendingEdits = new PendingEdits(`splitrank/${JSON.stringify(name)}/`);
+  }
 
   async load() {
     if (!this.database) await this.openStorage();
-    return this.runConnected((database) => this.readRecords(database));
+    return this.runConnected("readonly", (transaction) => this.readRecords(transaction));
   }
 
   loadChanges() {
-    return this.runConnected((database) => this.readChanges(database));
+    return this.runConnected("readonly", (transaction) => this.readChanges(transaction));
   }
 
   async commit(changes: Records) {
-    await this.runConnected((database) => this.writeRecords(database, changes));
+    await this.runConnected("readwrite", (transaction) => this.writeRecords(transaction, changes));
   }
 
   async commitIfCurrent(changes: Records) {
-    const isCommitted = await this.writeIfCurrent(changes, () => this.sequence + 1);
+    const isCommitted = await this.writeIfCurrent((transaction) =>
+      this.writeRecords(transaction, changes, this.sequence + 1),
+    );
     if (isCommitted) this.sequence++;
     return isCommitted;
   }
 
-  async commitHistoryIfCurrent(history: Uint8Array) {
-    const editCount = this.editKeys.length;
-    const isCommitted = await this.writeIfCurrent(
-      { [HISTORY_KEY]: history },
-      () => -this.historySequence - 1,
-    );
-    if (isCommitted)
-      [this.historySequence, this.editKeys] = [this.historySequence + 1, this.editKeys.slice(editCount)];
-    return isCommitted;
+  async commitHistoryIfCurrent(history: Uint8Array, edit: Uint8Array = NO_BYTES) {
+    const [editKeys, pendingKeys] = [[...this.editKeys], this.pendingEdits.listKeys()];
+    if (pendingKeys.some((key) => !editKeys.includes(key))) return false;
+    if (this.hasOlderWriter && isPageClosing()) return false; // The comparison below needs a callback.
+    const changes: Records = { [HISTORY_KEY]: history };
+    if (edit.length > 0) changes[EDIT_PREFIX] = edit;
+    // An empty record overrides the pending edit, which stays if this tab closes before the commit's callback.
+    for (const key of pendingKeys) changes[key] = NO_BYTES;
+    const isCommitted = await this.writeIfCurrent(async (transaction) => {
+      const store = transaction.objectStore(RECORDS);
+      // An older tab's history has no sequence number.
+      if (this.hasOlderWriter && !areBytesEqual((await readValues(store, [HISTORY_KEY]))[0], this.history))
+        throw new DOMException("", "ConstraintError");
+      for (const key of editKeys) store.delete(key);
+      return this.writeRecords(transaction, changes, -this.historySequence - 1);
+    });
+    if (!isCommitted) return false;
+    this.historySequence++;
+    this.history = history;
+    for (const key of editKeys) (this.editKeys.delete(key), this.pendingEdits.deleteEdit(key));
+    this.addEditKeys(changes);
+    if (this.hasOlderWriter) void this.detectOlderWriter();
+    return true;
   }
 
   async appendHistory(edit: Uint8Array) {
-    const key = EDIT_PREFIX + Date.now() + Math.random();
-    this.editKeys.push(key);
-    await this.writeRecords(this.database!, { [key]: edit });
+    // Edits apply in the order of their keys, so this one follows all that it is based on, whatever the clock says.
+    const prefix = this.getEditPrefix();
+    const times = [...this.editKeys].map((key) => parseInt(key.slice(prefix.length)) + 1 || 0);
+    const key = `${prefix}${Math.max(Date.now(), ...times)}/${Math.random()}`;
+    this.editKeys.add(key);
+    this.pendingEdits.addEdit(key, edit);
+    await this.runTransaction("readwrite", (transaction) => this.writeRecords(transaction, { [key]: edit }));
+    this.pendingEdits.deleteEdit(key);
   }
 
   getPreviewStorage(): IndexedDbStorage {
@@ -110,9 +142,9 @@ export class IndexedDbStorage implements SharedStorage {
   }
 
   /** Return false if another tab has taken the sequence number, which a reconnection changes. */
-  private async writeIfCurrent(changes: Records, getSequence: () => number): Promise<boolean> {
+  private async writeIfCurrent(write: TransactionTask<void>): Promise<boolean> {
     try {
-      await this.runConnected((database) => this.writeRecords(database, changes, getSequence()));
+      await this.runConnected("readwrite", write);
     } catch (error) {
       if ((error as DOMException | null)?.name === "ConstraintError") return false;
       throw error;
@@ -120,11 +152,57 @@ export class IndexedDbStorage implements SharedStorage {
     return true;
   }
 
-  /** A browser may close the connection at any time, as Safari does in a background tab. `task` then runs again. */
-  private async runConnected<T>(task: (database: IDBDatabase) => Promise<T>): Promise<T> {
+  private addEditKeys(records: Records): void {
+    for (const key in records) if (key !== HISTORY_KEY) this.editKeys.add(key);
+  }
+
+  /** An older tab holds the storage's lock once, and a current one twice. No older tab can open the storage later. */
+  private async detectOlderWriter(): Promise<void> {
+    const locks = (await navigator.locks.query()).held!.filter(({ name }) => name === this.name);
+    this.hasOlderWriter = locks.some(
+      ({ clientId }) => locks.filter((each) => each.clientId === clientId).length % 2,
+    );
+  }
+
+  private getDatabase(): IDBDatabase {
     if (!this.database) throw new Error(`the storage "${this.name}" was closed, deleted or upgraded; reload`);
+    return this.database;
+  }
+
+  /** A pending edit with another prefix belongs to a database that was deleted. */
+  private getEditPrefix(): string {
+    return `${EDIT_PREFIX}${getDatabaseId(this.getDatabase())}/`;
+  }
+
+  /**
+   * Reject after a timeout, because a frozen tab of release 0.3.0 never ends its transaction. A write that can no longer
+   * be aborted may still succeed. This tab then loads it like another tab's commit.
+   */
+  private runTransaction<T>(mode: IDBTransactionMode, task: TransactionTask<T>): Promise<T> {
+    return new Promise((resolve, reject) => {
+      const rejectAsBlocked = () =>
+        reject(new Error(`the storage "${this.name}" is blocked; close the other tabs of this site`));
+      if (this.isBlocked) return rejectAsBlocked();
+      const transaction = this.getDatabase().transaction([RECORDS, COMMITS], mode, { durability: "strict" });
+      let seconds = 0; // Counting intervals leaves out the time for which this page is suspended.
+      const timer = setInterval(() => {
+        if (++seconds !== TRANSACTION_TIMEOUT_SECONDS) return;
+        this.isBlocked = true;
+        rejectAsBlocked();
+        try {
+          transaction.abort();
+        } catch {} // It is committing.
+      }, 1000);
+      for (const type of ["complete", "abort"])
+        transaction.addEventListener(type, () => (clearInterval(timer), (this.isBlocked = false)));
+      task(transaction).then(resolve, reject);
+    });
+  }
+
+  /** A browser may close the connection at any time, as Safari does in a background tab. `task` then runs again. */
+  private async runConnected<T>(mode: IDBTransactionMode, task: TransactionTask<T>): Promise<T> {
     try {
-      return await task(this.database);
+      return await this.runTransaction(mode, task);
     } catch (error) {
       if (!this.database || !LOST_CONNECTION_ERRORS.includes((error as DOMException | null)?.name ?? ""))
         throw error;
@@ -132,17 +210,16 @@ export class IndexedDbStorage implements SharedStorage {
       this.database.close();
       this.database = await this.openDatabase();
       this.sequence = this.historySequence = 0; // The browser may also have evicted the database.
-      await this.restoreRecords(this.database, previousId);
-      return task(this.database);
+      await this.runTransaction("readwrite", (transaction) => this.restoreRecords(transaction, previousId));
+      return this.runTransaction(mode, task);
     }
   }
 
   /** Later commits write only what changes, so add the records that an eviction removed and no other tab replaced. */
-  private async restoreRecords(database: IDBDatabase, previousId: string): Promise<void> {
-    const transaction = database.transaction([RECORDS, COMMITS], "readwrite");
+  private async restoreRecords(transaction: IDBTransaction, previousId: string): Promise<void> {
     const store = transaction.objectStore(RECORDS);
     const keys = new Set(await awaitRequest(store.getAllKeys()));
-    if (this.unreadCount > 0 && getDatabaseId(database) !== previousId) {
+    if (this.unreadCount > 0 && getDatabaseId(transaction.db) !== previousId) {
       // A commit that was prepared before the erasure must conflict.
       const commits = transaction.objectStore(COMMITS);
       if ((await awaitRequest(commits.count(1))) === 0) commits.add([], 1);
@@ -173,10 +250,13 @@ export class IndexedDbStorage implements SharedStorage {
     await navigator.locks.request(this.name, { ifAvailable: true }, async (lock) => {
       if (lock) await awaitRequest(database.transaction(COMMITS, "readwrite").objectStore(COMMITS).clear());
     });
-    await new Promise<void>((resolve, reject) => {
-      const holdLock = () => new Promise<void>((release) => ((this.releaseLock = release), resolve()));
-      navigator.locks.request(this.name, { mode: "shared" }, holdLock).catch(reject);
-    });
+    const closing = new Promise<void>((resolve) => (this.releaseLock = resolve));
+    const acquireLock = () =>
+      new Promise<void>((resolve, reject) => {
+        navigator.locks.request(this.name, { mode: "shared" }, () => (resolve(), closing)).catch(reject);
+      });
+    await Promise.all([acquireLock(), acquireLock()]);
+    await this.detectOlderWriter();
     this.database = database;
     this.channel = new BroadcastChannel(`splitrank/${this.name}`);
     this.channel.onmessage = () => this.reportChange();
@@ -202,13 +282,18 @@ export class IndexedDbStorage implements SharedStorage {
       awaitRequest(transaction.objectStore(COMMITS).count(IDBKeyRange.upperBound(0))),
     ]);
     const values = await readValues(store, keys);
-    this.editKeys.push(...keys.filter((key) => key !== HISTORY_KEY && !this.editKeys.includes(key)));
+    const parts: Records = {};
+    for (const key of this.pendingEdits.listKeys())
+      parts[key] = key.startsWith(this.getEditPrefix()) ? this.pendingEdits.getEdit(key) : NO_BYTES;
+    keys.forEach((key, index) => (parts[key as string] = values[index]));
+    const sortedKeys = Object.keys(parts).sort();
+    this.addEditKeys(parts);
+    this.history = parts[HISTORY_KEY] ?? NO_BYTES;
     this.historySequence = sequence;
-    return keys.length > 0 ? { [HISTORY_KEY]: joinBytes(values) } : {};
+    return keys.length > 0 ? { [HISTORY_KEY]: joinBytes(sortedKeys.map((key) => parts[key])) } : {};
   }
 
-  private async readRecords(database: IDBDatabase): Promise<Records> {
-    const transaction = database.transaction([RECORDS, COMMITS]);
+  private async readRecords(transaction: IDBTransaction): Promise<Records> {
     const store = transaction.objectStore(RECORDS);
     const [keys, sequence] = await Promise.all([
       awaitRequest(store.getAllKeys()),
@@ -226,11 +311,13 @@ export class IndexedDbStorage implements SharedStorage {
     const history = await this.readHistory(transaction);
     const entries = keys.map((key, index) => [key, values[index]]);
     this.sequence = sequence;
-    return { ...Object.fromEntries(entries.filter(([key]) => !this.editKeys.includes(key))), ...history };
+    return {
+      ...Object.fromEntries(entries.filter(([key]) => !this.editKeys.has(key as string))),
+      ...history,
+    };
   }
 
-  private async readChanges(database: IDBDatabase): Promise<Records> {
-    const transaction = database.transaction([RECORDS, COMMITS]);
+  private async readChanges(transaction: IDBTransaction): Promise<Records> {
     const { unreadCount } = this;
     const commits = await awaitRequest<string[][]>(
       transaction.objectStore(COMMITS).getAll(IDBKeyRange.lowerBound(this.sequence, true)),
@@ -247,16 +334,12 @@ export class IndexedDbStorage implements SharedStorage {
     return { ...Object.fromEntries(keys.map((key, index) => [key, values[index]])), ...history };
   }
 
-  private writeRecords(database: IDBDatabase, changes: Records, sequence = 0) {
+  private writeRecords(transaction: IDBTransaction, changes: Records, sequence = 0) {
     return new Promise<void>((resolve, reject) => {
-      const transaction = database.transaction([RECORDS, COMMITS], "readwrite", {
-        durability: "strict",
-      });
       if (sequence) transaction.objectStore(COMMITS).add(Object.keys(changes), sequence);
       transaction.oncomplete = () => (this.channel?.postMessage(null), resolve());
       transaction.onabort = () => reject(transaction.error);
       const [store, entries] = [transaction.objectStore(RECORDS), Object.entries(changes)];
-      if (sequence < 0) for (const key of this.editKeys) store.delete(key);
       const putRecords = () => {
         // A view would be stored with its whole buffer.
         const requests = entries

@@ -1,6 +1,6 @@
 /** Stored records, and their copy in memory. */
 
-import { type Schema, areBytesEqual, decodeFrame, readOrSkip } from "../protocol/framing.js";
+import { type Schema, areBytesEqual, decodeFrame, joinBytes, readOrSkip } from "../protocol/framing.js";
 import { type DeviceStorage, HISTORY_KEY, type Records, type SharedStorage } from "./storage.js";
 
 /** Return the record under `key`, or undefined if it is missing or corrupt. */
@@ -31,6 +31,12 @@ export class RecordStore {
     return recordStores.get(storage)!;
   }
 
+  /** Unlike the other writes, it may be called during a task, and takes effect at once. */
+  appendHistory(author: Subscriber, edit: Uint8Array): void {
+    this.shared!.appendHistory!(edit).catch(() => {}); // The history's next commit reports a failure.
+    void this.publishChanges({ [HISTORY_KEY]: joinBytes([this.records[HISTORY_KEY], edit]) }, author);
+  }
+
   /** Run `task` after all earlier ones. The methods below may be called only from such a task. */
   runExclusive<T>(task: () => Promise<T>): Promise<T> {
     const result = this.lastTask.then(task);
@@ -59,10 +65,14 @@ export class RecordStore {
   }
 
   /** Return false, and write nothing, if another writer's history has not been loaded. */
-  async commitHistory(author: Subscriber, history: Uint8Array): Promise<boolean> {
+  async commitHistory(author: Subscriber, history: Uint8Array, edit?: Uint8Array): Promise<boolean> {
     const changes = { [HISTORY_KEY]: history };
+    const previousLength = this.records[HISTORY_KEY]?.length;
     if (!this.shared?.commitHistoryIfCurrent) await this.storage.commit(changes);
-    else if (!(await this.shared.commitHistoryIfCurrent(history))) return false;
+    else if (!(await this.shared.commitHistoryIfCurrent(history, edit))) return false;
+    // Keep the edits that were appended during the commit.
+    if (this.shared && previousLength)
+      changes[HISTORY_KEY] = joinBytes([history, this.records[HISTORY_KEY].subarray(previousLength)]);
     await this.publishChanges(changes, author);
     return true;
   }

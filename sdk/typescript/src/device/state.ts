@@ -1,7 +1,7 @@
 /** What an installation stores. A change takes effect after its commit, except that erasing takes effect at once. */
 
-import { encodeBehaviour } from "./behaviour.js";
-import { decodeHistory, encodeEdit } from "./history-edits.js";
+import { NO_BEHAVIOUR, encodeBehaviour } from "./behaviour.js";
+import { decodeHistory, encodeEdit, encodeRecoverableHistory } from "./history-edits.js";
 import { encodeCacheChanges, loadCache } from "./cache-records.js";
 import { type Cache, removePersonalization } from "./cache.js";
 import { Feed } from "./feed.js";
@@ -77,6 +77,7 @@ export class DeviceState {
   unsavedToken?: Uint8Array; // For the other tabs. It is empty after a logout.
   /** Called after another device's commit to the same storage has been adopted. */
   onChange?: (changes: Records, isReset: boolean) => void;
+  private loadedBehaviour = NO_BEHAVIOUR;
   private storedAccount: Account;
   private unsavedAccount?: Partial<Account>;
   private storedLogout: Uint8Array = NO_BYTES; // The digest of a token that was reset and is not yet replaced.
@@ -198,26 +199,27 @@ export class DeviceState {
 
   /** After a conflict with another tab, merge the histories and retry, or without `mayRetry` leave the changes unsaved. */
   async saveHistory(isInSession: boolean, mayRetry = true): Promise<void> {
+    this.saveEdit();
     for (;;) {
       this.checkOpen();
-      const [behaviour, markSaved] = this.feed.exportBehaviour(isInSession);
-      const [history, { shared, records }] = [encodeBehaviour(behaviour), this.store];
-      // A page that may be closing cannot retry, so it first stores its changes in a form that any tab can merge.
-      const edit = shared && !isPageInteractive() && encodeEdit(records[HISTORY_KEY], history);
-      if (edit) shared.appendHistory?.(edit).then(markSaved, () => {}); // The commit reports a failure.
-      if (await this.store.commitHistory(this.adoptCommit, history)) return markSaved();
+      let [behaviour, markSaved] = this.feed.exportBehaviour(isInSession);
+      // A tab that had not yet loaded a withdrawal may have logged its session.
+      if (behaviour.trainingId !== this.account.trainingId) behaviour = { ...behaviour, log: [] };
+      const [history, edit] = this.store.shared?.hasOlderWriter
+        ? encodeRecoverableHistory(this.loadedBehaviour, behaviour, drawIdentifier())
+        : [encodeBehaviour(behaviour)];
+      if (await this.store.commitHistory(this.adoptCommit, history, edit)) return markSaved();
       if (!mayRetry) return;
       await this.store.loadChanges();
     }
   }
 
-  /** A closing page may be gone before its queued tasks run, so this write does not wait for them. */
-  saveExclusions(): void {
+  /** A page that may be closing can neither wait for its queued tasks nor retry, so it stores what any tab can merge. */
+  saveEdit(): void {
     const { shared, records } = this.store;
-    const stored = shared && !isPageInteractive() && decodeHistory(records[HISTORY_KEY]);
-    if (!stored || stored.historyId !== this.account.historyId) return;
-    const history = encodeBehaviour(this.feed.addUnsavedExclusions(stored));
-    shared.appendHistory?.(encodeEdit(records[HISTORY_KEY], history)!).catch(() => {}); // `saveHistory` follows.
+    const stored = shared?.appendHistory && !isPageInteractive() && decodeHistory(records[HISTORY_KEY]);
+    if (stored && stored.historyId === this.account.historyId && !this.isClosed)
+      this.store.appendHistory(this.adoptCommit, encodeEdit(stored, this.feed.takeUnsavedChanges(stored)));
   }
 
   async saveImageSpending(): Promise<void> {
@@ -295,8 +297,9 @@ export class DeviceState {
     this.images.storedSpending = readRecord(changes, "images", ImageSpending) ?? this.images.storedSpending;
     this.feed.withdrawals.loadRecords(changes);
     if (pool) this.installPool(pool);
-    const stored = decodeHistory(changes[HISTORY_KEY]);
-    if (stored) this.feed.importBehaviour(stored);
+    // The store also has the edits that this device has appended while it loaded the pool.
+    const stored = changes[HISTORY_KEY] && decodeHistory(this.store.records[HISTORY_KEY]);
+    if (stored) this.feed.importBehaviour((this.loadedBehaviour = stored));
     if (trainingId !== this.storedAccount.trainingId) this.feed.takeSession();
     this.onChange?.(changes, historyId !== this.storedAccount.historyId);
   }

@@ -22,11 +22,14 @@ export interface DeviceStorage {
 export interface SharedStorage extends DeviceStorage {
   /** Like `commit`, but write nothing and return false if another writer's call of it has not been loaded. */
   commitIfCurrent(changes: Records): Promise<boolean>;
-  /** Like `commitIfCurrent`, for the record HISTORY_KEY. Neither method's calls conflict with the other's. */
-  commitHistoryIfCurrent?(history: Uint8Array): Promise<boolean>;
+  /** Like `commitIfCurrent`, for the record HISTORY_KEY with `edit` appended. Neither method's calls conflict with the other's. */
+  commitHistoryIfCurrent?(history: Uint8Array, edit?: Uint8Array): Promise<boolean>;
+  /** Whether a writer of release 0.3.0 or older may be open. It replaces HISTORY_KEY unconditionally. */
+  readonly hasOlderWriter?: boolean;
   /**
    * Append `edit` to the value that every writer loads for HISTORY_KEY, whatever they have committed. It is removed by
-   * a successful `commitHistoryIfCurrent` of this writer, or of one that has loaded it.
+   * a successful `commitHistoryIfCurrent` of this writer, or of one that has loaded it. Even if it rejects, each
+   * load of this writer that resolves after the call includes `edit`.
    */
   appendHistory?(edit: Uint8Array): Promise<void>;
   /** Return at least the records that other writers have committed since the last load. */

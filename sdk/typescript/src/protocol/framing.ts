@@ -145,13 +145,17 @@ export const formatHex = (array: Uint8Array) =>
 
 const MAX_ARGUMENT_COUNT = 8192;
 
-/** Decode UTF-8 without `TextDecoder`, which React Native lacks. Throw ProtocolError if it is invalid. */
-export function decodeText(encoded: Uint8Array): string {
+export function decodeLatin1(encoded: Uint8Array): string {
   let latin1 = "";
   for (let start = 0; start < encoded.length; start += MAX_ARGUMENT_COUNT)
     latin1 += Reflect.apply(String.fromCharCode, null, encoded.subarray(start, start + MAX_ARGUMENT_COUNT));
+  return latin1;
+}
+
+/** Decode UTF-8 without `TextDecoder`, which React Native lacks. Throw ProtocolError if it is invalid. */
+export function decodeText(encoded: Uint8Array): string {
   try {
-    return decodeURIComponent(escape(latin1));
+    return decodeURIComponent(escape(decodeLatin1(encoded)));
   } catch {
     throw new ProtocolError("text is not valid UTF-8");
   }
