@@ -195,8 +195,9 @@ async def test_import_into_an_erased_store_is_refused(tmp_path):
         async with open_operator(cluster.config) as operator:
             with pytest.raises(SplitRankError, match="store restore"):
                 await operator.import_catalog(create_items())
+            assert "mount its data volume" in (await operator.get_status()).warnings[0]
             cluster.secret_files.epoch.unlink()
-            await operator.import_catalog(create_items())
+            await operator.import_catalog(create_items(), is_new_cluster=True)
             assert await operator.get_latest_version() == 1
 
 
@@ -222,7 +223,7 @@ async def test_upload_to_a_store_that_began_anew_before_the_restore_is_lost(
     receipts = [await count_upload()]
     await create_backup(operator, tmp_path / "backup", ignore_progress)
     await erase_machines(operator)
-    await operator.import_catalog(create_items())
+    await operator.import_catalog(create_items(), is_new_cluster=True)
     receipts.append(await count_upload())
     assert parse_receipt(receipts[0]) == parse_receipt(receipts[1])
     counted, lost = OutcomeStatus.COUNTED, OutcomeStatus.LOST

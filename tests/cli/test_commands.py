@@ -2,6 +2,7 @@ import contextlib
 import itertools
 import json
 import os
+import shutil
 import signal
 import socket
 import stat
@@ -223,8 +224,19 @@ def test_cluster_init_writes_private_files_once(tmp_path):
     assert config.get_gateway_address(config.address).url == "https://a.shop.example:7400"
     assert (config.store.backend, config.aggregation.buffer_size) == ("etcd", 500)
     assert "splitrank node /etc/splitrank/node.toml" in (node_directory / "splitrank.service").read_text()
+    assert "RequiresMountsFor=/var/lib/splitrank\n" in (node_directory / "splitrank.service").read_text()
     assert {stat.S_IMODE(path.stat().st_mode) for path in config.secrets_directory.iterdir()} == {0o600}
     assert_one_line_error(run_command(tmp_path, *arguments), "already holds")
+
+
+def test_copied_node_directory_starts_a_cluster_only_on_request(tmp_path):
+    run_command(tmp_path, "cluster", "init", "127.0.0.1", "--data-directory", "data", check=True)
+    shutil.copytree(tmp_path / "deployment/node-1", tmp_path / "etc/splitrank")
+    path = write_catalog(tmp_path / "products.csv", 3)
+    arguments = ["catalog", "import", path, "--config", "etc/splitrank/node.toml"]
+    assert_one_line_error(run_command(tmp_path, *arguments), "--new-cluster", "store restore")
+    run_command(tmp_path, *arguments, "--new-cluster", check=True)
+    assert_one_line_error(run_command(tmp_path, *arguments, "--new-cluster"), "first import")
 
 
 def test_catalog_check_refuses_an_item_that_import_would_refuse(tmp_path):

@@ -63,18 +63,7 @@ async def test_procedure_repairs_the_store(faults, operator, kind, new_node_coun
     assert not await is_training_enabled(operator)
 
 
-@pytest.mark.parametrize(
-    "loses_secrets",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the saved files equal those of a new cluster"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("loses_secrets", [False, True])
 async def test_import_before_the_restore_does_not_reuse_version_1(faults, operator, loses_secrets):
     await wait_until(lambda: has_saved_epoch(operator.config))
     await faults.procedures.erase_cluster(loses_secrets=loses_secrets)

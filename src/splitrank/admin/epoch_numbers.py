@@ -21,13 +21,32 @@ def has_saved_epoch(config: NodeConfig) -> bool:
     return SecretFiles(config.secrets_directory).epoch.exists()
 
 
-async def require_restored_store(config: NodeConfig, store: Store) -> None:
-    """Call this before an import, which would reuse the versions and receipts of an erased store."""
-    if has_saved_epoch(config) and await store.get_value(LATEST_KEY) is None:
-        raise SplitRankError(
-            "this cluster has had versions, but its store is empty; run `splitrank store restore`. To start "
-            f"again without a backup, delete {SecretFiles(config.secrets_directory).epoch} on this node"
+def find_import_obstacle(config: NodeConfig, *, is_new_cluster: bool = False) -> str | None:
+    """Return why a store without a version must not begin at version 1, or None if it may.
+
+    Saved files are the same before a cluster's first start and after the loss of every machine, so only
+    the operator's `is_new_cluster` distinguishes the two.
+    """
+    files = SecretFiles(config.secrets_directory)
+    if has_saved_epoch(config):
+        return (
+            "this cluster has had versions, but its store is empty; stop every node and mount its data "
+            "volume, or run `splitrank store restore`. To start again without a backup, delete "
+            f"{files.epoch} on this node, and import with --new-cluster"
         )
+    if is_new_cluster or files.new_cluster_marker.exists():
+        return None
+    return (
+        "the store is empty; if this cluster has never had a catalog, run `splitrank catalog import FILE "
+        "--new-cluster`, and otherwise `splitrank store restore`"
+    )
+
+
+async def require_restored_store(config: NodeConfig, store: Store, *, is_new_cluster: bool) -> None:
+    """Call this before an import, which would reuse the version numbers of an erased store."""
+    obstacle = find_import_obstacle(config, is_new_cluster=is_new_cluster)
+    if obstacle and await store.get_value(LATEST_KEY) is None:
+        raise SplitRankError(obstacle)
 
 
 def load_saved_epoch(config: NodeConfig) -> int:
@@ -40,7 +59,9 @@ def save_epoch(config: NodeConfig, epoch: int) -> None:
     with contextlib.suppress(OSError):  # On a full disk, the node's next poll repeats this.
         if epoch > load_saved_epoch(config) or not has_saved_epoch(config):
             content = encode_record(_CHECKSUM_KEY, str(epoch).encode())
-            write_atomically(SecretFiles(config.secrets_directory).epoch, content)
+            files = SecretFiles(config.secrets_directory)
+            write_atomically(files.epoch, content)
+            files.new_cluster_marker.unlink(missing_ok=True)
 
 
 async def compute_clock_version(store: Store, parent: Manifest) -> int:

@@ -102,10 +102,11 @@ class Operator:
         *,
         create_patch: CreatePatch | None = None,
         check_replacement: Callable[[int], None] | None = None,
+        is_new_cluster: bool = False,
     ) -> ChangeResult:
         """See `Importer.import_items`. The first import also publishes version 1."""
         async with self.run_command("catalog import", f"{len(items)} items") as (stores, catalog, _):
-            await require_restored_store(self.config, stores.control)
+            await require_restored_store(self.config, stores.control, is_new_cluster=is_new_cluster)
             result = await catalog.import_items(
                 items, report_progress, create_patch=create_patch, check_replacement=check_replacement
             )

@@ -70,5 +70,5 @@ class OverviewReader:
         )
         if status is None:
             return Overview(config.name, nodes, [warning], None)
-        warnings = list(list_warnings(replace(status, nodes=nodes)))
+        warnings = list(list_warnings(self._operator.config, replace(status, nodes=nodes)))
         return Overview(config.name, nodes, warnings, replace(status, nodes=[], warnings=()))

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from splitrank.admin.epoch_numbers import find_import_obstacle
 from splitrank.admin.reports import NodeReport, read_reports
 from splitrank.admin.store_format import check_store_format
 from splitrank.aggregation.status import ShardStatus, get_shard_statuses
@@ -137,9 +138,9 @@ def _format_names(names: list[str]) -> str:
     return ", ".join(names) if len(names) <= _MAX_LISTED_NODE_COUNT else f"{len(names)} nodes"
 
 
-def list_warnings(status: ClusterStatus) -> Iterator[str]:
+def list_warnings(config: NodeConfig, status: ClusterStatus) -> Iterator[str]:
     if status.catalog is None:
-        yield "There is no catalog: run `splitrank catalog import FILE`."
+        yield f"There is no catalog: {find_import_obstacle(config) or 'run `splitrank catalog import FILE`'}."
     if status.quality is not None and (alert := status.quality.alert):
         yield (
             f"Quality has fallen since version {alert.first_degraded_version}: "
@@ -211,7 +212,7 @@ class StatusReader:
         except (msgspec.DecodeError, ProtocolError, CatalogError):
             await check_store_format(self._config, self._stores)
             raise
-        return msgspec.structs.replace(status, warnings=tuple(list_warnings(status)))
+        return msgspec.structs.replace(status, warnings=tuple(list_warnings(self._config, status)))
 
     async def _read_records(self) -> ClusterStatus:
         manifests = await read_recent_manifests(self._stores.control, QUALITY_WINDOW)

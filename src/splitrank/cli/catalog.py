@@ -168,6 +168,9 @@ def import_catalog(
     allow_shrink: Annotated[
         bool, typer.Option("--allow-shrink", help="Accept a file with under half of the current item count.")
     ] = False,
+    is_new_cluster: Annotated[
+        bool, typer.Option("--new-cluster", help="Confirm that this cluster has never had a catalog.")
+    ] = False,
     config: ConfigOption = DEFAULT_CONFIG_PATH,
     *,
     catalog_options: CatalogOptions,
@@ -190,6 +193,8 @@ def import_catalog(
                     "`splitrank catalog update` for a partial file, or pass --allow-shrink"
                 )
 
+        if is_new_cluster and await operator.get_latest_version():
+            raise CatalogError("--new-cluster is only for a cluster's first import; repeat this without it")
         start_time = context.obj and context.obj + (get_unix_time() - time.time())  # On the command's clock.
         async with (await operator.start_command()).catalog.start_import(start_time):
             catalog = await asyncio.to_thread(_read_file, path, catalog_options, report_progress)
@@ -199,6 +204,7 @@ def import_catalog(
                 report_progress,
                 create_patch=catalog.create_import_patch,
                 check_replacement=check_replacement,
+                is_new_cluster=is_new_cluster,
             )
         return catalog, result, previous_count
 

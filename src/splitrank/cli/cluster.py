@@ -68,7 +68,11 @@ async def _import_first_catalog(
 
     items = catalog.items + catalog.unavailable_items
     await operator.import_catalog(
-        items, report_progress, create_patch=catalog.create_import_patch, check_replacement=refuse_replacement
+        items,
+        report_progress,
+        create_patch=catalog.create_import_patch,
+        check_replacement=refuse_replacement,
+        is_new_cluster=True,
     )
 
 

@@ -105,6 +105,7 @@ def write_cluster_files(directory: Path, configs: Sequence[NodeConfig]) -> list[
     for config, path in zip(configs, config_paths, strict=True):
         write_node_secrets(cluster_secrets, config.address, path.parent / SECRETS_DIRECTORY_NAME)
         write_atomically(path, format_node_config(config).encode())
+    write_atomically(SecretFiles(config_paths[0].parent / SECRETS_DIRECTORY_NAME).new_cluster_marker, b"")
     return config_paths
 
 

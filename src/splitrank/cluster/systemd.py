@@ -1,6 +1,7 @@
 """The systemd unit of a node."""
 
 import shlex
+import tomllib
 from pathlib import Path
 
 from splitrank.cluster.deployment import CONFIG_FILE_NAME
@@ -12,6 +13,7 @@ _UNIT_TEMPLATE = """\
 Description=SplitRank node
 Wants=network-online.target
 After=network-online.target
+RequiresMountsFor={data_directory}
 
 [Service]
 User=splitrank
@@ -36,9 +38,15 @@ WantedBy=multi-user.target
 """
 
 
+def _quote_path(path: Path | str) -> str:
+    return shlex.quote(str(path)).replace("%", "%%")
+
+
 def write_unit_file(node_directory: Path, executable: str) -> None:
+    settings = tomllib.loads((node_directory / CONFIG_FILE_NAME).read_text())
     unit = _UNIT_TEMPLATE.format(
-        executable=shlex.quote(executable).replace("%", "%%"),
+        executable=_quote_path(executable),
+        data_directory=_quote_path(Path(CONFIG_DIRECTORY, settings["data_directory"])),
         config_directory=CONFIG_DIRECTORY,
         config_file_name=CONFIG_FILE_NAME,
     )

@@ -75,6 +75,11 @@ class SecretFiles:
         return self.directory / "epoch"
 
     @property
+    def new_cluster_marker(self) -> Path:
+        """Exists until the first version. It is beside the nodes' directories, so a copy of one lacks it."""
+        return self.directory.resolve().parent.parent / "new-splitrank-cluster"
+
+    @property
     def ca_certificate(self) -> Path:
         return self.directory / "ca.crt"
 

@@ -11,6 +11,7 @@ from splitrank.cluster.etcd.decision_table import (
     Action,
     GroupMember,
     MemberReport,
+    decide_foreign_disk,
     decide_with_quorum,
     decide_without_quorum,
     may_be_superseded,
@@ -414,3 +415,22 @@ def test_node_with_an_outdated_topology_does_not_restart_the_group():
 def test_majority_resumes_after_a_machine_is_lost_while_another_is_stopped():
     reports = {"A": create_report("A", 9, is_running=True), "B": create_report("B", 5), "C": None}
     assert decide_without_quorum("B", reports, has_timed_out=True).action is START
+
+
+@pytest.mark.parametrize(
+    ("voters", "disk_epoch", "latest_epoch", "is_store_erased", "expected"),
+    [
+        pytest.param("ABC", 0, 0, True, WAIT, id="empty group"),
+        pytest.param("ABC", 0, 0, False, WAIT, id="group that began anew"),
+        pytest.param("ABC", 7, 7, False, WAIT, id="empty log group"),
+        pytest.param("ABC", None, 0, False, WAIT, id="disk of release 0.3.0"),
+        pytest.param("A", None, 0, True, WAIT, id="only copy"),
+        pytest.param("ABC", 7, 8, False, REBUILD, id="restore"),
+        pytest.param("A", None, 0, False, REBUILD, id="node that ran alone"),
+        pytest.param("", None, 0, True, REBUILD, id="unfinished bootstrap"),
+    ],
+)
+def test_disk_of_another_etcd_cluster(voters, disk_epoch, latest_epoch, is_store_erased, expected):
+    mark = None if disk_epoch is None else VoterMark("A", 1, ord("A"), generation=0, epoch=disk_epoch)
+    report = create_report("A", 5, voters=voters, voter_mark=mark)
+    assert decide_foreign_disk("A", report, latest_epoch, is_store_erased).action is expected

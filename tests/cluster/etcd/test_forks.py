@@ -6,9 +6,12 @@ import shutil
 import pytest
 from aetcd import rpc
 
+from fixtures.cluster import create_items
 from fixtures.etcd import EtcdCluster, write_value
 from fixtures.waiting import wait_until
+from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.epoch_numbers import save_epoch
+from splitrank.admin.operator import Operator
 from splitrank.cluster.etcd.process import EtcdProcess
 from splitrank.cluster.etcd.recovery import override_waiting_members
 from splitrank.membership.connections import open_stores
@@ -78,25 +81,57 @@ async def test_node_that_missed_a_restore_names_the_cause(tmp_path):
         assert "lacks writes that node-3 holds" in await wait_until(get_cause)
 
 
-async def test_group_restarts_although_one_disk_predates_its_restore(tmp_path):
-    async def kill_marked_voters(epoch=0):
-        for config in cluster.configs:
-            save_epoch(config, epoch)
-        processes = [EtcdProcess(config, 0) for config in cluster.configs]
-        await wait_until(
-            lambda: all((mark := each.load_voter_mark()) and mark.epoch == epoch for each in processes)
-        )
-        await cluster.kill(0, 1, 2)
+async def kill_marked_voters(cluster, epoch=0):
+    for config in cluster.configs:
+        save_epoch(config, epoch)
+    processes = [EtcdProcess(config, 0) for config in cluster.configs]
+    await wait_until(
+        lambda: all((mark := each.load_voter_mark()) and mark.epoch == epoch for each in processes)
+    )
+    await cluster.kill(0, 1, 2)
+
+
+async def test_disks_survive_a_start_of_every_node_without_its_data_volume(tmp_path):
+    def mount_volume(index):
+        cluster.erase_disk(index)
+        (tmp_path / f"volume-{index}").rename(cluster.get_store_directory(index))
+
+    async def get_decision():
+        report = (await cluster.fetch_reports())[0]
+        return report and (report.has_leader or "lacks writes" in report.state) and report.state
 
     async with EtcdCluster(tmp_path / "cluster") as cluster:
-        await kill_marked_voters()
+        await write_value(cluster, "key")
+        await kill_marked_voters(cluster)
+        for index in range(3):
+            cluster.get_store_directory(index).rename(tmp_path / f"volume-{index}")
+        cluster.start(0, 1, 2)
+        await cluster.wait_until_healthy()
+        await cluster.stop(0)
+        mount_volume(0)
+        cluster.start(0)
+        assert "lacks writes that node-1 holds" in await wait_until(get_decision)
+        for index in (1, 2):
+            await cluster.kill(index)
+            mount_volume(index)
+            cluster.start(index)
+        await assert_value_survives(cluster)
+
+
+async def test_group_restarts_although_one_disk_predates_its_restore(tmp_path):
+    async with EtcdCluster(tmp_path / "cluster") as cluster:
+        operator = Operator(cluster.configs[0], cluster.stores)
+        await operator.import_catalog(create_items())
+        await create_backup(operator, tmp_path / "backup", lambda *_: None)
+        await kill_marked_voters(cluster)
         cluster.get_store_directory(0).rename(tmp_path / "image")
         for index in (1, 2):
             cluster.erase_disk(index)
         cluster.start(0, 1, 2)
         await write_value(cluster, "key")
         await cluster.wait_until_healthy()
-        await kill_marked_voters(epoch=101)
+        await restore_backup(operator, tmp_path / "backup", 100, lambda *_: None)
+        await kill_marked_voters(cluster, epoch=101)
         cluster.erase_disk(0)
         (tmp_path / "image").rename(cluster.get_store_directory(0))
         cluster.start(0, 1, 2)

@@ -95,7 +95,9 @@ class Decision(NamedTuple):
 
 _NO_SPACE = Decision(Action.WAIT, "the disk is full; free space in the data directory's file system")
 _MIXED_CLUSTERS = Decision(
-    Action.WAIT, "some disks predate a restore; erase the store directory on those nodes"
+    Action.WAIT,
+    "some disks predate a restore, or some nodes started without their data volumes; "
+    'see "The copies differ" in docs/operator/recovery.md',
 )
 _NO_USABLE_MEMBER = Decision(Action.WAIT, "no member can start; see etcd's messages in each node's log")
 _OUTDATED_TOPOLOGY = Decision(Action.WAIT, "the nodes are exchanging their lists of store nodes")
@@ -131,6 +133,27 @@ def decide_with_quorum(name: str, report: MemberReport, members: Sequence[GroupM
         # With other disks of that age, or alone, it could elect a leader before it hears from the real one.
         return Decision(Action.REBUILD, "the disk predates the growth of the group")
     return Decision(Action.START, "the others committed a write without this member")
+
+
+def decide_foreign_disk(
+    name: str, report: MemberReport, latest_epoch: int, is_store_erased: bool
+) -> Decision:
+    """Decide whether to rebuild a disk that belongs to another etcd cluster than the running group.
+
+    Nodes that start without their data volumes form such a group, and this disk then has the real store.
+    `latest_epoch` is that of the running store's latest version, or 0. `is_store_erased` says that the
+    running store has no version, although this node has seen one.
+    """
+    if latest_epoch > (report.voter_mark.epoch if report.voter_mark else 0):
+        return Decision(Action.REBUILD, "the disk predates a restore")
+    voter_names = [member.name for member in report.members if member.is_voter]
+    if report.voter_mark or (name in voter_names and (len(voter_names) > 1 or is_store_erased)):
+        return Decision(
+            Action.WAIT,
+            f"the running group began with empty disks, and lacks writes that {name} holds; "
+            'see "The copies differ" in docs/operator/recovery.md',
+        )
+    return Decision(Action.REBUILD, "the disk belongs to a group that no other node has joined")
 
 
 def _wait_for_override(cause: str) -> Decision:

@@ -44,6 +44,7 @@ class EtcdGroup:
         self._client = create_group_client(config, group_index, is_member=True)
         self._listing_member = self.local_member
         self.store = EtcdStore(self._client, config.store.quota_bytes)
+        self.cluster_id = 0  # Of the member that last listed the group.
         self.has_write_barrier = False
         self.check_request_revision = 0
         self.stopping_names: set[str] = set()
@@ -113,6 +114,7 @@ class EtcdGroup:
             return await member.cluster.MemberList(rpc.MemberListRequest())
 
         self._listing_member, response = await self._client.call_any_member(list_from)
+        self.cluster_id = response.header.cluster_id
         return self.resolve_names(
             GroupMember(member.peerURLs[0], member.ID, not member.isLearner)
             for member in sorted(response.members, key=lambda member: member.ID)

@@ -11,7 +11,8 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from splitrank.admin.epoch_numbers import load_saved_epoch
+from splitrank.admin.epoch_numbers import has_saved_epoch, load_saved_epoch
+from splitrank.aggregation.version_records import read_latest_record
 from splitrank.cluster.etcd.decision_table import (
     REMOVED,
     Action,
@@ -19,6 +20,7 @@ from splitrank.cluster.etcd.decision_table import (
     GroupMember,
     MemberReport,
     Override,
+    decide_foreign_disk,
     decide_with_quorum,
     decide_without_quorum,
     get_bootstrap_token,
@@ -35,6 +37,7 @@ from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.etcd.status import VOTING_STATES
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, get_random, get_unix_time
+from splitrank.membership.connections import open_topology_store
 from splitrank.membership.placement import get_client_url
 from splitrank.membership.topology import get_topology
 from splitrank.store.etcd_client import (
@@ -196,6 +199,20 @@ class MemberSupervisor:
             replicated_names=get_topology(self._config).replicated_names,
         )
 
+    async def _decide_with_quorum(self, members: tuple[GroupMember, ...]) -> Decision:
+        name, report = self._config.name, await self.create_report()
+        decision = decide_with_quorum(name, report, members)
+        if (
+            decision.action is Action.REBUILD
+            and report.log
+            and report.log.cluster_id != self._group.cluster_id
+        ):
+            async with open_topology_store(self._config) as control:
+                record = await read_latest_record(control)
+            is_store_erased = record is None and has_saved_epoch(self._config)
+            return decide_foreign_disk(name, report, record.epoch if record else 0, is_store_erased)
+        return decision
+
     def _is_minority(self, members: tuple[GroupMember, ...]) -> bool:
         return sum(member.is_voter for member in members) < get_quorum_size(self._group.target_size)
 
@@ -230,7 +247,7 @@ class MemberSupervisor:
             members = await self._group.list_members()
             if self._is_minority(members):
                 await self._group.check_history(self._get_voter_marks(reports))
-            action, reason = decide_with_quorum(name, await self.create_report(), members)
+            action, reason = await self._decide_with_quorum(members)
         else:
             action, reason = self._decide_without_quorum(reports)
         peer_urls, removed_names = self._group.peer_urls, get_topology(self._config).removed_names

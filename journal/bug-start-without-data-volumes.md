@@ -1,0 +1,17 @@
+# One start without the data volumes led to the erasure of every copy
+
+**Found by** an independent model-run test of the operator's tools.
+
+**Symptom.** All three nodes started before their volumes were mounted, and formed an empty group. The operator mounted each volume in a rolling restart.
+Each node erased its intact store to join the empty group, while `store status` succeeded.
+
+**Cause.** A node gave up a disk for any other etcd cluster in which it had voted, assuming that a restore had created it.
+
+**Fix.** A disk that has voted in another etcd cluster is erased only if the running store has published a later epoch than the disk's. The systemd unit
+requires the data directory's mount, and `splitrank status` says that the empty cluster has had versions.
+
+**Rejected.** Refusing to form a group while `secrets/epoch` exists: a restore begins in the same state, and machines that also lost their secrets would stay unprotected.
+
+**Cost.** A node that later starts on the leftover directory of the empty group waits for the operator too.
+
+**Test.** `test_disks_survive_a_start_of_every_node_without_its_data_volume` in `tests/cluster/etcd/test_forks.py`, and `test_disk_of_another_etcd_cluster`.
