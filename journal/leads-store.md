@@ -14,7 +14,7 @@ Independent model-run tests of release 0.3.0 left these suspicions unconfirmed. 
 | SQLite under kills | Not reproduced. After each of 60 kills during 1,344 commits, the last acknowledged commit was there, and none was partial |
 | SQLite's restart on a full disk | [Reproduced](bug-sqlite-restart-on-full-disk.md) |
 | A large store outgrows the margin of 512 MiB | Not reproduced. With a quota of 2 GiB and 6,062 values of 256 KiB, each beside a dead revision, a compaction took the file from 79% to 86% |
-| With one disk lost and one old, a lost upload reads `counted` | Reproduced in the store: the recovery kept a write that the majority had replaced (`test_forks.py`). The disks equal those after one loss, when that write [must be kept](recovery.md#the-uncommitted-end-of-the-surviving-log) |
+| With one disk lost and one old, a lost upload reads `counted` | [Reproduced](bug-replaced-batch-reads-counted.md) |
 | A briefly suspended `store recover` applies to a later outage | A suspension of over 5 s between polls, or of 30 s before the first, is refused (`test_override.py`). A shorter one [cannot be told from a slow start](recovery.md#a-suspended-override) |
 | A returning node's `secrets/access` revives a credential | [Reproduced](bug-returning-copy-revives-credential.md) |
 | A backup during an import or a compaction | Not reproduced. A backup after each of 31 commits of an import, a removal and a compaction passed its trial restore, on SQLite |

@@ -3,15 +3,24 @@
 import contextlib
 import shutil
 import time
+import zlib
 
 import pytest
 
-from fixtures.aggregation import DAY_SECONDS, Harness, advance_cluster_time, create_upload, erase_stores
+from fixtures.aggregation import (
+    DAY_SECONDS,
+    Harness,
+    advance_cluster_time,
+    create_device_id,
+    create_upload,
+    erase_stores,
+)
 from fixtures.cluster import create_items
 from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import open_operator
+from splitrank.aggregation.final_batches import read_final_batches
 from splitrank.aggregation.version_records import HISTORY_ID_KEY, LATEST_KEY
 from splitrank.cluster.etcd.recovery import _has_lost_log
 from splitrank.cluster.launcher import LocalCluster
@@ -24,6 +33,7 @@ from splitrank.protocol.wire import decode_content
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.fencing import require_recovery
 from splitrank.store.interface import get_prefix_range
+from splitrank.versions.erasure import erase_uploads
 from splitrank.versions.follower import VersionFollower
 
 
@@ -241,3 +251,38 @@ async def test_upload_to_a_store_that_began_anew_before_the_restore_is_lost(
     async with open_operator(LocalCluster.create(tmp_path / "new").config) as new_operator:
         await restore_backup(new_operator, tmp_path / "backup", 100, ignore_progress)
         assert await fetch_statuses(new_operator, b"other key", device_id, receipts) == [counted, lost]
+
+
+@pytest.mark.parametrize("is_erased_first", [False, True])
+async def test_upload_is_lost_if_a_recovery_keeps_the_batch_that_it_replaced(operator, is_erased_first):
+    """The image is the log of a leader that was cut off while it appended the first upload."""
+    receipt_key = SecretFiles(operator.config.secrets_directory).receipt_key.read_bytes()
+    control, receipts, images = operator.stores.control, {}, []
+
+    async def list_statuses():
+        return [
+            (await fetch_statuses(operator, receipt_key, device_id, [receipt]))[0]
+            for device_id, receipt in receipts.items()
+        ]
+
+    await operator.import_catalog(create_items())
+    for device_id in (kept_id := create_device_id(0), create_device_id(0)):
+        await control.commit(expected={}, puts={}, deleted_ranges=[get_prefix_range("shards/")])
+        async with contextlib.AsyncExitStack() as exit_stack:
+            harness = Harness([operator.config], operator.stores, exit_stack)
+            harness.start_aggregator()
+            await harness.submit(upload := create_upload(device_id=device_id))
+            receipts[device_id] = await harness.client.submit_upload(*upload)
+        if is_erased_first:
+            await erase_uploads(operator.config, operator.stores, [kept_id])
+        images.append(await control.get_range("", "~", 10_000))
+    assert len(set(map(parse_receipt, receipts.values()))) == 1
+    await recover_image(operator, images[0])
+    if is_erased_first:
+        assert (await list_statuses())[0] == OutcomeStatus.COUNTED
+        return
+    assert await list_statuses() == [OutcomeStatus.COUNTED, OutcomeStatus.LOST]
+    await erase_uploads(operator.config, operator.stores, [kept_id])
+    batches = await read_final_batches(control, await recover_store(operator))
+    assert batches == {(0, 0, 1): {(1, zlib.crc32(kept_id) % 256)}}
+    assert await list_statuses() == [OutcomeStatus.COUNTED, OutcomeStatus.LOST]

@@ -15,6 +15,7 @@ from splitrank.access.revocations import list_erased_devices
 from splitrank.admin.epoch_numbers import compute_clock_version, has_saved_epoch, load_saved_epoch, save_epoch
 from splitrank.admin.operator import Operator
 from splitrank.aggregation.encoding import decode_versioned
+from splitrank.aggregation.final_batches import record_final_batches
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.version_records import LATEST_KEY, RecordCache, VersionRecord
 from splitrank.catalog.blobs import get_cache_directory
@@ -69,6 +70,8 @@ async def start_epoch(
         await ShardLog(stores, shard).start_epoch(epoch, parent.record)
         for shard in range(len(parent.record.log_ends))
     ]
+    for shard, log_head in enumerate(heads):
+        await record_final_batches(ShardLog(stores, shard), parent.record, log_head.sequence)
     # Gateways that have outlived the store keep their settings and switches while these records are absent.
     await renew_settings(stores.control)
     await update_controls(stores.control, epoch)

@@ -5,6 +5,7 @@ import functools
 from collections.abc import Callable
 from typing import NamedTuple
 
+from splitrank.aggregation.final_batches import is_batch_replaced
 from splitrank.candidates.compact import PackLister
 from splitrank.candidates.index import CandidateIndex
 from splitrank.candidates.library import DEFAULT_FILL_BYTES
@@ -149,6 +150,8 @@ class SyncService:
             # An outcome follows from public manifests, so it reveals nothing if the signing key is unknown.
             history_id = parse_history_id(receipt)
         if history_id == versions.history_id:
+            if is_batch_replaced(versions.final_batches, position, device_id):
+                return Outcome(OutcomeStatus.LOST, 0)
             return versions.get_outcome(position)
         # During its first day, a cluster may still be replaced by a restore of the receipt's history.
         is_established = (record := versions.latest_record) and (record.epoch or record.aged_version)

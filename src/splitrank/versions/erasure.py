@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Collection
 
 from splitrank.aggregation.erasure import LogEraser
+from splitrank.aggregation.final_batches import erase_device_digests
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.version_records import RecordCache, read_latest_record
 from splitrank.config.node import NodeConfig
@@ -33,6 +34,7 @@ async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collecti
     ):
         await publish_now(config, stores)  # A publisher that read the report earlier can no longer list it.
     await anonymize_reports(stores.control, device_ids)
+    await erase_device_digests(stores.control, device_ids)
     for store in stores.groups:
         await store.reclaim_space()  # etcd keeps overwritten values readable until it compacts its history.
     return sum(eraser.upload_count for eraser in erasers.values())

@@ -5,6 +5,7 @@ import contextlib
 from bisect import bisect_left
 
 from splitrank.aggregation.encoding import decode_versioned
+from splitrank.aggregation.final_batches import FinalBatches, read_final_batches
 from splitrank.aggregation.version_records import (
     HISTORY_ID_KEY,
     LATEST_KEY,
@@ -39,6 +40,7 @@ class VersionFollower(KeyFollower):
         self.records = RecordCache(stores.control)
         self.unverified_epoch = -1
         self.history_id = b""
+        self.final_batches: FinalBatches = {}
         self._latest_frame = b""
         self._changed = asyncio.Event()
         self._page_loads: dict[int, asyncio.Task[None]] = {}
@@ -60,15 +62,16 @@ class VersionFollower(KeyFollower):
             return
         history_id = await self._store.get_value(HISTORY_ID_KEY) or b""
         manifest, frame = await require_manifest_and_frame(self._store, record.version)
-        records, known_version = self.records, self.latest_version
+        records, known_version, final_batches = self.records, self.latest_version, self.final_batches
         if self.latest_record and (self.latest_record.epoch, self.history_id) != (record.epoch, history_id):
             records, known_version = RecordCache(self._store), 0  # The old one may hold lost versions.
         if record.epoch and not known_version:
             self.unverified_epoch = int(await self._store.get_value(UNVERIFIED_EPOCH_KEY) or -1)
+            final_batches = await read_final_batches(self._store, record.epoch)
         await self._preload_records(records, record, known_version)
         if record.version > self.latest_version:
             self.latest, self.latest_record, self.records = manifest, record, records
-            self._latest_frame, self.history_id = frame, history_id
+            self._latest_frame, self.history_id, self.final_batches = frame, history_id, final_batches
             self._changed.set()
             self._changed = asyncio.Event()
 

@@ -1,0 +1,95 @@
+"""The devices in the last batches of each ended epoch, which verify the receipts for those batches.
+
+A leader that is cut off keeps a batch that the majority then replaces by another with the same sequence. If
+the majority's disks are lost or old, a recovery cannot tell that batch from an acknowledged one, and keeps
+it. The position in a receipt then does not show which of the two was counted.
+"""
+
+import zlib
+from collections.abc import AsyncIterator, Collection
+
+from splitrank.aggregation.encoding import decode_versioned, encode_versioned
+from splitrank.aggregation.log import ShardLog
+from splitrank.aggregation.uploads import ERASED_KIND, ROW_STRUCT
+from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION, VersionRecord
+from splitrank.protocol.framing import Message
+from splitrank.protocol.receipts import LogPosition
+from splitrank.store.interface import Store, StoreReader
+
+_PREFIX = f"{LATEST_KEY}/final-batches/"
+# An append follows a committed head, so normally only a shard's last batch can be uncommitted.
+_MAX_BATCH_COUNT = 4
+_PAGE_LENGTH = 8
+_ERASED_DIGEST_MASK = 0xFF  # These bits identify no device, and keep the outcome of an erased one's receipt.
+
+# By epoch, shard and sequence: the base version of each upload, and the CRC-32 of its device identifier.
+FinalBatches = dict[tuple[int, int, int], frozenset[tuple[int, int]]]
+
+
+class _ShardBatches(Message, frozen=True):
+    epoch: int
+    shard: int
+    uploads_by_sequence: dict[int, list[tuple[int, int]]]
+
+
+def is_batch_replaced(batches: FinalBatches, position: LogPosition, device_id: bytes) -> bool:
+    """Return whether the log kept another batch at `position` than the one with this device's upload."""
+    if (uploads := batches.get((position.epoch, position.shard, position.batch_sequence))) is None:
+        return False
+    digest = zlib.crc32(device_id)
+    return all(
+        (position.base_version, each) not in uploads for each in (digest, digest & _ERASED_DIGEST_MASK)
+    )
+
+
+async def record_final_batches(log: ShardLog, parent: VersionRecord, last_sequence: int) -> None:
+    """Record the batches through `last_sequence`, which ends the epoch of `parent`.
+
+    A batch that was folded, or that has an erased row, is known to have been committed.
+    """
+    after = max(parent.log_ends[log.shard], last_sequence - _MAX_BATCH_COUNT)
+    uploads_by_sequence = {}
+    async for segment in log.read_segments(after, last_sequence):
+        for sequence in range(segment.first_sequence, segment.last_sequence + 1):
+            uploads = segment.slice_batches(sequence - 1, sequence).uploads
+            if ERASED_KIND not in uploads.rows["kind"]:
+                uploads_by_sequence[sequence] = sorted(
+                    (base_version, zlib.crc32(device_id))
+                    for device_id, _, base_version, _ in ROW_STRUCT.iter_unpack(uploads.packed_rows)
+                )
+    if uploads_by_sequence:
+        value = encode_versioned(_ShardBatches(parent.epoch, log.shard, uploads_by_sequence))
+        await log.control_store.commit(
+            expected={}, puts={f"{_PREFIX}{parent.epoch:010}/{log.shard:04}": value}
+        )
+
+
+async def _read_records(store: StoreReader, end_epoch: int) -> AsyncIterator[tuple[str, _ShardBatches]]:
+    start_key = _PREFIX
+    while entries := await store.get_range(start_key, f"{_PREFIX}{end_epoch:010}", _PAGE_LENGTH):
+        for key, value in entries:
+            yield key, decode_versioned(value, _ShardBatches)
+        start_key = key + "\0"
+
+
+async def read_final_batches(store: StoreReader, epoch: int) -> FinalBatches:
+    """Return the recorded batches of the epochs before `epoch`."""
+    return {
+        (record.epoch, record.shard, sequence): frozenset(uploads)
+        async for _, record in _read_records(store, epoch)
+        for sequence, uploads in record.uploads_by_sequence.items()
+    }
+
+
+async def erase_device_digests(store: Store, device_ids: Collection[bytes]) -> None:
+    replacements = {digest: digest & _ERASED_DIGEST_MASK for digest in map(zlib.crc32, device_ids)}
+    async for key, _ in _read_records(store, MAX_VERSION + 1):
+        while value := await store.get_value(key):
+            record = decode_versioned(value, _ShardBatches)
+            for uploads in record.uploads_by_sequence.values():
+                uploads[:] = sorted(
+                    (version, replacements.get(digest, digest)) for version, digest in uploads
+                )
+            if (encoded := encode_versioned(record)) == value:
+                break
+            await store.commit(expected={key: value}, puts={key: encoded})
