@@ -280,3 +280,46 @@ def test_columns_that_change_nothing_are_not_refused(write_file):
     assert sum_orders(write_file("device,total,ad_event\na,1,click\na,2,view\n")) == {"a": 3}
     path = write_file("user_id,item_id,attribution_type,checkout_session_id\nu,x,click,\nu,y,view,cs_1\n")
     assert len(read_events(path, EventOptions()).kinds) == 2
+
+
+@pytest.mark.parametrize("name", ["new-banner", "New Banner"])
+def test_arms_of_another_experiment_are_refused(write_file, name):
+    path = write_file(f"device,experiment,arm\na,{name},test\nb,{name},control\n")
+    with pytest.raises(TableError, match="never names 'checkout'"):
+        read_devices(path, OrderOptions(), "checkout", ["new-banner"])
+    assert read_devices(path, OrderOptions(), "new-banner", ["checkout"]) == {"a": "test", "b": "control"}
+
+
+@pytest.mark.parametrize(
+    ("column", "valid", "void"),
+    [("status", "delivered", "returned"), ("delivery_status", "delivered", "returned"), ("cancelled", 0, 1)],
+)
+def test_void_item_leaves_the_items_with_their_own_status(write_file, column, valid, void):
+    text = f"order_id,user_id,sku,total,{column}\n1,a,x,70,{{}}\n1,a,y,30,{void}\n2,b,z,5,{valid}\n"
+    path = write_file(text.format(valid))
+    assert [item_id for _, item_id in read_purchases(path, OrderOptions())] == ["x", "z"]
+    with pytest.raises(TableError, match="revenue in several rows"):
+        sum_orders(path)
+    assert sum_orders(write_file(text.format(""))) == {"b": 5}
+
+
+def test_status_of_an_order_voids_items_with_another_kind_of_status(write_file):
+    text = "order_id,user_id,sku,status,delivery_status\n1,a,x,cancelled,open\n1,a,y,,open\n2,b,z,paid,open\n"
+    assert [item_id for _, item_id in read_purchases(write_file(text), OrderOptions())] == ["z"]
+
+
+@pytest.mark.parametrize("item_count", [2, 3, 5])
+def test_refund_that_each_item_repeats_counts_once(write_file, item_count):
+    rows = "".join(f"1,a,x{index},{'' if index else 100},50\n" for index in range(item_count))
+    path = write_file("order_id,user_id,sku,total,total_refunded\n" + rows)
+    assert sum_orders(path) == {"a": 50}
+    assert len(read_purchases(path, OrderOptions())) == item_count
+    if item_count > 2:
+        with pytest.raises(TableError, match="'refund_amount' may repeat"):
+            sum_orders(write_file("order_id,user_id,sku,total,refund_amount\n" + rows))
+
+
+def test_device_without_an_experiment_unit_is_its_own(write_file):
+    path = write_file("user_id,device_id,experiment_unit,total\nu,a,unit,1\nu,b,unit,2\nv,c,,4\n,,,8\n")
+    assert sum_orders(path) == {"unit": 3, "c": 4}
+    assert read_devices(path, OrderOptions()).keys() == {"unit", "c"}

@@ -203,7 +203,12 @@ def report_experiment(
     report = create_report(
         experiment,
         read_revenues(orders, start_time, end_time, options, requires_times=bool(start or end)),
-        read_devices(devices, TableOptions(columns=device_columns, encoding=encoding), name)
+        read_devices(
+            devices,
+            TableOptions(columns=device_columns, encoding=encoding),
+            name,
+            experiments.keys() - {name},
+        )
         if devices
         else None,
         device_count,

@@ -1,9 +1,10 @@
 """The list of devices for an experiment's report."""
 
+from collections.abc import Collection
 from pathlib import Path
 
 from splitrank.tables.columns import ColumnNames, Row
-from splitrank.tables.delimited import TableError
+from splitrank.tables.delimited import TableError, normalize_name
 from splitrank.tables.order_columns import DEVICE_NAMES, check_device_column
 from splitrank.tables.rows import TableOptions, clean_cell, open_fields, parse_user_id
 from splitrank.tables.stored_table import StoredTable
@@ -15,14 +16,17 @@ DEVICE_COLUMNS: ColumnNames = {
 }
 
 
-def _has_one_experiment(table: StoredTable) -> bool:
+def _has_one_experiment(table: StoredTable, other_names: Collection[str]) -> bool:
     """The shop may have its own key for it. The report checks the arms' names, but all have a `control`."""
     arm_names = table.read_values(table.indexes["arm"]) if "arm" in table.indexes else set()
     has_own_arm = bool(set(map(str.casefold, arm_names)) - {"control"})
-    return has_own_arm and len(table.read_values(table.indexes["experiment"])) == 1
+    names = set(map(normalize_name, table.read_values(table.indexes["experiment"])))
+    return has_own_arm and len(names) == 1 and names.isdisjoint(map(normalize_name, other_names))
 
 
-def read_devices(path: Path, options: TableOptions, experiment_name: str = "") -> dict[str, str]:
+def read_devices(
+    path: Path, options: TableOptions, experiment_name: str = "", other_names: Collection[str] = ()
+) -> dict[str, str]:
     """Return each device's arm, which is empty unless the file names one of `experiment_name`."""
     arms: dict[str, str] = {}
     other_devices: dict[str, str] = {}  # Those with an arm of another experiment.
@@ -40,7 +44,7 @@ def read_devices(path: Path, options: TableOptions, experiment_name: str = "") -
 
     with open_fields(path, DEVICE_COLUMNS, [["device"]], options) as fields:
         check_device_column(table := StoredTable(fields, options))
-        if "experiment" in table.indexes and _has_one_experiment(table):
+        if "experiment" in table.indexes and _has_one_experiment(table, other_names):
             del table.indexes["experiment"]
         arms.update(table.convert_rows(convert_row))
         if "experiment" in table.indexes and other_devices and not any(arms.values()):

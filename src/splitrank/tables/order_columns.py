@@ -8,6 +8,7 @@ from splitrank.tables.currencies import find_currencies
 from splitrank.tables.delimited import TableError, normalize_name
 from splitrank.tables.event_columns import FALSE_VALUE, PURCHASE_EVENTS
 from splitrank.tables.order_statuses import FAILURE_STATUSES, REVERSAL_STATUSES, normalize_status
+from splitrank.tables.rows import clean_cell
 from splitrank.tables.stored_table import StoredTable
 
 # fmt: off
@@ -181,11 +182,23 @@ def assign_currency_column(table: StoredTable) -> None:
             return
 
 
+def _complete_unit_column(table: StoredTable, index: int) -> int:
+    """Return the column `index`, or its copy in which a device without an `experiment_unit` is its own."""
+    indexes = {table.normalized_header[each]: each for each in table.list_alias_indexes("device")}
+    if table.normalized_header[index] != "experimentunit" or not indexes:
+        return index
+    device_index = next(indexes[name] for name in map(normalize_name, DEVICE_NAMES) if name in indexes)
+    rows = zip(table.read_cells(index), table.read_cells(device_index), strict=True)
+    return table.append_column(
+        table.header[index], (unit if clean_cell(unit) else device for unit, device in rows)
+    )
+
+
 def check_device_column(table: StoredTable) -> None:
     """Refuse a recognized `device` column that does not hold what the arms are hashed from."""
     if "device" in table.options.columns:
         return
-    index = table.indexes["device"]
+    index = table.indexes["device"] = _complete_unit_column(table, table.indexes["device"])
     if types := _DEVICE_TYPES.intersection(map(str.casefold, table.read_values(index))):
         raise TableError(
             f"the column {table.header[index]!r} holds types of device, such as {min(types)!r};"

@@ -6,6 +6,8 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cache, lru_cache
+from itertools import compress
+from typing import NamedTuple
 
 import msgspec
 
@@ -55,6 +57,15 @@ class OrderOptions(TableOptions):
     decimal_separator: str | None = None
 
 
+class _Statuses(NamedTuple):
+    """The fields of an OrderRow that follow from its status columns."""
+
+    statuses: frozenset[str]
+    void_statuses: frozenset[str]
+    filled_columns: frozenset[int | None]
+    void_columns: frozenset[int | None]
+
+
 class OrderRow(msgspec.Struct, gc=False):
     line_number: int
     buyer: str  # Empty for a guest.
@@ -65,12 +76,19 @@ class OrderRow(msgspec.Struct, gc=False):
     refund: str
     statuses: frozenset[str]  # Empty if the row has none.
     void_statuses: frozenset[str]
+    filled_columns: frozenset[int | None]  # The indexes of its status columns that have a value.
+    void_columns: frozenset[int | None]
     is_refund: bool
     is_negative: bool
     is_return: bool  # By its event or its quantity. Otherwise a refund may be a discount.
     has_parent: bool  # A column of its own names the refunded order.
     currency: str = ""
     timestamp: str = ""
+
+    @property
+    def is_refund_inferred(self) -> bool:
+        """Whether only a `refund` without a `revenue` shows it, as an item's row may have them too."""
+        return self.is_refund and not (self.is_negative or self.is_return or self.has_parent)
 
 
 @dataclass(frozen=True)
@@ -123,8 +141,8 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
     ignored_counts: Counter[str] = Counter()
 
     @cache
-    def parse_statuses(*cells: str) -> tuple[frozenset[str], frozenset[str]]:
-        statuses, void_statuses = set(), set()
+    def parse_statuses(*cells: str) -> _Statuses:
+        statuses, void_statuses = set(), {}
         for field, index, text in zip(status_fields, column_indexes, cells, strict=True):
             status = normalize_status(text)
             if field in ("cancelled_at", "is_test"):
@@ -138,14 +156,14 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
                         f"the column {table.header[index or 0][:60]!r} has {description}; pass --column"
                         f" {field}=NAME if that voids an order, or --column {field}= to ignore it"
                     )
-                void_statuses.add("cancelled")
+                void_statuses[index] = "cancelled"
             elif (field, status) == (
                 "fulfillment_status",
                 "incomplete",
             ) and text not in options.void_statuses:
                 continue  # A part of the order has yet to be shipped.
             elif validities.get(status) is False:
-                void_statuses.add(status)
+                void_statuses[index] = status
             elif text and (field != "fulfillment_status" or REVERSAL_TEXT.search(status)):
                 if status not in validities:
                     raise TableError(
@@ -153,7 +171,8 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
                         " name it with --valid-status if such an order counts, or else with --void-status"
                     )
                 statuses.add(status)
-        return frozenset(statuses | void_statuses), frozenset(void_statuses)
+        void, filled_columns = frozenset(void_statuses.values()), frozenset(compress(column_indexes, cells))
+        return _Statuses(void | statuses, void, filled_columns, frozenset(void_statuses))
 
     normalize_event = cache(normalize_name)
 
@@ -175,7 +194,9 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
         is_refund |= bool(refund and "revenue" in table.indexes and UNSET_VALUE.fullmatch(revenue))
         order_id, parent_id = map(strip_zero_fraction, (order_id, parent_id))
         has_parent = is_refund and bool(parent_id.strip("0"))
-        statuses, void_statuses = parse_statuses(*cells[:5], *cells[len(cells) - len(status_indexes) :])
+        statuses, void_statuses, filled_columns, void_columns = parse_statuses(
+            *cells[:5], *cells[len(cells) - len(status_indexes) :]
+        )
         if "refund" in event and not void_statuses.isdisjoint(_WITHDRAWN_STATUSES):
             void_statuses |= {"failed"}
         return OrderRow(
@@ -188,6 +209,8 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
             refund,
             statuses,
             void_statuses,
+            filled_columns,
+            void_columns,
             is_refund,
             is_negative or signed_quantity < 0,
             event in REFUND_EVENTS or signed_quantity < 0,
@@ -197,6 +220,10 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
 
     rows = list(table.convert_rows(convert_row, status_indexes))
     _check_parent_ids(table, rows)
+    if "refund" in table.indexes and re.search(
+        "total|order", table.normalized_header[table.indexes["refund"]]
+    ):
+        _clear_repeated_refunds(rows)
     # An export may have an order's buyer and status on one of its rows only.
     buyers = {row.order_id: row.buyer for row in rows if row.order_id and row.buyer}
     void_rows: dict[str, list[OrderRow]] = defaultdict(list)
@@ -227,11 +254,19 @@ def _check_parent_ids(table: StoredTable, rows: Sequence[OrderRow]) -> None:
             raise table.create_column_error(index, "order_id", "the orders that the refunds name")
 
 
+def _clear_repeated_refunds(rows: Sequence[OrderRow]) -> None:
+    """An export may repeat an order's total refund beside each item, but give its revenue only once."""
+    totals = {row.order_id: row.refund for row in rows if row.order_id and row.refund and not row.is_refund}
+    for row in rows:
+        if row.is_refund_inferred and is_same_amount(row.refund, totals.get(row.order_id, "")):
+            row.is_refund, row.refund, row.revenue = False, "", ""
+
+
 def _is_voided_by(row: OrderRow, void_row: OrderRow) -> bool:
     """Return whether `void_row` voids `row`, which has the same order and no void status."""
     if row.buyer != void_row.buyer:
         return False
-    if not row.statuses:
+    if not row.statuses and not void_row.void_columns <= row.filled_columns:
         return True
     if void_row.item_id and row.item_id and void_row.item_id != row.item_id:
         return False

@@ -318,6 +318,13 @@ def _sum_revenues(
         for row in refunded_sales:
             if row.order_id and row.order_id == refund.order_id:  # Its own refund may be the total of these.
                 overlap = min(amount, own_refunds[row.line_number])
+                if row.refund and overlap < amount and refund.is_refund_inferred:
+                    name = table.header[table.indexes["refund"]]
+                    raise TableError(
+                        f"line {refund.line_number}: the column {name[:60]!r}"
+                        f" may repeat the refund of order {row.order_id[:40]!r} or hold each item's;"
+                        " keep the order's total refund in one row"
+                    )
                 own_refunds[row.line_number] -= overlap
                 amount -= overlap
             reduction = min(amount, balances[row.line_number])

@@ -1,0 +1,8 @@
+# Devices without an experiment unit vanished from a report
+
+- **Found by** an independent model-run test of clients and connectors.
+- **Symptom.** With the columns `device_id` and `experiment_unit`, the rows without a unit were left out of both files, as guests.
+- **Cause.** Only the preferred column was read.
+- **Fix.** A row without a unit uses its device, as its token does.
+- **Cost.** None.
+- **Test.** `test_device_without_an_experiment_unit_is_its_own` in `tests/tables/test_order_columns.py`.
