@@ -5,12 +5,15 @@ from msgspec.structs import replace
 
 from fixtures.aggregation import (
     DAY_SECONDS,
+    cancel_task,
     create_cohort_ids,
     create_comparison,
     create_upload,
     erase_stores,
+    intercept_stores,
 )
 from fixtures.validation import ITEMS, NEXT_ITEM_DELTA, create_directed_uploads, create_sequences
+from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.operator import Operator
 from splitrank.aggregation.heads import read_heads
@@ -19,12 +22,14 @@ from splitrank.catalog import committer
 from splitrank.catalog.held_out import build_validation_set
 from splitrank.membership.heartbeats import update_controls
 from splitrank.model.weights import create_starting_weights
-from splitrank.store.interface import get_prefix_range
+from splitrank.store.interface import StoreUnavailableError, get_prefix_range
 from splitrank.versions import releases
 from splitrank.versions.audit import audit_version
+from splitrank.versions.clock import read_cluster_time
+from splitrank.versions.erasure import erase_uploads
 from splitrank.versions.folding import fold_logs
 from splitrank.versions.lineage import commit_version, read_parent
-from splitrank.versions.publisher import publish_if_due
+from splitrank.versions.publisher import publish_if_due, run_publisher
 from splitrank.versions.validation_records import load_validator, save_validation_set
 from splitrank.versions.validation_set import ValidationSet
 
@@ -263,3 +268,67 @@ async def test_alert_outlasts_the_rollback_of_a_reencoding(start_harness):
     assert moved.model.weights != alerted.weights
     await releases.roll_back(harness.config, harness.stores, alerted.version)
     assert (await operator.get_status()).quality.alert.rollback_version == 1
+
+
+async def test_late_reports_on_replaced_weights_raise_no_alert(start_harness, monkeypatch):
+    for module in ("admin.status", "versions.folding"):
+        monkeypatch.setattr(f"splitrank.{module}.QUALITY_WINDOW", 4)
+    harness, operator = await start_shop(start_harness)
+    replaced_model = await harness.publish_override()
+    served_model = await harness.publish_override(3)
+    for _ in range(5):
+        await harness.publish()
+    for model in (replaced_model, served_model):
+        await submit_comparisons(harness, model, 200, 0)
+        await harness.publish()
+        assert bool((await operator.get_status()).quality.alert) == (model is served_model)
+
+
+async def test_erased_report_keeps_the_evidence_of_other_devices(start_harness, monkeypatch):
+    for module in ("admin.status", "versions.folding"):
+        monkeypatch.setattr(f"splitrank.{module}.QUALITY_WINDOW", 2)
+    harness, operator = await start_shop(start_harness)
+    model = await harness.publish_override()
+    device_ids = create_cohort_ids(model, 120)
+    for index in range(0, 120, 20):
+        batch = device_ids[index : index + 20]
+        await harness.submit_all([create_comparison(model.version, each, False) for each in batch])
+        if index == 60:
+            assert await erase_uploads(harness.config, harness.stores, batch[:1]) == 1
+        model = (await harness.publish()).model
+    assert (await operator.get_status()).quality.alert
+
+
+@pytest.mark.parametrize("outage", [None, "log_group", "quota", "pause"])
+async def test_early_votes_do_not_decide_a_round_with_an_outage(start_harness, outage):
+    round_seconds = 2000
+    intervals = {f"{bound}_publish_interval_seconds": DAY_SECONDS / 2 for bound in ("min", "max")}
+    harness = await start_harness(group_count=2, comparison_round_seconds=round_seconds, **intervals)
+    store = harness.stores.control
+    await submit_comparisons(harness, trial := await start_trial(harness), 40, 40)
+    await harness.publish()
+
+    async def fail_log_group(method_name, _keywords, call):
+        if outage == "log_group":
+            raise StoreUnavailableError("the log group has no leader")
+        return 0.8 if (outage, method_name) == ("quota", "get_usage_fraction") else await call()
+
+    async def has_half_round_passed():
+        return await read_cluster_time(store) > start_time + round_seconds / 2
+
+    await update_controls(store, is_training_enabled=outage != "pause")
+    stores = intercept_stores(harness.stores, fail_log_group)
+    config = replace(harness.config, time_scale=round_seconds)
+    publisher = harness.start_task(run_publisher(config, stores.replace_control(store)))
+    for _ in range(2):
+        start_time = await read_cluster_time(store)
+        await wait_until(has_half_round_passed)
+    await cancel_task(publisher)
+    await update_controls(store, is_training_enabled=True)
+    for _ in range(3):
+        model = (await harness.publish()).model
+        assert (await audit_version(harness.stores, model.version)).is_match
+    assert (model.weights == trial.weights) == bool(outage)
+    if outage:
+        await submit_comparisons(harness, model, 40, 40)
+        assert (await end_round(harness)).weights != trial.weights

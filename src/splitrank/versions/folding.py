@@ -27,6 +27,7 @@ from splitrank.store.stores import Stores
 from splitrank.versions.gated_manifests import apply_fold, cancel_trial, decode_training_weights, renew_cohort
 from splitrank.versions.lineage import Draft, Version, create_manifest
 from splitrank.versions.manifests import read_last_manifests
+from splitrank.versions.outages import is_round_interrupted
 from splitrank.versions.quality import encode_alert, list_reports, read_packed_reports, read_stored_alert
 from splitrank.versions.validation_records import ValidationHead, load_validator, read_head_and_condition
 from splitrank.versions.validation_set import Validator
@@ -128,6 +129,9 @@ async def fold_logs(
     round_start = await records.require_record(parent.manifest.training.validation.round_version)
     round_seconds = parent.record.cluster_time - round_start.cluster_time
     ends_round = can_decide and not is_paused and round_seconds >= settings.comparison_round_seconds
+    ends_trial = ends_round and bool(parent.manifest.model.candidate_weights)
+    is_interrupted = ends_trial and await is_round_interrupted(stores.control, round_start.version)
+    ends_round &= not is_interrupted
     draft = Draft(
         manifest,
         tuple(upload_counts),
@@ -161,6 +165,6 @@ async def fold_logs(
     # The log keeps all uploads of a round with a trial, so a trial must not wait indefinitely for a set.
     is_overdue = not can_decide and round_seconds >= 2 * settings.comparison_round_seconds
     # During a pause only attackers would report, and after a restore each device could report again.
-    if (is_paused or is_restore or is_overdue) and manifest.model.candidate_weights:
+    if (is_paused or is_restore or is_overdue or is_interrupted) and manifest.model.candidate_weights:
         manifest = cancel_trial(manifest)
     return draft._replace(manifest=manifest)

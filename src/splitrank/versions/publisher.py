@@ -22,6 +22,7 @@ from splitrank.versions.lineage import (
     read_parent,
     require_manifest_readers,
 )
+from splitrank.versions.outages import record_outage
 from splitrank.versions.precedence import RELEASE_LEASE_KEY
 
 logger = logging.getLogger(__name__)
@@ -82,6 +83,7 @@ async def run_publisher(config: NodeConfig, stores: Stores) -> None:
             while True:
                 await yield_to_holder(fenced_stores.control, RELEASE_LEASE_KEY)
                 if (cluster_time := await clock.advance_clock()) is not None:
+                    await record_outage(config.aggregation, fenced_stores, clock.previous_time, cluster_time)
                     if not await publish_if_due(config.aggregation, fenced_stores, cluster_time):
                         await asyncio.sleep(2 * tick_seconds)  # Another node may reach every shard.
                     await clock.observe_clock()

@@ -15,6 +15,7 @@ from splitrank.aggregation.version_records import MAX_VERSION
 from splitrank.environment import get_random
 from splitrank.model.quality_signal import (
     MAX_LISTED_DELTA_COUNT,
+    MAX_LISTED_REPORT_COUNT,
     QUALITY_WINDOW,
     REPORT_DTYPE,
     QualitySignal,
@@ -28,7 +29,6 @@ from splitrank.store.stores import Stores
 from splitrank.versions.manifests import require_manifest
 
 ALERT_KEY = "versions/alert"  # A StoredAlert, or no bytes.
-_MAX_LISTED_REPORT_COUNT = 512
 _RETAINED_VERSION_COUNT = QUALITY_WINDOW + 8  # A reader may be a few versions behind.
 
 
@@ -49,7 +49,7 @@ async def list_expired_ranges(store: Store, manifest: Manifest) -> list[tuple[st
 def _select_repeated_reports(reports: NDArray[np.void]) -> NDArray[np.void]:
     """Return the reports of the devices that sent the most, if they sent several, in their order."""
     _, indexes, counts = np.unique(reports["device_key"], return_inverse=True, return_counts=True)
-    rows = np.lexsort((indexes, -counts[indexes]))[:_MAX_LISTED_REPORT_COUNT]
+    rows = np.lexsort((indexes, -counts[indexes]))[:MAX_LISTED_REPORT_COUNT]
     return reports[np.sort(rows[counts[indexes[rows]] > 1])]
 
 
@@ -60,7 +60,7 @@ async def list_reports(stores: Stores, parent: Manifest, manifest: Manifest) -> 
     """
     report_count = sum(tally.comparison_count for tally in manifest.tallies)
     delta_count = sum(tally.delta_count for tally in manifest.tallies)
-    is_large = report_count > _MAX_LISTED_REPORT_COUNT
+    is_large = report_count > MAX_LISTED_REPORT_COUNT
     if (
         not report_count
         or delta_count > MAX_LISTED_DELTA_COUNT

@@ -22,6 +22,7 @@ QUALITY_WINDOW = 256  # The number of latest manifests to pass to the functions 
 COMPARISON_FRACTION = 0.1  # For a version that has reference weights.
 REPORT_DTYPE = np.dtype([("device_key", "<u4"), ("base_version", "<u4"), ("is_win", "?")])
 MAX_LISTED_DELTA_COUNT = 50_000  # The devices behind the reports of a larger version are not listed.
+MAX_LISTED_REPORT_COUNT = 512
 
 # Page's CUSUM test between these win rates. At the first, false alerts are over e**12 reports apart.
 _HEALTHY_WIN_RATE = 0.42
@@ -189,9 +190,15 @@ def accumulate_evidence(
     # Any report can end an alert, so afterwards every device may add one again.
     bitmap = int.from_bytes(stored.device_buckets, "little") if stored and stored.evidence < 1 else 0
     reports, wins = np.frombuffer(new_reports, REPORT_DTYPE), []
-    tallies = [tally for tally in fold.tallies if tally.base_version >= fold.min_base_version]
-    is_complete = len(reports) == sum(tally.comparison_count for tally in tallies)
-    reports = reports[reports["base_version"] >= _find_first_version(manifests)]
+    is_complete = (  # Apart from erased reports.
+        sum(tally.comparison_count for tally in fold.tallies) <= MAX_LISTED_REPORT_COUNT
+        and sum(tally.delta_count for tally in fold.tallies) <= MAX_LISTED_DELTA_COUNT
+    )
+    # A replacement before the window started the round, which lasts as long as the monitoring.
+    first_version = _find_first_version(manifests) or min(
+        fold.training.validation.round_version, manifests[0].model.version
+    )
+    reports = reports[reports["base_version"] >= first_version]
     for device_key, _, is_win in reports.tolist():
         if not bitmap & (bit := 1 << device_key % _DEVICE_BUCKET_COUNT):
             bitmap |= bit
