@@ -4,6 +4,7 @@ import functools
 import shutil
 import struct
 from random import Random
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -236,3 +237,9 @@ async def test_node_that_has_no_credential_list_yet_asks_for_a_retry(operator, f
         await verifier.refresh()
         assert (await client.get("/absent", headers=headers)).status == 404
         assert (await client.get("/absent", headers=create_headers("unknown"))).status == 401
+
+
+async def test_credential_is_returned_although_the_copy_cannot_be_saved(operator, monkeypatch):
+    monkeypatch.setattr("splitrank.access.records.write_atomically", Mock(side_effect=OSError("disk full")))
+    assert (await operator.create_credential("backend", [Scope.TOKENS])).secret
+    assert "backend" in [each.name for each in await operator.list_credentials()]

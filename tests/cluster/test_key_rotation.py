@@ -1,7 +1,21 @@
+import contextlib
+import uuid
+
+import aiohttp
+import msgspec
 import pytest
 
+from fixtures.cluster import run_cluster
+from fixtures.waiting import wait_until
+from splitrank.cluster.joining import _select_key_file
 from splitrank.cluster.key_rotation import activate_key, add_key, retire_keys
-from splitrank.protocol.tokens import TokenKeys
+from splitrank.membership.probes import NodeState
+from splitrank.protocol.messages import SYNC_PATH, SyncRequest
+from splitrank.protocol.token_format import parse_token
+from splitrank.protocol.tokens import TokenKeys, issue_token
+from splitrank.protocol.wire import encode_message
+from splitrank.runtime.files import write_atomically
+from splitrank.runtime.secrets import SecretFiles
 
 
 @pytest.mark.parametrize("step_count", range(4))
@@ -11,3 +25,70 @@ def test_rotation_leaves_no_key_that_leaked_during_an_earlier_one(step_count):
         leaked_keys = step(leaked_keys)
     token_keys = retire_keys(activate_key(add_key(leaked_keys)))
     assert not set(token_keys.keys.values()) & set(leaked_keys.keys.values())
+
+
+@pytest.mark.parametrize(
+    ("candidates", "history", "expected"),
+    [
+        ([b"old", b"new", b"new"], [], b"new"),
+        ([b"old", b"new", b"new"], [b"new"], b"new"),
+        ([b"old", b"new"], [b"old", b"new"], b"new"),
+        ([b"old"], [b"old", b"new"], b"new"),
+        ([b"old", b"new"], [b"old"], b"new"),
+        ([b"old", b"old"], [b"old", b"new"], b"old"),  # The operator has undone a step.
+    ],
+)
+def test_one_of_three_store_nodes_brings_no_key_file_back(candidates, history, expected):
+    assert _select_key_file(candidates, 3, history) == expected
+
+
+# Writes to the secrets fail while `path` exists.
+FULL_DISK = """
+import os, sys
+def refuse_rename(event, arguments):
+    if event == "os.rename" and "/secrets/" in str(arguments[1]) and os.path.exists({path!r}):
+        raise OSError(28, "No space left on device")
+sys.addaudithook(refuse_rename)
+"""
+
+
+@pytest.mark.slow
+async def test_retired_key_is_refused_by_nodes_that_could_not_get_or_save_the_new_file(tmp_path):
+    async with (
+        run_cluster(tmp_path / "cluster", node_count=3) as (cluster, operator),
+        aiohttp.ClientSession() as session,
+    ):
+        outdated_node, *other_nodes = cluster.store_nodes
+        gateway_node = await cluster.add_gateway_node()
+        (full_path := tmp_path / "full").touch()
+        (tmp_path / "sitecustomize.py").write_text(FULL_DISK.format(path=str(full_path)))
+        gateway_node.environment = {"PYTHONPATH": str(tmp_path)}
+        await gateway_node.start()
+        old_keys = msgspec.json.decode(cluster.secret_files.token_keys.read_bytes(), type=TokenKeys)
+        new_keys = retire_keys(activated_keys := activate_key(add_key(old_keys)))
+
+        def copy_keys(node, token_keys):
+            write_atomically(
+                SecretFiles(node.config.secrets_directory).token_keys, msgspec.json.encode(token_keys)
+            )
+
+        async def get_status(node, token_keys):
+            request = SyncRequest(token=parse_token(issue_token(token_keys, str(uuid.uuid4()))))
+            url = f"http://127.0.0.1:{node.config.address.gateway_port}{SYNC_PATH}"
+            with contextlib.suppress(aiohttp.ClientError):
+                async with session.post(url, data=encode_message(request)) as response:
+                    return response.status
+
+        async def has_state(node, expected_state, *expected_statuses):
+            states = {each.name: each.state for each in (await operator.get_status()).nodes}
+            statuses = await get_status(node, old_keys), await get_status(node, new_keys)
+            return states.get(node.config.name) is expected_state and statuses == expected_statuses
+
+        for node in other_nodes:
+            copy_keys(node, new_keys)
+        await wait_until(lambda: has_state(outdated_node, NodeState.FAILING, 503, 503))
+        await wait_until(lambda: has_state(gateway_node, NodeState.DEGRADED, 401, 200))
+        copy_keys(outdated_node, activated_keys)
+        full_path.unlink()
+        await wait_until(lambda: has_state(outdated_node, NodeState.READY, 401, 200))
+        await wait_until(lambda: has_state(gateway_node, NodeState.READY, 401, 200))

@@ -7,6 +7,7 @@ merged entry by entry, so neither a restore nor an outdated copy undoes a change
 import asyncio
 import contextlib
 import functools
+import logging
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
@@ -28,6 +29,8 @@ ACCESS_PREFIX = "access/"
 REVISIONS_KEY = ACCESS_PREFIX + "revisions"  # Each record's revision by name.
 _POLL_INTERVAL_SECONDS = 0.5
 _RECONCILIATION_INTERVAL_SECONDS = 60.0
+
+logger = logging.getLogger(__name__)
 
 
 class ConfirmedTime(msgspec.Struct, frozen=True, array_like=True, order=True):
@@ -145,7 +148,7 @@ class AccessRecords:
     async def update_record(
         self, name: str, update_content: Callable[[bytes, int], bytes], *merged_records: AccessRecord
     ) -> None:
-        """Store `update_content(content, next_revision)`. The node's copy has it too once this returns."""
+        """Store `update_content(content, next_revision)`. The node's copy gets it too, if the disk allows."""
         await require_upgraded_nodes(self.store, ProtocolVersion.RELEASE_0_3, "this change of access")
         while True:
             revisions_value = await self.store.get_value(REVISIONS_KEY)
@@ -164,7 +167,13 @@ class AccessRecords:
                 REVISIONS_KEY: msgspec.msgpack.encode(AccessRecord(content=revisions)),
             }
             if await self.store.commit(expected={REVISIONS_KEY: revisions_value}, puts=puts):
-                return await asyncio.to_thread(self.save_copy, name, record)
+                break
+        try:
+            await asyncio.to_thread(self.save_copy, name, record)
+        except OSError as error:
+            logger.warning(
+                "the change is stored, but %s lacks it for now: %s", self.files.access_directory, error
+            )
 
     async def merge_record(self, name: str, *records: AccessRecord) -> None:
         await self.update_record(name, lambda content, _: content, *records)

@@ -11,6 +11,7 @@ from splitrank.cluster.children import Role
 from splitrank.cluster.health import NodeInspector
 from splitrank.config.node import MAX_WEIGHT, MIN_WEIGHT, NodeConfig
 from splitrank.environment import get_monotonic_time
+from splitrank.errors import SplitRankError
 from splitrank.membership.heartbeats import (
     HEARTBEAT_INTERVAL_SECONDS,
     MembershipFollower,
@@ -21,6 +22,7 @@ from splitrank.membership.heartbeats import (
 from splitrank.membership.probes import GatewayHealth, NodeState, probe_gateway
 from splitrank.membership.topology import get_topology
 from splitrank.membership.weights import RAMP_SECONDS, WeightController
+from splitrank.runtime.secrets import SecretFiles, compute_token_key_digests, load_token_keys
 from splitrank.store.interface import Store, StoreUnavailableError
 
 _EXPIRY_MISSED_HEARTBEATS = 60
@@ -76,7 +78,13 @@ class NodeAnnouncer:
         if health.state is NodeState.DRAINING and not self._is_store_node(config.name):
             _IS_LEAVING.set(1)
         await send_heartbeat(
-            self._store, config.name, is_ready=is_ready, address=address, load=self._load, health=health
+            self._store,
+            config.name,
+            is_ready=is_ready,
+            address=address,
+            load=self._load,
+            health=health,
+            token_key_digests=self._list_token_key_digests(),
         )
         await self.membership.poll_store()
         other_loads = [load for name, load in self.membership.get_loads().items() if name != config.name]
@@ -84,6 +92,13 @@ class NodeAnnouncer:
         if not config.is_gateway_node:
             for name in self.membership.list_silent_names(_EXPIRY_MISSED_HEARTBEATS):
                 await self._delete_registration(name)
+
+    def _list_token_key_digests(self) -> tuple[bytes, ...]:
+        if not self._config.is_gateway_node:
+            with contextlib.suppress(SplitRankError):
+                token_keys = load_token_keys(SecretFiles(self._config.secrets_directory).token_keys)
+                return tuple(compute_token_key_digests(token_keys).values())
+        return ()
 
     def _is_store_node(self, name: str) -> bool:
         return any(node.name == name for node in get_topology(self._config).nodes)

@@ -62,6 +62,11 @@ def get_admin_progress_path(config: NodeConfig) -> Path:
     return get_metrics_directory(config) / "admin.progress"
 
 
+def get_unsaved_keys_path(config: NodeConfig) -> Path:
+    """The file exists while a gateway node cannot write its secrets, and has the current token keys."""
+    return get_metrics_directory(config) / "unsaved-token-keys.json"
+
+
 def list_readiness_paths(config: NodeConfig) -> list[Path]:
     """Return one path for each gateway worker."""
     directory = get_metrics_directory(config)

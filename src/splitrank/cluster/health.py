@@ -2,7 +2,7 @@
 
 from prometheus_client import Gauge
 
-from splitrank.cluster.children import Role, list_process_slots
+from splitrank.cluster.children import Role, get_unsaved_keys_path, list_process_slots
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.etcd.status import MemberStatus
 from splitrank.config.node import NodeConfig
@@ -47,6 +47,8 @@ class NodeInspector:
 
     def list_problems(self) -> list[str]:
         problems = [f"The {role} process hangs or keeps exiting" for role in self.list_stalled_roles()]
+        if get_unsaved_keys_path(self._config).exists():
+            problems.append("Free disk space, because new keys and certificates cannot be saved")
         return problems + self._member_problems
 
     async def inspect_members(self) -> None:

@@ -8,6 +8,7 @@ import logging
 import random
 import shutil
 import ssl
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, NoReturn
@@ -25,6 +26,7 @@ from splitrank.cluster.certificates import (
     create_certificate_request,
     load_cluster_secrets,
 )
+from splitrank.cluster.children import get_unsaved_keys_path
 from splitrank.cluster.deployment import (
     CONFIG_FILE_NAME,
     SECRETS_DIRECTORY_NAME,
@@ -181,8 +183,12 @@ async def _fetch_secrets(
     endpoints: Sequence[str],
     context: ssl.SSLContext,
     authorization: str,
+    key_history: Sequence[bytes] = (),
 ) -> _JoinResponse:
-    """Update `files` from the first of `endpoints` that admits this node."""
+    """Return the response of the first of `endpoints` that admits this node, with the token keys of most.
+
+    A store node may have missed a rotation. `key_history` has this node's key files, the current one last.
+    """
     request = _JoinRequest(
         address,
         create_certificate_request(files.node_certificate, files.node_key),
@@ -192,29 +198,59 @@ async def _fetch_secrets(
     )
     refusal = cause = ""
     headers, timeout = {hdrs.AUTHORIZATION: authorization}, aiohttp.ClientTimeout(PEER_TIMEOUT_SECONDS)
+
+    async def fetch_response(endpoint: str) -> _JoinResponse | None:
+        nonlocal refusal, cause
+        url = f"https://{endpoint}{JOIN_PATH}"
+        try:
+            async with session.post(url, data=msgspec.json.encode(request), ssl=context) as http_response:
+                body = await http_response.read()
+        except aiohttp.ClientConnectorCertificateError as error:
+            refusal = f"{endpoint} is not of the join credential's cluster: {error.certificate_error}"
+        except (aiohttp.ClientError, OSError) as error:
+            cause = f"{endpoint}: {str(error) or 'timeout'}"
+        else:
+            if http_response.ok:
+                return msgspec.json.decode(body, type=_JoinResponse)
+            refusal = f"{endpoint} refused this node: {body.decode(errors='replace')}"
+        return None
+
     async with aiohttp.ClientSession(headers=headers, timeout=timeout) as session:
-        for endpoint in endpoints:
-            url = f"https://{endpoint}{JOIN_PATH}"
-            try:
-                async with session.post(url, data=msgspec.json.encode(request), ssl=context) as http_response:
-                    body = await http_response.read()
-            except aiohttp.ClientConnectorCertificateError as error:
-                refusal = f"{endpoint} is not of the join credential's cluster: {error.certificate_error}"
-            except (aiohttp.ClientError, OSError) as error:
-                cause = f"{endpoint}: {str(error) or 'timeout'}"
-            else:
-                if http_response.ok:
-                    return _save_secrets(files, msgspec.json.decode(body, type=_JoinResponse))
-                refusal = f"{endpoint} refused this node: {body.decode(errors='replace')}"
-    raise SplitRankError(refusal) if refusal else StoreUnavailableError(f"no store node answered ({cause})")
+        responses = [each for each in await asyncio.gather(*map(fetch_response, endpoints)) if each]
+    if not responses:
+        raise (
+            SplitRankError(refusal) if refusal else StoreUnavailableError(f"no store node answered ({cause})")
+        )
+    candidates = [each.secret_files[files.token_keys.name] for each in responses]
+    responses[0].secret_files[files.token_keys.name] = _select_key_file(
+        candidates, len(endpoints), key_history
+    )
+    return responses[0]
 
 
-def _save_secrets(files: SecretFiles, response: _JoinResponse) -> _JoinResponse:
+def _select_key_file(candidates: Sequence[bytes], node_count: int, history: Sequence[bytes]) -> bytes:
+    """Return the most frequent of the store nodes' files. Only a majority brings back one of `history`."""
+    for content, count in Counter(candidates).most_common():
+        if 2 * count > node_count or content not in history:
+            return content
+    return history[-1]
+
+
+def _save_secrets(files: SecretFiles, response: _JoinResponse) -> None:
     for name, content in response.secret_files.items():
         path = files.directory / Path(name).name
         if not path.exists() or path.read_bytes() != content:
             write_atomically(path, content)
-    return response
+
+
+def _refresh_secrets(config: NodeConfig, files: SecretFiles, response: _JoinResponse) -> None:
+    """If the disk refuses a file, the workers still get the token keys."""
+    try:
+        _save_secrets(files, response)
+    except OSError:
+        write_atomically(get_unsaved_keys_path(config), response.secret_files[files.token_keys.name])
+        raise
+    get_unsaved_keys_path(config).unlink(missing_ok=True)
 
 
 async def join_cluster(
@@ -259,6 +295,7 @@ async def join_cluster(
             if get_monotonic_time() > deadline:
                 raise
             await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+    _save_secrets(files, response)
     weight = min(max(round(response.weight_per_core * core_count, 3), MIN_WEIGHT), MAX_WEIGHT)
     own_settings = {
         "name": address.name,
@@ -279,12 +316,19 @@ async def follow_store_nodes(config: NodeConfig) -> NoReturn:
         raise SplitRankError(f"{files.node_credential} is absent; start this node with `splitrank gateway`")
     context = create_mutual_tls_context(files, is_server=False)
     authorization = f"Node {read_secret(files.node_credential).decode()}"
+    key_history, refresh_time = [read_secret(files.token_keys)], get_monotonic_time()
     while True:
-        await asyncio.sleep(_REFRESH_INTERVAL_SECONDS)
+        await asyncio.sleep(refresh_time + _REFRESH_INTERVAL_SECONDS - get_monotonic_time())
+        refresh_time = get_monotonic_time()
         endpoints = [f"{node.host}:{node.store_report_port}" for node in get_topology(config).nodes]
-        random.Random(config.name).shuffle(endpoints)  # One source, so that keys do not flap in a rotation.
+        random.Random(config.name).shuffle(endpoints)  # One source, so that certificates do not alternate.
         try:
-            response = await _fetch_secrets(files, config.address, endpoints, context, authorization)
+            response = await _fetch_secrets(
+                files, config.address, endpoints, context, authorization, key_history
+            )
+            if (key_file := response.secret_files[files.token_keys.name]) != key_history[-1]:
+                key_history.append(key_file)
+            _refresh_secrets(config, files, response)
             save_topology(config, response.topology)
             last_error = ""
         except (SplitRankError, OSError) as error:

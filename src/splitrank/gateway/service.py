@@ -97,6 +97,7 @@ class DeviceService:
         revocations: RevocationFollower,
     ) -> None:
         self.token_verifier = token_verifier  # Replaced when the key file changes.
+        self.key_error = ""  # If set, this node cannot judge tokens.
         self._sync_service = sync_service
         self._upload_client = upload_client
         self._load_monitor = load_monitor
@@ -133,6 +134,8 @@ class DeviceService:
         self._load_monitor.record_delay(queue_delay)
         is_authenticated = False
         try:
+            if self.key_error:
+                raise RefusalError(RefusalCode.RETRY_ELSEWHERE, self.key_error)
             claims = self.token_verifier.verify_token(request.token, self._get_unix_time())
             if claims.device_id in self._revocations.device_ids:
                 raise RefusalError(RefusalCode.INVALID_TOKEN, "this device is revoked", _REVOKED_RETRY_MS)

@@ -14,6 +14,7 @@ from splitrank.access.revocations import RevocationFollower
 from splitrank.aggregation.client import UploadClient
 from splitrank.candidates.replica import CatalogReplica
 from splitrank.catalog.blobs import BlobStore, get_cache_directory
+from splitrank.cluster.children import get_unsaved_keys_path
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
@@ -40,7 +41,7 @@ from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Membersh
 from splitrank.protocol.refusals import RefusalError
 from splitrank.protocol.tokens import TokenVerifier
 from splitrank.runtime.resources import get_available_cores, get_worker_count
-from splitrank.runtime.secrets import SecretFiles, load_token_keys, read_secret
+from splitrank.runtime.secrets import SecretFiles, compute_token_key_digests, load_token_keys, read_secret
 from splitrank.store.stores import Stores
 from splitrank.versions.follower import VersionFollower
 
@@ -53,6 +54,7 @@ _EXPORT_INTERVAL_SECONDS = 1.0
 _EXPIRY_EXPORT_INTERVAL_SECONDS = 30.0
 _RELOAD_INTERVAL_SECONDS = 1.0
 _TICKET_KEY_INTERVAL_SECONDS = 60.0
+_MAX_KEY_COMPARISON_AGE_SECONDS = 10.0  # Keys may be rotated while the store is down.
 
 logger = logging.getLogger(__name__)
 
@@ -66,13 +68,14 @@ async def _call_periodically(function: Callable[[], None], interval_seconds: flo
         function()
 
 
-async def _reload_on_change(paths: list[Path], reload: Callable[[], None]) -> None:
+async def _reload_on_change(list_paths: Callable[[], list[Path]], reload: Callable[[], None]) -> None:
     """Call `reload` whenever the files' content has changed. If it fails, the previous state stays in use."""
-    loaded_contents = [read_secret(path) for path in paths]
+    loaded_contents = [read_secret(path) for path in list_paths()]
     last_error = ""
     while True:
         await asyncio.sleep(_RELOAD_INTERVAL_SECONDS)
         try:
+            paths = list_paths()
             if (contents := [read_secret(path) for path in paths]) != loaded_contents:
                 reload()
                 loaded_contents, last_error = contents, ""
@@ -130,7 +133,7 @@ class GatewayWorker:
         self.draining = asyncio.Event()
         self.load_monitor = LoadMonitor()
         self._downloads = DownloadService(self.load_monitor, config.gateway.download_bytes_per_second)
-        token_keys = load_token_keys(self._secret_files.token_keys)
+        token_keys = self._token_keys = load_token_keys(self._get_token_keys_path())
         self.sealer = TicketSealer(
             stores.control, token_keys, validates_port=config.gateway.are_addresses_hidden
         )
@@ -168,7 +171,7 @@ class GatewayWorker:
                 _call_periodically(self._update_staleness, HEARTBEAT_INTERVAL_SECONDS),
                 _call_periodically(self._export_metrics, _EXPORT_INTERVAL_SECONDS),
                 _call_periodically(self._export_expiry_times, _EXPIRY_EXPORT_INTERVAL_SECONDS),
-                _reload_on_change([self._secret_files.token_keys], self._reload_token_keys),
+                _reload_on_change(lambda: [self._get_token_keys_path()], self._reload_token_keys),
             ):
                 group.create_task(service)
             for service in (
@@ -195,7 +198,7 @@ class GatewayWorker:
                 group.create_task(self.run_services())
                 if certificate:
                     paths = [files.gateway_certificate, files.gateway_key]
-                    group.create_task(_reload_on_change(paths, certificate.reload_files))
+                    group.create_task(_reload_on_change(lambda: paths, certificate.reload_files))
         finally:
             await self._upload_client.close()
 
@@ -228,7 +231,7 @@ class GatewayWorker:
             self._sync_service.get_release()
         except RefusalError as error:
             return self._unready_reason or str(error)
-        return self._unready_reason
+        return self._unready_reason or self.service.key_error
 
     def _start_draining(self) -> None:
         """Keep serving, but send every device and load balancer elsewhere."""
@@ -244,6 +247,7 @@ class GatewayWorker:
 
     def _update_staleness(self) -> None:
         self._sync_service.is_stale = self._staleness.detect_staleness()
+        self._compare_token_keys()
         self.routes.closes_connections = (
             bool(self._config.gateway.load_balancer_url)
             and get_monotonic_time() - self._catalog.confirmed_at > _MAX_CATALOG_AGE_SECONDS
@@ -265,6 +269,8 @@ class GatewayWorker:
         has_polled = membership.clock.is_settled and self._revocations.has_polled
         if manifest is None or settings is None or not has_polled:
             return
+        if service.release is None:
+            self._compare_token_keys()
         model = manifest.model
         if model.training_weights and self._membership.has_outdated_node():
             # That node would refuse a delta of these weights as malformed, and the device would drop it.
@@ -284,9 +290,30 @@ class GatewayWorker:
             self.load_monitor.is_starting = False
 
     def _reload_token_keys(self) -> None:
-        token_keys = load_token_keys(self._secret_files.token_keys)
-        self.service.token_verifier = TokenVerifier(token_keys)
+        token_keys = load_token_keys(self._get_token_keys_path())
+        self.service.token_verifier = TokenVerifier(token_keys)  # This validates every key.
         self.sealer.set_token_keys(token_keys)
+        self._token_keys = token_keys
+        self._compare_token_keys()
+
+    def _get_token_keys_path(self) -> Path:
+        unsaved_path = get_unsaved_keys_path(self._config)
+        return unsaved_path if unsaved_path.exists() else self._secret_files.token_keys
+
+    def _compare_token_keys(self) -> None:
+        """Accept no key that most store nodes lack, because this node may have missed its retirement."""
+        token_keys, membership = self._token_keys, self._membership
+        is_current = get_monotonic_time() - membership.controls_confirmed_at < _MAX_KEY_COMPARISON_AGE_SECONDS
+        keys = {
+            key_id: token_keys.keys[key_id]
+            for key_id, digest in compute_token_key_digests(token_keys).items()
+            if not (is_current and membership.is_token_key_rejected(digest))
+        }
+        self.service.token_verifier = TokenVerifier(replace(token_keys, keys=keys))
+        is_outdated = token_keys.active_key_id in token_keys.keys.keys() - keys.keys()
+        self.service.key_error = (
+            "token-keys.json differs from most store nodes'; copy the current file" if is_outdated else ""
+        )
 
     def _export_metrics(self) -> None:
         release = self._sync_service.release

@@ -56,6 +56,7 @@ class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
     load: NodeLoad | None = None
     protocol_version: int = 1
     health: GatewayHealth | None = None
+    token_key_digests: tuple[bytes, ...] = ()  # Of a store node, since release 0.4.0.
 
 
 _HEARTBEAT_DECODER = msgspec.msgpack.Decoder(Heartbeat)
@@ -115,9 +116,10 @@ async def send_heartbeat(
     address: NodeAddress | None = None,
     load: NodeLoad | None = None,
     health: GatewayHealth | None = None,
+    token_key_digests: tuple[bytes, ...] = (),
 ) -> None:
     value = msgspec.msgpack.encode(
-        Heartbeat(get_unix_time(), is_ready, address, load, max(ProtocolVersion), health)
+        Heartbeat(get_unix_time(), is_ready, address, load, max(ProtocolVersion), health, token_key_digests)
     )
     await store.commit(expected={}, puts={get_heartbeat_key(node_name): value})
 
@@ -185,6 +187,16 @@ class MembershipFollower:
             for name, heartbeat in self._heartbeats.items()
             if self._missed_counts[name] < _OUTDATED_MISSED_HEARTBEATS
         )
+
+    def is_token_key_rejected(self, key_digest: bytes) -> bool:
+        """Return whether most store nodes are alive and lack the key. This node does not count."""
+        nodes = get_topology(self._config).active_nodes
+        digest_lists = [
+            self._heartbeats[node.name].token_key_digests
+            for node in nodes
+            if node.name != self._config.name and self.is_alive(node.name)
+        ]
+        return 2 * sum(key_digest not in digests for digests in digest_lists if digests) > len(nodes)
 
     def get_health(self, node_name: str) -> GatewayHealth:
         heartbeat = self._heartbeats[node_name]

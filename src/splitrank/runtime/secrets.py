@@ -26,6 +26,11 @@ def load_token_keys(path: Path | str) -> TokenKeys:
         raise SplitRankError(f"{path} is not a token key file: {error}") from error
 
 
+def compute_token_key_digests(token_keys: TokenKeys) -> dict[int, bytes]:
+    """Return a digest for each key identifier. Nodes compare their keys by it."""
+    return {key_id: compute_digest(b"token key " + key)[:4] for key_id, key in token_keys.keys.items()}
+
+
 @dataclass(frozen=True, slots=True)
 class SecretFiles:
     directory: Path

@@ -1,0 +1,13 @@
+# A node that missed a key rotation kept the retired key
+
+- **Found by** independent model-run tests of operations and of the cluster's recorded history.
+- **Symptom.** A gateway node with a full disk, or a store node that was down during the rotation, served tokens of the retired key and refused current ones, while it showed `ready`.
+  The store node also passed its old file to a third of the gateway nodes.
+- **Cause.** Nothing compared the nodes' key files. A gateway node copied the file of one store node, and only logged a failure to write it.
+- **Fix.** Store nodes put digests of their keys in their heartbeats. A gateway accepts no key that most store nodes lack, and is `failing` if that is its active key. A gateway node takes
+  the file that most store nodes have. If it cannot save it, its workers read it from the node's memory directory, and the node is `degraded`.
+- **Rejected.** A generation number in the file: release 0.3.0 refuses unknown fields, also in backends. A stored list of retired keys: one wrongly copied file would retire the current key for good.
+- **Limits.** The comparison needs three store nodes and the store. A `failing` node's admin API still issues tokens, which every gateway refuses.
+- **Cost.** A gateway node asks every store node each 5 s, instead of one.
+- **Same cause.** On a full disk, `credential create` failed after its commit, and the secret was lost. A copy that cannot be saved now gives a warning, and the node saves it later.
+- **Shown by** `tests/cluster/test_key_rotation.py` and `test_credential_is_returned_although_the_copy_cannot_be_saved`.
