@@ -37,6 +37,7 @@ class LoadMonitor:
         self.is_starting = False  # The worker can only refuse syncs so far.
         self.has_drained = False  # A round of this window served every ready connection.
         self.has_urgent_datagrams = False  # Syncs other than delayed ones await the next round.
+        self.has_served_connections = False  # Since the last round of datagrams.
         self._delays: list[float] = []
         self._accept_delays: list[float] = []
         self._windows_since_drop = _RECENT_WINDOW_COUNT

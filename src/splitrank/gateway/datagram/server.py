@@ -173,9 +173,11 @@ class DatagramServer:
         return request_count
 
     def _serve_round(self) -> bool:
-        request_count = self._serve_requests(now := get_monotonic_time(), _OVERLOAD_DELAYED_PER_ROUND)
+        """A connection's next step waits for the round, so only a backlog of refusals may prolong it."""
+        delayed_count = 1 if self._load_monitor.has_served_connections else _OVERLOAD_DELAYED_PER_ROUND
+        self._load_monitor.has_served_connections = False
+        request_count = self._serve_requests(now := get_monotonic_time(), delayed_count)
         for _ in range(_REFUSALS_PER_ROUND // _REFUSALS_PER_BATCH):
-            # Each step of a connection waits for the round, so only a backlog of refusals prolongs it.
             if not (self._is_deferring() and self._defer_syncs(now)):
                 break
             request_count += self._serve_requests(now := get_monotonic_time(), 1)

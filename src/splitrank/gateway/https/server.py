@@ -85,6 +85,7 @@ class HttpServer:
         events = self.table.poller.poll(0, _EVENTS_PER_ROUND)
         is_busy = len(events) >= _EVENTS_PER_ROUND
         self._load_monitor.has_drained |= not is_busy
+        self._load_monitor.has_served_connections |= bool(events)
         ready_connections, other_descriptors = [], []
         for descriptor, _ in events:
             connection = connections.get(descriptor)
