@@ -18,7 +18,7 @@ from splitrank.aggregation.encoding import encode_versioned
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.revoked_devices import RevokedDevices
 from splitrank.errors import SplitRankError
-from splitrank.membership.heartbeats import send_heartbeat
+from splitrank.membership.heartbeats import read_latest_time, send_heartbeat
 from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, SyncRequest, UploadKind, UploadRequest
 from splitrank.protocol.token_format import compute_shard, get_device_id, parse_token
 from splitrank.protocol.wire import encode_message
@@ -72,7 +72,8 @@ async def test_revocation_lasts_its_duration_although_a_clock_is_wrong(tmp_path,
             with shift_clock(offset):
                 await send_heartbeat(store, f"node-{index}", is_ready=True)
         with shift_clock(writer_offset):
-            await revoke_devices(AccessRecords(store, SecretFiles(tmp_path)), [bytes(16)], 1 / 24)
+            records = AccessRecords(store, SecretFiles(tmp_path), read_unix_time=read_latest_time)
+            await revoke_devices(records, [bytes(16)], 1 / 24)
         for elapsed_seconds, expected in ((3000, {bytes(16)}), (3700, set())):
             with shift_clock(elapsed_seconds):
                 await (follower := RevocationFollower(store)).refresh()

@@ -127,10 +127,16 @@ class AccessRecords:
         store: Store,
         files: SecretFiles,
         read_cluster_time: Callable[[StoreReader], Awaitable[float | None]] | None = None,
+        read_unix_time: Callable[[Store], Awaitable[float]] | None = None,
     ) -> None:
         self.store = store
         self.files = files
         self._read_cluster_time = read_cluster_time
+        self._read_unix_time = read_unix_time
+
+    async def read_unix_time(self) -> float:
+        """Return the time from which the duration of a new entry counts."""
+        return await self._read_unix_time(self.store) if self._read_unix_time else get_unix_time()
 
     def _get_copy_path(self, name: str) -> Path:
         return self.files.access_directory / name

@@ -30,8 +30,6 @@ from splitrank.access.records import (
 )
 from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
-from splitrank.membership.clocks import select_latest_time
-from splitrank.membership.heartbeats import read_heartbeat_times
 from splitrank.protocol.digests import compute_digest
 from splitrank.store.interface import StoreReader
 from splitrank.store.quota import allow_reserved_space, wait_for_space
@@ -72,7 +70,7 @@ async def _update_list(
 ) -> None:
     if days is not None and not days > 0:
         raise SplitRankError(f"days must be positive, got {days}")
-    start_time = select_latest_time(await read_heartbeat_times(records.store) if days else ())
+    start_time = await records.read_unix_time() if days else 0.0
     expires_at = math.ceil(min(start_time + 86400 * (days or math.inf), _NO_EXPIRY))
     bucket_quota_bytes = _QUOTA_SHARE * records.store.quota_bytes / device_list.bucket_count
     max_length = min(device_list.max_bucket_length, int(bucket_quota_bytes / DEVICE_DTYPE.itemsize))

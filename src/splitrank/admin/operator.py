@@ -32,7 +32,7 @@ from splitrank.errors import SplitRankError
 from splitrank.feed_settings.campaigns import CampaignResult, list_conflicts
 from splitrank.feed_settings.records import SettingsEditor
 from splitrank.membership.connections import open_stores
-from splitrank.membership.heartbeats import Controls, update_controls
+from splitrank.membership.heartbeats import Controls, read_latest_time, update_controls
 from splitrank.model.shapes import DEFAULT_SHAPE, decode_manifest_weights, get_layout
 from splitrank.model.weights import Weights, decode_weights
 from splitrank.protocol.tokens import DEFAULT_LIFETIME_DAYS
@@ -232,6 +232,7 @@ class Operator:
             stores.control,
             SecretFiles(self.config.secrets_directory),
             lambda store: read_cluster_time(store, self.config.time_scale),
+            read_latest_time,
         )
 
     async def list_credentials(self) -> list[credentials.Credential]:

@@ -25,6 +25,7 @@ from splitrank.cluster.children import (
     get_heartbeat_progress_path,
     get_metrics_directory,
     get_process_slot,
+    get_unsaved_keys_path,
     list_readiness_paths,
     set_batch_policy,
 )
@@ -105,6 +106,7 @@ async def _run_role(
             functools.partial(get_progress_time, get_heartbeat_progress_path(config)),
             SharedReadiness(readiness_paths, slot.role_index) if len(readiness_paths) > 1 else None,
             AdminReadiness(get_admin_progress_path(config)),
+            get_unsaved_keys_path(config),
             worker_type or GatewayWorker,
         )
     async with contextlib.AsyncExitStack() as stack:

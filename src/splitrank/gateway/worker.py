@@ -14,7 +14,6 @@ from splitrank.access.revocations import RevocationFollower
 from splitrank.aggregation.client import UploadClient
 from splitrank.candidates.replica import CatalogReplica
 from splitrank.catalog.blobs import BlobStore, get_cache_directory
-from splitrank.cluster.children import get_unsaved_keys_path
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
@@ -95,10 +94,12 @@ class GatewayWorker:
         get_heartbeat_time: Callable[[], float] = lambda: 0.0,
         shared_readiness: SharedReadiness | None = None,
         admin_readiness: AdminReadiness | None = None,
+        unsaved_keys_path: Path | None = None,
     ) -> None:
         self._config = config
         self._shared_readiness = shared_readiness  # None if the node has no other worker.
         self._admin_readiness = admin_readiness
+        self._unsaved_keys_path = unsaved_keys_path
         self._secret_files = SecretFiles(config.secrets_directory)
         self._versions = VersionFollower(stores)
         self._catalog = CatalogReplica(stores.control, get_cache_directory(config), config.time_scale)
@@ -297,8 +298,8 @@ class GatewayWorker:
         self._compare_token_keys()
 
     def _get_token_keys_path(self) -> Path:
-        unsaved_path = get_unsaved_keys_path(self._config)
-        return unsaved_path if unsaved_path.exists() else self._secret_files.token_keys
+        path = self._unsaved_keys_path
+        return path if path and path.exists() else self._secret_files.token_keys
 
     def _compare_token_keys(self) -> None:
         """Accept no key that most store nodes lack, because this node may have missed its retirement."""
@@ -340,10 +341,17 @@ async def run_gateway_worker(
     get_heartbeat_time: Callable[[], float],
     shared_readiness: SharedReadiness | None,
     admin_readiness: AdminReadiness,
+    unsaved_keys_path: Path,
     worker_type: type[GatewayWorker] = GatewayWorker,
 ) -> None:
     worker = worker_type(
-        config, stores, forwarder_path, get_heartbeat_time, shared_readiness, admin_readiness
+        config,
+        stores,
+        forwarder_path,
+        get_heartbeat_time,
+        shared_readiness,
+        admin_readiness,
+        unsaved_keys_path,
     )
     gc.freeze()  # Imported modules are permanent; excluding them shortens every full collection.
     await worker.run()

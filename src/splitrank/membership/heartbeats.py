@@ -9,7 +9,7 @@ import msgspec
 
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.environment import get_monotonic_time, get_unix_time
-from splitrank.membership.clocks import MajorityClock
+from splitrank.membership.clocks import MajorityClock, select_latest_time
 from splitrank.membership.probes import GatewayHealth, NodeState
 from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY
 from splitrank.membership.topology import TOPOLOGY_KEY, get_topology
@@ -124,14 +124,14 @@ async def send_heartbeat(
     await store.commit(expected={}, puts={get_heartbeat_key(node_name): value})
 
 
-async def read_heartbeat_times(store: Store) -> list[float]:
-    """Return the Unix time of each store node's last heartbeat."""
+async def read_latest_time(store: Store) -> float:
+    """Return `select_latest_time` of the store nodes' last heartbeats."""
     times = []
     for _, value in await store.get_range(*get_prefix_range(HEARTBEAT_PREFIX), limit=MAX_NODE_COUNT):
         heartbeat = _HEARTBEAT_DECODER.decode(value)
         if not (heartbeat.load and heartbeat.load.is_gateway_node):
             times.append(heartbeat.sent_at)
-    return times
+    return select_latest_time(times)
 
 
 async def measure_clock_offset(config: NodeConfig, store: Store) -> float:
