@@ -9,6 +9,7 @@ from random import Random
 
 import pytest
 from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ from fixtures.image_host import LOOPBACK_LIMITS, draw_photo, serve_images
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.errors import SplitRankError
+from splitrank.previews.downloads import create_image_session, download_image
 from splitrank.previews.encoding import MAX_PREVIEW_BYTES, ImageError, encode_preview
 from splitrank.previews.limits import DEFAULT_LIMITS
 from splitrank.previews.packs import arrange_packs, build_previews
@@ -220,3 +222,23 @@ async def test_private_address_is_not_contacted_by_default(tmp_path, name):
         with pytest.raises(SplitRankError, match="private address; allow it with --host"):
             await build_previews([f"http://{name}:{host.port}/photos/1"], tmp_path, DEFAULT_LIMITS)
     assert not host.paths
+
+
+async def test_url_is_requested_with_its_own_percent_encoding():
+    async def answer_request(request):
+        if request.path == "/redirect":
+            return web.Response(status=302, headers={"Location": "/b c?s=%2F"})
+        return web.Response(text=request.raw_path)
+
+    paths = {
+        "/a%3Ab?auto=format%2Ccompress&s=%2f+%3D#part": "/a%3Ab?auto=format%2Ccompress&s=%2f+%3D",
+        "/ä b.png?q=c d": "/%C3%A4%20b.png?q=c%20d",
+        "/a/../50%.png": "/50%25.png",
+        "/redirect": "/b%20c?s=%2F",
+    }
+    async with RawTestServer(answer_request) as server, create_image_session(LOOPBACK_LIMITS) as session:
+        for path, expected in paths.items():
+            assert (
+                await download_image(session, f"http://127.0.0.1:{server.port}{path}", 99)
+                == expected.encode()
+            )

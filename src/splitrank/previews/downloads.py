@@ -2,12 +2,15 @@
 
 import asyncio
 import ipaddress
+import re
 import socket
 from collections import Counter
 from collections.abc import Callable, Sequence
+from urllib.parse import quote
 
 import aiohttp
 from aiohttp.connector import AddrInfoType
+from yarl import URL
 
 from splitrank.previews.encoding import ImageError, encode_preview
 from splitrank.previews.limits import ImageLimits
@@ -15,6 +18,20 @@ from splitrank.previews.limits import ImageLimits
 _MAX_FAILURE_COUNT = 32  # Consecutive requests without an answer, after which a host is left out.
 _RETRY_DELAYS_SECONDS = (1.0, 4.0)
 _TRANSIENT_STATUSES = (429, 502, 503, 504)
+_INVALID_URL_TEXT = re.compile(r'[^!-~]|["<>\\^`{|}]|%(?![0-9A-Fa-f]{2})')
+
+
+async def _quote_url(
+    request: aiohttp.ClientRequest, send_request: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    """Keep the URL's own percent-encoding, which aiohttp would normalize, because a signature covers it."""
+    path, query = (
+        _INVALID_URL_TEXT.sub(lambda match: quote(match[0], errors="surrogateescape"), each)
+        for each in (request.url.raw_path, request.url.raw_query_string)
+    )
+    request.url = URL(str(request.url.origin())).join(URL.build(path=path, query_string=query, encoded=True))
+    request.headers["Host"] = request.url.host_port_subcomponent or ""
+    return await send_request(request)
 
 
 def _create_public_socket(address_info: AddrInfoType) -> socket.socket:
@@ -60,13 +77,14 @@ def create_image_session(limits: ImageLimits) -> aiohttp.ClientSession:
             socket_factory=None if limits.allowed_hosts else _create_public_socket
         ),
         timeout=aiohttp.ClientTimeout(limits.timeout_seconds),
-        middlewares=(_HostGuard(limits),),
+        middlewares=(_quote_url, _HostGuard(limits)),
+        requote_redirect_url=False,
     )
 
 
 async def download_image(session: aiohttp.ClientSession, url: str, max_bytes: int) -> bytes:
     try:
-        async with session.get(url) as response:
+        async with session.get(URL(url, encoded=True)) as response:
             if response.status != 200:
                 raise ImageError(f"HTTP status {response.status}")
             content = bytearray()
