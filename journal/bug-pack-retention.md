@@ -5,5 +5,7 @@
 - **Cause.** A worker retained 16 checkpoints, and about 1,000 changes of details make a new one.
 - **Fix.** Only the time limits the retention. A first fix counted 16 distinct first segments, so over 16 compactions in ten minutes still gave 404. That count
   limited only catalogs that are small enough to be rewritten so often.
-- **Cost.** All segments that the cluster wrote in ten minutes stay mapped.
+- **Cost.** All segments that the cluster wrote in ten minutes stay mapped. Large ones are files that a node's workers share, and encoded packs take about
+  64 MB a worker at most. They were released only at the next change of the catalog, and now also while it is idle
+  (`test_retained_checkpoints_are_released_without_another_change`).
 - **Shown by** `test_pack_outlives_many_later_checkpoints_within_its_retention` and `test_pack_outlives_compactions_within_its_retention`.

@@ -1,6 +1,8 @@
 import dataclasses
 import random
 import tracemalloc
+import weakref
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -15,6 +17,7 @@ from fixtures.catalog import (
     create_items,
     create_model,
 )
+from fixtures.clocks import override_clock
 from fixtures.libraries import REGIONS, check_client, draw_values
 from splitrank.candidates import offers
 from splitrank.candidates.encoding_budget import EncodingBudget
@@ -283,6 +286,20 @@ def test_pack_outlives_compactions_within_its_retention(catalog):
         catalog.view = compact_view(catalog)
         store.adopt_view(b"", catalog.view)
     assert store.read_pack(path) == client.packs[0]
+
+
+def test_retained_checkpoints_are_released_without_another_change(catalog):
+    store, references = PackStore(EncodingBudget()), []
+    for now in range(0, 3000, 200):
+        change_items(catalog, 1, draw_price)
+        view = compact_view(catalog)
+        references.append(weakref.ref(view.segments[0]["items"]))
+        with override_clock(get_monotonic_time=partial(float, now)):
+            store.adopt_view(b"", view)
+        assert sum(each() is not None for each in references) <= 4
+    with override_clock(get_monotonic_time=partial(float, now + 600)):
+        store.release_expired_checkpoints()
+    assert sum(each() is not None for each in references) == 1
 
 
 def compact_view(catalog):

@@ -176,10 +176,14 @@ class PackStore:
         previous, now = self._checkpoints.get(self.revision), get_monotonic_time()
         if previous:
             self._retained[self.revision] = now + RETENTION_SECONDS, previous
-        # Checkpoints share segments, so they hold at most what the cluster writes in RETENTION_SECONDS.
-        self._retained = {revision: entry for revision, entry in self._retained.items() if entry[0] > now}
         self._checkpoints, self._regions = list_checkpoints(view), view.named_regions | {""}
         self.revision = next(iter(self._checkpoints))
+        self.release_expired_checkpoints()
+
+    def release_expired_checkpoints(self) -> None:
+        """Checkpoints share segments, so they hold at most what the cluster writes in RETENTION_SECONDS."""
+        now = get_monotonic_time()
+        self._retained = {revision: entry for revision, entry in self._retained.items() if entry[0] > now}
         for key in [key for key in self._packs if not self._get_segments(key.revision)]:
             self._delete_pack(key)
 

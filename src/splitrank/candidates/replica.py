@@ -103,6 +103,7 @@ class CatalogReplica(KeyFollower):
             index.pending_withdrawal = pending
 
     async def _wait_until_read_due(self) -> None:
+        self.packs.release_expired_checkpoints()
         for index in self._indexes.values() if self._has_head else ():
             index.confirmed_at = self.confirmed_at
         if self._next_adoption_time > get_monotonic_time() and not self._pending_withdrawal:
