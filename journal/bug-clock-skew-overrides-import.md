@@ -12,6 +12,16 @@ its heartbeats was rejected on paper: a slow commit looks like a slow clock.
 **Cost.** Each store node reads the head four more times a second, and up to 24 times during a stream of changes.
 
 **Still open.** The writer's clock decides between the bounds: from about 0.05 s before the command's start to 0.25 s after it, and throughout on a machine
-without a running store node. A process that has not yet contacted the store has no order with its commits, so polling can narrow this but not close it.
+without a running store node.
+
+**Why there is no fix.** Let the command start at time 0, and let its machine's last read before and first observation after a change be at -20 and 20 ms.
+
+| Run | The change is sent and confirmed at | The writer's clock is | Must win |
+|---|---|---|---|
+| A | -10 ms | 10 ms ahead | The import |
+| B | 10 ms | 10 ms behind | The change |
+
+The store and the importing machine hold the same bytes in both. Measuring the offset leaves an error of a message's delay, for which the same two runs exist. More frequent
+reads narrow the interval, but only a message at the very start would close it, and the process cannot send one before it has started.
 
 **Test.** `test_precedence_does_not_depend_on_the_clock_of_the_writer`, whose cases without observations are expected to fail.

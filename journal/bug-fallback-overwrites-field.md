@@ -10,5 +10,7 @@ image with an empty `Variant Image`.
 **Test.** `tests/catalog/readers/test_file_changes.py`.
 
 **Still open.** Release 0.3.0 stored the same bytes for a category from `product_type` and one from a fallback, so no rule can replace the
-second and keep the first. An update keeps both until an import has marked the fallbacks. It now names each product whose category it
+second and keep the first. Its reader gives the same item for `product_type=Coats,google_product_category=Hats` and for `google_product_category=Coats`, which was checked
+byte for byte. An update with only `google_product_category=Hats` must leave the first at `Coats`, and change the second.
+An update keeps both until an import has marked the fallbacks. It now names each product whose category it
 keeps, and the option that replaces it. `test_update_replaces_a_fallback_category_of_release_0_3` is expected to fail.

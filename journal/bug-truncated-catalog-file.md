@@ -7,6 +7,7 @@ removed the missing items.
 
 **Fix.** A file without a final line break is also refused if its last cell is the start of the form of the 20 cells above it, or
 of the stored price. So is a file that grows while it is read. A plain file that is cut exactly after a row equals a valid one
-byte for byte, so no reader can refuse it; only `--allow-shrink` guards against that.
+byte for byte: 30 rows that are cut after row 25 must be refused, and the export of a shop that deleted its last five products must be
+accepted. The stored catalog is the same too, so no reader can tell them apart; only `--allow-shrink` guards against that.
 
 **Test.** `tests/catalog/readers/test_file_changes.py`.
