@@ -281,3 +281,14 @@ async def test_first_import_after_an_upgrade_applies_the_sale_after_a_regional_o
         await catalog.store.commit(expected={}, puts={HEAD_KEY: encode_head(head)})
         await catalog.writer.import_items([item])
         assert (await catalog.get_served_items(region="DE"))["item-0"].offer.sale_price == "80"
+
+
+@pytest.mark.parametrize(("name", "hidden_id"), [("'4711", "item-0"), ("4711.0", "item-0"), ("12.0", "12.0")])
+async def test_recall_accepts_a_sku_as_a_file_spells_it(tmp_path, name, hidden_id):
+    items = [create_item(0, skus=("12", "4711")), create_item(1, item_id="12.0")]
+    async with open_catalog(tmp_path, items) as catalog:
+        result = await catalog.writer.set_recalls([name], is_recalled=True)
+        assert (result.recalled_item_ids, result.unknown_item_ids) == ([hidden_id], [])
+        assert (await catalog.get_served_items()).keys() == {"item-0", "12.0"} - {hidden_id}
+        await catalog.writer.set_recalls([name], is_recalled=False)
+        assert len(await catalog.get_served_items()) == 2 and not await catalog.writer.list_recalls()

@@ -23,6 +23,7 @@ from splitrank.catalog.differences import (
     resolve_batch,
 )
 from splitrank.catalog.head import CatalogHead
+from splitrank.catalog.identifiers import normalize_sku
 from splitrank.catalog.item import CatalogBusyError, CatalogError
 from splitrank.catalog.journal import Journal
 from splitrank.catalog.patches import Upsert
@@ -137,12 +138,15 @@ class ChangeWriter:
 
     async def set_recalls(self, item_ids: Iterable[str], *, is_recalled: bool) -> RecallResult:
         """Start or lift recalls, by item identifier or SKU. They also apply to items that are added later."""
-        names = dict.fromkeys(map(clean_item_id, item_ids))
-        builder, finder = self._builder, ItemFinder(names)
+        skus = {name: normalize_sku(name) or name for name in map(clean_item_id, item_ids)}
+        builder, finder = self._builder, ItemFinder([*skus, *skus.values()])
         results: list[RecallResult] = []
 
         async def change_recalls(head: CatalogHead) -> CatalogHead:
             old, entries = await builder.load_recalls(head), await builder.find_items(head, finder)
+            # Unless a name is an `item_id`, it also stands for the SKU as that is stored.
+            aliases = {name: name if name in entries else sku for name, sku in skus.items()}
+            names = dict.fromkeys([*aliases, *aliases.values()])
             new = old.add_names(names, entries) if is_recalled else old.remove_names(names)
             if (count := len(new.by_name)) > MAX_RECALL_COUNT:
                 raise CatalogError(f"a catalog has at most {MAX_RECALL_COUNT} recalls, got {count}")
@@ -157,7 +161,11 @@ class ChangeWriter:
             hidden_ids = {key for key, entry in stored.items() if entry.item and entry.item.is_recalled}
             result = replace(
                 outcome.create_result(head.revision),
-                unknown_item_ids=[name for name in names if stored.keys().isdisjoint(matched_ids[name])],
+                unknown_item_ids=[
+                    name
+                    for name, alias in aliases.items()
+                    if stored.keys().isdisjoint([*matched_ids[name], *matched_ids[alias]])
+                ],
                 recalled_item_ids=[each for each in refreshed_ids if each in hidden_ids],
             )
             exempt_ids = sorted(stored.keys() - hidden_ids) if is_recalled else []

@@ -29,6 +29,7 @@ class Offer(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, forbid_un
     expiration_date: int | None = None  # The item's own applies too.
     has_derived_sale: bool = False
     is_sold_out: bool = False  # `available` became false in a variant's row, so it says nothing of others.
+    own_stock: tuple[bool | None] | None = None  # As in CatalogItem.
 
 
 DEFAULT_OFFER = Offer("")
@@ -38,7 +39,7 @@ PRICE_FIELDS = ("price", "currency", *SALE_FIELDS, "has_derived_sale")
 # Of CatalogItem and Offer. They are not part of an upsert.
 INTERNAL_FIELDS = (
     "passed_expiration_date", "has_derived_sale", "variants", "variant_period", "implied_fields",
-    "row_fields", "is_sold_out", "shared_prices",
+    "row_fields", "is_sold_out", "shared_prices", "own_stock",
 )  # fmt: skip
 
 
@@ -78,6 +79,7 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
     # Reader fields that the last import's rows had without a column. The next import counts them as columns.
     row_fields: tuple[str, ...] = ()
     shared_prices: tuple[tuple[str, str], ...] = ()  # Field names and regions; see shared_prices.py.
+    own_stock: tuple[bool | None] | None = None  # A variant's `available` before it took its product's.
 
     @property
     def is_listed(self) -> bool:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from splitrank.catalog.item import (
     DEFAULT_OFFER,
     INTERNAL_FIELDS,
+    PRICE_FIELDS,
     SALE_DATES,
     SALE_FIELDS,
     CatalogError,
@@ -172,15 +173,18 @@ def _complete_sale(
         values[_KEEPS_STATED_DATES] = "sale_price" not in values  # A repetition would store them.
         values.setdefault("sale_price", None)
     if sale.has_derived_sale and "has_derived_sale" not in values:
-        _complete_derived_sale(sale, values)
+        _complete_derived_sale(sale, values, unix_time)
     if _has_ended(sale, unix_time) and _is_new_sale(sale, values):
         values.update(_NO_SALE_PERIOD | values)
 
 
-def _complete_derived_sale(sale: CatalogItem | Offer, values: dict[str, Any]) -> None:
+def _complete_derived_sale(sale: CatalogItem | Offer, values: dict[str, Any], unix_time: float) -> None:
     """A new `price` replaces the selling price, which is in `sale.sale_price`."""
     if any(values.get(name) != getattr(sale, name) for name in SALE_DATES if name in values):
-        if 0 < float(values.get("sale_price") or 0) < float(sale.sale_price):
+        new_price, old_price = float(values.get("sale_price") or 0), float(sale.sale_price)
+        if 0 < new_price < old_price or (
+            new_price > old_price and (values.get("sale_start") or 0) > unix_time
+        ):
             values.setdefault("price", sale.sale_price)  # It applies outside the new sale's dates.
         values["has_derived_sale"] = False
     elif "sale_price" in values:
@@ -241,12 +245,44 @@ def apply_patch(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
 
 def _fill_defaults(values: Mapping[str, Any], defaults: CatalogItem | Offer) -> dict[str, Any]:
     filled = {name: getattr(defaults, name) if value is None else value for name, value in values.items()}
+    if "available" in filled:
+        filled.setdefault("own_stock", None)
     keeps_stated_dates = filled.pop(_KEEPS_STATED_DATES, False)
     if filled.get("sale_price") != "":
         return filled
     # Dates that outlived their sale would silently limit the next one.
     no_sale = {name: getattr(defaults, name) for name in (*SALE_FIELDS, "has_derived_sale")}
     return no_sale | filled if keeps_stated_dates else filled | no_sale
+
+
+def drop_restated_prices(item: CatalogItem, patch: ItemPatch) -> ItemPatch:
+    """If `patch` is an edited `describe_item(item)`, return it without the prices that it leaves as they are.
+
+    They are those of the cheapest variant, and must not become those of the others.
+    """
+    names = (*DESCRIPTIVE_FIELDS, "skus", "price", "currency", *SALE_FIELDS)
+    is_request = not (patch.variants or patch.is_import or patch.needs_format_6)
+    if not is_request or any(getattr(item, name) and name not in patch.values for name in names):
+        return patch
+
+    def drop_prices(source: CatalogItem | Offer, values: Mapping[str, Any]) -> dict[str, Any]:
+        equal_names = {name for name in PRICE_FIELDS if values.get(name) == getattr(source, name)}
+        if {"price", "currency"} & values.keys() - equal_names:
+            return dict(values)  # A new price would replace or end the sale, unless that is stated.
+        if source.sale_price and "sale_price" not in values:
+            return dict(values)
+        if "sale_price" not in equal_names:
+            equal_names.difference_update(SALE_DATES)
+        return {name: value for name, value in values.items() if name not in equal_names}
+
+    values = drop_prices(item, patch.values)
+    if offers := values.get("offers"):
+        is_same_currency = values.get("currency", item.currency) == item.currency
+        values["offers"] = {
+            region: drop_prices(item.get_offer(region), each) if each and is_same_currency else each
+            for region, each in offers.items()
+        }
+    return replace(patch, values=values)
 
 
 def describe_item(item: CatalogItem) -> dict[str, Any]:

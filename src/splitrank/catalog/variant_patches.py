@@ -13,6 +13,7 @@ from splitrank.catalog.patches import (
     VariantMode,
     apply_patch,
     complete_patch,
+    drop_restated_prices,
 )
 from splitrank.catalog.shared_prices import inherit_shared_prices, mark_shared_prices
 from splitrank.catalog.validation import check_item, check_variant_count
@@ -29,7 +30,9 @@ from splitrank.catalog.variants import (
 
 def patch_item(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem | None:
     """Return `item` after `patch`, or None if that removes its last variant."""
-    patched = _patch_product(item, patch, unix_time)
+    if item.variants or item.has_derived_sale:
+        patch = drop_restated_prices(item, patch)
+    patched = _patch_product(_restore_stock(item, patch, unix_time), patch, unix_time)
     return patched and mark_shared_prices(item, patch, patched)
 
 
@@ -78,6 +81,30 @@ def _patch_product(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Cat
     if not item.variants:
         return patched
     return _copy_prices(check_item(_clear_stockouts(patched, patch)), patch, unix_time)
+
+
+def _restore_stock(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem:
+    """Where `patch` shows the whole product, give its hidden variants their own stock again."""
+    if patch.variants or not item.variants:
+        return item
+    offers = patch.values.get("offers") or {}
+    regions = [
+        region for region, each in offers.items() if each is None or each.get("available", False) is not False
+    ]
+
+    def restore_variant(variant: CatalogItem) -> CatalogItem:
+        stocks = {region: variant.get_offer(region).own_stock for region in regions}
+        values: dict[str, Any] = {
+            "offers": {key: {"available": each[0]} for key, each in stocks.items() if each}
+        }
+        if variant.own_stock and patch.values.get("available", False) is not False:
+            values["available"] = variant.own_stock[0]
+        return apply_patch(variant, ItemPatch("", values))
+
+    if all(restore_variant(each) == each for each in item.variants):
+        return item
+    variants = tuple(map(restore_variant, _copy_availability(item)))
+    return replace(fold_variants(item, variants, unix_time), variants=variants, variant_period=None)
 
 
 def _clear_stockouts(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
@@ -339,7 +366,7 @@ def _copy_availability(item: CatalogItem) -> list[CatalogItem]:
         return {name: getattr(new, name) for name in names if getattr(old, name) != getattr(new, name)}
 
     def patch_variants(variants: Sequence[CatalogItem], values: Mapping[str, Any]) -> list[CatalogItem]:
-        return [apply_patch(variant, ItemPatch("", values)) for variant in variants]
+        return [apply_patch(variant, ItemPatch("", _add_own_stock(variant, values))) for variant in variants]
 
     folded = fold_availability(item, item.variants)
     values = list_changes(folded, item, AVAILABILITY_FIELDS)
@@ -358,6 +385,21 @@ def _copy_availability(item: CatalogItem) -> list[CatalogItem]:
             variants = _show_in_region(variants, region)
             del changes["available"]
     return patch_variants(variants, {"offers": offers})
+
+
+def _add_own_stock(variant: CatalogItem, values: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the product's `values`, with the stock of `variant` wherever they hide it."""
+
+    def add_stock(source: CatalogItem | Offer, changes: Mapping[str, Any]) -> dict[str, Any]:
+        if changes.get("available") is not False:
+            return dict(changes)
+        return {
+            **changes,
+            "own_stock": source.own_stock if source.available is False else (source.available,),
+        }
+
+    offers = {key: add_stock(variant.get_offer(key), each) for key, each in values.get("offers", {}).items()}
+    return add_stock(variant, values) | {"offers": offers}
 
 
 def _show_in_region(variants: Sequence[CatalogItem], region: str) -> list[CatalogItem]:

@@ -52,7 +52,7 @@ def parse_currency_prices(
     observed_separators: dict[Currencies, set[str]] = {}
     for key, line_number in [*first_lines.items(), *optional_lines.items()]:
         text, implied_currencies = key
-        if text.strip().casefold() in _UNKNOWN_PRICES:
+        if is_unknown_price(text):
             prices[key] = Price()
             continue
         try:
@@ -78,6 +78,17 @@ def parse_currency_prices(
                 " three decimals; pass --decimal-separator . or --decimal-separator ,"
             )
     return prices
+
+
+def is_unknown_price(text: str) -> bool:
+    return text.strip().casefold() in _UNKNOWN_PRICES
+
+
+def is_ambiguous_price(text: str) -> bool:
+    try:
+        return bool(_AMBIGUOUS_NUMBER.fullmatch(_split_currency(text)[0]))
+    except TableError:
+        return False
 
 
 def _choose_separator(

@@ -1,5 +1,6 @@
 """What a sequence of files and requests leaves on the tiles."""
 
+import copy
 from datetime import datetime
 from itertools import combinations, product
 from random import Random
@@ -919,3 +920,55 @@ def test_update_keeps_each_variant_in_its_own_regions(catalog, regions):
     )
     catalog.update_file(f"id,variant_id,region,stock\na,M,{regions[1]},0\n")
     assert [catalog.list_prices(region) for region in regions] == [{"a": "5"}, {}]
+
+
+VARIANTS = "id,sku,title,price,compare_at_price,stock,offers.DE.price\na,S,A,80,100,5,81\na,L,A,120,,5,121\n"
+
+
+@pytest.mark.parametrize("content", [COMPARE_AT, VARIANTS])
+@pytest.mark.parametrize("sale_price", ["70", "90"])
+def test_future_sale_keeps_the_selling_price_until_it_starts(catalog, content, sale_price):
+    catalog.import_file(content)
+    for _ in range(2):
+        catalog.send_upsert("a", sale_price=sale_price, sale_start=catalog.unix_time + DAY)
+        prices = [catalog.list_prices("", catalog.unix_time + each)["a"] for each in (0, DAY)]
+        assert prices == ["80", min(sale_price, "80")]
+
+
+@pytest.mark.parametrize("content", [COMPARE_AT, VARIANTS])
+@pytest.mark.parametrize("edit", [{"title": "B"}, {"sale_price": "60"}, {"sale_end": 4 * 10**9}])
+def test_item_that_is_sent_back_changes_only_by_its_edit(catalog, content, edit):
+    catalog.import_file(content)
+    expected = copy.deepcopy(catalog)
+    expected.send_upsert("a", **edit)
+    catalog.send_upsert(**describe_item(catalog["a"]) | edit)
+    assert catalog["a"] == expected["a"]
+
+
+@pytest.mark.parametrize("region", ["", "DE"])
+@pytest.mark.parametrize(("other_row", "expected"), [("", 80), ("a,S,{},0\n", 120)])
+def test_showing_a_product_restores_the_variants_that_no_row_has_restocked(
+    catalog, region, other_row, expected
+):
+    def set_availability(is_available):
+        values = {"available": is_available}
+        catalog.send_upsert("a", **{"offers": {region: values}} if region else values)
+
+    catalog.import_file(VARIANTS + "a,XS,A,50,,0,51\n")
+    set_availability(False)
+    for row in ("a,L,{},4\n", other_row or "a,L,{},3\n"):
+        catalog.update_file("id,sku,region,stock\n" + row.format(region))
+        assert catalog.list_prices(region) == {"a": str(120 + bool(region))}
+    set_availability(True)
+    assert catalog.list_prices(region) == {"a": str(expected + bool(region))}
+
+
+def test_unreadable_price_of_a_sold_out_row_does_not_clear_the_stored_one(catalog):
+    catalog.import_file("id,title,price\na,A,899 USD\n")
+    with pytest.raises(CatalogError, match="ambiguous"):
+        catalog.update_file('id,price,stock\na,"1,299 USD",0\n')
+    catalog.update_file("id,price,stock\na,#VALUE!,0\n")
+    assert "'#VALUE!' on line 2" in read_catalog(catalog.path).list_warnings(is_partial=True)[0]
+    assert not catalog.list_prices()
+    catalog.send_upsert("a", available=True)
+    assert catalog.list_prices() == {"a": "899 USD"}

@@ -8,7 +8,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from splitrank.catalog.item import SALE_DATES, CatalogItem, Offer
+from splitrank.catalog.item import PRICE_FIELDS, SALE_DATES, CatalogItem, Offer
 from splitrank.catalog.patches import (
     CURRENCY_CANDIDATES,
     DESCRIPTIVE_FIELDS,
@@ -155,6 +155,9 @@ class PatchBuilder:
         mode = VariantMode.RENAME if is_supplement else VariantMode.REMOVE
         return replace(patch, variants=tuple(variants), variant_mode=mode, has_other_rows=has_other_rows)
 
+    def get_invalid_price_lines(self) -> Mapping[str, int]:
+        return self._price_table.invalid_lines
+
     def get_rows(self, item: CatalogItem) -> ProductRows:
         return self._rows.get(item.item_id) or ProductRows(
             [Variant(Listing(0, CatalogItem(""), is_variant=False), item)], [], []
@@ -215,6 +218,8 @@ class PatchBuilder:
                 and self._format in (CatalogFormat.SHOPIFY, CatalogFormat.WIX)
             ):
                 values[IS_SELLING_PRICE] = True
+            if not is_import and self._price_table.has_invalid_text(listing.item, listing.compare_at_price):
+                values = _drop_prices(values)
             for region, names in fields.offer_names.items():
                 offers[region] = _select_offer_values(Offer(region), names, frozenset(), is_import)
         for regional in listing.regional_listings:
@@ -230,6 +235,10 @@ class PatchBuilder:
                 names |= {"available"}  # A status can withdraw an offer, but it states no stock.
             candidates = self._list_candidates(regional.offer, region, regional.compare_at_price)
             offers[region] = _select_offer_values(offer, names, candidates, is_import)
+            if not is_import and self._price_table.has_invalid_text(
+                regional.offer, regional.compare_at_price
+            ):
+                offers[region] = _drop_prices(offers[region])
             if offer.available is False and listing.identifiers and not regional.is_withdrawal:
                 offers[region]["is_sold_out"] = True
         row_regions = [each.offer.region for each in listing.regional_listings if each.is_row]
@@ -291,6 +300,11 @@ def _select_product_values(item: CatalogItem, fields: RowFields) -> dict[str, An
         attributes = dict(item.attributes)
         values["attributes"] = {name: attributes.get(name) for name in fields.attribute_names}
     return values
+
+
+def _drop_prices(values: Mapping[str, Any]) -> dict[str, Any]:
+    names = (*PRICE_FIELDS, CURRENCY_CANDIDATES, IS_SELLING_PRICE)
+    return {name: value for name, value in values.items() if name not in names}
 
 
 def _select_offer_values(

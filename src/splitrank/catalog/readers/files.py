@@ -77,6 +77,10 @@ class CatalogFile:
 
     def list_warnings(self, *, is_partial: bool) -> list[str]:
         warnings = [self.stock_warning] if self.stock_warning else []
+        if lines := self.patch_builder.get_invalid_price_lines():
+            texts = [f"{text[:60]!r} on line {line}" for text, line in lines.items()][:_MAX_NAME_COUNT]
+            effect = "keep their stored prices" if is_partial else "have no price"
+            warnings.append(f"Sold-out rows with an invalid price {effect}: {', '.join(texts)}.")
         if self.has_assumed_utc:
             warnings.append("Dates without a time zone were read as UTC; pass the shop's --time-zone.")
         if names := [name for name in self.ignored_columns if _MARKET_COLUMN.match(name)]:

@@ -11,7 +11,13 @@ from splitrank.catalog.item import CatalogError, CatalogItem, Offer
 from splitrank.catalog.readers.listings import Exclusion, Listing, PriceAdjustment
 from splitrank.catalog.validation import MAX_SALE_TIME, clean_price
 from splitrank.tables.currencies import Currencies, find_currencies, get_currency_code
-from splitrank.tables.prices import Price, PriceText, parse_currency_prices
+from splitrank.tables.prices import (
+    Price,
+    PriceText,
+    is_ambiguous_price,
+    is_unknown_price,
+    parse_currency_prices,
+)
 
 _Priced = TypeVar("_Priced", CatalogItem, Offer)
 
@@ -33,6 +39,9 @@ class PriceTable:
             dict
         )  # By region and currency cell.
         self._shared_currencies: dict[str, Currencies] = {}  # By region; empty if its prices disagree.
+        self.invalid_lines: dict[
+            str, int
+        ] = {}  # The first line of each sold-out row's text that is no price.
 
     def add_listing(self, listing: Listing) -> None:
         item, line_number = listing.item, listing.line_number
@@ -66,7 +75,13 @@ class PriceTable:
         for (region, cell, is_available), first_lines in self._first_lines.items():
             currencies = self._find_implied_currencies(region, cell)
             merged_lines[is_available] |= {(text, currencies): line for text, line in first_lines.items()}
+        for key, line in merged_lines[False].items():
+            if is_ambiguous_price(key[0]):
+                merged_lines[True].setdefault(key, line)
         prices = parse_currency_prices(merged_lines[True], self._decimal_separator, merged_lines[False])
+        for key, line in merged_lines[False].items():
+            if not (prices[key].number or is_unknown_price(key[0])):
+                self.invalid_lines.setdefault(key[0], line)
         for (region, cell, _), first_lines in self._first_lines.items():
             currencies = self._find_implied_currencies(region, cell)
             self._prices[region, cell] |= {text: prices[text, currencies] for text in first_lines}
@@ -103,6 +118,9 @@ class PriceTable:
                 f"the price has no currency code, and its symbol does not mean {default_code}; add the code"
             )
         return frozenset([default_code])
+
+    def has_invalid_text(self, offer: CatalogItem | Offer, compare_at: str) -> bool:
+        return not self.invalid_lines.keys().isdisjoint((offer.price, offer.sale_price, compare_at))
 
     def create_item(self, listing: Listing) -> CatalogItem:
         if self._is_plain and listing.exclusion is None:
