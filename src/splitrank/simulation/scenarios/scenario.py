@@ -87,11 +87,6 @@ class _Scenario:
                     return True
         return False
 
-    def _are_imports_paused(self) -> bool:
-        """Without `secrets/epoch`, an import before the restore starts a new cluster: see recovery.md."""
-        records = self._simulation.faults.records
-        return any(record.kind == "secrets_loss" and record.end_time is None for record in records)
-
     async def _run_operators(self, commands: Commands) -> list[VirtualProcess]:
         """Each command is a process on a store node. None waits for another."""
         rng, faults, processes = self._rng, self._simulation.faults, []
@@ -116,11 +111,9 @@ class _Scenario:
             # Most commands start while the previous one is running.
             await asyncio.sleep(rng.expovariate(1 / rng.choice(_COMMAND_GAP_SECONDS)))
             if nodes := [node for node in faults.cluster.store_nodes if node.is_running]:
-                node, command = rng.choice(nodes), rng.choice(selected)
-                if command is Commands.import_catalog and self._are_imports_paused():
-                    continue
-                program = functools.partial(run_command, command, node.config)
-                processes.append(start_operator_process(node, program))
+                node = rng.choice(nodes)
+                command = functools.partial(run_command, rng.choice(selected), node.config)
+                processes.append(start_operator_process(node, command))
         return processes
 
     async def _check_cluster(self, directory: Path) -> None:
