@@ -1,7 +1,7 @@
 """Every ordered pair of the documented procedures, under uploads, followed by the loss of every machine.
 
-By default, only a sample runs, which is seeded by the product's source. `make test-procedures` sets
-ALL_PROCEDURE_PAIRS, and with `ARGS='-k FIRST-SECOND'` repeats a pair that has left the sample.
+By default, three fixed pairs run, and a sample that is seeded by the product's source. `make test-procedures`
+sets ALL_PROCEDURE_PAIRS, and with `ARGS='-k FIRST-SECOND'` repeats a pair that has left the sample.
 """
 
 import hashlib
@@ -19,6 +19,7 @@ from tests.procedures.traffic import run_traffic
 pytestmark = pytest.mark.slow
 
 ALL_PAIRS = list(itertools.product(PROCEDURES, repeat=2))
+FIXED_PAIRS = random.Random(1).sample(ALL_PAIRS, 3)
 SOURCE_PATTERNS = ("src/splitrank/**/*.py", "sdk/python/splitrank/**/*.py")
 
 
@@ -30,7 +31,8 @@ def sample_pairs(root_directory):
     return random.Random(b"".join(digests)).sample(ALL_PAIRS, 3)
 
 
-PAIRS = ALL_PAIRS if "ALL_PROCEDURE_PAIRS" in os.environ else sample_pairs(Path(__file__).parents[2])
+DEFAULT_PAIRS = list(dict.fromkeys(FIXED_PAIRS + sample_pairs(Path(__file__).parents[2])))
+PAIRS = ALL_PAIRS if "ALL_PROCEDURE_PAIRS" in os.environ else DEFAULT_PAIRS
 
 
 def test_sample_depends_only_on_the_source(tmp_path):
