@@ -5,7 +5,7 @@ Independent model-run reviews of 0.3.0 left these unconfirmed.
 | Lead | Result |
 |---|---|
 | The preview builder's memory with 16 large PNG files | [Reproduced and fixed](bug-preview-memory.md) |
-| Packs are dropped before their ten minutes | [Reproduced and fixed](bug-pack-retention.md), except after 16 rewrites of the whole catalog |
+| Packs are dropped before their ten minutes | [Reproduced and fixed](bug-pack-retention.md) |
 | `RevokedDevices._load_bucket` at a million erasures | No bug. One shard's first load took 0.87 s on SQLite, and blocked the event loop for at most 12 ms. Later loads read only changed buckets. `test_a_million_erasures_reach_the_aggregators_and_no_gateway_worker` checks the answers |
 | An isolated node serves recalled items | [True, and open](bug-isolated-node-serves-recalls.md). It also [undid switches](bug-isolated-node-undoes-switches.md), which is fixed |
 | A catalog age of 0 with an old version, switch or campaign | Reproduced as a delay of about a second; see below |

@@ -17,11 +17,15 @@ A model-run review of release 0.3.0 listed them. A model that changed no product
 | CI's 3 of 100 procedure pairs | Seeded by the contents of the product's Python files | Nothing in three pairs. All 100 were not run again |
 | `secrets_loss` in the simulator | Also deletes `secrets/epoch` | In 2 of 72 seeds with a lost cluster (253 and 401), [an early import](bug-import-before-restore.md) reused version numbers, and the restore was refused |
 
-The import's bug is open, as `test_import_before_the_restore_does_not_reuse_version_1` shows. The simulated operator therefore pauses imports from a
-`secrets_loss` until its restore, and still imports after a `cluster_loss`.
+Until the import's bug was fixed, the simulated operator paused imports from a `secrets_loss` until its restore. It no longer does. Seeds 253, 361 and 401
+then passed, as did the 37 of the first 200 that lose a cluster.
 
-Seed 361 showed that the rule for `store recover` was too narrow. After a lost majority and then a `secrets_loss`, the simulator's saved files list the lost
-machines, and the manual prescribes the override. That sequence is allowed again.
+In seed 361, the store asked for `store recover` after a lost majority and then a `secrets_loss`. The simulated operator had not saved `topology.json` after the
+replacements, as the manual requires. It now does, and the rule has no exception for that sequence. The seed failed without that step and passed with it.
+`test_saved_files_that_lack_a_removal_start_with_the_override` covers an operator who omits it.
+
+Release 0.3.0 ran the same three procedure pairs on every commit. The sample that follows the source had replaced them, so a regression in one of them would usually
+have passed. CI now runs both sets. A run repeats on any checkout of its commit, and `make test-procedures ARGS='-k FIRST-SECOND'` repeats a pair on another.
 
 One gap remains. The load generator (6efbe83, 1b3feac) gives a returning device the whole duration of a recent sync as its round trip, where the SDK
 caps each sample and averages them. That changes when it hedges, and not how latency is measured. Its effect on capacity was not measured.
@@ -66,5 +70,8 @@ A full run without `../shared/data` skipped 27 tests in `make test`, 4 in `make 
 | Hostile server, all 94 cases with one pair | 941a2ce | Passed |
 | With five pairs: all 8 scenarios over a WebSocket, and "skewed costs" on the other two clients | 941a2ce | Passed |
 | The short independent check in CI, on a busy machine | 836e420 | **Failed**: a fault's steps timed out, and [an old title](bug-checker-title-after-region-change.md) |
+| Independent check, 5 nodes, seed 801, with the SDKs of 0.3.0 too, on three cores | 82ffd65 | **Failed**: the steps of its first fault, "suspend publications", timed out. No other violation in 5,190 acknowledged uploads |
+| The same on 3 nodes | 82ffd65 | **Failed**: 28 of 30 faults passed, and then the steps of "suspend a re-encoding" timed out. No other violation in 36,592 acknowledged uploads |
+| Hostile server, all 94 cases with one pair, which checks no times | 82ffd65 | Passed |
 
-Five nodes, and runs with `--release`, were not repeated.
+Both failed runs shared their three cores with seeds, and the second also with the hostile server. No run on five nodes has completed since 0.3.0.
