@@ -8,10 +8,27 @@ compared with that of the request. The first fix missed a product page's related
 
 A clock that is set forward looks like a sleep, during which the monotonic clock stops. After a sync, Python therefore follows the
 uptime, which includes sleep (`CLOCK_BOOTTIME`, or Apple's `CLOCK_MONOTONIC`, which was not run). React Native passes
-its own as `getUptime`. Its Kotlin and Swift functions were not compiled. The uptime also measures each exchange, because a
+its own as `getUptime`. The uptime also measures each exchange, because a
 model-run review showed that a clock set forward during one still counted as a sleep.
 
-Still open: A browser has no such clock. A change between two runs is not recognized either, because a stored uptime may be from
-before a reboot. Following the uptime before a run's first sync would ignore the correction of a clock that was wrong at the start.
+On Windows, the uptime is `time.monotonic`. Microsoft documents that both of its sources, `GetTickCount64` and `QueryPerformanceCounter`,
+include sleep. That did not run on Windows.
 
-Tests: `test_clock_faults.py`, `product-page.test.ts` and `feed.test.ts`.
+A stored uptime may be from before a reboot, and following it would then ignore the time for which the phone was off. Each sync therefore stores the Unix time
+of uptime 0, and a later run uses it only if the calendar minus the uptime precedes that sync. No reboot fits such readings, unless the clock was also set
+back, and then the uptime is a lower bound that is closer than the calendar. This needs no identifier of the boot. Restored storage drops the record.
+
+Still open, because two histories give the device the same readings:
+
+| Case | It equals |
+|---|---|
+| A browser's clock is set forward by an hour | An hour of sleep, during which `performance.now` stops |
+| The clock is changed, and the phone reboots | A phone that was off for that much longer or shorter |
+| Between runs, the clock is set forward by more than the uptime at the last sync | A reboot. Only this case could be resolved, by each platform's identifier of the boot |
+
+Ignoring the calendar in these cases would prolong every sale by each sleep or shutdown, which are far more frequent.
+
+Neither native `getUptime` was built, because neither Swift nor the Android SDK was available. `kotlinc` compiled the Kotlin line against
+copies of Expo's `Function` signatures, and its only errors named the missing `android.os.SystemClock`. Public Expo modules have the Swift line's expression and closure type.
+
+Tests: `test_clock_faults.py`, `product-page.test.ts`, `feed.test.ts` and `faults.test.ts`.

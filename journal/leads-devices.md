@@ -19,6 +19,9 @@ Model-run tests and reviews of the SDKs left these suspicions.
 | The app's own I/O ignores the metered budget | [Fixed](bug-own-io-ignores-metered-budget.md) |
 | `recordView` does not normalize a category | [Fixed](bug-view-category-not-normalized.md) |
 | A tab of 0.3.0 queues a second comparison | [Fixed](bug-older-tab-misreads-storage.md). The test checks the stored record, without such a tab |
+| Merging two tabs' histories breaks campaigns' daily caps | [Fixed](bug-tabs-lose-impressions.md) |
+| Two processes share a directory after its deletion | [Fixed](bug-file-lost-while-app-runs.md) |
+| `refreshTile` keeps a displayed tile after `hideItem` or `recordOrder` | Not changed: both calls apply to later tiles, and `TileList.hideItem` also removes a displayed one |
 
 The trial of dwells ran the Python SDK on a virtual clock, with 3,000 generated items, random restarts and syncs, and requests for 1 to 12
 tiles. All 7,994 dwells gave at least 3 of 12 tiles, including 2,433 after which every tile was skipped.

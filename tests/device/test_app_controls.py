@@ -1,6 +1,7 @@
 """What the app decides, whatever the server sends: limits, consent, logout and who uses the storage."""
 
 import math
+import shutil
 import subprocess
 import sys
 
@@ -146,6 +147,29 @@ def test_second_process_is_refused_until_the_storage_is_closed(tmp_path, deletes
     subprocess.run(command, check=True)
     with pytest.raises(StorageError, match="closed"):
         phone.storage.commit({"key": b""})
+
+
+@pytest.mark.parametrize("has_exited", [False, True])
+def test_process_that_opens_a_deleted_directory_takes_the_storage_over(tmp_path, has_exited):
+    path = tmp_path / "feed" / "feed.db"
+    phone = VirtualPhone(SqliteStorage(path))
+    phone.run_session()
+    shutil.rmtree(path.parent)
+    program = f"""from splitrank.device import Device, SqliteStorage
+device = Device(gateways=["https://a.test"], token={phone.token!r}, storage=SqliteStorage({str(path)!r}))
+device.reset()
+input("ready")"""
+    with subprocess.Popen(
+        [sys.executable, "-c", program], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as process:
+        assert process.stdout.read(5) == b"ready"
+        if not has_exited:
+            phone.upload_in_background()
+        process.communicate(b"\n")
+    phone.upload_in_background()
+    assert not phone.gateway.uploads
+    phone.restart()
+    assert len(phone.device._feed.behaviour.history.interests) == 0
 
 
 @pytest.mark.parametrize(

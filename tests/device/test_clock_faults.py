@@ -1,6 +1,7 @@
 """Suspensions and changes of the device's clock."""
 
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -37,14 +38,48 @@ def test_sale_does_not_start_early_when_the_clock_is_set_forward():
     assert phone.device.refresh_tile(tile).sale_price == "1.00"
 
 
-@pytest.mark.xfail(strict=True, reason="between two runs, only the calendar measures time")
-def test_sale_does_not_start_early_when_the_clock_is_set_forward_between_runs():
+@pytest.mark.parametrize(
+    ("uptime_hours", "shift_hours"),
+    [
+        (24, 3),
+        (1, -3),
+        pytest.param(1, 3, marks=pytest.mark.xfail(strict=True, reason="this change looks like a reboot")),
+    ],
+)
+def test_sale_keeps_its_start_when_the_clock_is_changed_between_runs(uptime_hours, shift_hours):
     phone = VirtualPhone()
-    phone.clock.get_uptime = phone.clock.get_monotonic_time
+    phone.clock.get_uptime = lambda: phone.clock.now + 3600 * uptime_hours
     tile = get_sale_tile(phone, start=3600, end=86400)
-    phone.clock.unix_offset += 3 * 3600
-    phone.restart()
-    assert phone.device.refresh_tile(tile).sale_price == ""
+    phone.clock.unix_offset += 3600 * shift_hours
+    for expected in ("", "1.00"):
+        phone.restart()
+        assert phone.device.refresh_tile(tile).sale_price == expected
+        phone.clock.now += 3600
+
+
+@pytest.mark.parametrize(
+    ("uptime_hours", "is_restored"),
+    [(0.5, False), (1.5, False), (1000, True)],
+    ids=["reboot", "early", "restore"],
+)
+def test_sale_follows_the_calendar_after_a_reboot_or_a_restore(uptime_hours, is_restored):
+    phone = VirtualPhone()
+    phone.clock.get_uptime = lambda: 3600
+    tile = get_sale_tile(phone, start=3600, end=86400)
+    phone.clock.now += 2 * 3600
+    phone.clock.get_uptime = lambda: 3600 * uptime_hours
+    if is_restored:
+        phone.storage.records = phone.storage.create_backup()
+    for _ in range(2):
+        phone.restart()
+        assert phone.device.refresh_tile(tile).sale_price == "1.00"
+        phone.device.client.save_state({})
+
+
+def test_uptime_on_windows_is_the_monotonic_time(monkeypatch):
+    monkeypatch.setattr("splitrank.device.clock.sys", SimpleNamespace(platform="win32"))
+    monkeypatch.setattr("splitrank.device.clock._UPTIME_CLOCK_ID", None)
+    assert time.monotonic() <= Clock().get_uptime() <= time.monotonic()
 
 
 def test_sale_follows_a_clock_that_is_corrected_after_an_offline_start():

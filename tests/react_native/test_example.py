@@ -259,6 +259,20 @@ async def test_shopper_uses_the_app_in_a_browser(tmp_path):
         await scroll_to(12)
         await expect(tiles.nth(11).locator("img[src^='data:image/jpeg']")).to_be_attached()
         assert not any("/photos/" in path for path in host.paths)
+
+        # A feed that is mounted in the background repeats no tile.
+        await page.add_init_script("delete indexedDB.open")
+        await page.add_init_script(
+            "Object.defineProperty(document, 'visibilityState', { value: 'hidden', configurable: true })"
+        )
+        await page.reload()
+        await page.wait_for_timeout(1000)
+        await page.evaluate(
+            "delete document.visibilityState, document.dispatchEvent(new Event('visibilitychange'))"
+        )
+        await scroll_to(36)
+        titles = [text.splitlines()[0] for text in await tiles.all_inner_texts()]
+        assert len(set(titles)) == len(titles)
         assert errors == []
 
 

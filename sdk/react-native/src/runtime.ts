@@ -23,6 +23,7 @@ export type RuntimeOptions = Omit<DeviceOptions, "storage">;
 export class Runtime {
   readonly trackers = new Set<ListTracker>();
   private hasShownFeed = false;
+  private readonly sessionWaiters: (() => void)[] = [];
   private readonly unwatchNetwork: () => void;
   private readonly subscription = AppState.addEventListener("change", () => this.updateSession());
 
@@ -50,10 +51,13 @@ export class Runtime {
     return AppState.currentState === "background";
   }
 
-  enableSessions(): void {
-    if (this.hasShownFeed) return;
-    this.hasShownFeed = true;
-    void this.updateSession();
+  /** Resolve once a session is running, which an app in the background delays. */
+  enableSessions(): Promise<void> {
+    if (!this.hasShownFeed) {
+      this.hasShownFeed = true;
+      void this.updateSession();
+    }
+    return new Promise((resolve) => (this.isInBackground ? this.sessionWaiters.push(resolve) : resolve()));
   }
 
   close(): Promise<void> {
@@ -71,6 +75,7 @@ export class Runtime {
     } else if (this.hasShownFeed) {
       this.device.setMetered(platform.isMetered());
       this.device.startSession();
+      for (const resolve of this.sessionWaiters.splice(0)) resolve();
     }
   }
 }

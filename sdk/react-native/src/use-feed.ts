@@ -52,8 +52,11 @@ export function useFeed({ columnCount = 2, isFocused = true }: FeedOptions = {})
   useEffect(() => {
     if (!runtime) return;
     const ownList = (list.current = new TileList(runtime.device, setTiles));
-    runtime.enableSessions();
-    void runtime.device.waitForSlate(PRICE_TIMEOUT_MS).then(() => list.current === ownList && restartFeed());
+    // The session would repeat tiles that precede it.
+    void runtime
+      .enableSessions()
+      .then(() => runtime.device.waitForSlate(PRICE_TIMEOUT_MS))
+      .then(() => list.current === ownList && restartFeed());
     return () => {
       ownList.close();
       list.current = undefined;

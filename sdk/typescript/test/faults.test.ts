@@ -144,12 +144,34 @@ test("a logout during the first install leaves no slate", async () => {
   expect(phone.device["client"].state.cache.slate?.references ?? []).toEqual([]);
 });
 
+test.each([
+  { change: "a clock that is set forward", uptimeHours: 25, clockHours: 4, expectedHours: 1 },
+  { change: "a clock that is set back", uptimeHours: 25, clockHours: -4, expectedHours: 1 },
+  { change: "a reboot", uptimeHours: 1, clockHours: 4, expectedHours: 4 },
+  { change: "an early reboot", uptimeHours: 25, clockHours: 30, expectedHours: 30 },
+  { change: "a restore", uptimeHours: 1000, clockHours: 4, expectedHours: 4 },
+])(
+  "an offline start has the server's time after $change",
+  async ({ change, uptimeHours, clockHours, expectedHours }) => {
+    await phone.restart(true, { getUptime: () => 24 * 3600 });
+    await phone.runSession(2, 0);
+    const { serverTime } = phone.device;
+    await phone.device.close();
+    if (change === "a restore") delete phone.storage.records.budget;
+    vi.setSystemTime(Date.now() + 3600_000 * clockHours);
+    for (let index = 0; index < 2; index++) {
+      await phone.restart(false, { getUptime: () => 3600 * uptimeHours });
+      expect((phone.device.serverTime - serverTime) / 3600).toBeCloseTo(expectedHours);
+    }
+  },
+);
+
 test("a checksum changes when a run of equal words is zeroed", () => {
   const record = new Uint8Array(256).fill(1);
   expect(computeChecksum(record.slice().fill(0, 64, 128))).not.toBe(computeChecksum(record));
 });
 
-test.each(createRange(0, 56))(
+test.each(createRange(0, 80))(
   "consent, budget and queue hold with a fault at any await, seed %i",
   async (seed) => {
     let state = 7919 * seed + 1;
@@ -183,7 +205,14 @@ test.each(createRange(0, 56))(
         if (index === 4) await result;
       }
     }
+    /** It reaches the awaits between two commits or requests, each of which resumes in a microtask. */
+    async function interruptMicrotask() {
+      if (seed < 56) return;
+      for (let count = draw(40); count > 0; count--) await undefined;
+      await interrupt();
+    }
     interceptCommits(async () => {
+      void interruptMicrotask();
       await interrupt();
       if (isFaulty && remainingFailureCount-- > 0) await failCommit();
     });
@@ -203,6 +232,7 @@ test.each(createRange(0, 56))(
         sentIds.add(id);
       }
       if (!interruptsOnlyCommits) await Promise.resolve().then(interrupt);
+      void interruptMicrotask();
       return phone.serve(url, body, signal);
     };
     async function settle(call: Promise<unknown>) {

@@ -55,10 +55,12 @@ test.each([RENEWED_TOKEN, OTHER_TOKEN])(
     const [pinned] = list.tiles;
     phone.answer = failNetwork;
     await phone.device.setToken(token);
+    expect(phone.sent.length).toBeGreaterThan(2);
+    expect(list.tiles).not.toContain(pinned);
+    await runFor(1.1);
     list.close();
     expect([pinned.label, phone.device.refreshTile(pinned)]).toEqual(["VIP", undefined]);
     expect(list.tiles).toMatchObject([{ label: "" }]);
-    expect(phone.sent.length).toBeGreaterThan(2);
     await expectPersonalization(false);
   },
 );

@@ -7,6 +7,7 @@ import { ItemTable } from "../src/protocol/messages.js";
 import { encodeMessage } from "../src/protocol/wire.js";
 import { createItems, createSlate, encodeLines, encodePlanes, selectSlots } from "./gateway.js";
 import { Phone, phone, restartClock, runFor } from "./phone.js";
+import { TOKEN } from "./support.js";
 
 const PHOTO_BYTES = 20_000;
 const servePhoto = () =>
@@ -215,3 +216,20 @@ test("photos yield their space when a commit exceeds the quota", async () => {
   await runFor(200);
   expect([maxCount > 0, phone.device.modelVersion]).toEqual([true, 2]);
 });
+
+test.each([0, 5])(
+  "a list leaves out the orders of a shopper who logs in %i s after a logout",
+  async (seconds) => {
+    const list = new TileList(phone.device, () => {});
+    phone.device.startSession();
+    list.appendTiles(256);
+    await runFor(2);
+    await phone.device.reset();
+    if (seconds) await runFor(seconds);
+    phone.slate = createSlate({ orderedItemNumbers: new Uint8Array(Uint32Array.of(3).buffer) });
+    await phone.device.setToken(`${TOKEN.slice(0, -4)}abcd`);
+    await runFor(3);
+    expect([list.tiles.length, list.tiles.some(({ item }) => item.itemNumber === 3)]).toEqual([255, false]);
+    list.close();
+  },
+);

@@ -7,7 +7,7 @@ from http import HTTPStatus
 from typing import NamedTuple
 
 from splitrank.device.cache import Cache, apply_sync_response_in_steps
-from splitrank.device.clock import Clock
+from splitrank.device.clock import BOOT_TIME_KEY, BootTime, Clock
 from splitrank.device.exchange import USE_HTTPS_STATUS, DatagramAttempt, Request, Response
 from splitrank.device.gateways import STALE_GATEWAYS_KEY, GatewayList, StaleGateways
 from splitrank.device.installer import Installer
@@ -18,7 +18,7 @@ from splitrank.device.options import DEFAULT_OPTIONS, DeviceOptions
 from splitrank.device.packs import MAX_CDN_FAILURE_COUNT, PACK_SPENDING_KEY, PackDownloads, PackSpending
 from splitrank.device.records import FORMAT_KEY, FORMAT_RECORD, REVOCATION_MESSAGE, RecordStore, read_record
 from splitrank.device.scheduler import QUIET_PERIOD_SECONDS, Attempt, RequestType, Route, Scheduler
-from splitrank.device.storage import Changes, Storage, StorageError
+from splitrank.device.storage import BUDGET_KEY, Changes, Storage, StorageError
 from splitrank.device.tickets import TICKETS_KEY, TicketsRecord, TicketStore
 from splitrank.device.trainers import TimeLimitedTrainer, Trainer
 from splitrank.device.uploader import Uploader
@@ -102,6 +102,8 @@ class ProtocolClient:
         self.has_consent = has_consent
         self.last_error = ""  # Why the latest failed request failed; for diagnostics.
         self.on_change: Callable[[], None] = _ignore_call
+        # True from a logout or a withdrawal on the app's thread until the client's thread has applied it.
+        self.is_erasure_pending: Callable[[], bool] | None = None
         self.on_install: Callable[[Cache], None] = _ignore_call
         self.download_previews: Callable[[DownloadFile], Awaitable[None]] | None = None  # Set by a `Device`.
         # Training and installs take fixed durations. A simulated clock would not advance during that wait.
@@ -111,6 +113,8 @@ class ProtocolClient:
         networks = NetworkHistory(options.clock, read_record(records, NETWORKS_KEY, NetworksRecord))
         self.scheduler = Scheduler(options.clock, options.random_source, networks)
         self.logout_token_digest = records.get(_LOGOUT_KEY)  # From `log_out` until the next token.
+        # Storage without a budget was restored, possibly on a machine with another uptime.
+        self.boot_time = read_record(records, BOOT_TIME_KEY, BootTime) if BUDGET_KEY in records else None
         self._stored_tickets = self.tickets.get_record().tickets
         self._observer = guard_observer(options.observer)
         self._options = options
@@ -424,6 +428,7 @@ class ProtocolClient:
             gateways=gateways,
             query="?" + "&".join(parameters) if parameters else "",
             datagram=datagram,
+            is_erased=self.is_erasure_pending if sent.upload_id else None,
             attempt=attempt,
             due_time=attempt.due_time,
             failure_count=attempt.failure_count + attempt.index,
@@ -517,6 +522,8 @@ class ProtocolClient:
             keeps_items=options.keeps_items,
         )
 
+        if (uptime := self.clock.get_uptime()) is not None:
+            self.boot_time = BootTime(self.clock.get_unix_time() - uptime, cache.state.price_time)
         gateways = message.gateways if message.gateways or not message.continuation else self.gateways.listed
         previous_stale = self.gateways.stale
         stale = previous_stale.record_sync(response.gateway.url, message.catalog_age_seconds)
@@ -610,6 +617,7 @@ class ProtocolClient:
             NETWORKS_KEY: encode_frame(self.scheduler.networks.record),
             PACK_SPENDING_KEY: encode_frame(self.packs.spending),
             _LOGOUT_KEY: self.logout_token_digest,
+            BOOT_TIME_KEY: encode_frame(self.boot_time) if self.boot_time else None,
         }
         self.store.commit({**changes, **own_changes})
         self._stored_tickets = tickets.tickets

@@ -3,10 +3,25 @@
 import sys
 import time
 
+from splitrank.protocol.framing import Message
+
+BOOT_TIME_KEY = "boot_time"
+
 # Apple's CLOCK_MONOTONIC advances during sleep, unlike `time.monotonic`. Windows has neither constant.
 _UPTIME_CLOCK_ID = getattr(
     time, "CLOCK_MONOTONIC" if sys.platform in ("darwin", "ios") else "CLOCK_BOOTTIME", None
 )
+
+
+class BootTime(Message, frozen=True):
+    """The Unix time of uptime 0, as of the sync that stored `price_time`."""
+
+    unix_time: float
+    price_time: float
+
+    def is_same_boot(self, unix_time: float, uptime: float) -> bool:
+        """Return whether the uptime began before that sync, by both the calendar and this record."""
+        return unix_time - uptime < self.price_time <= self.unix_time + uptime
 
 
 class Clock:
@@ -28,6 +43,8 @@ class Clock:
 
     def get_uptime(self) -> float | None:
         """Return the seconds since boot, including sleep, or None if the platform or subclass lacks them."""
-        if _UPTIME_CLOCK_ID is None or type(self) is not Clock:
+        if type(self) is not Clock:
             return None
-        return time.clock_gettime(_UPTIME_CLOCK_ID)
+        if sys.platform == "win32":  # GetTickCount64 and QueryPerformanceCounter both include sleep.
+            return time.monotonic()
+        return None if _UPTIME_CLOCK_ID is None else time.clock_gettime(_UPTIME_CLOCK_ID)

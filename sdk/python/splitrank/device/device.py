@@ -113,7 +113,12 @@ class Device:
         self._is_logged_out = self.client.logout_token_digest is not None
         self._install_lock = threading.Lock()
         self._pending_shopper_change_count = 0  # Not yet applied by the client's thread.
+        if (
+            boot_time := self.client.boot_time
+        ) and boot_time.price_time == self.client.cache.state.price_time:
+            self._feed.stored_boot_time = boot_time
         self._install_cache(self.client.cache)
+        self.client.is_erasure_pending = partial(bool, self._dispatched_erasures)
         self.client.on_install = self._handle_install
         self._downloader = PreviewDownloader(
             self.client, self.images, self.observer, self.save_image_spending

@@ -128,6 +128,7 @@ class Request:
     attempt: Attempt | None = None
     due_time: float = 0.0  # When the attempt was due, on the device's monotonic clock.
     failure_count: int = 0  # 0 for the first attempt of a request, and positive for a retry.
+    is_erased: Callable[[], bool] | None = None  # True once another thread has deleted this upload.
 
     def get_url(self, gateway: GatewayAddress) -> str:
         """Return the URL that precedes `path`."""

@@ -15,7 +15,7 @@ from splitrank.device.behaviour import DISPLAY_BITMAP_SIZE, Behaviour, ExcludedI
 from splitrank.device.cache import Cache
 from splitrank.device.campaigns import CampaignPlanner, Placement
 from splitrank.device.candidates import NO_CANDIDATES, CandidateSet, build_candidate_set
-from splitrank.device.clock import Clock
+from splitrank.device.clock import BootTime, Clock
 from splitrank.device.images import ImagePlanner
 from splitrank.device.moved_offers import find_moved_prices
 from splitrank.device.observer import Observer, Ranking
@@ -62,6 +62,7 @@ class Feed:
         self._clock = clock
         self._clock_origin = -math.inf  # The Unix time of monotonic time 0, as of the latest sync or start.
         self._boot_time: float | None = None  # Likewise of uptime 0, but only as of a sync in this run.
+        self.stored_boot_time: BootTime | None = None  # Of an earlier run.
         self._examples = SessionExamples(behaviour.feature_space, behaviour.history)
         self._reset_count = 0
         self._viewed_items: deque[ExcludedItem] = deque(maxlen=MAX_VIEWED_COUNT)
@@ -257,8 +258,11 @@ class Feed:
         Without an uptime, a clock that was set forward looks like a sleep, which stops monotonic time.
         """
         unix_time = self._clock.get_unix_time()
-        if self._boot_time is not None and (uptime := self._clock.get_uptime()) is not None:
-            return self._boot_time + uptime
+        if (uptime := self._clock.get_uptime()) is not None:
+            if self._boot_time is not None:
+                return self._boot_time + uptime
+            if (stored := self.stored_boot_time) and stored.is_same_boot(unix_time, uptime):
+                return stored.unix_time + uptime
         min_time = self._clock_origin + self._clock.get_monotonic_time() / self._clock.time_scale
         return min_time if min_time > unix_time + MAX_CLOCK_DRIFT_SECONDS else unix_time
 

@@ -5,7 +5,7 @@ import threading
 from collections.abc import Hashable, Mapping
 from weakref import WeakValueDictionary
 
-from splitrank.device.storage import Changes, SqliteStorage, Storage, StorageError
+from splitrank.device.storage import Changes, SqliteStorage, Storage, StorageError, StorageTakenError
 from splitrank.protocol.framing import Message, MessageT, ProtocolError, decode_frame, encode_frame
 
 # Format 1 is migrated record by record. Format 3 adds fields, whose records an older release would discard.
@@ -71,6 +71,9 @@ class RecordStore:
             try:
                 self._storage.commit({**dict.fromkeys(self.unsaved_markers, b""), **changes})
                 self.unsaved_markers.clear()
+            except StorageTakenError:
+                self.is_revoked = True
+                raise
             except OSError as error:
                 raise StorageError(f"cannot write the device storage: {error}") from error
 

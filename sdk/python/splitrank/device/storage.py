@@ -33,6 +33,10 @@ class StorageError(SplitRankError):
     """Device storage cannot be read or written."""
 
 
+class StorageTakenError(StorageError):
+    """Another process holds the storage, or has written to it since this one lost its lock files."""
+
+
 class Storage(Protocol):
     """If it has another Storage as the attribute `previews`, previews are kept there between runs."""
 
@@ -118,8 +122,7 @@ class SqliteStorage:
         self._check_open()
         with self._translate_errors():
             if not self._lock_inodes or self._lock_inodes != self._list_lock_inodes():
-                self._is_incomplete = True  # A lock file was deleted, so another process may have written.
-                self._acquire_locks()
+                self._restore_locks()
             self._is_incomplete |= not all(
                 path.exists() and path.stat().st_size for path in self._paths.values()
             )
@@ -141,6 +144,21 @@ class SqliteStorage:
             for key in ERASURE_KEYS:
                 if key in changes and changes[key] is None:
                     self._get_marker_path(key).unlink(missing_ok=True)
+
+    def _restore_locks(self) -> None:
+        """Lock new files. Overwriting another process's records would undo its debits and logouts."""
+        self._is_incomplete = True
+        self._acquire_locks()
+        lock_inodes, self._lock_inodes = (
+            self._lock_inodes,
+            [],
+        )  # After an error, the next commit checks again.
+        stored = {key: value for path in self._paths.values() for key, value in _load_file(path)}
+        stored.pop(_CORRUPTION_MARKER_KEY, None)
+        if not stored.items() <= self._records.items():
+            self.close()
+            raise StorageTakenError(f"another process has replaced the device storage {self.path}")
+        self._lock_inodes = lock_inodes
 
     def _acquire_locks(self) -> None:
         self._lock_inodes = []
@@ -203,7 +221,7 @@ def _lock_file(path: Path, locks: ExitStack) -> None:
     except sqlite3.OperationalError as error:
         if error.sqlite_errorcode != sqlite3.SQLITE_BUSY:
             raise
-        raise StorageError(
+        raise StorageTakenError(
             f"the device storage {path} is in use by another process; "
             "that process must exit or call SqliteStorage.close() first"
         ) from None

@@ -40,6 +40,11 @@ def _get_endpoint(request: Request) -> Endpoint:
     return parse_endpoint(request.get_url(request.gateways[0]))
 
 
+def _check_not_erased(request: Request) -> None:
+    if request.is_erased and request.is_erased():
+        raise TransportError("a logout or a withdrawal of consent has deleted the upload")
+
+
 @contextlib.contextmanager
 def _translate_errors(endpoint: Endpoint) -> Iterator[None]:
     try:
@@ -71,7 +76,7 @@ class Transport:
             return await self.post(self.acquire_connection(request), request, on_progress)
         if request.path == SYNC_PATH:
             self.close_idle_connection()
-        return await self._exchange_datagrams(_get_endpoint(request), request.datagram, on_progress)
+        return await self._exchange_datagrams(request, request.datagram, on_progress)
 
     def create_download_transport(self, *, is_for_gateway: bool) -> "Transport":
         """Return a transport with its own connection. The system's roots verify hosts other than gateways."""
@@ -98,7 +103,8 @@ class Transport:
 
     def retransmit(self, request: Request) -> None:
         """Send the next datagram of a request whose `send` is running, from the same socket."""
-        if request.datagram and (socket := self._sockets.get(request.datagram)):
+        is_erased = request.is_erased and request.is_erased()
+        if request.datagram and not is_erased and (socket := self._sockets.get(request.datagram)):
             socket.send(request.datagram.create_datagram())
 
     async def find_network(self, request: Request) -> str:
@@ -130,6 +136,7 @@ class Transport:
                 await connection.connect()
                 if connection.endpoint.is_tls:
                     await connection.start_tls(self._tls_context or create_tls_context())
+            _check_not_erased(request)
             target, download = request.path + request.query, request.download
             connection.on_progress, connection.on_chunk = on_progress, download.on_chunk if download else None
             status, body, wire = await connection.exchange(
@@ -154,11 +161,13 @@ class Transport:
         return response
 
     async def _exchange_datagrams(
-        self, endpoint: Endpoint, attempt: DatagramAttempt, on_progress: Callable[[], None]
+        self, request: Request, attempt: DatagramAttempt, on_progress: Callable[[], None]
     ) -> Response:
+        endpoint = _get_endpoint(request)
         # Each attempt has its own source port, so a layer 4 balancer may pass a retry to another gateway.
         with _translate_errors(endpoint), contextlib.closing(self._create_socket(endpoint)) as socket:
             await socket.connect()
+            _check_not_erased(request)
             socket.send(attempt.create_datagram())
             self._sockets[attempt] = socket
             try:

@@ -197,6 +197,7 @@ export class ProtocolClient {
     if (!state.hasCurrentIdentity)
       state.changeAccount({ deviceId: getDeviceId(state.token), historyId: drawIdentifier() });
     state.removePersonalization({ isLogout: false });
+    state.feed.invalidateTiles(); // Those since the logout ignore the next shopper's orders and campaigns.
     this.scheduler.cancel("sync");
     this.scheduler.expireSyncTimer();
   }

@@ -103,6 +103,7 @@ export class Feed {
   page = new ProductPage();
   resetCount = 0; // Erasures of the history or of a slate. A tile with a lower value is an earlier shopper's.
   getUptime?: () => number;
+  storedBootTime?: { unixTime: number; priceTime: number }; // Of an earlier run's last sync.
   private bootTime?: number; // The Unix time of uptime 0, as of the latest sync in this run.
   private libraryCode = 0; // The CRC-32 of the library's identifier.
   private clockOrigin = -Infinity; // The Unix time of monotonic time 0, as of the latest sync or start.
@@ -129,8 +130,13 @@ export class Feed {
    * set forward looks like a sleep, which stops monotonic time.
    */
   get serverTime(): number {
-    if (this.bootTime) return this.bootTime + this.getUptime!() + this.pool.cache.clockOffset;
     const [unixTime, minTime] = [getUnixTime(), this.clockOrigin + getMonotonicTime()];
+    const [stored, uptime] = [this.storedBootTime, this.getUptime?.() ?? NaN];
+    // The uptime must have begun before that sync, according to both the calendar and the record.
+    const isSameBoot =
+      stored && unixTime - uptime < stored.priceTime && stored.priceTime <= stored.unixTime + uptime;
+    const bootTime = this.bootTime ?? (isSameBoot && stored.unixTime);
+    if (bootTime) return bootTime + uptime + this.pool.cache.clockOffset;
     return (minTime > unixTime + MAX_CLOCK_DRIFT_SECONDS ? minTime : unixTime) + this.pool.cache.clockOffset;
   }
 
@@ -173,14 +179,20 @@ export class Feed {
 
   reset(historyId: number): void {
     this.behaviour = { ...NO_BEHAVIOUR, historyId, featureSpace: this.behaviour.featureSpace };
-    this.resetCount++;
     this.unsavedChanges = [];
     this.selector = new TileSelector();
     this.pool.relatives.clear();
     this.mayBeExcluded.fill(0);
     this.viewedHashes.clear();
     this.page = new ProductPage();
-    this.startSession();
+    this.invalidateTiles();
+    this.takeSession();
+  }
+
+  /** The next tile has the first position again. */
+  invalidateTiles(): void {
+    this.resetCount++;
+    this.clearDisplayed();
   }
 
   installPool(pool: Pool): void {
@@ -198,6 +210,11 @@ export class Feed {
   }
 
   startSession(): void {
+    this.clearDisplayed();
+    this.takeSession();
+  }
+
+  private clearDisplayed(): void {
     this.displayed.clear();
     this.mayBeDisplayed.fill(0);
     [this.leadingNumbers, this.repeatCount] = [[], 0];
@@ -205,7 +222,6 @@ export class Feed {
     this.lastPositions.clear();
     this.repeatableNumbers.clear();
     this.displayedBitmap.fill(0);
-    this.takeSession();
   }
 
   endSession(): Session {

@@ -22,8 +22,10 @@ import {
   bytes,
   check,
   computeDigest,
+  defineOptional,
   defineRecord,
   encodeFrame,
+  float,
   uint32,
 } from "../protocol/framing.js";
 import { BUDGET_KEY, MemoryStorage, HISTORY_KEY, type Records } from "./storage.js";
@@ -49,6 +51,9 @@ const Account = defineRecord({
 });
 export type Account = Parsed<typeof Account>;
 
+/** The Unix time of uptime 0, as of the sync that stored `priceTime`. */
+const BootTime = defineOptional(defineRecord({ unixTime: float, priceTime: float }));
+
 export interface StateUpdate {
   pool?: Pool;
   queue?: UploadQueue;
@@ -72,6 +77,7 @@ export class DeviceState {
   queue: UploadQueue;
   budget: Budget;
   isClosed = false;
+  bootTime: Parsed<typeof BootTime> = null;
   /** The token that another tab has set since this one's. Tabs share one cache, so all sync with the newest token. */
   sharedToken?: Uint8Array;
   unsavedToken?: Uint8Array; // For the other tabs. It is empty after a logout.
@@ -114,6 +120,8 @@ export class DeviceState {
     if (format < STORAGE_FORMAT && records.packSpending) this.queue.hasSeedField = true; // Of release 0.3.0.
     // After a restore from a backup, the logged events may have been uploaded since.
     if (!records[BUDGET_KEY]) this.feed.changeBehaviour(() => ({ log: [] }));
+    else this.bootTime = readRecord(records, "bootTime", BootTime) ?? null; // Another phone has another uptime.
+    if (this.bootTime?.priceTime === this.cache.priceTime) this.feed.storedBootTime = this.bootTime;
     store.subscribers.add(this.adoptCommit);
     this.shareToken(token);
     if (store.shared) store.shared.onLostCommits = () => void store.publishChanges(this.encodeErasure());
@@ -177,6 +185,7 @@ export class DeviceState {
         ...update.changes,
         tickets: encodeFrame(TicketsRecord, this.tickets.getRecord()),
         networks: encodeFrame(NetworksRecord, this.networks.record),
+        bootTime: encodeFrame(BootTime, this.bootTime),
         format: encodeFrame(uint32, STORAGE_FORMAT),
         account: encodeFrame(Account, account),
         uploads: encodeFrame(UploadQueue, queue),

@@ -187,6 +187,8 @@ export class Syncer {
     };
     const unixTime = getUnixTime() - sendTime > MAX_EXCHANGE_SECONDS ? sendTime : getUnixTime();
     const cache = await run(applySyncResponse(state.cache, decoded, unixTime, maxBlockCount));
+    const uptime = state.feed.getUptime?.();
+    state.bootTime = uptime ? { unixTime: getUnixTime() - uptime, priceTime: cache.priceTime } : null;
     const gatewayChanges = this.runner.gateways.recordSync(gatewayUrl, response.catalogAgeSeconds);
     return this.installer.installCache(cache, state.cache.cursor.blockCount, commit).catch(async (error) => {
       // Removals and prices must reach the screen. The next commit of a cache stores them.

@@ -6,6 +6,7 @@ import type { Tile } from "./feed.js";
 const MAX_REFRESH_DELAY_MS = 400;
 const SALE_CHECK_INTERVAL_MS = 1000; // Sales start and end without a sync.
 const CHECKS_PER_FULL_REFRESH = 60; // Campaigns and unconfirmed prices expire too.
+const SYNC_TIMEOUT_MS = 1000;
 const TILES_PER_TASK = 8;
 
 export interface ListedTile extends Tile {
@@ -52,6 +53,7 @@ export class TileList {
   }
 
   close(): void {
+    this.missingCount = 0;
     this.unsubscribe();
     clearInterval(this.saleTimer);
     clearTimeout(this.refreshTimer);
@@ -75,7 +77,9 @@ export class TileList {
     else if (event.type === "images") this.scheduleRefresh((tile) => event.urls.includes(tile.image));
     else if (this.tiles.length > 0 && this.tiles[0].resetCount < this.device.resetCount) {
       this.clear(); // They were chosen for the previous shopper.
-      this.appendTiles(this.lastCount);
+      this.missingCount = this.lastCount;
+      // A sync that is due brings the next shopper's orders and campaigns.
+      void this.device.waitForSlate(SYNC_TIMEOUT_MS).then(() => this.missingCount > 0 && this.refreshTiles());
     }
   }
 
