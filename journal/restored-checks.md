@@ -72,6 +72,7 @@ A full run without `../shared/data` skipped 27 tests in `make test`, 4 in `make 
 | The short independent check in CI, on a busy machine | 836e420 | **Failed**: a fault's steps timed out, and [an old title](bug-checker-title-after-region-change.md) |
 | Independent check, 5 nodes, seed 801, with the SDKs of 0.3.0 too, on three cores | 82ffd65 | **Failed**: the steps of its first fault, "suspend publications", timed out. No other violation in 5,190 acknowledged uploads |
 | The same on 3 nodes | 82ffd65 | **Failed**: 28 of 30 faults passed, and then the steps of "suspend a re-encoding" timed out. No other violation in 36,592 acknowledged uploads |
+| The two remaining faults alone, on 3 nodes | 82ffd65 | Passed: 7,551 acknowledged uploads, 60 of 60 planted violations |
 | Hostile server, all 94 cases with one pair, which checks no times | 82ffd65 | Passed |
 
 Both failed runs shared their three cores with seeds, and the second also with the hostile server. No run on five nodes has completed since 0.3.0.
