@@ -19,6 +19,7 @@ from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
 from splitrank.membership.placement import get_client_url, get_group_nodes, get_supervised_groups
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.store.etcd import EtcdStore
 from splitrank.store.etcd_client import EtcdClient, MemberConnection
 from splitrank.store.fencing import fence_store
 from splitrank.store.interface import StoreUnavailableError
@@ -101,6 +102,25 @@ async def test_external_etcd_is_used_and_requires_its_own_certificates(tmp_path)
             "node-1": None
         }
         await report_client.close()
+
+
+@pytest.mark.slow
+async def test_client_follows_each_of_its_tls_files(tmp_path):
+    async def is_connected():
+        with contextlib.suppress(StoreUnavailableError):
+            return await store.client.call_any_member(MemberConnection.get_status, timeout=1)
+
+    async with EtcdCluster(tmp_path / "external", node_count=1) as external:
+        valid_directory = external.configs[0].secrets_directory
+        other_directory = create_config(tmp_path, 3).secrets_directory
+        for name in ("node.crt", "node.key", "ca.crt"):
+            directory = shutil.copytree(valid_directory, tmp_path / name)
+            shutil.copy(other_directory / name, directory)
+            url = get_client_url(external.configs[0].address, 0)
+            async with EtcdStore(EtcdClient([url], SecretFiles(directory))) as store:
+                assert not await is_connected()
+                shutil.copy(valid_directory / name, directory)
+                await wait_until(is_connected)
 
 
 @pytest.mark.slow

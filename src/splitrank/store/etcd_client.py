@@ -129,13 +129,16 @@ class EtcdClient:
 
     @property
     def members(self) -> list[MemberConnection]:
-        """Follows changes of the URLs and renewals of the node's certificate.
+        """Follows changes of the URLs and of the TLS files.
 
         While the certificate or its key is absent, the previous connections stay in use.
         """
         if get_monotonic_time() >= self._refresh_time:
-            stamp = get_file_stamp(self._secret_files.node_certificate)
-            keys = [(url, stamp) for url in self._get_urls()]
+            files = self._secret_files
+            stamps = tuple(
+                map(get_file_stamp, (files.node_certificate, files.node_key, files.ca_certificate))
+            )
+            keys = [(url, stamps) for url in self._get_urls()]
             try:
                 for key in keys:
                     if key not in self._connections:
