@@ -15,7 +15,8 @@ rebuilt from the corrupt one. A hidden deletion had the same effect, so a member
 
 **A compaction erased that evidence.** A hidden deletion then looked like the other's lost record, and decided a tie. The history is now compacted only
 if the members count equally many records. A store at 70% of its quota is compacted regardless, so that copies which stay different cannot fill it.
-While the counts differ, as during a backup, an erased upload stays in that history until a later compaction.
+While the counts differ, an erased upload stays in that history. `device erase` at first reported success then, and now fails and asks to be repeated
+(`tests/store/test_history.py`). etcd cannot compact single keys.
 
 **Cost.** Five counts of the records for each compaction of three members, and one integrity check after each snapshot or defragmentation. Until it ends, the two copies can confirm each other's answer that a hidden record is absent.
 

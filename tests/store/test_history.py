@@ -7,17 +7,13 @@ from aetcd import rpc
 from grpc import RpcError
 
 from fixtures.etcd import EtcdCluster
+from splitrank.store.etcd_client import DivergedCopyError
 
 pytestmark = pytest.mark.slow
 
-_KEEPS_HISTORY = pytest.mark.xfail(
-    raises=AssertionError,
-    reason="the history is kept if the corrupt copy answers in time",
-)
 
-
-@pytest.mark.parametrize("count_difference", [0, pytest.param(1, marks=_KEEPS_HISTORY)])
-async def test_compaction_removes_an_overwritten_value(tmp_path, monkeypatch, count_difference):
+@pytest.mark.parametrize("count_difference", [0, 1])
+async def test_compaction_removes_an_overwritten_value_or_raises(tmp_path, monkeypatch, count_difference):
     async def read_corrupt_copy(request, **options):
         response = await read_range(request, **options)
         response.count += count_difference * (request.count_only and request.revision > 0)
@@ -31,7 +27,11 @@ async def test_compaction_removes_an_overwritten_value(tmp_path, monkeypatch, co
         revision = (await read_range(rpc.RangeRequest(key=b"splitrank/target"))).header.revision
         await store.commit(expected={}, puts={"target": b"erased"})
         monkeypatch.setattr(member.kv, "Range", read_corrupt_copy)
-        await store.reclaim_space()
+        try:
+            await store.reclaim_space()
+        except DivergedCopyError:  # Only if the corrupt copy answers in time.
+            assert count_difference
+            return
         with contextlib.suppress(RpcError):
             old_records = (await read_range(rpc.RangeRequest(key=b"splitrank/target", revision=revision))).kvs
         assert not old_records

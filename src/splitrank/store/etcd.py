@@ -461,8 +461,13 @@ class EtcdStore(Store):
             return
         await asyncio.sleep(_COMPACTION_DELAY_SECONDS)
         # Only the history shows whether one copy has lost a record, or the other has lost its deletion.
-        if usage_fraction >= UPLOAD_QUOTA_SHARE or await self._confirm_record_count(response.header.revision):
-            await self.client.call_any_member(compact_history)
+        if usage_fraction < UPLOAD_QUOTA_SHARE and not await self._confirm_record_count(
+            response.header.revision
+        ):
+            raise DivergedCopyError(
+                "the store keeps overwritten values while its copies differ; repeat the command in a minute"
+            )
+        await self.client.call_any_member(compact_history)
 
     async def close(self) -> None:
         await self.client.close()

@@ -1,5 +1,6 @@
 """Keeps an etcd group's database files below the quota. See journal/store-quota.md."""
 
+import contextlib
 import logging
 import math
 from collections.abc import Awaitable, Callable, Mapping
@@ -9,7 +10,7 @@ from aetcd import rpc
 
 from splitrank.environment import get_monotonic_time
 from splitrank.store.etcd import EtcdStore
-from splitrank.store.etcd_client import REQUEST_TIMEOUT_SECONDS, MemberConnection, RpcError
+from splitrank.store.etcd_client import REQUEST_TIMEOUT_SECONDS, DivergedCopyError, MemberConnection, RpcError
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.quota import RESERVED_QUOTA_SHARE, UPLOAD_QUOTA_SHARE, URGENT_COLLECTION_QUOTA_SHARE
 
@@ -76,7 +77,8 @@ class SpaceMaintainer:
         has_grown = used_bytes - self._min_used_bytes >= _COMPACTION_GROWTH_SHARE * self._store.quota_bytes
         is_refusing = used_bytes >= UPLOAD_QUOTA_SHARE * self._store.quota_bytes
         if has_grown or is_refusing or get_monotonic_time() >= self._compaction_time:
-            await self._store.reclaim_space()
+            with contextlib.suppress(DivergedCopyError):
+                await self._store.reclaim_space()
             self._compaction_time = get_monotonic_time() + COMPACTION_INTERVAL_SECONDS
             self._min_used_bytes = used_bytes
 
