@@ -1,9 +1,12 @@
 """A cluster that cannot become ready says why, without waiting for a timeout."""
 
 import asyncio
+import contextlib
+import signal
 import socket
 
 import aiohttp
+import psutil
 import pytest
 
 from fixtures.cluster import create_items, run_cluster
@@ -14,6 +17,7 @@ from splitrank.catalog.head import HEAD_KEY
 from splitrank.cluster.children import get_metrics_directory
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.errors import SplitRankError
+from splitrank.store.etcd import read_internal_keys
 
 pytestmark = pytest.mark.slow
 
@@ -60,3 +64,20 @@ async def test_exit_keeps_the_files_of_a_node_that_another_command_now_runs(tmp_
             await other_cluster.wait_until_ready()
             await cluster.stop()
             assert (get_metrics_directory(cluster.config) / "store.sock").exists()
+
+
+async def test_second_stop_request_does_not_interrupt_a_graceful_stop(tmp_path):
+    async with run_cluster(tmp_path, node_count=3) as (cluster, operator):
+        node = cluster.nodes[2]
+        children = psutil.Process(node.process.pid).children()
+        node.process.send_signal(signal.SIGTERM)
+        await wait_until(lambda: not all(child.is_running() for child in children))
+        with contextlib.suppress(ProcessLookupError):
+            node.process.send_signal(signal.SIGINT)
+        await node.process.wait()
+
+        async def is_stop_announced():
+            _, (_, keys) = await operator.stores.control.client.call_any_member(read_internal_keys)
+            return b"splitrank-internal/stop/node-3" in keys
+
+        await wait_until(is_stop_announced)

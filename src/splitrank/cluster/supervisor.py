@@ -181,4 +181,7 @@ async def run_node(config: NodeConfig, config_path: Path) -> None:
         finally:
             for task in tasks:
                 task.cancel()
-                await asyncio.wait([task])
+                while not task.done():
+                    # After SIGTERM, another signal would end etcd before the node has announced its stop.
+                    with contextlib.suppress(asyncio.CancelledError):
+                        await asyncio.wait([task])
