@@ -3,9 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from fixtures.aggregation import FEATURE_SPACE
+from fixtures.etcd import EtcdCluster
+from splitrank.aggregation.log import ShardLog
 from splitrank.cluster.etcd.decision_table import MemberReport
-from splitrank.cluster.etcd.recovery import OverridePlanner
+from splitrank.cluster.etcd.recovery import OverridePlanner, recover_groups
 from splitrank.errors import SplitRankError
+from splitrank.store.fencing import is_recovery_pending
+from splitrank.versions.releases import publish_initial_version
 
 REPORTS = {"A": MemberReport(outage_id="first"), "B": MemberReport(outage_id="first"), "C": None}
 
@@ -42,3 +47,18 @@ def test_command_that_was_suspended_before_its_first_poll_refuses():
 def test_node_of_a_release_without_epochs_is_not_overridden():
     with pytest.raises(SplitRankError, match="the release on B cannot start the epoch"):
         OverridePlanner(start_time=0, now=1).plan_overrides(REPORTS | {"B": MemberReport()}, now=1)
+
+
+@pytest.mark.slow
+async def test_recovery_of_an_empty_log_group_continues_when_its_other_nodes_start(tmp_path):
+    settings = {"store": {"log_group_count": 1, "member_count": 3}}
+    async with EtcdCluster(tmp_path, node_count=6, settings=settings) as cluster:
+        await publish_initial_version(cluster.configs[0], cluster.stores, FEATURE_SPACE)
+        await (log := ShardLog(cluster.stores, 0)).renew_fence()
+        await log.register_fence()
+        await cluster.kill(3, 4, 5)
+        for index in (3, 4, 5):
+            cluster.erase_disk(index)
+        cluster.start(3)
+        assert not await recover_groups(cluster.configs[0], timeout=120)
+        assert await is_recovery_pending(cluster.stores)

@@ -13,15 +13,17 @@ from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import create_group_client, open_stores
 from splitrank.membership.topology import get_topology
+from splitrank.store.etcd import EtcdStore
 from splitrank.store.etcd_client import MemberConnection
 from splitrank.store.fencing import (
+    FencedError,
     fence_log_groups,
     fence_store,
     has_lost_log_incarnation,
     is_recovery_pending,
     require_recovery,
 )
-from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.interface import Store, StoreUnavailableError
 from splitrank.store.stores import Stores
 
 _POLL_INTERVAL_SECONDS = 0.5
@@ -93,8 +95,11 @@ async def _override_group(config: NodeConfig, group_index: int, start_time: floa
     return 0
 
 
-async def override_waiting_members(config: NodeConfig, command_age_seconds: float = 0.0) -> bool:
-    """Give each group that has a node left a leader, and return whether each has a majority of its nodes."""
+async def override_waiting_members(config: NodeConfig, command_age_seconds: float = 0.0) -> dict[int, int]:
+    """Give each group that has a node left a leader.
+
+    Return the number of nodes that answer, by the index of each group in which those are no majority.
+    """
     topology, start_time = get_topology(config), get_monotonic_time() - command_age_seconds
     node_counts = await asyncio.gather(
         *(_override_group(config, index, start_time) for index in range(len(topology.groups)))
@@ -103,22 +108,34 @@ async def override_waiting_members(config: NodeConfig, command_age_seconds: floa
         raise SplitRankError(
             "no node of store group 0 answers; start the remaining nodes, or restore a backup"
         )
-    return all(
-        count >= get_quorum_size(len(topology.list_active_members(index)))
+    return {
+        index: count
         for index, count in enumerate(node_counts)
-    )
+        if count < get_quorum_size(len(topology.list_active_members(index)))
+    }
 
 
-async def _has_lost_log(stores: Stores) -> bool:
-    """Return whether a log has lost batches, as it has once every disk of its group was empty."""
+async def _has_lost_log(stores: Stores, group: Store | None = None) -> bool:
+    """Return whether a log of `group`, or of any, has lost batches, as it has once every disk was empty."""
     if record := await read_latest_record(stores.control):
         for shard, log_end in enumerate(record.log_ends):
+            if group not in (None, stores.get_shard_store(shard)):
+                continue
             head = await ShardLog(stores, shard).read_head()
             if (head.epoch, head.sequence) < (record.epoch, log_end) or await has_lost_log_incarnation(
                 stores, shard
             ):
                 return True
     return False
+
+
+async def _mark_lost_log_group(config: NodeConfig, stores: Stores, group_index: int) -> None:
+    """If this log group began with an empty disk, make an epoch start once a majority has joined it."""
+    async with EtcdStore(create_group_client(config, group_index), obeys_barrier=False) as store:
+        with contextlib.suppress(FencedError):  # It is already marked, or its epoch has started meanwhile.
+            fenced_store = await fence_store(store)
+            if await _has_lost_log(stores, stores.groups[group_index]):
+                await require_recovery(fenced_store)
 
 
 async def check_recovery_finished(config: NodeConfig) -> None:
@@ -133,11 +150,14 @@ async def recover_groups(config: NodeConfig, timeout: float, command_age_seconds
     """Return once earlier writers are fenced: True in the new epoch, and False if nodes must join first."""
     try:
         async with asyncio.timeout(timeout), await open_stores(config) as stores:
-            has_majority = await override_waiting_members(config, command_age_seconds)
+            minority_counts = await override_waiting_members(config, command_age_seconds)
             while True:
                 with contextlib.suppress(StoreUnavailableError):
                     await fence_log_groups(stores)
-                    if not has_majority:
+                    for index, node_count in minority_counts.items():
+                        if index and node_count:
+                            await _mark_lost_log_group(config, stores, index)
+                    if minority_counts:
                         return False
                     if not await is_recovery_pending(stores):
                         control = await fence_store(stores.control)  # Raises if no version has survived.
