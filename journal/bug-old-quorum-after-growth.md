@@ -10,11 +10,15 @@ are a minority of five. A recorded learner counted toward that majority too. A n
 
 **Fix.** A restart waits for every node if a quorum of the recorded voters is a minority of the nodes, and for any later topology that a peer reports.
 
-**Cost.** Three nodes that restart after two `add-node` commands wait until the added nodes run, or for `store recover`. So do the three survivors of a recovery of five
-nodes, until the other two are replaced: their disks are the same if those two have rejoined, and two survivors were rolled back.
+**Cost.** Three nodes that restart after two `add-node` commands wait until the added nodes run, or for `store recover`.
 
 **Remaining.** If the secrets of all three predate the `add-node` commands, [nothing on them shows the growth](bug-minority-forms-a-group.md).
-In one of two runs with the fix, the five nodes had no leader after 30 s. The third had been removed just before the power loss, apparently before any node
-recorded that, and was started to complete the quorum. That was not investigated further.
+
+**Three survivors of five.** After a recovery, A, B and C are the voters, while D and E are still store nodes. If the three restart, they wait. Two histories
+give them the same disks: nothing happened; or D and E rejoined while C was down, a write reached A, B and D, and A and B were then rolled back. The second is within the assumed
+faults, and a restart would lose its write. `store remove-node` of a lost node ends the wait. Two ways to avoid it were rejected:
+
+- `store recover` could remove the absent nodes. They could then no longer return with empty disks.
+- A promotion could wait until all three have recorded the learner. With C down, the group would then keep two copies, although two more nodes are ready.
 
 **Test.** `test_new_nodes_are_awaited_if_a_quorum_of_the_recorded_voters_may_be_old` and the next one in `tests/cluster/etcd/test_decision_table.py`.

@@ -27,4 +27,4 @@ Later tests left two more:
 | Lead | Result |
 |---|---|
 | The leader twice removed a rebuilding learner whose node was starved of CPU time | Not repeated. A removal requires 20 s without a report of a running member from that node's supervisor, and `absent_member_timeout_seconds` raises that |
-| A gateway node of 0.3.0 that is absent while the last format is raised stays unready until it is upgraded | Reproduced, and not changed. It deletes its own registration when it stops, so nothing tells it from a node that is gone for good (`test_compatibility.py`) |
+| A gateway node of 0.3.0 that is absent while the last format is raised stays unready until it is upgraded | [Reproduced](bug-stopped-gateway-misses-upgrade.md) |

@@ -434,3 +434,9 @@ def test_disk_of_another_etcd_cluster(voters, disk_epoch, latest_epoch, is_store
     mark = None if disk_epoch is None else VoterMark("A", 1, ord("A"), generation=0, epoch=disk_epoch)
     report = create_report("A", 5, voters=voters, voter_mark=mark)
     assert decide_foreign_disk("A", report, latest_epoch, is_store_erased).action is expected
+
+
+@pytest.mark.parametrize(("removed_names", "expected"), [("", WAIT), ("E", START), ("DE", START)])
+def test_three_survivors_of_five_restart_once_a_lost_node_is_removed(removed_names, expected):
+    reports = {name: create_report(name, 5) for name in "ABC"} | dict.fromkeys("DE")
+    assert decide_without_quorum("A", reports, removed_names=removed_names).action is expected

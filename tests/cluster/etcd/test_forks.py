@@ -138,6 +138,34 @@ async def test_group_restarts_although_one_disk_predates_its_restore(tmp_path):
         await assert_value_survives(cluster)
 
 
+async def test_group_restarts_although_no_disk_records_a_removal_and_two_predate_a_growth(tmp_path):
+    async with EtcdCluster(
+        tmp_path / "cluster", settings={"store": {"absent_member_timeout_seconds": 3600}}
+    ) as cluster:
+        await cluster.kill(0, 1, 2)
+        for index in (0, 1):
+            shutil.copytree(cluster.get_store_directory(index), tmp_path / f"image-{index}")
+        cluster.start(0, 1, 2)
+        await cluster.wait_until_healthy()
+        await cluster.kill(2)
+        cluster.start(await cluster.add_node(), await cluster.add_node())
+        await cluster.wait_until_healthy()
+        await write_value(cluster, "key")
+        processes = [EtcdProcess(config, 0) for config in cluster.configs]
+        await wait_until(lambda: sum(member.is_voter for member in processes[3].load_members()) == 5)
+        members = processes[3].load_members()
+        request = rpc.MemberRemoveRequest(ID=(await processes[2].read_log()).member_id)
+        await cluster.stores.control.client.members[0].cluster.MemberRemove(request)
+        await wait_until(lambda: all(len(processes[index].load_members()) == 4 for index in (3, 4)))
+        await cluster.kill(0, 1, 3, 4)
+        for index in (0, 1):
+            processes[index + 3].save_members(members)  # As if the power failed just after the removal.
+            cluster.erase_disk(index)
+            (tmp_path / f"image-{index}").rename(cluster.get_store_directory(index))
+        cluster.start(*range(5))
+        await assert_value_survives(cluster)
+
+
 @pytest.mark.xfail(strict=True, reason="nothing on such a node shows that its cluster has grown")
 async def test_node_whose_data_and_secrets_predate_a_growth_acknowledges_no_write(tmp_path):
     async with EtcdCluster(tmp_path / "cluster", node_count=1) as cluster:

@@ -112,6 +112,10 @@ def _get_voter_quorum(members: Sequence[GroupMember]) -> int:
     return get_quorum_size(sum(member.is_voter for member in members))
 
 
+def _has_smaller_quorum(report: MemberReport, members: Sequence[GroupMember]) -> bool:
+    return bool(report.members) and _get_voter_quorum(report.members) < _get_voter_quorum(members)
+
+
 def _get_minority_size(node_count: int) -> int:
     return (node_count - 1) // 2
 
@@ -129,7 +133,7 @@ def decide_with_quorum(name: str, report: MemberReport, members: Sequence[GroupM
         return Decision(Action.REBUILD, "the disk belongs to a member that is not a voter")
     if report.is_damaged:
         return Decision(Action.REBUILD, "the disk is old or damaged")
-    if report.members and _get_voter_quorum(report.members) < _get_voter_quorum(members):
+    if _has_smaller_quorum(report, members):
         # With other disks of that age, or alone, it could elect a leader before it hears from the real one.
         return Decision(Action.REBUILD, "the disk predates the growth of the group")
     return Decision(Action.START, "the others committed a write without this member")
@@ -400,7 +404,9 @@ def _decide_restart(
     )
     if len(usable) < quorum_size <= len(voters) and not is_reseed_safe:
         return _wait_for_override(f"{', '.join(key for key in voters if key not in usable)} cannot start")
-    if len(usable) < quorum_size:
+    # Had such a member been removed just before the outage, it would neither vote nor learn why.
+    outdated_count = sum(_predates_member(answers[key], logs[usable[0]].member_id, members) for key in voters)
+    if min(len(usable), len(voters) - outdated_count) < quorum_size:
         if name == usable[0]:
             return Decision(
                 Action.RESEED, "too few disks remain for a quorum, and this log is the most recent"
@@ -417,6 +423,15 @@ def _decide_restart(
     if is_learner and len(voter_ids) % 2 and len(usable) - len(stopped) >= quorum_size:
         return Decision(Action.START, "this learner may have been promoted, and its vote is then needed")
     return Decision(Action.WAIT, "the members with more recent logs start first")
+
+
+def _predates_member(report: MemberReport, member_id: int, members: Sequence[GroupMember]) -> bool:
+    """Return whether a stopped disk predates both the voter `member_id` and the quorum size of `members`."""
+    return (
+        not report.is_running
+        and _has_smaller_quorum(report, members)
+        and all(member.member_id != member_id for member in report.members)
+    )
 
 
 def _count_tolerated_silences(answers: Mapping[str, MemberReport]) -> int:
