@@ -8,7 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from splitrank.cluster.certificates import load_cluster_secrets, write_node_secrets
+from splitrank.cluster.certificates import ClusterSecrets, load_cluster_secrets, write_node_secrets
 from splitrank.cluster.deployment import CONFIG_FILE_NAME, SECRETS_DIRECTORY_NAME, get_node_name
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.config.node import ConfigError, NodeAddress, NodeConfig, format_node_config, load_node_config
@@ -72,6 +72,18 @@ def _find_node(topology: Topology, address: NodeAddress) -> NodeAddress | None:
     return next((node for node in topology.nodes if (node.host, node.base_port) == endpoint), None)
 
 
+def _has_current_secrets(files: SecretFiles, expected: ClusterSecrets) -> bool:
+    """The output of an earlier command may predate a rotation."""
+    with contextlib.suppress(SplitRankError):
+        saved = load_cluster_secrets(files)
+        return (
+            saved.token_keys == expected.token_keys
+            and saved.trusted_certificates == expected.trusted_certificates
+            and saved.join_secret == expected.join_secret
+        )
+    return False
+
+
 async def add_store_node(
     config: NodeConfig,
     address: NodeAddress,
@@ -115,7 +127,11 @@ async def add_store_node(
         directory / node.name / SECRETS_DIRECTORY_NAME,
     )
     node_config = replace(config, name=node.name, nodes=topology.nodes, data_directory=data_directory)
-    if not path.exists() or load_node_config(path).address.public_host != node.public_host:
+    if (
+        not path.exists()
+        or load_node_config(path).address.public_host != node.public_host
+        or not _has_current_secrets(SecretFiles(secrets_directory), cluster_secrets)
+    ):
         write_node_secrets(cluster_secrets, node, secrets_directory)
         save_topology(replace(node_config, secrets_directory=secrets_directory), topology)
         content = format_node_config(replace(node_config, secrets_directory=Path(SECRETS_DIRECTORY_NAME)))

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fixtures.etcd import EtcdCluster, write_value
 from fixtures.waiting import wait_until
+from splitrank.cluster.certificates import generate_cluster_secrets
 from splitrank.cluster.etcd.recovery import override_waiting_members
 from splitrank.cluster.node_changes import add_store_node, remove_store_node, wait_for_departure
 from splitrank.config.node import ConfigError, load_node_config
@@ -169,3 +170,15 @@ async def test_repeated_change_takes_a_new_public_host(tmp_path):
             certificate = x509.load_pem_x509_certificate((path.parent / "secrets/gateway.crt").read_bytes())
             names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
             assert x509.DNSName(expected) in names
+
+
+async def test_repeated_change_takes_rotated_token_keys(tmp_path):
+    async with EtcdCluster(tmp_path / "cluster") as cluster:
+        config, address = cluster.configs[0], cluster.configs[2].address
+        for _ in range(2):
+            keys_path = config.secrets_directory / "token-keys.json"
+            keys_path.write_bytes(generate_cluster_secrets().token_keys)
+            path = await add_store_node(
+                config, address, tmp_path / "new", data_directory=tmp_path, replaced_name=address.name
+            )
+            assert (path.parent / "secrets/token-keys.json").read_bytes() == keys_path.read_bytes()
