@@ -18,14 +18,16 @@ An independent model-run review found three faults in the first fix. An aggregat
 they were counted, so the latest version now has a format byte that 0.3.0 refuses. The identifier of an unverified receipt was ignored. And the interim cluster
 called the backup's receipts `lost`, so it now answers `pending` for a day.
 
-**Second fix.** The interim cluster still reused version numbers from 1. Nothing in a node's saved directory can permit the first import, because the same
-directory is installed after a loss. So that import needs `--new-cluster`, which fails once there is a version and therefore cannot stay in a scheduled job.
-`cluster init` and `up` also write a marker beside the nodes' directories, which the first version deletes. Nodes that run in place need no option.
+**Second fix.** The interim cluster still reused version numbers from 1. A node's saved directory now permits the first import only within a day of `cluster init`.
+Later, that import needs `--new-cluster`, which fails once there is a version and therefore cannot stay in a scheduled job. A node deletes its own permit at the first version.
 
-**Rejected.** A permit that expires a day after `cluster init` needs no option, but fails for a cluster that is lost on its first day, or under a wrong clock.
+**Failed attempt.** At first every copied directory needed the option. That closed the bug, but broke each installation script that follows the manual of 0.3.0.
+A marker beside the nodes' directories, for nodes that run in place, also broke a script that listed those directories.
 
-**Cost.** A script that installs a new cluster on separate machines must add the option. To start again without a backup, the operator deletes that file. The identifier and its marker take 8 of a receipt's 16 bytes of MAC, and one read for each
+**Remaining.** Within that day, an import on new machines still starts a new cluster. Its files, commands and clock equal those of a first installation.
+
+**Cost.** To start again without a backup, the operator deletes that file. The identifier and its marker take 8 of a receipt's 16 bytes of MAC, and one read for each
 version in each process. A node of 0.3.0 cannot join a cluster that 0.4.0 began.
 
 **Test.** `test_import_into_an_erased_store_is_refused` and `test_upload_to_a_store_that_began_anew_before_the_restore_is_lost` in `tests/admin/test_epochs.py`,
-`test_import_before_the_restore_does_not_reuse_version_1` and `test_copied_node_directory_starts_a_cluster_only_on_request`.
+`test_import_before_the_restore_does_not_reuse_version_1` and `test_old_copy_of_a_node_directory_starts_a_cluster_only_on_request`.

@@ -18,12 +18,14 @@ from fixtures.aggregation import (
 from fixtures.cluster import create_items
 from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
+from splitrank.admin.epoch_numbers import find_import_obstacle
 from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import open_operator
 from splitrank.aggregation.final_batches import read_final_batches
 from splitrank.aggregation.version_records import HISTORY_ID_KEY, LATEST_KEY
 from splitrank.cluster.etcd.recovery import _has_lost_log
 from splitrank.cluster.launcher import LocalCluster
+from splitrank.config.node import load_node_config
 from splitrank.errors import SplitRankError
 from splitrank.gateway.sync import SyncService
 from splitrank.protocol.messages import OutcomeStatus, SyncResponse
@@ -286,3 +288,30 @@ async def test_upload_is_lost_if_a_recovery_keeps_the_batch_that_it_replaced(ope
     batches = await read_final_batches(control, await recover_store(operator))
     assert batches == {(0, 0, 1): {(1, zlib.crc32(kept_id) % 256)}}
     assert await list_statuses() == [OutcomeStatus.COUNTED, OutcomeStatus.LOST]
+
+
+def install_saved_node(operator, directory):
+    shutil.copytree(
+        operator.config.secrets_directory.parent, directory, ignore=shutil.ignore_patterns("data")
+    )
+    return load_node_config(directory / "node.toml")
+
+
+@pytest.mark.parametrize(("age_days", "is_refused"), [(-1.1, True), (-0.9, False), (0.9, False), (1.1, True)])
+async def test_saved_files_start_a_cluster_only_for_a_day(
+    operator, tmp_path, monkeypatch, age_days, is_refused
+):
+    config = install_saved_node(operator, tmp_path / "machine")
+    monkeypatch.setattr(
+        "splitrank.admin.epoch_numbers.get_unix_time", lambda: time.time() + age_days * DAY_SECONDS
+    )
+    assert bool(find_import_obstacle(config)) == is_refused
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the files equal those of the first installation"
+)
+async def test_import_is_refused_after_the_loss_of_every_machine_on_the_first_day(operator, tmp_path):
+    async with open_operator(install_saved_node(operator, tmp_path / "lost")) as first_operator:
+        await first_operator.import_catalog(create_items())
+    assert find_import_obstacle(install_saved_node(operator, tmp_path / "new"))

@@ -229,10 +229,11 @@ def test_cluster_init_writes_private_files_once(tmp_path):
     assert_one_line_error(run_command(tmp_path, *arguments), "already holds")
 
 
-def test_copied_node_directory_starts_a_cluster_only_on_request(tmp_path):
+def test_old_copy_of_a_node_directory_starts_a_cluster_only_on_request(tmp_path):
     run_command(tmp_path, "cluster", "init", "127.0.0.1", "--data-directory", "data", check=True)
     shutil.copytree(tmp_path / "deployment/node-1", tmp_path / "etc/splitrank")
     (tmp_path / "etc/splitrank/data").mkdir()
+    (tmp_path / "etc/splitrank/secrets/creation-time").write_text(str(int(time.time()) - 86400))
     path = write_catalog(tmp_path / "products.csv", 3)
     arguments = ["catalog", "import", path, "--config", "etc/splitrank/node.toml"]
     assert_one_line_error(run_command(tmp_path, *arguments), "--new-cluster", "store restore")

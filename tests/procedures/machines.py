@@ -129,7 +129,7 @@ async def deploy_cluster(directory, node_count=3, log_group_count=0, settings=()
         try:
             await machines.install_saved_nodes()
             async with machines.open_operator() as operator:
-                await operator.import_catalog(create_items(), is_new_cluster=True)
+                await operator.import_catalog(create_items())
             yield machines
         finally:
             await machines.destroy_nodes(machines.nodes)

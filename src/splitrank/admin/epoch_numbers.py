@@ -14,6 +14,7 @@ from splitrank.store.records import decode_record, encode_record
 from splitrank.versions.manifests import require_manifest
 
 _MAX_AGE_SECONDS = 10 * 365 * 86400  # Bounds the effect of a wrong clock.
+_NEW_CLUSTER_SECONDS = 86400
 _CHECKSUM_KEY = "epoch"
 
 
@@ -21,11 +22,17 @@ def has_saved_epoch(config: NodeConfig) -> bool:
     return SecretFiles(config.secrets_directory).epoch.exists()
 
 
+def _is_deployment_new(files: SecretFiles) -> bool:
+    with contextlib.suppress(FileNotFoundError, ValueError):
+        return abs(get_unix_time() - int(files.creation_time.read_bytes())) < _NEW_CLUSTER_SECONDS
+    return False
+
+
 def find_import_obstacle(config: NodeConfig, *, is_new_cluster: bool = False) -> str | None:
     """Return why a store without a version must not begin at version 1, or None if it may.
 
     Saved files are the same before a cluster's first start and after the loss of every machine, so only
-    the operator's `is_new_cluster` distinguishes the two.
+    their age or the operator's `is_new_cluster` distinguishes the two.
     """
     files = SecretFiles(config.secrets_directory)
     if has_saved_epoch(config):
@@ -34,7 +41,7 @@ def find_import_obstacle(config: NodeConfig, *, is_new_cluster: bool = False) ->
             "volume, or run `splitrank store restore`. To start again without a backup, delete "
             f"{files.epoch} on this node, and import with --new-cluster"
         )
-    if is_new_cluster or files.new_cluster_marker.exists():
+    if is_new_cluster or _is_deployment_new(files):
         return None
     return (
         "the store is empty; if this cluster has never had a catalog, run `splitrank catalog import FILE "
@@ -61,7 +68,7 @@ def save_epoch(config: NodeConfig, epoch: int) -> None:
             content = encode_record(_CHECKSUM_KEY, str(epoch).encode())
             files = SecretFiles(config.secrets_directory)
             write_atomically(files.epoch, content)
-            files.new_cluster_marker.unlink(missing_ok=True)
+            files.creation_time.unlink(missing_ok=True)
 
 
 async def compute_clock_version(store: Store, parent: Manifest) -> int:

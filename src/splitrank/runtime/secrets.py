@@ -80,9 +80,9 @@ class SecretFiles:
         return self.directory / "epoch"
 
     @property
-    def new_cluster_marker(self) -> Path:
-        """Exists until the first version. It is beside the nodes' directories, so a copy of one lacks it."""
-        return self.directory.resolve().parent.parent / "new-splitrank-cluster"
+    def creation_time(self) -> Path:
+        """The Unix time at which the cluster's files were created. The first version deletes it."""
+        return self.directory / "creation-time"
 
     @property
     def ca_certificate(self) -> Path:

@@ -12,6 +12,7 @@ import pytest
 from fixtures.etcd import EtcdCluster, write_value
 from fixtures.waiting import wait_until
 from splitrank.membership.connections import open_stores
+from splitrank.store.etcd_client import DivergedCopyError
 from splitrank.store.interface import StoreUnavailableError
 
 pytestmark = pytest.mark.slow
@@ -220,6 +221,7 @@ async def test_copy_with_an_additional_record_is_outvoted(tmp_path, voter_count,
         await cluster.wait_until_healthy()
         if is_compacted:  # This races with the first integrity check.
             await write_value(cluster, "later")
-            await cluster.stores.control.reclaim_space()
+            with contextlib.suppress(DivergedCopyError):
+                await cluster.stores.control.reclaim_space()
         assert await wait_until(list_new_voters) == ["node-3"]
         assert await cluster.stores.control.get_value(KEY) is None

@@ -6,12 +6,9 @@ import shutil
 import pytest
 from aetcd import rpc
 
-from fixtures.cluster import create_items
-from fixtures.etcd import EtcdCluster, write_value
+from fixtures.etcd import EtcdCluster, back_up_first_version, write_value
 from fixtures.waiting import wait_until
-from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.epoch_numbers import save_epoch
-from splitrank.admin.operator import Operator
 from splitrank.cluster.etcd.process import EtcdProcess
 from splitrank.cluster.etcd.recovery import override_waiting_members
 from splitrank.membership.connections import open_stores
@@ -120,9 +117,7 @@ async def test_disks_survive_a_start_of_every_node_without_its_data_volume(tmp_p
 
 async def test_group_restarts_although_one_disk_predates_its_restore(tmp_path):
     async with EtcdCluster(tmp_path / "cluster") as cluster:
-        operator = Operator(cluster.configs[0], cluster.stores)
-        await operator.import_catalog(create_items())
-        await create_backup(operator, tmp_path / "backup", lambda *_: None)
+        restore_backup = await back_up_first_version(cluster, tmp_path / "backup")
         await kill_marked_voters(cluster)
         cluster.get_store_directory(0).rename(tmp_path / "image")
         for index in (1, 2):
@@ -130,7 +125,7 @@ async def test_group_restarts_although_one_disk_predates_its_restore(tmp_path):
         cluster.start(0, 1, 2)
         await write_value(cluster, "key")
         await cluster.wait_until_healthy()
-        await restore_backup(operator, tmp_path / "backup", 100, lambda *_: None)
+        await restore_backup()
         await kill_marked_voters(cluster, epoch=101)
         cluster.erase_disk(0)
         (tmp_path / "image").rename(cluster.get_store_directory(0))

@@ -9,7 +9,7 @@ import pytest
 from aetcd import rpc
 from msgspec.structs import replace
 
-from fixtures.etcd import EtcdCluster, write_value
+from fixtures.etcd import EtcdCluster, back_up_first_version, write_value
 from fixtures.waiting import wait_until
 from splitrank.cluster.etcd import raft_log
 from splitrank.cluster.etcd.database import read_applied_index
@@ -505,7 +505,8 @@ async def test_members_are_upgraded_one_at_a_time(tmp_path, monkeypatch):
         assert {status.version[:4] for status in statuses.values()} == {"3.5."}
 
 
-async def test_disk_of_an_earlier_cluster_does_not_replace_a_new_one(cluster):
+async def test_disk_of_an_earlier_cluster_does_not_replace_a_new_one(cluster, tmp_path):
+    restore_backup = await back_up_first_version(cluster, tmp_path / "backup")
     await write_value(cluster, "key", b"earlier cluster")
     await cluster.kill(A, B, C)
     restore_disk = copy_disk(cluster, C)
@@ -513,6 +514,7 @@ async def test_disk_of_an_earlier_cluster_does_not_replace_a_new_one(cluster):
         cluster.erase_disk(index)
     cluster.start(A, B, C)
     await cluster.wait_until_healthy()
+    await restore_backup()
     await write_value(cluster, "key")
     await cluster.kill(C)
     restore_disk()
