@@ -46,6 +46,17 @@ Python does the same from 0.25 s on, where a fill shares the GIL with the app.
 
 What remains is the app's own thread: a request can start a few milliseconds late while it ranks or draws tiles.
 
+## Why three timing signals remain
+
+A model-run review asked for another attempt at them. This is an argument, and nothing new was built or measured.
+
+Padding hides work only if its fixed duration exceeds that work on every phone. JavaScript cannot interrupt a step, and no duration of a step is a bound for
+all phones, so any fixed pause can be overrun. Dropping the upload after an overrun does not shorten the pause that the server has already seen. The same
+holds for an install, whose size the server chooses and between whose slices the app runs. Rounding up limits each of them to a few values.
+
+Ranking could be padded, but the pause itself shows when the shopper scrolled, and the app's drawing follows on the same thread. Hiding that needs either
+pauses at all times, or the network on a processor that the app does not use. The SDK controls neither the app's drawing nor the scheduler.
+
 ## Storage
 
 The history was in the install's commit, and its integers had variable lengths, so a nearly full storage revealed which item
@@ -57,7 +68,7 @@ is masked with a pseudorandom stream. The mask is no encryption; its seed is in 
 An exclusive Web Lock around each commit is the obvious design, but acquiring it needs a callback, which a closing tab never
 runs, and a suspended holder blocks every other tab. A commit instead adds the next sequence number to an object store, and
 IndexedDB aborts it if another tab has taken that number. The tab then loads the changed records and prepares the commit again.
-The history is written without that condition, so two tabs that save at the same moment can lose a few events.
+The history got [its own sequence numbers](bug-tabs-overwrite-history.md) later.
 
 ## Decompression
 
