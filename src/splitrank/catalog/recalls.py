@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from splitrank.catalog.blobs import BlobReference
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.source import SourceEntry, SourceTable, find_entries, find_skus
+from splitrank.tables.rows import strip_zero_fraction
 
 
 class Recall(msgspec.Struct, frozen=True, array_like=True):
@@ -23,7 +24,10 @@ class Recalls:
 
     def __init__(self, by_name: Mapping[str, Recall]) -> None:
         self.by_name = by_name
-        self.item_ids = frozenset(by_name).union(*(recall.item_ids for recall in by_name.values()))
+        # An import renames a product that an earlier release took from a `parent_id` such as 10.0.
+        self.item_ids = frozenset(by_name).union(
+            map(strip_zero_fraction, by_name), *(recall.item_ids for recall in by_name.values())
+        )
 
     def _list_recalled_skus(self, item: CatalogItem) -> list[str]:
         return [

@@ -13,6 +13,7 @@ from fixtures.catalog_files import StoredCatalog
 from splitrank.catalog.item import INTERNAL_FIELDS, CatalogError, CatalogItem, Offer, get_current_price
 from splitrank.catalog.patches import describe_item
 from splitrank.catalog.readers.files import read_catalog
+from splitrank.catalog.recalls import Recall, Recalls
 from splitrank.catalog.rules import ChangeRules
 from splitrank.catalog.source import SourceEntry
 
@@ -972,3 +973,11 @@ def test_unreadable_price_of_a_sold_out_row_does_not_clear_the_stored_one(catalo
     assert not catalog.list_prices()
     catalog.send_upsert("a", available=True)
     assert catalog.list_prices() == {"a": "899 USD"}
+
+
+@pytest.mark.parametrize("suffix", ["", ".0"])
+def test_parent_column_of_floats_names_integer_identifiers(catalog, suffix):
+    rows = "10{0},,A,\n11{0},10.0,A S,80\n12{0},10.0,A L,90\n20{0},0.0,B,900\n30{0},0.0,C,12\n"
+    catalog.import_file("id,parent_id,name,price\n" + rows.format(suffix))
+    assert catalog.list_prices() == {f"10{suffix}": "80", f"20{suffix}": "900", f"30{suffix}": "12"}
+    assert Recalls({"10.0": Recall()}).hides_item(catalog[f"10{suffix}"])

@@ -30,6 +30,7 @@ from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.items import CATEGORY_SEPARATOR
 from splitrank.tables.columns import ColumnNames, Row
 from splitrank.tables.currencies import find_currencies
+from splitrank.tables.rows import strip_zero_fraction
 
 # fmt: off
 COLUMN_NAMES: ColumnNames = {
@@ -140,7 +141,7 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
                 f"the column {context.columns['price']!r} is in {header_currency}, but currency is"
                 f" {currency[:40]!r}; pass --column price=NAME, or --column currency= to ignore that column"
             )
-        parent_id = group_id and _parse_group_id(group_id)
+        parent_id = group_id and _parse_group_id(group_id, item_id)
         stated_rank = parse_sales_rank(sales_rank) or parse_popularity_rank(popularity_rank)
         unit_count = parse_units_sold(units_sold) if units_sold and not stated_rank else None
         item = CatalogItem(
@@ -264,9 +265,13 @@ def _parse_first_value(text: str) -> str:
     return next(csv.reader([normalize_text(text) + ","], escapechar="\\"))[0]
 
 
-def _parse_group_id(text: str) -> str:
+def _parse_group_id(text: str, item_id: str) -> str:
     """Database exports write 0 or NULL for a product without a parent."""
-    return "" if text.strip().casefold() in ("", "0", "null") else parse_item_id(text, "item_group_id")
+    if text.strip().casefold() in ("", "0", "0.0", "null"):
+        return ""
+    group_id = parse_item_id(text, "item_group_id")
+    # If the row's own `item_id` is written as a float, so is that of its parent's row.
+    return strip_zero_fraction(group_id) if strip_zero_fraction(item_id) == item_id else group_id
 
 
 @lru_cache(maxsize=1 << 16)  # Also makes the items of a brand share one string.
