@@ -11,13 +11,16 @@
 | It is behind a balancer | The item, until the balancer picks another node. Each datagram request has a new socket, and after 30 s [no connection is kept](bug-balancer-connection-kept.md) |
 | It reaches only that node, or the balancer picks by its address | The item for as long as the partition lasts, like an offline device |
 
-**Why there is no fix.** A node that hears from no other cannot tell a partition, in which recalls continue, from the failure of all others, in which none is
-possible. In the second case it must serve, because syncs need only one running gateway.
+**Why there is no fix.** Take two runs that are equal until a time T. In the first, every other node loses power at T. In the second, this node is cut off at T, and the others then
+confirm a recall. Let only devices without the recall reach it. The node receives the same bytes in both runs, so it gives the same answers. In the first it must serve its items
+without a time limit, because syncs need only one running gateway. So it serves them in the second too. The remaining choice is not to confirm a recall until every node has it, which
+lets one dead node block all recalls, although catalog changes need only a majority.
 
 | Option | Objection |
 |---|---|
 | Refuse syncs, or fail `/readyz`, after a time | Every node would do so in an outage of the store, and new devices would get no feed. A device that holds the item would keep it anyway |
 | Ask the other nodes whether the store works | They are unreachable too, unless only the store's ports are blocked |
 | Stop when a device reports a later revision | Any device could stop every gateway during an outage |
+| The same, with a revision that the cluster has signed | The proof above uses no such device, and a balancer that picks by address sends almost none |
 
 **Test.** `test_node_that_is_cut_off_for_a_day_stops_serving_a_recalled_item` is an expected failure.

@@ -70,9 +70,37 @@ Old and new code then ran side by side, on separate cores. A saturation run besi
 
 The generator missed its own bound in all runs of the second row. Still, they suggest that the fixes move the cost of a large surge to devices without UDP.
 
-**Still open.** At 90% of the capacity, about 2% of the new syncs stay slow on a worker for 500 syncs a second, and the waiting sessions do not shrink unless they end.
-Probes fill the share of handshakes that devices without UDP need, and a gateway recognizes a probe only after its handshake. Apps up to 0.3.0 lack the first
-two fixes. With a variant of the third, they recovered at 50% and not at 60%.
+**The third fix had kept HTTPS from recovering**, as runs with a timely generator showed. Its backlog drained, but then the refused devices returned, a few at a time.
+Each arrival prolonged the datagram round, and each of a new connection's steps waited for a round, so the p99 stayed at 110 to 430 ms. There are two changes:
+
+1. Only a full batch of refusals prolongs a round.
+2. While connections are active, a round serves one delayed sync instead of four.
+
+These runs had `--devices 7000`, a capacity of 604 syncs a second, and a generator lag of at most 13 ms at p99. They ended 170 s after the surge. Up to three shared six cores of a busy machine.
+
+| Code | Normal after three times the capacity | After four times |
+|---|---|---|
+| Before | Never; UDP after 76 s | Never; UDP after 63 s |
+| First change | 67 s | Never: the p99 stayed near 110 ms |
+| First change, and always two delayed syncs a round | 71 s, but the waiting sessions drained over a third more slowly | Not run |
+| Both changes | 52 s | 76 s |
+| Both, in the final runs | 69, 75, 72 s | 113, 123, 116 s |
+
+With the first change alone, `--devices 12000 --rate 1000 --seconds 360`, five times the capacity, was normal after 213 s. Its generator lagged by 22 ms and ran out of sockets.
+
+**Still open: a normal load of 90%.** The surge leaves 120 s of work, which takes at least 20 minutes at 10% of the capacity. Refusing every waiting device once in two minutes
+takes 20%, and without refusals their probes take more. A gateway recognizes a probe only after its handshake. Apps up to 0.3.0 lack the first two of the three fixes, and
+recovered at 50% but not at 60%. These attempts ran in virtual time, with one seed:
+
+| Attempt at 90% | Waiting sessions 30 s after the surge | After 480 s |
+|---|--:|--:|
+| None | 12,385 | 13,885 |
+| Handshakes pause, so that refused probes take at most 4% of the time | 12,091 | 13,005 |
+| Almost no handshakes at all | 12,246 | 12,337 |
+| The limit of 4%, and no refusals | 11,781 | 8,671 |
+
+Only the last shrinks the backlog, and it does not restore service. With a tenth of the devices on HTTPS, 88% of their new syncs still took over a second after 480 s, against 98%.
+At a normal load of 25%, 65% of them did so after 120 s, against none. It would also let a few forged probes stop all handshakes. So none was kept.
 
 **Tests.** `tests/gateway/test_overload_recovery.py` runs the datagram server against the SDK's scheduler in virtual time, and has the open case as an expected
 failure. `test_connections_do_not_expire_in_the_accept_queue_while_datagrams_overload` in `tests/gateway/test_server.py` uses real sockets.

@@ -196,7 +196,10 @@ async def test_service_returns_after_a_threefold_surge(tmp_path, monkeypatch, no
     assert simulation.monitor.shed_level is ShedLevel.NONE and not simulation.route_counts[Route.HTTPS]
 
 
-async def test_few_returning_syncs_do_not_prolong_the_round_for_which_https_waits(tmp_path, monkeypatch):
+@pytest.mark.parametrize(("is_https_active", "max_sync_count"), [(False, 16), (True, 4)])
+async def test_few_returning_syncs_do_not_prolong_the_round_for_which_https_waits(
+    tmp_path, monkeypatch, is_https_active, max_sync_count
+):
     async with open_simulation(tmp_path, monkeypatch, 0.25) as simulation:
         clock, simulation._arrival_time = simulation._clock, math.inf
         for index in range(4 * CAPACITY):  # Refused syncs return at twice the capacity for 2 s.
@@ -208,10 +211,11 @@ async def test_few_returning_syncs_do_not_prolong_the_round_for_which_https_wait
         simulation._advance_clock(0.05)
         round_seconds = []
         while (start_time := clock.time) < START_TIME + 2:
+            simulation.monitor.has_served_connections = is_https_active
             simulation._server._serve_round()
             round_seconds.append(clock.time - start_time)
             simulation._advance_clock(0.001)
-    assert 4 / CAPACITY < max(round_seconds) < 16 / CAPACITY
+    assert max_sync_count / 4 < max(round_seconds) * CAPACITY < max_sync_count
 
 
 @pytest.mark.slow

@@ -397,5 +397,6 @@ async def test_connections_do_not_expire_in_the_accept_queue_while_datagrams_ove
         echo.server._serve_round()
         [listening] = echo.server._listening_sockets.values()
         assert echo.bodies and not select.select([listening], [], [], 0)[0]
+    assert echo.load_monitor.has_served_connections
     echo.load_monitor.has_urgent_datagrams = False
     assert (await (await echo.connect()).send_request("/echo")).status == 200

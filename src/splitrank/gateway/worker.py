@@ -312,9 +312,10 @@ class GatewayWorker:
         }
         self.service.token_verifier = TokenVerifier(replace(token_keys, keys=keys))
         is_outdated = token_keys.active_key_id in token_keys.keys.keys() - keys.keys()
-        self.service.key_error = (
-            "token-keys.json differs from most store nodes'; copy the current file" if is_outdated else ""
-        )
+        error = "token-keys.json differs from most store nodes'; copy the current file" if is_outdated else ""
+        if error and not self.service.key_error:
+            logger.error("%s", error)
+        self.service.key_error = error
 
     def _export_metrics(self) -> None:
         release = self._sync_service.release
