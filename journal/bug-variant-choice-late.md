@@ -26,6 +26,8 @@ SDKs ignore the new fields, and get the same prices as before.
 
 **Cost.** About 25 to 50 bytes for each entry before compression, only for items whose variant or sale will change. A write of such an item takes a pass over its variants for each of up to 32 dates.
 
+**Mistake.** At first, a compact offer without a sale took the short form, which has no schedule. Two of 120 seeds of the property test showed it.
+
 **Limits.** A schedule has 255 characters, so that an item fits a datagram exchange. After its last entry, the device keeps that variant, with the dates of its sale.
 An item that an earlier SDK or index stored gets its schedule with its next change of price, at the latest at its next date.
 

@@ -120,3 +120,12 @@ def test_index_without_schedules_gets_regional_prices_at_the_next_date(tmp_path)
     for region, expected in [("", 40), ("DE", 60)]:
         (client := CompactClient(region=region)).catch_up(catalog)
         assert list_offline_tiles(client, START_TIME)["a"][2] == expected
+
+
+def test_held_item_without_a_sale_gets_and_loses_a_schedule(tmp_path):
+    catalog, client = LocalCatalog(create_items(1)), CompactClient()
+    for sale, expected in [(",", 60), (f"40,{START_TIME}", 40), (",", 60)]:
+        content = f"id,sku,title,price,sale_price,sale_start\na,S,A,100,{sale}\na,M,A,60,,\n"
+        import_file(catalog, tmp_path / "a.csv", content)
+        client.catch_up(catalog)
+        assert list_offline_tiles(client, START_TIME)["a"][2] == expected

@@ -114,11 +114,12 @@ def _parse_prices(prices: NDArray[np.bytes_]) -> tuple[NDArray[np.int64], IndexA
 def _encode_prices(encoder: FrameEncoder, slots: IndexArray, first_slot: int) -> list[dict[str, Any]]:
     if not len(slots):
         return [{}]
-    rows = encoder.view.get_regional_rows(
-        PRICES, encoder.region, encoder.plan.item_numbers[slots], PRICE_DTYPE
-    )
+    item_numbers = encoder.plan.item_numbers[slots]
+    rows = encoder.view.get_regional_rows(PRICES, encoder.region, item_numbers, PRICE_DTYPE)
     units, digit_counts, is_regular = _parse_prices(rows["price"])
     is_regular &= np.strings.str_len(rows["sale_price"]) == 0
+    if schedules := encoder.view.get_price_schedules(encoder.region, item_numbers):
+        is_regular &= [not each for each in schedules]
     messages, is_unsent = list[dict[str, Any]](), np.ones(len(slots), np.bool_)
     while len(messages) < _MAX_FORMAT_COUNT and (is_candidate := is_regular & is_unsent).any():
         currency, digit_count = (column[is_candidate.argmax()] for column in (rows["currency"], digit_counts))
