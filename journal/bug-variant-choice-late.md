@@ -25,6 +25,7 @@ SDKs ignore the new fields, and get the same prices as before.
 | A longer offer text in rows | SDKs of 0.3.0 refuse the response |
 
 **Cost.** About 25 to 50 bytes for each entry before compression, only for items whose variant or sale will change. A write of such an item takes a pass over its variants for each of up to 32 dates.
+With [moved offers](bug-moved-item-loses-tile.md), the gzipped browser bundle grew from 72,770 to about 73,700 bytes, and its test's limit was raised from 73 to 75 KB.
 
 **Mistake.** At first, a compact offer without a sale took the short form, which has no schedule. Two of 120 seeds of the property test showed it.
 

@@ -13,10 +13,12 @@ from fixtures.catalog import IndexClient, create_item, create_items, open_catalo
 from fixtures.clocks import override_clock
 from fixtures.cluster import run_cluster
 from fixtures.waiting import wait_until
+from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.head import HEAD_KEY, encode_head, read_head
 from splitrank.catalog.item import Offer
 from splitrank.catalog.maintenance import GarbageCollector
 from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.product_pages import describe_related_items
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key, send_heartbeat
@@ -292,3 +294,21 @@ async def test_recall_accepts_a_sku_as_a_file_spells_it(tmp_path, name, hidden_i
         assert (await catalog.get_served_items()).keys() == {"item-0", "12.0"} - {hidden_id}
         await catalog.writer.set_recalls([name], is_recalled=False)
         assert len(await catalog.get_served_items()) == 2 and not await catalog.writer.list_recalls()
+
+
+@pytest.mark.parametrize(
+    "is_removed",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="relations hold item numbers"),
+        ),
+    ],
+)
+def test_item_that_returns_is_related_again(is_removed):
+    catalog = LocalCatalog(create_items(3), related_items={"item-0": ["item-1", "item-2"]})
+    catalog.apply_changes(*([], ["item-1"]) if is_removed else ([create_item(1, available=False)], []))
+    catalog.apply_changes([create_item(1)])
+    catalog.relate_items()
+    assert [each.item_id for each in describe_related_items(catalog.view, "item-0")] == ["item-1", "item-2"]
