@@ -290,6 +290,18 @@ async def test_training_weights_are_withheld_until_every_node_is_upgraded(gatewa
     await gateway.sync_until(lambda message: message.model.training_weights)
 
 
+async def test_key_file_that_is_replaced_while_a_worker_starts_is_loaded(gateway, tmp_path):
+    old_keys, new_keys = (TokenKeys(index, {index: os.urandom(32)}) for index in (1, 2))
+    write_atomically(path := tmp_path / "keys.json", msgspec.json.encode(old_keys))
+    worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores, unsaved_keys_path=path)
+    write_atomically(path, msgspec.json.encode(new_keys))
+    async with asyncio.TaskGroup() as group:
+        services = group.create_task(worker.run_services())
+        await wait_until(lambda: not worker.get_unready_reason())
+        services.cancel()
+    assert worker.service.token_verifier.verify_token(parse_token(issue_token(new_keys, "a")), time.time())
+
+
 async def test_retry_parameters_reach_devices(gateway):
     assert (await gateway.sync()).retry.hedge_delay_ms == 70
 

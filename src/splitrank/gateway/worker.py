@@ -69,20 +69,21 @@ async def _call_periodically(function: Callable[[], None], interval_seconds: flo
 
 async def _reload_on_change(list_paths: Callable[[], list[Path]], reload: Callable[[], None]) -> None:
     """Call `reload` whenever the files' content has changed. If it fails, the previous state stays in use."""
-    loaded_contents = [read_secret(path) for path in list_paths()]
+    loaded_contents: list[bytes] = []  # The files may have changed since the caller loaded them.
     last_error = ""
     while True:
-        await asyncio.sleep(_RELOAD_INTERVAL_SECONDS)
         try:
             paths = list_paths()
             if (contents := [read_secret(path) for path in paths]) != loaded_contents:
                 reload()
+                if loaded_contents:
+                    logger.info("reloaded %s", paths[0])
                 loaded_contents, last_error = contents, ""
-                logger.info("reloaded %s", paths[0])
         except Exception as error:  # The parsers of keys and certificates raise many types.
             if str(error) != last_error:
                 logger.error("keeping the previous content: %s", error)
             last_error = str(error)
+        await asyncio.sleep(_RELOAD_INTERVAL_SECONDS)
 
 
 class GatewayWorker:
