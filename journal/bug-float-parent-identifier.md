@@ -6,7 +6,8 @@
 
 **Cause.** Only SKUs lost a zero fraction.
 
-**Fix.** A parent does too, unless the row's own identifier is a float. A recall of the old name `10.0` also hides `10`.
+**Fix.** A parent does too, unless the row's own identifier is a float. A recall of the old name `10.0` also hides `10`, unless both existed when it began.
+A model-run review found that exception missing.
 
 **Cost.** The next import renames such products, so requests and campaigns must use the new name.
 

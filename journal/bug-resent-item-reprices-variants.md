@@ -9,4 +9,7 @@
 **Fix.** A request that states the item's whole description, SKUs and prices changes only the prices that differ. Ignoring every equal price was rejected on paper,
 because a request with only `price` must still set all variants to it. The next import repairs stored variants.
 
+**Review.** A model-run review found that a retry differed if the edit itself changed the item's price, which then looked like a new one. Such an item now stores the
+request's digest until its next change, and ignores a repetition. A copy that another change has outdated still sets its prices for all variants.
+
 **Test.** `test_item_that_is_sent_back_changes_only_by_its_edit`.

@@ -312,3 +312,15 @@ def test_item_that_returns_is_related_again(is_removed):
     catalog.apply_changes([create_item(1)])
     catalog.relate_items()
     assert [each.item_id for each in describe_related_items(catalog.view, "item-0")] == ["item-1", "item-2"]
+
+
+async def test_recall_of_a_float_identifier_leaves_the_integer_one_visible(tmp_path):
+    items = [create_item(0, item_id="12.0"), create_item(1, item_id="12"), create_item(2, item_id="13.0")]
+    async with open_catalog(tmp_path, items) as catalog:
+        await catalog.writer.set_recalls(["12.0", "13.0"], is_recalled=True)
+        await catalog.writer.apply_changes(
+            [ItemPatch("12", {"price": "1"}), create_item(2, item_id="13")], ["13.0"]
+        )
+        assert (await catalog.get_served_items()).keys() == {"12"}
+        await catalog.writer.set_recalls(["12.0", "13.0"], is_recalled=False)
+        assert (await catalog.get_served_items()).keys() == {"12.0", "12", "13"}

@@ -39,7 +39,7 @@ PRICE_FIELDS = ("price", "currency", *SALE_FIELDS, "has_derived_sale")
 # Of CatalogItem and Offer. They are not part of an upsert.
 INTERNAL_FIELDS = (
     "passed_expiration_date", "has_derived_sale", "variants", "variant_period", "implied_fields",
-    "row_fields", "is_sold_out", "shared_prices", "own_stock",
+    "row_fields", "is_sold_out", "shared_prices", "own_stock", "request_digest",
 )  # fmt: skip
 
 
@@ -80,6 +80,7 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
     row_fields: tuple[str, ...] = ()
     shared_prices: tuple[tuple[str, str], ...] = ()  # Field names and regions; see shared_prices.py.
     own_stock: tuple[bool | None] | None = None  # A variant's `available` before it took its product's.
+    request_digest: bytes = b""  # Of the last change, if it restated prices that its own edit then replaced.
 
     @property
     def is_listed(self) -> bool:

@@ -25,8 +25,9 @@ class Recalls:
     def __init__(self, by_name: Mapping[str, Recall]) -> None:
         self.by_name = by_name
         # An import renames a product that an earlier release took from a `parent_id` such as 10.0.
+        new_names = ({strip_zero_fraction(name)} - each.exempt_item_ids for name, each in by_name.items())
         self.item_ids = frozenset(by_name).union(
-            map(strip_zero_fraction, by_name), *(recall.item_ids for recall in by_name.values())
+            *new_names, *(recall.item_ids for recall in by_name.values())
         )
 
     def _list_recalled_skus(self, item: CatalogItem) -> list[str]:
@@ -60,11 +61,17 @@ class Recalls:
                 recall = recalls[sku]
                 if sku != item_id and sku in entries and item_id not in recall.item_ids:
                     recalls[sku] = replace(recall, exempt_item_ids=recall.exempt_item_ids | {item_id})
+        for name, recall in recalls.items():
+            if name in entries and (item_id := strip_zero_fraction(name)) != name and item_id in entries:
+                recalls[name] = replace(recall, exempt_item_ids=recall.exempt_item_ids | {item_id})
         return Recalls({**self.by_name, **recalls}).bind_items(entries.values())
 
     def match_items(self, names: Iterable[str], entries: Mapping[str, SourceEntry]) -> dict[str, list[str]]:
         """Return, by name, the items whose recall may start or end with it. `entries` are as above."""
-        item_ids = {name: [name, *sorted(self.by_name.get(name, Recall()).item_ids)] for name in names}
+        item_ids = {
+            name: [name, strip_zero_fraction(name), *sorted(self.by_name.get(name, Recall()).item_ids)]
+            for name in names
+        }
         for item_id, skus in sorted(find_skus(entries.values(), frozenset(item_ids)).items()):
             for sku in skus:
                 item_ids[sku].append(item_id)

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from splitrank.catalog.item import PRICE_FIELDS, SALE_FIELDS, CatalogError, CatalogItem, Offer
@@ -26,14 +27,36 @@ from splitrank.catalog.variants import (
     fold_variants,
     select_values,
 )
+from splitrank.protocol.digests import compute_digest
 
 
 def patch_item(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem | None:
     """Return `item` after `patch`, or None if that removes its last variant."""
-    if item.variants or item.has_derived_sale:
-        patch = drop_restated_prices(item, patch)
-    patched = _patch_product(_restore_stock(item, patch, unix_time), patch, unix_time)
-    return patched and mark_shared_prices(item, patch, patched)
+    if item.request_digest and item.request_digest == _compute_patch_digest(patch):
+        return item
+    edit = drop_restated_prices(item, patch) if item.variants or item.has_derived_sale else patch
+    if (patched := _patch_product(_restore_stock(item, edit, unix_time), edit, unix_time)) is None:
+        return None
+    patched = mark_shared_prices(item, edit, patched)
+    if edit != patch and _changes_restated_prices(patched, patch, edit):
+        return replace(patched, request_digest=_compute_patch_digest(patch))
+    return replace(patched, request_digest=b"") if item.request_digest and patched != item else patched
+
+
+def _compute_patch_digest(patch: ItemPatch) -> bytes:
+    return compute_digest(msgspec.msgpack.encode(patch, order="deterministic"))
+
+
+def _changes_restated_prices(patched: CatalogItem, patch: ItemPatch, edit: ItemPatch) -> bool:
+    """Whether a repetition of `patch` would take one of the values that `edit` omits for a new price."""
+    parts: list[tuple[CatalogItem | Offer, Any, Any]] = [(patched, patch.values, edit.values)]
+    for region, values in (patch.values.get("offers") or {}).items():
+        parts.append((patched.get_offer(region), values or {}, edit.values["offers"][region] or {}))
+    return any(
+        getattr(source, name) != stated[name]
+        for source, stated, kept in parts
+        for name in stated.keys() - kept
+    )
 
 
 def _patch_product(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem | None:

@@ -937,13 +937,22 @@ def test_future_sale_keeps_the_selling_price_until_it_starts(catalog, content, s
 
 
 @pytest.mark.parametrize("content", [COMPARE_AT, VARIANTS])
-@pytest.mark.parametrize("edit", [{"title": "B"}, {"sale_price": "60"}, {"sale_end": 4 * 10**9}])
+@pytest.mark.parametrize(
+    "edit",
+    [
+        {"title": "B"},
+        {"sale_price": "60"},
+        {"sale_end": 4 * 10**9},
+        {"sale_price": "70", "sale_start": 4 * 10**9},
+    ],
+)
 def test_item_that_is_sent_back_changes_only_by_its_edit(catalog, content, edit):
     catalog.import_file(content)
     expected = copy.deepcopy(catalog)
     expected.send_upsert("a", **edit)
-    catalog.send_upsert(**describe_item(catalog["a"]) | edit)
-    assert catalog["a"] == expected["a"]
+    catalog.send_upsert(**(request := describe_item(catalog["a"]) | edit))
+    assert replace(catalog["a"], request_digest=b"") == expected["a"]
+    assert not catalog.send_upsert(**request).change_count
 
 
 @pytest.mark.parametrize("region", ["", "DE"])
