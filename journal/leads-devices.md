@@ -22,6 +22,10 @@ Model-run tests and reviews of the SDKs left these suspicions.
 | Merging two tabs' histories breaks campaigns' daily caps | [Fixed](bug-tabs-lose-impressions.md) |
 | Two processes share a directory after its deletion | [Fixed](bug-file-lost-while-app-runs.md) |
 | `refreshTile` keeps a displayed tile after `hideItem` or `recordOrder` | Not changed: both calls apply to later tiles, and `TileList.hideItem` also removes a displayed one |
+| `refresh_tile` keeps the label of an item that the device no longer holds | [Fixed](bug-displayed-tiles-outdated.md) |
+| Photos of 300 KB take 8.4 MB of a 2 MB budget | [Fixed](bug-first-photos-exceed-budget.md) |
+| Two tabs train on the same event | [Fixed](bug-tabs-train-twice.md) |
+| After 30% of the sales ranks changed, a TypeScript device fell from 7,195 tiles to 725 | Not reproduced in two such changes of 24,000 items. Full libraries fell from 8,158 tiles to about 7,100, and had recovered two syncs later |
 
 The trial of dwells ran the Python SDK on a virtual clock, with 3,000 generated items, random restarts and syncs, and requests for 1 to 12
 tiles. All 7,994 dwells gave at least 3 of 12 tiles, including 2,433 after which every tile was skipped.

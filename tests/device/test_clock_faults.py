@@ -1,6 +1,7 @@
 """Suspensions and changes of the device's clock."""
 
 import time
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
@@ -123,6 +124,7 @@ def test_tile_whose_item_is_not_held_expires_offline():
     phone.sync_again()
     phone.go_offline()
     assert phone.device.refresh_tile(tile) is tile
+    assert phone.device.refresh_tile(replace(tile, label="Sponsored")).label == ""
     phone.run_for(300)
     assert phone.device.refresh_tile(tile) is None
 

@@ -125,3 +125,13 @@ def test_photos_do_not_wait_for_previews_that_no_runner_downloads():
     phone.gateway.response_overrides["rules"] = FeedRules(digest=b"a", preview_index_url="/previews/index")
     phone.open_feed()
     assert phone.device.get_prefetch_urls(is_metered=True)
+
+
+def test_large_images_stay_within_the_first_days_budget():
+    phone, image_count = VirtualPhone(), 0
+    phone.open_feed()
+    while urls := phone.device.get_prefetch_urls():
+        image_count += len(urls)
+        for url in urls:
+            phone.device.record_cached_image(url, 300_000)
+    assert image_count == 2_000_000 // 300_000

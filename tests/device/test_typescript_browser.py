@@ -523,6 +523,26 @@ async def test_hidden_tabs_that_save_during_their_own_tasks_store_each_change_on
     assert await (await open_tab()).evaluate(COUNT_CHANGES) == [30, 30]
 
 
+async def test_two_tabs_do_not_train_on_the_same_logged_event(open_tab):
+    tab = await open_tab()
+    await tab.evaluate("""async () => {
+      device.client.runner.options.minSessionMs = 1e9;
+      device.recordView("lamp");
+      await device.endSession();
+      device.client.runner.options.minSessionMs = 0;
+    }""")
+    other_tab = await open_tab(GO_OFFLINE, isNotified=False)
+    await other_tab.evaluate("""async () => {
+      await device.setConsent(true);
+      const { uploader } = device.client;
+      const queueUpload = uploader.queueUpload.bind(uploader);
+      window.logLengths = [];
+      uploader.queueUpload = (...values) => (logLengths.push(values[1]?.length ?? 0), queueUpload(...values));
+    }""")
+    assert [await each.evaluate(RUN_SESSIONS, 1) for each in (tab, other_tab)] == [1, 1]
+    assert await other_tab.evaluate("logLengths") == [1, 0]
+
+
 async def test_older_tab_syncs_with_the_token_of_the_newest(open_tab, site):
     older_tab, tab = await open_tab(), await open_tab(token=site[3].issue_token("browser", region="DE"))
     has_region = "String.fromCharCode(...device.client.state.cache.cursor.libraryId).endsWith('DE')"

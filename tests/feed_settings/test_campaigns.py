@@ -48,6 +48,8 @@ def test_campaigns_start_end_and_reach_their_caps_offline(shop, is_reranked):
     phone = shop.open_phone()
     phone.go_offline()
     assert phone.device.get_next_tiles(1)[0].is_reranked == is_reranked
+    for url in phone.device.get_prefetch_urls():
+        phone.device.record_cached_image(url, 20_000)
     assert "https://images.example/1500.jpg" in phone.device.get_prefetch_urls()
     both = {3: "item-1500", 12: "item-0"}
     for phone.clock.now, expected in [

@@ -5,6 +5,7 @@ import { type Behaviour, NO_BEHAVIOUR, encodeBehaviour } from "../src/device/beh
 import { Feed } from "../src/device/feed.js";
 import { decodeHistory, encodeEdit, encodeRecoverableHistory } from "../src/device/history-edits.js";
 import { addEvents, createEvent, listEvents } from "../src/model/history.js";
+import { countUpload, encodeEvent } from "../src/model/training-log.js";
 import { joinBytes } from "../src/protocol/framing.js";
 import { createExternalItem } from "../src/protocol/items.js";
 
@@ -78,4 +79,15 @@ test.fails("an older tab that has missed the commits of two tabs overwrites neit
   const [first, second] = [[1], [1, 2]].map((each) => ({ ...NO_BEHAVIOUR, hiddenItems: new Set(each) }));
   const [, edit] = encodeRecoverableHistory(first, second, 77);
   expect(decodeHistory(joinBytes([encodeBehaviour(NO_BEHAVIOUR), edit]))!.hiddenItems.size).toBe(2);
+});
+
+test("the merged log ends with the events that no upload has used", () => {
+  const [first, second, unused] = ["1", "2", "3"].map((each) =>
+    encodeEvent(createEvent(createExternalItem(each, "", "", ""), "view", 1)),
+  );
+  const used = countUpload([first, second]);
+  expect(mergeFields({ log: [first, unused] }, { log: [first] }, { log: used }).log).toEqual([
+    ...used,
+    unused,
+  ]);
 });

@@ -233,3 +233,17 @@ test.each([0, 5])(
     list.close();
   },
 );
+
+test("a tile loses its label once no campaign holds its item", async () => {
+  await phone.runSession(2, 0);
+  const tile = { ...phone.device.getNextTiles(1)[0], itemId: "lamp", isInLibrary: false, label: "Ad" };
+  expect(phone.device.refreshTile(tile)!.label).toBe("");
+});
+
+test("large images stay within the first day's budget", async () => {
+  await phone.runSession(2, 0);
+  let imageCount = 0;
+  for (let urls; (urls = phone.device.getPrefetchUrls()).length > 0; imageCount += urls.length)
+    for (const url of urls) phone.device.recordCachedImage(url, 300_000);
+  expect(imageCount).toBe(6);
+});

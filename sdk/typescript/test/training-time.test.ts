@@ -99,3 +99,9 @@ describe.each([
     );
   });
 });
+
+test.fails("a much slower device has the same pauses after an empty and a full session", async () => {
+  const listSlowPauses = (events: BehaviourEvent[]) =>
+    listPauses(events, MODELS["a Gaussian delta"], false, 4 * SLOW_PHONE_OPERATION_MS);
+  expect(await listSlowPauses(views)).toEqual(await listSlowPauses([]));
+});

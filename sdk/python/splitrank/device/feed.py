@@ -218,6 +218,8 @@ class Feed:
                 state, now = candidates.cache.state, self._clock.get_unix_time()
                 if tile.library_id != state.library_id:
                     return None
+                if tile.label:  # The device holds the items of every running campaign.
+                    tile = replace(tile, label="")
                 server_time = self._get_sale_time() + state.clock_offset_seconds
                 if prices := find_moved_prices(state.moved_offers, tile.item_number, server_time):
                     fields = create_price_fields(prices, state, server_time)

@@ -20,6 +20,7 @@ from splitrank.protocol.previews import compute_image_key
 from splitrank.protocol.rules import RuleAction
 
 IMAGE_SPENDING_KEY = "images"
+FIRST_PREFETCH_COUNT = 4  # Until an image is reported, their sizes may be far above the reservation.
 MAX_PREFETCH_COUNT = 300
 SLATE_PREFETCH_COUNT = 16  # Slates change at every sync, so the rest of the budget goes to the library.
 PREVIEW_BUDGET_SHARE = 7 / 8  # Of a day's bytes. A photo costs as much as 40 previews.
@@ -129,7 +130,10 @@ class ImagePlanner:
                 free_bytes = 0  # Previews come first.
             reservation = _Reservation(is_metered, max(self._policy.max_image_bytes, self._get_mean_size()))
             urls = [url for url, each in self._reservations.items() if each.is_metered == is_metered]
-            max_count = min(len(urls) + max(free_bytes, 0) // reservation.byte_count, MAX_PREFETCH_COUNT)
+            batch_size = (
+                MAX_PREFETCH_COUNT if urls or self._sizes or self._failed_urls else FIRST_PREFETCH_COUNT
+            )
+            max_count = min(len(urls) + max(free_bytes, 0) // reservation.byte_count, batch_size)
             for row in self._find_missing_rows().tolist() if len(urls) < max_count else ():
                 url = self._candidates.get_display(row).image
                 if url not in urls and url not in self._retry_counters:

@@ -307,6 +307,7 @@ export class Feed {
           }
         : undefined;
     if (tile.libraryCode !== this.libraryCode) return undefined;
+    if (tile.label) tile = { ...tile, label: "" }; // The device holds the items of every running campaign.
     const offer = findMovedOffer(pool.cache, tile.item.itemNumber, this.serverTime);
     if (offer) return { ...tile, ...offer, catalogRevision: pool.cache.cursor.catalogRevision };
     if (this.withdrawals.mayBeWithdrawn(tile.item.itemNumber, tile.catalogRevision ?? 0)) return undefined;

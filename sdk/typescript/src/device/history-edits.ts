@@ -9,7 +9,7 @@ import {
   encodeBehaviour,
 } from "./behaviour.js";
 import { EMPTY_HISTORY, addEvents, dropVector, listEvents } from "../model/history.js";
-import { MAX_LOG_LENGTH, encodeEvent } from "../model/training-log.js";
+import { MAX_LOG_LENGTH, encodeEvent, sortByAge } from "../model/training-log.js";
 import { NO_BYTES, joinBytes, readFrame, readOrSkip } from "../protocol/framing.js";
 import { MAX_RULE_COUNT } from "../protocol/messages.js";
 import { mergeImpressions } from "./campaigns.js";
@@ -54,8 +54,10 @@ function applyEdit(current: Behaviour, base: Behaviour, edited: Behaviour): Beha
     hiddenItems: new Set(mergeLists((each) => each.hiddenItems).slice(-MAX_HIDDEN_COUNT)),
     orderedItems: new Set(mergeLists((each) => each.orderedItems).slice(-MAX_ORDERED_COUNT)),
     impressions: mergeImpressions(current.impressions, base.impressions, edited.impressions),
-    log: mergeLists((each) =>
-      each.featureSpace === featureSpace && each.trainingId === trainingId ? each.log : [],
+    log: sortByAge(
+      mergeLists((each) =>
+        each.featureSpace === featureSpace && each.trainingId === trainingId ? each.log : [],
+      ),
     ).slice(-MAX_LOG_LENGTH),
   };
 }

@@ -10,6 +10,7 @@ import { DAY_SECONDS } from "../privacy/randomizer.js";
 import { type Parsed, check, defineRecord, float, hashText, uint32 } from "../protocol/framing.js";
 import { getUnixTime } from "./clock.js";
 
+const FIRST_PREFETCH_COUNT = 4; // Until an image is reported, their sizes may be far above the reservation.
 const MAX_PREFETCH_COUNT = 64; // Each URL must be inflated, on the thread that draws the feed.
 const SLATE_PREFETCH_COUNT = 16; // Slates change at every sync, so the rest of the budget goes to the library.
 const PREVIEW_BUDGET_SHARE = 7 / 8; // Of a day's bytes. A photo costs as much as 40 previews.
@@ -149,8 +150,10 @@ export class ImagePlanner {
     const meanBytes = cached.size > 0 ? Math.ceil(this.cachedBytes / cached.size) || 1 : policy.maxImageBytes;
     const byteCount = Math.max(policy.maxImageBytes, meanBytes);
     const urls = [...this.reservations].filter(([, each]) => each.network === network).map(([url]) => url);
+    const maxCount =
+      urls.length + cached.size + this.failedHashes.size > 0 ? MAX_PREFETCH_COUNT : FIRST_PREFETCH_COUNT;
     const canList = () =>
-      urls.length < MAX_PREFETCH_COUNT && !mustAwaitPreviews && byteCount <= this.getFreeBytes(network);
+      urls.length < maxCount && !mustAwaitPreviews && byteCount <= this.getFreeBytes(network);
     for (const row of canList()
       ? this.findMissingRows(pool, Math.floor(policy.cacheBytes / meanBytes))
       : []) {

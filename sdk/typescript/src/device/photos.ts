@@ -3,14 +3,13 @@
 import { sleep, yieldThread } from "./clock.js";
 import { sendHttpRequest } from "./connection.js";
 import type { Device } from "./device.js";
-import { NO_BYTES, joinBytes } from "../protocol/framing.js";
+import { NO_BYTES, decodeLatin1, joinBytes } from "../protocol/framing.js";
 
 const CONCURRENT_DOWNLOAD_COUNT = 4;
 const TIMEOUT_MS = 20_000;
 const RETRY_DELAYS_MS = [1000, 2000, 4000];
 const MAX_PAUSE_MS = 100;
 const FULL_STORAGE_PATTERN = /QuotaExceeded|disk is full/; // From browsers and SQLite.
-const MAX_ARGUMENT_COUNT = 2 ** 14;
 
 export interface Photo {
   mediaType: string;
@@ -26,14 +25,7 @@ export interface PhotoStore {
 }
 
 function formatDataUrl({ mediaType, content }: Photo): string {
-  let text = "";
-  for (let start = 0; start < content.length; start += MAX_ARGUMENT_COUNT)
-    text += Reflect.apply(
-      String.fromCharCode,
-      undefined,
-      content.subarray(start, start + MAX_ARGUMENT_COUNT),
-    );
-  return `data:${mediaType};base64,${btoa(text)}`;
+  return `data:${mediaType};base64,${btoa(decodeLatin1(content))}`;
 }
 
 /** During a session, it downloads the photos that the device lists, within the budget of the current network. */

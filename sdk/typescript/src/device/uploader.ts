@@ -112,7 +112,11 @@ export class Uploader {
     return previous;
   }
 
-  private async queueUpload(session: Session, log: TrainingLog, trainingId: number): Promise<void> {
+  private async queueUpload(
+    session: Session,
+    log: TrainingLog | undefined,
+    trainingId: number,
+  ): Promise<void> {
     const { state } = this;
     const privacy = state.cache.model?.privacy;
     const isAllowed = () => this.canTrain(trainingId);
@@ -120,18 +124,22 @@ export class Uploader {
     const random = this.options.getRandomValues ?? globalThis.crypto?.getRandomValues?.bind(crypto);
     if (!random) throw new TypeError("training needs crypto.getRandomValues or the option getRandomValues");
     const { cohortSeed } = isTrialDue(state.cache, state.queue) ? state.cache.model! : state.queue;
+    const getDebitTime = () => state.budget[state.budget.length - 1]?.deviceTime;
+    const debitTime = getDebitTime();
     const upload = await createUpload(
       state.cache,
       session,
-      log,
+      log ?? [],
       state.queue,
       random,
       this.runner.isInteractive,
     );
     if (!upload) return;
     const debit = { epsilon: privacy.epsilon, deviceTime: getUnixTime(), serverTime: null };
+    // Another tab has queued an upload, possibly from the same log. This condition does not depend on behaviour.
+    const mayRepeatEvents = () => log && getDebitTime() !== debitTime;
     const update = await state.update(() =>
-      isAllowed()
+      isAllowed() && !mayRepeatEvents()
         ? {
             queue: { ...state.queue, cohortSeed, queued: [...state.queue.queued, upload] },
             budget: [...state.budget, debit],
@@ -139,6 +147,7 @@ export class Uploader {
         : undefined,
     );
     if (update) this.runner.emit({ type: "queued", uploadId: upload.uploadId });
+    else if (mayRepeatEvents()) await this.queueUpload(session, undefined, trainingId);
   }
 
   /** A commit precedes each attempt. It finds a withdrawal in another tab whose notification is still on its way. */

@@ -49,6 +49,10 @@ export function extendLog(log: TrainingLog, events: BehaviourEvent[]): TrainingL
   return log.concat(encoded.slice(0, latest.length)).slice(-MAX_LOG_LENGTH);
 }
 
+/** `extendSession` requires that the events which an upload has used come first. */
+export const sortByAge = (log: TrainingLog) =>
+  [...log].sort((first, second) => getAge(second) - getAge(first));
+
 export const countUpload = (log: TrainingLog, isTrial = false): TrainingLog =>
   log.map((words) => {
     const aged = words.slice();
