@@ -24,6 +24,7 @@ from fixtures.browser import launch_chromium
 from fixtures.scripted_gateway import create_token
 from splitrank.demo.storefront.server import STATIC_DIRECTORY
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MAX_PACK_BYTES, SyncRequest, SyncResponse
+from splitrank.protocol.previews import compute_file_name
 from splitrank.protocol.wire import decode_response
 
 SDK_DIRECTORY = Path(__file__).parents[1] / "sdk" / "typescript"
@@ -91,7 +92,10 @@ def record_scenario(shop, is_largest):
         "fill": {
             "responses": responses,
             "packs": packs,
-            "previewPacks": [[pack.rstrip(b"\0").hex(), len(pack)] for pack in shop.preview_packs],
+            "previewPacks": [
+                [compute_file_name(pack, ".pack"), pack.rstrip(b"\0").hex(), len(pack)]
+                for pack in shop.preview_packs
+            ],
         },
         "sessions": [[record_interval() for _ in range(SYNCS_PER_SESSION)] for _ in range(SESSION_COUNT)],
     }

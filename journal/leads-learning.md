@@ -20,3 +20,7 @@ and passed its audit.
 **Folds that stall after `import-views`.** An independent model-run test saw none for four minutes. It reproduced with three nodes and nine busy processes on
 three cores. Each node was building the new set's validator, which needs seconds of CPU, and steadily got 3% of a core. So it is a delay and no livelock: all 768
 uploads were counted once the busy processes had ended. It was left, because versions are at least five minutes apart by default, and an alert fires after an hour.
+
+**Three order files** of an independent model-run test were left as they are. A negative row with the status `cancelled` is a cancellation unless its event says
+`refund`. A credit note that equals its buyer's cancelled order is taken for that cancellation. A `parent_id` of `1` does not name the order `0001`, and the report
+says that it ignored that row.

@@ -42,6 +42,7 @@ from splitrank.store.interface import StoreUnavailableError, get_prefix_range
 from splitrank.store.stores import Stores
 from splitrank.versions.audit import audit_version
 from splitrank.versions.clock import ClockDriver
+from splitrank.versions.folding import fold_logs
 from splitrank.versions.follower import VersionFollower
 from splitrank.versions.lineage import Version
 from splitrank.versions.manifests import get_manifest_key, require_manifest
@@ -188,6 +189,21 @@ async def test_cluster_time_never_outruns_monotonic_time_with_several_drivers(st
         readings += filter(None, await asyncio.gather(*(driver.advance_clock() for driver in drivers)))
     assert readings == sorted(readings)
     assert 0 < readings[-1] <= 10 * (get_time() - started_at)
+
+
+async def test_cluster_time_includes_the_duration_of_folds(start_harness, monkeypatch):
+    async def fold_slowly(*arguments):
+        await asyncio.sleep(2)
+        return await fold_logs(*arguments)
+
+    async def read_fold_record():
+        return (record := await read_latest_record(harness.stores.control)).version == 2 and record
+
+    monkeypatch.setattr("splitrank.versions.publisher.fold_logs", fold_slowly)
+    harness = await start_harness(min_publish_interval_seconds=0.1, buffer_size=1)
+    await harness.submit(create_upload())
+    harness.start_task(run_publisher(harness.config, harness.stores))
+    assert (await wait_until(read_fold_record)).cluster_time >= 2
 
 
 async def test_unavailable_shard_delays_only_its_own_uploads_and_no_rollback(start_harness):

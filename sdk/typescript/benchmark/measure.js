@@ -79,8 +79,8 @@ export function createBenchmark(engine, options) {
   async function fillLibrary({ responses, packs, previewPacks }) {
     const storage = engine.createStorage();
     const records = {};
-    previewPacks.forEach(([head, size], index) =>
-      (records[`${index}.pack`] = new Uint8Array(size)).set(parseHex(head)),
+    previewPacks.forEach(([name, head, size]) =>
+      (records[name] = new Uint8Array(size)).set(parseHex(head)),
     );
     await storage.getPreviewStorage().load();
     await storage.getPreviewStorage().commit(records);

@@ -42,7 +42,9 @@ def compute_required_count(settings: AggregationConfig, age_seconds: float) -> i
     return 1 if age_seconds < settings.staleness_limit_seconds else 0
 
 
-async def publish_if_due(settings: AggregationConfig, stores: Stores, cluster_time: float) -> bool:
+async def publish_if_due(
+    settings: AggregationConfig, stores: Stores, cluster_time: float, clock: ClockDriver | None = None
+) -> bool:
     """Return False if a shard was unavailable."""
     parent = await read_parent(settings, stores.control)
     if parent.manifest.shape != DEFAULT_SHAPE:  # It has the shape of an earlier release.
@@ -66,6 +68,8 @@ async def publish_if_due(settings: AggregationConfig, stores: Stores, cluster_ti
         with metrics.FOLD_SECONDS.time():
             draft = await fold_logs(settings, stores, parent, heads)
         if draft.manifest.tallies or not required_count:
+            if clock:  # A publication discards the time since the last advance.
+                await clock.advance_clock()
             await commit_version(settings, stores.control, draft, parent.record)
     return None not in heads
 
@@ -84,7 +88,7 @@ async def run_publisher(config: NodeConfig, stores: Stores) -> None:
                 await yield_to_holder(fenced_stores.control, RELEASE_LEASE_KEY)
                 if (cluster_time := await clock.advance_clock()) is not None:
                     await record_outage(config.aggregation, fenced_stores, clock.previous_time, cluster_time)
-                    if not await publish_if_due(config.aggregation, fenced_stores, cluster_time):
+                    if not await publish_if_due(config.aggregation, fenced_stores, cluster_time, clock):
                         await asyncio.sleep(2 * tick_seconds)  # Another node may reach every shard.
                     await clock.observe_clock()
                 is_failing = False
