@@ -323,3 +323,41 @@ def test_device_without_an_experiment_unit_is_its_own(write_file):
     path = write_file("user_id,device_id,experiment_unit,total\nu,a,unit,1\nu,b,unit,2\nv,c,,4\n,,,8\n")
     assert sum_orders(path) == {"unit": 3, "c": 4}
     assert read_devices(path, OrderOptions()).keys() == {"unit", "c"}
+
+
+@pytest.mark.parametrize(
+    ("columns", "rows", "expected"),
+    [
+        ("total_refunded,status", "1,a,100,10,partially_refunded\n1,a,,10,refunded", {"a": 90}),
+        ("experiment_unit,status", "1,a,100,u,paid\n1,a,,,cancelled\n2,a,5,,paid", {"a": 5}),
+        ("experiment_unit", "1,a,100,\n1,a,,u\n,a,1,u\n,a,5,", {"u": 101, "a": 5}),
+    ],
+)
+def test_rows_of_one_order_are_read_together(write_file, columns, rows, expected):
+    assert sum_orders(write_file(f"order_id,device_id,total,{columns}\n{rows}\n")) == expected
+
+
+@pytest.mark.parametrize(
+    ("column", "rows"),
+    [
+        ("total_refunded", "1,a,x,100,105\n1,a,y,,105"),
+        ("total_refunded", "1,a,x,100,105\n1,a,y,,"),
+        ("cancelled_at", "1,a,x,100,2027-01-16\n1,a,y,,NaT"),
+        ("cancelled_at", "1,a,x,100,2027-01-16\n1,a,y,,0000-00-00"),
+        ("test", "1,a,x,100,true\n1,a,y,,false"),
+        ("is_cancelled", "1,a,,100,1\n1,a,y,,0"),
+    ],
+)
+def test_items_of_a_void_order_are_no_purchases(write_file, column, rows):
+    path = write_file(f"order_id,user_id,sku,total,{column}\n{rows}\n2,b,z,5,\n")
+    assert [item_id for _, item_id in read_purchases(path, OrderOptions())] == ["z"]
+
+
+@pytest.mark.parametrize("column", ["status", "delivery_status"])
+@pytest.mark.parametrize("statuses", [("delivered", "returned"), ("returned", "delivered")])
+def test_partly_returned_order_without_a_refund_is_refused(write_file, column, statuses):
+    text = "order_id,device,sku,total,{},refund\n1,a,x,100,{},\n1,a,y,,{},\n".format(column, *statuses)
+    with pytest.raises(TableError, match="only some items of order '1'"):
+        sum_orders(write_file(text))
+    if statuses[0] == "delivered":
+        assert sum_orders(write_file(text.replace("delivered,", "delivered,30"))) == {"a": 70}

@@ -188,10 +188,14 @@ def _complete_unit_column(table: StoredTable, index: int) -> int:
     if table.normalized_header[index] != "experimentunit" or not indexes:
         return index
     device_index = next(indexes[name] for name in map(normalize_name, DEVICE_NAMES) if name in indexes)
-    rows = zip(table.read_cells(index), table.read_cells(device_index), strict=True)
-    return table.append_column(
-        table.header[index], (unit if clean_cell(unit) else device for unit, device in rows)
+    columns = (
+        map(clean_cell, table.read_cells(each))
+        for each in (table.indexes.get("order_id"), index, device_index)
     )
+    rows = list(zip(*columns, strict=True))
+    units = {order_id: unit for order_id, unit, _ in rows if order_id and unit}
+    cells = (unit or units.get(order_id, device) for order_id, unit, device in rows)
+    return table.append_column(table.header[index], cells)
 
 
 def check_device_column(table: StoredTable) -> None:

@@ -6,14 +6,13 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cache, lru_cache
-from itertools import compress
 from typing import NamedTuple
 
 import msgspec
 
 from splitrank.tables.columns import Row
 from splitrank.tables.delimited import TableError, normalize_name
-from splitrank.tables.event_columns import check_event_columns
+from splitrank.tables.event_columns import FALSE_VALUE, check_event_columns
 from splitrank.tables.order_columns import (
     REFUND_EVENTS,
     REVERSAL_TEXT,
@@ -142,9 +141,12 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
 
     @cache
     def parse_statuses(*cells: str) -> _Statuses:
-        statuses, void_statuses = set(), {}
+        statuses, void_statuses, filled_columns = set(), {}, set()
         for field, index, text in zip(status_fields, column_indexes, cells, strict=True):
             status = normalize_status(text)
+            # A whole order is a test, and a placeholder for a missing date says nothing.
+            if FALSE_VALUE.fullmatch(text) if field == "cancelled_at" else text and field != "is_test":
+                filled_columns.add(index)
             if field in ("cancelled_at", "is_test"):
                 if UNSET_VALUE.fullmatch(text):
                     continue
@@ -171,8 +173,8 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
                         " name it with --valid-status if such an order counts, or else with --void-status"
                     )
                 statuses.add(status)
-        void, filled_columns = frozenset(void_statuses.values()), frozenset(compress(column_indexes, cells))
-        return _Statuses(void | statuses, void, filled_columns, frozenset(void_statuses))
+        void = frozenset(void_statuses.values())
+        return _Statuses(void | statuses, void, frozenset(filled_columns), frozenset(void_statuses))
 
     normalize_event = cache(normalize_name)
 
@@ -258,7 +260,8 @@ def _clear_repeated_refunds(rows: Sequence[OrderRow]) -> None:
     """An export may repeat an order's total refund beside each item, but give its revenue only once."""
     totals = {row.order_id: row.refund for row in rows if row.order_id and row.refund and not row.is_refund}
     for row in rows:
-        if row.is_refund_inferred and is_same_amount(row.refund, totals.get(row.order_id, "")):
+        is_item = row.is_refund_inferred and not row.void_statuses
+        if is_item and is_same_amount(row.refund, totals.get(row.order_id, "")):
             row.is_refund, row.refund, row.revenue = False, "", ""
 
 
@@ -266,7 +269,8 @@ def _is_voided_by(row: OrderRow, void_row: OrderRow) -> bool:
     """Return whether `void_row` voids `row`, which has the same order and no void status."""
     if row.buyer != void_row.buyer:
         return False
-    if not row.statuses and not void_row.void_columns <= row.filled_columns:
+    is_order_row = bool(row.item_id) and not void_row.item_id
+    if not row.statuses and (is_order_row or not void_row.void_columns <= row.filled_columns):
         return True
     if void_row.item_id and row.item_id and void_row.item_id != row.item_id:
         return False

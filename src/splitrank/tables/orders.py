@@ -113,11 +113,17 @@ def _find_refunded_orders(rows: OrderRows) -> set[str]:
     order_ids = {row.order_id for row in rows.sales if _is_fully_refunded(row) and is_for_order(row)}
     order_ids |= {row.order_id for row in rows.refunds if not (row.refund or row.revenue or row.item_id)}
     refunds = [row for row in rows.refunds if priced_sales[row.order_id] and is_for_order(row)]
-    priced_rows = [row for refund in refunds for row in (refund, *priced_sales[refund.order_id])]
+    own_refunds = [row for row in rows.sales if row.refund and priced_sales[row.order_id] == [row]]
+    priced_rows = [
+        row for refund in (*refunds, *own_refunds) for row in (refund, *priced_sales[refund.order_id])
+    ]
     lines = _find_first_lines(priced_rows, "revenue", "refund")
     # Purchases need no amounts, so one that is unreadable or ambiguous is unknown and refuses nothing.
     prices = parse_currency_prices({}, None, {(text, frozenset()): line for text, line in lines.items()})
     amounts = {text: Decimal(price.number) for (text, _), price in prices.items() if price.number}
+    order_ids |= {
+        row.order_id for row in own_refunds if 0 < amounts.get(row.revenue, 0) <= amounts.get(row.refund, 0)
+    }
     refund_totals: dict[str, Decimal] = defaultdict(Decimal)
     for row in refunds:
         refund_text, texts = row.refund or row.revenue, [each.revenue for each in priced_sales[row.order_id]]
@@ -174,8 +180,10 @@ def read_revenues(
             orders = [row for row in sales if start_time <= times[row.timestamp] < end_time]
             ignored_counts["are outside the period"] = len(sales) - len(orders)
             _check_time_of_day(table, [times[row.timestamp] for row in sales], (start_time, end_time))
+        outside_lines = {row.line_number for row in sales} - {row.line_number for row in orders}
         _check_void_columns(table, rows, orders)
         _check_order_ids(table, orders, rows.void_sales)
+        _check_void_items(rows, [row for row in rows.sales if row.line_number not in outside_lines])
         revenues = _sum_revenues(table, rows, orders, times, options.decimal_separator)
         if not revenues:
             raise TableError(f"no order counts; of the rows, {dict(+ignored_counts)}")
@@ -255,6 +263,23 @@ def _check_order_ids(table: StoredTable, orders: Sequence[OrderRow], void_sales:
             f"line {row.line_number}: the column {name[:60]!r} may repeat an order's total for each item;"
             " keep one row of each order, or pass --column order_id= to add them up"
         )
+
+
+def _check_void_items(rows: OrderRows, sales: Sequence[OrderRow]) -> None:
+    """Refuse an order of `sales` whose one amount covers a void item too, unless its refund is known."""
+    refunded_ids = {row.order_id for row in (*rows.refunds, *rows.sales) if row.is_refund or row.refund}
+    void_items = {
+        row.order_id: row
+        for row in sorted(rows.void_sales, key=lambda row: bool(row.revenue))
+        if row.order_id and row.item_id and not row.void_statuses <= FAILURE_STATUSES
+    }
+    for row in sales:
+        void_item = void_items.get(row.order_id) if row.buyer and row.item_id else None
+        if void_item and (void_item.revenue or (row.revenue and row.order_id not in refunded_ids)):
+            raise TableError(
+                f"line {void_item.line_number}: only some items of order {row.order_id[:40]!r} are void,"
+                " and their amount is unknown; give that order one row with its revenue and its refund"
+            )
 
 
 def _check_currency(rows: Iterable[OrderRow]) -> None:
