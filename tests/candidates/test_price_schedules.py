@@ -93,7 +93,8 @@ def test_regional_sale_starts_and_ends_offline_during_the_sale_of_its_item():
         phone.run_for(DAY)
 
 
-def test_schedule_that_does_not_fit_never_shows_a_sale_outside_its_dates(tmp_path):
+def list_prices_of_daily_sales(tmp_path):
+    """Return the offline price on each of 50 days. On day N, another variant is on sale for N."""
     catalog, client = LocalCatalog(create_items(1)), CompactClient()
     times = range(START_TIME, START_TIME + 50 * DAY, DAY)
     rows = (f"a,{index},A,100,{index + 1},{time},{time + DAY}\n" for index, time in enumerate(times))
@@ -101,8 +102,16 @@ def test_schedule_that_does_not_fit_never_shows_a_sale_outside_its_dates(tmp_pat
         catalog, tmp_path / "a.csv", "id,sku,title,price,sale_price,sale_start,sale_end\n" + "".join(rows)
     )
     client.catch_up(catalog)
-    prices = [list_offline_tiles(client, time)["a"][2] for time in times]
-    assert prices == [1, 2, 3, 4, 5, 6, 7, *[100] * 43]
+    return [list_offline_tiles(client, time)["a"][2] for time in times]
+
+
+def test_schedule_that_does_not_fit_never_shows_a_sale_outside_its_dates(tmp_path):
+    assert list_prices_of_daily_sales(tmp_path) == [1, 2, 3, 4, 5, 6, 7, *[100] * 43]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a schedule has at most 255 characters")
+def test_offline_device_follows_any_number_of_sales(tmp_path):
+    assert list_prices_of_daily_sales(tmp_path) == list(range(1, 51))
 
 
 def test_index_without_schedules_gets_regional_prices_at_the_next_date(tmp_path):
