@@ -7,8 +7,11 @@ import pytest
 
 from fixtures.cluster import run_cluster
 from fixtures.waiting import wait_until
+from splitrank.cluster.deployment import create_node_configs
 from splitrank.cluster.joining import _select_key_file
 from splitrank.cluster.key_rotation import activate_key, add_key, retire_keys
+from splitrank.config.node import NodeAddress
+from splitrank.membership.heartbeats import MembershipFollower, send_heartbeat
 from splitrank.membership.probes import NodeState
 from splitrank.protocol.messages import SYNC_PATH, SyncRequest
 from splitrank.protocol.token_format import parse_token
@@ -16,6 +19,7 @@ from splitrank.protocol.tokens import TokenKeys, issue_token
 from splitrank.protocol.wire import encode_message
 from splitrank.runtime.files import write_atomically
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.store.sqlite import SqliteStore
 
 
 @pytest.mark.parametrize("step_count", range(4))
@@ -34,12 +38,24 @@ def test_rotation_leaves_no_key_that_leaked_during_an_earlier_one(step_count):
         ([b"old", b"new", b"new"], [b"new"], b"new"),
         ([b"old", b"new"], [b"old", b"new"], b"new"),
         ([b"old"], [b"old", b"new"], b"new"),
-        ([b"old", b"new"], [b"old"], b"new"),
+        ([b"old", b"new"], [b"new"], b"new"),
+        ([b"new"], [b"old"], b"new"),
         ([b"old", b"old"], [b"old", b"new"], b"old"),  # The operator has undone a step.
     ],
 )
 def test_one_of_three_store_nodes_brings_no_key_file_back(candidates, history, expected):
     assert _select_key_file(candidates, 3, history) == expected
+
+
+async def test_stopped_store_node_still_counts_against_a_retired_key(tmp_path):
+    config = create_node_configs([NodeAddress(name, host=name) for name in "abc"], {})[0]
+    async with SqliteStore(tmp_path / "store") as store:
+        follower = MembershipFollower(config, store)
+        await send_heartbeat(store, "c", is_ready=True, token_key_digests=(b"new",))
+        for _ in range(5):
+            await send_heartbeat(store, "b", is_ready=True, token_key_digests=(b"new",))
+            await follower.poll_store()
+    assert not follower.is_alive("c") and follower.is_token_key_rejected(b"old")
 
 
 # Writes to the secrets fail while `path` exists.
@@ -85,9 +101,12 @@ async def test_retired_key_is_refused_by_nodes_that_could_not_get_or_save_the_ne
             return states.get(node.config.name) is expected_state and statuses == expected_statuses
 
         for node in other_nodes:
-            copy_keys(node, new_keys)
+            copy_keys(node, activated_keys)
         await wait_until(lambda: has_state(outdated_node, NodeState.FAILING, 503, 503))
+        for node in other_nodes:
+            copy_keys(node, new_keys)
         await wait_until(lambda: has_state(gateway_node, NodeState.DEGRADED, 401, 200))
+        await wait_until(lambda: has_state(outdated_node, NodeState.FAILING, 503, 503))
         copy_keys(outdated_node, activated_keys)
         full_path.unlink()
         await wait_until(lambda: has_state(outdated_node, NodeState.READY, 401, 200))

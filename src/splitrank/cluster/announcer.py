@@ -95,9 +95,10 @@ class NodeAnnouncer:
 
     def _list_token_key_digests(self) -> tuple[bytes, ...]:
         if not self._config.is_gateway_node:
-            with contextlib.suppress(SplitRankError):
+            with contextlib.suppress(SplitRankError, KeyError):
                 token_keys = load_token_keys(SecretFiles(self._config.secrets_directory).token_keys)
-                return tuple(compute_token_key_digests(token_keys).values())
+                digests = compute_token_key_digests(token_keys)
+                return digests.pop(token_keys.active_key_id), *digests.values()
         return ()
 
     def _is_store_node(self, name: str) -> bool:

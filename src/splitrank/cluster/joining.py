@@ -229,9 +229,10 @@ async def _fetch_secrets(
 
 
 def _select_key_file(candidates: Sequence[bytes], node_count: int, history: Sequence[bytes]) -> bytes:
-    """Return the most frequent of the store nodes' files. Only a majority brings back one of `history`."""
+    """Return the file of most store nodes. Without one, adopt a new file if none has the current one."""
+    is_current_listed = bool(history) and history[-1] in candidates
     for content, count in Counter(candidates).most_common():
-        if 2 * count > node_count or content not in history:
+        if 2 * count > node_count or not (is_current_listed or content in history):
             return content
     return history[-1]
 

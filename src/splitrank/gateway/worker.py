@@ -306,13 +306,15 @@ class GatewayWorker:
         """Accept no key that most store nodes lack, because this node may have missed its retirement."""
         token_keys, membership = self._token_keys, self._membership
         is_current = get_monotonic_time() - membership.controls_confirmed_at < _MAX_KEY_COMPARISON_AGE_SECONDS
+        digests = compute_token_key_digests(token_keys)
         keys = {
             key_id: token_keys.keys[key_id]
-            for key_id, digest in compute_token_key_digests(token_keys).items()
+            for key_id, digest in digests.items()
             if not (is_current and membership.is_token_key_rejected(digest))
         }
         self.service.token_verifier = TokenVerifier(replace(token_keys, keys=keys))
         is_outdated = token_keys.active_key_id in token_keys.keys.keys() - keys.keys()
+        is_outdated |= is_current and membership.lacks_active_token_key(digests.values())
         error = "token-keys.json differs from most store nodes'; copy the current file" if is_outdated else ""
         if error and not self.service.key_error:
             logger.error("%s", error)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+from collections.abc import Callable, Collection
 
 import msgspec
 
@@ -56,7 +57,9 @@ class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
     load: NodeLoad | None = None
     protocol_version: int = 1
     health: GatewayHealth | None = None
-    token_key_digests: tuple[bytes, ...] = ()  # Of a store node, since release 0.4.0.
+    token_key_digests: tuple[
+        bytes, ...
+    ] = ()  # Of a store node, since release 0.4.0. The active one is first.
 
 
 _HEARTBEAT_DECODER = msgspec.msgpack.Decoder(Heartbeat)
@@ -189,14 +192,19 @@ class MembershipFollower:
         )
 
     def is_token_key_rejected(self, key_digest: bytes) -> bool:
-        """Return whether most store nodes are alive and lack the key. This node does not count."""
+        """Return whether most store nodes lack the key."""
+        return self._has_key_majority(lambda digests: key_digest not in digests)
+
+    def lacks_active_token_key(self, key_digests: Collection[bytes]) -> bool:
+        """Return whether most store nodes issue tokens under a key that is not among `key_digests`."""
+        return self._has_key_majority(lambda digests: digests[0] not in key_digests)
+
+    def _has_key_majority(self, condition: Callable[[tuple[bytes, ...]], bool]) -> bool:
+        """A stopped node counts by its last heartbeat. This node does not count: its file may be newer."""
         nodes = get_topology(self._config).active_nodes
-        digest_lists = [
-            self._heartbeats[node.name].token_key_digests
-            for node in nodes
-            if node.name != self._config.name and self.is_alive(node.name)
-        ]
-        return 2 * sum(key_digest not in digests for digests in digest_lists if digests) > len(nodes)
+        names = ({node.name for node in nodes} - {self._config.name}) & self._heartbeats.keys()
+        digest_lists = filter(None, (self._heartbeats[name].token_key_digests for name in names))
+        return 2 * sum(map(condition, digest_lists)) > len(nodes)
 
     def get_health(self, node_name: str) -> GatewayHealth:
         heartbeat = self._heartbeats[node_name]
