@@ -8,6 +8,8 @@
 - **Fix.** The switches' record has a revision, which each response carries. Both SDKs store the highest, and ignore older switches. The clock and a restore's epoch
   raise the revision above lost ones. It is stored in an entry's name, because 0.3.0 refuses other values than Booleans, and other keys in the polled range.
   The age now covers the version, the settings and the switches too, and a late answer counts from the time at which it was due.
+- **Regression**, from a model-run review. If a restored cluster lost its store again, a switch that was set in the empty cluster had too low a revision. Commands now use the node's saved epoch.
+  Without `secrets/epoch`, such a switch reaches devices only with the restore.
 - **Limits.** Apps up to 0.3.0 can still go back. Older switches that arrive with new rules can turn a switch off until the next sync, because the cause may be a new arm.
 - **Cost.** 7 to 10 bytes in each response. A switch that was turned on just before an outage of the store reaches the remaining devices after it.
 - **Shown by** `test_device_never_returns_to_older_switches`, `faults.test.ts`, `test_reported_age_covers_the_version_the_settings_and_the_switches`,

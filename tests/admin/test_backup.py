@@ -298,5 +298,10 @@ async def test_surviving_gateway_keeps_its_settings_and_switches_until_the_resto
         assert await read_served_state() == (lost_settings, False)
         await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
         settings, is_reranking_enabled = await read_served_state()
+        restored_revision = membership.controls_revision
+        await erase_stores(operator.stores)
+        with override_clock(get_unix_time=lambda: time.time() + 1):
+            await operator.set_controls(is_reranking_enabled=False)
+        await membership.poll_store()
     assert is_reranking_enabled and not settings.campaigns and settings.revision > lost_settings.revision
-    assert membership.controls_revision > lost_revision
+    assert membership.controls_revision > restored_revision > lost_revision

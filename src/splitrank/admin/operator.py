@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from splitrank.access import credentials, gateway_nodes, revocations
 from splitrank.access.change_log import ChangeLog
 from splitrank.access.records import AccessRecords
-from splitrank.admin.epoch_numbers import require_restored_store
+from splitrank.admin.epoch_numbers import load_saved_epoch, require_restored_store
 from splitrank.admin.preloading import wait_for_preloading
 from splitrank.admin.status import ClusterStatus, StatusReader
 from splitrank.aggregation.version_records import read_latest_record
@@ -225,7 +225,7 @@ class Operator:
     async def set_controls(self, **changes: bool) -> Controls:
         detail = ", ".join(f"{name}={value}" for name, value in changes.items())
         async with self.run_command("switch", detail) as (stores, _, _):
-            return await update_controls(stores.control, **changes)
+            return await update_controls(stores.control, load_saved_epoch(self.config), **changes)
 
     def get_access_records(self, stores: Stores) -> AccessRecords:
         return AccessRecords(
