@@ -9,6 +9,9 @@ A frozen tab of 0.3.0 still starts that transaction, and the next write waits fo
 timeout of 15 s. `Device.open` then rejects with the remedy, and an open device acts as on a full disk, so removals and prices reach the screen.
 With the real bundle of 0.3.0 in a frozen tab, opening rejected after 15.4 s, and succeeded once that tab had resumed.
 
+A model-run review found that the timeout doubled events: a commit that can no longer be aborted succeeds later, and the tab applied its unsaved changes to it
+again. After a failed commit, those changes now become an edit, which repeats no event. Their campaign impressions still count twice in that case.
+
 Still open: No device opens meanwhile. IndexedDB runs conflicting transactions in order, and no tab can abort another's.
 
 Failed attempt: Beside an older tab, a write made no change until it had started, and was aborted after 3 s, so that reads could pass. In
@@ -20,5 +23,5 @@ Two designs were rejected without being built:
 - A new channel name, so that tabs of 0.3.0 get no messages. A visible one would then miss a logout, and show items that another tab has
   hidden. That replaces an error with a wrong answer.
 
-Tests: `test_frozen_tab_reads_the_storage_only_after_it_resumes`, `test_opening_ends_while_an_older_tab_holds_a_transaction` and
+Tests: `test_history_that_is_stored_after_its_timeout_has_each_event_once`, `test_frozen_tab_reads_the_storage_only_after_it_resumes`, `test_opening_ends_while_an_older_tab_holds_a_transaction` and
 `test_write_that_succeeds_after_its_timeout_does_not_undo_a_withdrawal`.

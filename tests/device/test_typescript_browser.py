@@ -387,6 +387,17 @@ async def test_write_that_succeeds_after_its_timeout_does_not_undo_a_withdrawal(
     assert await next_tab.evaluate(COUNT_CHANGES) == [1, 0]
 
 
+async def test_history_that_is_stored_after_its_timeout_has_each_event_once(open_tab):
+    tab = await open_tab(MOCK_INTERVALS)
+    await tab.evaluate("device.setConsent(false).then(() => device.endSession())")
+    await tab.evaluate(HOLD_TRANSACTION)
+    await tab.evaluate("device.recordView('lamp'), device.allowBackgroundUpload()")
+    await tab.wait_for_function("advanceSeconds(1), storage.isBlocked")
+    await tab.wait_for_function("isHeld = false, !storage.isBlocked")
+    await tab.evaluate("device.recordView('sofa'), device.close()")
+    assert await (await open_tab()).evaluate(COUNT_CHANGES) == [0, 2]
+
+
 async def test_older_tab_that_missed_a_commit_does_not_overwrite_it(open_tab):
     older_tab = await open_older_tab(open_tab)
     tab = await open_tab()

@@ -247,3 +247,11 @@ test("large images stay within the first day's budget", async () => {
     for (const url of urls) phone.device.recordCachedImage(url, 300_000);
   expect(imageCount).toBe(6);
 });
+
+test("without a list, a login repeats no tile since the logout", async () => {
+  await phone.listOrder();
+  await phone.device.reset();
+  const tiles = phone.device.getNextTiles(12);
+  await phone.device.setToken(`${TOKEN.slice(0, -4)}abcd`);
+  expect(new Set([...tiles, ...phone.device.getNextTiles(12)].map(({ itemId }) => itemId)).size).toBe(24);
+});

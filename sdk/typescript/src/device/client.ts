@@ -27,6 +27,7 @@ export interface DeviceStatus {
 export class ProtocolClient {
   readonly state: DeviceState;
   readonly feed: Feed;
+  shopperChangeCount = 0;
   private readonly scheduler: Scheduler;
   readonly runner: Runner;
   private readonly syncer: Syncer;
@@ -197,7 +198,7 @@ export class ProtocolClient {
     if (!state.hasCurrentIdentity)
       state.changeAccount({ deviceId: getDeviceId(state.token), historyId: drawIdentifier() });
     state.removePersonalization({ isLogout: false });
-    state.feed.invalidateTiles(); // Those since the logout ignore the next shopper's orders and campaigns.
+    this.shopperChangeCount++;
     this.scheduler.cancel("sync");
     this.scheduler.expireSyncTimer();
   }

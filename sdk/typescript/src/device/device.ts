@@ -21,7 +21,7 @@ export interface ItemDescription {
 export type SubscriberEvent =
   | DeviceEvent
   | { type: "images"; urls: string[] } // These were cached or evicted.
-  | { type: "reset" }; // `reset` or `setToken` erased the history or the slate.
+  | { type: "reset" }; // `reset` or `setToken` erased the history or the slate, or began the next shopper's feed.
 type Listener = (event: SubscriberEvent) => unknown;
 
 /** Each listener runs in a microtask of its own, so that it cannot interrupt a state change or another listener. */
@@ -131,6 +131,11 @@ export class Device {
   /** Return `tile` with its current price and text, or undefined if it must no longer be shown. */
   refreshTile(tile: Tile): Tile | undefined {
     return this.client.feed.refreshTile(tile);
+  }
+
+  /** For `TileList`, which discards its tiles when the shopper changes. Their items and positions are then free again. */
+  invalidateTiles(): void {
+    this.client.feed.invalidateTiles();
   }
 
   /** For development: list what favours `tile` under the current history. It reveals behaviour, so never send it. */
@@ -283,9 +288,10 @@ export class Device {
   }
 
   private reportReset(changeAccount: () => Promise<void>): Promise<void> {
-    const { resetCount } = this;
+    const countChanges = () => this.resetCount + this.client.shopperChangeCount;
+    const previousCount = countChanges();
     const saving = changeAccount();
-    if (resetCount !== this.resetCount) notifyListeners(this.listeners, { type: "reset" });
+    if (previousCount !== countChanges()) notifyListeners(this.listeners, { type: "reset" });
     return saving;
   }
 }

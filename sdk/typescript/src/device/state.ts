@@ -217,16 +217,22 @@ export class DeviceState {
       const [history, edit] = this.store.shared?.hasOlderWriter
         ? encodeRecoverableHistory(this.loadedBehaviour, behaviour, drawIdentifier())
         : [encodeBehaviour(behaviour)];
-      if (await this.store.commitHistory(this.adoptCommit, history, edit)) return markSaved();
+      try {
+        if (await this.store.commitHistory(this.adoptCommit, history, edit)) return markSaved();
+      } catch (error) {
+        // The commit may succeed after its timeout. Unlike unsaved changes, an edit then repeats no event.
+        this.saveEdit(true);
+        throw error;
+      }
       if (!mayRetry) return;
       await this.store.loadChanges();
     }
   }
 
   /** A page that may be closing can neither wait for its queued tasks nor retry, so it stores what any tab can merge. */
-  saveEdit(): void {
+  saveEdit(isRequired = !isPageInteractive()): void {
     const { shared, records } = this.store;
-    const stored = shared?.appendHistory && !isPageInteractive() && decodeHistory(records[HISTORY_KEY]);
+    const stored = shared?.appendHistory && isRequired && decodeHistory(records[HISTORY_KEY]);
     if (stored && stored.historyId === this.account.historyId && !this.isClosed)
       this.store.appendHistory(this.adoptCommit, encodeEdit(stored, this.feed.takeUnsavedChanges(stored)));
   }

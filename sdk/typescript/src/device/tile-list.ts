@@ -71,6 +71,8 @@ export class TileList {
   }
 
   private handleEvent(event: SubscriberEvent): void {
+    // The tiles since a logout ignore the next shopper's orders and campaigns.
+    if (event.type === "reset" && this.tiles.length > 0) this.device.invalidateTiles();
     if (event.type === "install" && this.tiles.length === 0) this.refreshTiles();
     else if (event.type === "install") this.scheduleRefresh();
     else if (event.type === "previews") this.scheduleRefresh((tile) => !tile.preview && !tile.canShowImage);
