@@ -11,6 +11,8 @@ With the real bundle of 0.3.0 in a frozen tab, opening rejected after 15.4 s, an
 
 A model-run review found that the timeout doubled events: a commit that can no longer be aborted succeeds later, and the tab applied its unsaved changes to it
 again. After a failed commit, those changes now become an edit, which repeats no event. Their campaign impressions still count twice in that case.
+The review also found that nothing stored a `reset()` that had rejected meanwhile. A tab now saves its account and history as soon as the storage answers.
+A dialog such as `confirm()` in a current tab can block the storage too.
 
 Still open: No device opens meanwhile. IndexedDB runs conflicting transactions in order, and no tab can abort another's.
 
@@ -23,5 +25,6 @@ Two designs were rejected without being built:
 - A new channel name, so that tabs of 0.3.0 get no messages. A visible one would then miss a logout, and show items that another tab has
   hidden. That replaces an error with a wrong answer.
 
-Tests: `test_history_that_is_stored_after_its_timeout_has_each_event_once`, `test_frozen_tab_reads_the_storage_only_after_it_resumes`, `test_opening_ends_while_an_older_tab_holds_a_transaction` and
+Tests: `test_reset_that_timed_out_is_stored_once_the_storage_answers`,
+`test_history_that_is_stored_after_its_timeout_has_each_event_once`, `test_frozen_tab_reads_the_storage_only_after_it_resumes`, `test_opening_ends_while_an_older_tab_holds_a_transaction` and
 `test_write_that_succeeds_after_its_timeout_does_not_undo_a_withdrawal`.

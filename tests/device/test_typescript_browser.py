@@ -398,6 +398,30 @@ async def test_history_that_is_stored_after_its_timeout_has_each_event_once(open
     assert await (await open_tab()).evaluate(COUNT_CHANGES) == [0, 2]
 
 
+async def test_reset_that_timed_out_is_stored_once_the_storage_answers(open_tab):
+    tab, other_tab = await open_tab(MOCK_INTERVALS), await open_tab(GO_OFFLINE)
+    await tab.evaluate("device.hideItem('lamp'), device.setConsent(false).then(() => device.endSession())")
+    await tab.evaluate(HOLD_TRANSACTION)
+    await tab.evaluate("device.allowBackgroundUpload()")
+    await tab.wait_for_function("advanceSeconds(1), storage.isBlocked")
+    assert "is blocked" in await tab.evaluate("device.reset().catch((error) => error.message)")
+    await tab.evaluate("isHeld = false")
+    await other_tab.wait_for_function("events.includes('tokenRefused')")
+    assert await (await open_tab()).evaluate(COUNT_CHANGES) == [0, 0]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="release 0.3.0 erases only the history's record"
+)
+async def test_reset_in_an_older_tab_leaves_no_edit_of_a_closed_tab(open_tab):
+    older_tab = await open_older_tab(open_tab)
+    await older_tab.evaluate("loadHistory()")
+    tab = await open_tab()
+    await tab.evaluate("device.recordView('lamp'), device.close()")
+    await older_tab.evaluate("saveHistory()")
+    assert [key for key in await tab.evaluate(LIST_KEYS) if "history" in key] == ["history"]
+
+
 async def test_older_tab_that_missed_a_commit_does_not_overwrite_it(open_tab):
     older_tab = await open_older_tab(open_tab)
     tab = await open_tab()

@@ -40,6 +40,7 @@ test.each([
   { current: [5, 3], base: [5, 1], edited: [5, 2], expected: [5, 4] },
   { current: [5, 2], base: [5, 1], edited: [5, 2], expected: [5, 3] },
   { current: [5, 3], base: [5, 1], edited: [5, 1], expected: [5, 3] },
+  { current: [6, 1], base: [6, 1], edited: [5, 2], expected: [5, 2] },
   { current: [6, 1], base: [5, 1], edited: [5, 2], expected: [6, 1] },
   { current: [5, 3], base: [5, 2], edited: [6, 1], expected: [6, 1] },
 ])("the days and impression counts $current and $edited of two tabs merge to $expected", (counts) => {

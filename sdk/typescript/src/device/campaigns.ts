@@ -58,7 +58,9 @@ export function mergeImpressions(
     const getCount = (impressions: ImpressionCount[]) =>
       countImpressions(impressions, day * DAY_SECONDS).get(campaignId) ?? 0;
     const addedCount = tileCount - getCount(base);
-    if (addedCount > 0 && !current.some((each) => each[0] === campaignId && each[1] > day))
+    // If `base` has a later day too, the clock was set back.
+    const isLater = (each: ImpressionCount) => each[0] === campaignId && each[1] > day;
+    if (addedCount > 0 && (base.some(isLater) || !current.some(isLater)))
       current = [
         ...current.filter((each) => each[0] !== campaignId),
         [campaignId, day, getCount(current) + addedCount],

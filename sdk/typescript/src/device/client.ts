@@ -47,6 +47,7 @@ export class ProtocolClient {
     this.syncer = new Syncer(this.state, this.runner, settings);
     this.uploader = new Uploader(this.state, this.runner, options, settings);
     this.state.onChange = (changes, isReset) => this.handleForeignCommit(changes, isReset);
+    if (store.shared) store.shared.onUnblock = () => void this.saveAccount();
     this.feed = this.state.feed;
     this.feed.getUptime = options.getUptime; // After the stored cache is installed, because that confirms no time.
   }

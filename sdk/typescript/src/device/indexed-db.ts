@@ -49,6 +49,7 @@ const getDatabaseId = (database: IDBDatabase) => Array.from(database.objectStore
  */
 export class IndexedDbStorage implements SharedStorage {
   onChange?: () => void;
+  onUnblock?: () => void;
   getRecords?: () => Records;
   onLostCommits?: () => void;
   hasOlderWriter = false;
@@ -61,7 +62,7 @@ export class IndexedDbStorage implements SharedStorage {
   private history: Uint8Array = NO_BYTES; // As this tab last loaded or wrote it, without edits.
   private readonly editKeys = new Set<string>(); // Of the edits that this tab has loaded or written.
   private readonly pendingEdits: PendingEdits;
-  private isBlocked = false; // A transaction has timed out, and has not ended.
+  private isBlocked = false; // A transaction has timed out, and no later one has run.
   private unreadCount = 0; // Messages and freezes since the latest load. Each may stand for another tab's commit.
   private isFrozen = false;
   private holdsPreviews = false;
@@ -192,11 +193,24 @@ export class IndexedDbStorage implements SharedStorage {
         try {
           transaction.abort();
         } catch {} // It is committing.
+        void this.waitUntilUnblocked(transaction.db);
       }, 1000);
       for (const type of ["complete", "abort"])
-        transaction.addEventListener(type, () => (clearInterval(timer), (this.isBlocked = false)));
+        transaction.addEventListener(type, () => clearInterval(timer));
       task(transaction).then(resolve, reject);
     });
+  }
+
+  private async waitUntilUnblocked(database: IDBDatabase): Promise<void> {
+    try {
+      const transaction = database.transaction([RECORDS, COMMITS], "readwrite");
+      const request = transaction.objectStore(COMMITS).count(0);
+      transaction.commit();
+      await awaitRequest(request);
+    } catch {} // The next transaction reconnects.
+    this.isBlocked = false;
+    this.onChange?.();
+    this.onUnblock?.();
   }
 
   /** A browser may close the connection at any time, as Safari does in a background tab. `task` then runs again. */

@@ -36,6 +36,8 @@ export interface SharedStorage extends DeviceStorage {
   loadChanges(): Promise<Records>;
   /** Set by the SDK. The storage calls it after another writer's commit. */
   onChange?: () => void;
+  /** Set by the SDK. The storage calls it when it accepts commits again after a timeout. */
+  onUnblock?: () => void;
   /** Set by the SDK. The storage calls it before `getRecords`, if it was cleared before another writer's commit was loaded. */
   onLostCommits?: () => void;
 }
