@@ -11,3 +11,6 @@
 **Cost.** One empty Raft entry every 2 s for each member.
 
 **Test.** `tests/cluster/etcd/test_status.py`.
+
+**An existing etcd.** A later independent model-run test of the operator's tools saw the command succeed while that etcd was down, because it asked only supervised members.
+It now reads that store too (`test_status_command_fails_while_an_external_etcd_is_down`).

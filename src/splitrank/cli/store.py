@@ -64,7 +64,7 @@ def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONF
         raise typer.Exit(1)
     for group_index in sorted({status.group_index for status in statuses}):
         asyncio.run(check_group(node_config, group_index))
-    if statuses:
+    if statuses or node_config.store.external_endpoints:
         asyncio.run(check_recovery_finished(node_config))
 
 

@@ -182,3 +182,18 @@ async def test_repeated_change_takes_rotated_token_keys(tmp_path):
                 config, address, tmp_path / "new", data_directory=tmp_path, replaced_name=address.name
             )
             assert (path.parent / "secrets/token-keys.json").read_bytes() == keys_path.read_bytes()
+
+
+async def test_three_survivors_of_five_restart_after_the_lost_nodes_were_removed(tmp_path):
+    async with EtcdCluster(tmp_path, node_count=5) as cluster:
+        await cluster.kill(*range(5))
+        cluster.start(0, 1, 2)
+        await override_waiting_members(config := cluster.configs[0])
+        for name in ("node-4", "node-5"):
+            await remove_store_node(config, name)
+        await wait_for_departure(config, "node-4")
+        await write_value(cluster, "key")
+        await cluster.kill(0, 1, 2)
+        cluster.start(0, 1, 2)
+        await cluster.wait_until_healthy()
+        assert await cluster.stores.control.get_value("key") == b"acknowledged"

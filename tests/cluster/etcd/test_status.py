@@ -1,6 +1,7 @@
 """A member counts as voting only while another node could really stop."""
 
 import asyncio
+import sys
 from pathlib import Path
 
 import pytest
@@ -62,3 +63,20 @@ async def test_member_that_gives_its_status_but_applies_no_write_does_not_vote(
                 await check_group(config, 0)
         await wait_until(lambda: is_node_voting(config))
         await check_group(config, 0)
+
+
+@pytest.mark.slow
+async def test_status_command_fails_while_an_external_etcd_is_down(tmp_path: Path) -> None:
+    async def run_status_command() -> int:
+        arguments = ("-m", "splitrank", "store", "status", "--config", str(node.config_path))
+        return await (await asyncio.create_subprocess_exec(sys.executable, *arguments)).wait()
+
+    async with EtcdCluster(tmp_path / "external", node_count=1) as external:
+        settings = {
+            "external_endpoints": [get_client_url(external.configs[0].address, 0)],
+            "external_tls_directory": str(external.configs[0].secrets_directory),
+        }
+        node = LocalCluster.create(tmp_path / "nodes", node_count=3, settings={"store": settings}).nodes[0]
+        assert await run_status_command() == 0
+        await external.kill(0)
+        assert await run_status_command() == 1

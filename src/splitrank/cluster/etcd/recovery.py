@@ -106,7 +106,7 @@ async def override_waiting_members(config: NodeConfig, command_age_seconds: floa
     )
     if node_counts[:1] == [0]:
         raise SplitRankError(
-            "no node of store group 0 answers; start the remaining nodes, or restore a backup"
+            "no node of store group 0 answers; start the remaining nodes, or restore to a new cluster"
         )
     return {
         index: count
