@@ -7,7 +7,7 @@
 - **Fix.** Store nodes put digests of their keys in their heartbeats. A gateway accepts no key that most store nodes lack, and is `failing` if that is its active key. A gateway node takes
   the file that most store nodes have. If it cannot save it, its workers read it from the node's memory directory, and the node is `degraded`.
 - **Gaps of the first fix**, from a model-run review. A node that had missed only `add` and `activate` stayed `ready`; it now fails if it lacks the majority's active key. The retired key
-  returned while a second store node was stopped; that node's last heartbeat now counts, and without a majority a gateway node keeps a file that any store node still has.
+  returned while a second store node was stopped; that node's last heartbeat now counts if a live node agrees, so that lost machines cannot outvote a survivor's new keys. And without a majority a gateway node keeps a file that any store node still has.
 - **Rejected.** A generation number in the file: release 0.3.0 refuses unknown fields, also in backends. A stored list of retired keys: one wrongly copied file would retire the current key for good.
 - **Limits.** The comparison needs three store nodes and the store, so an outdated node that is also cut off accepts its old key. A `failing` node's admin API still issues tokens, which every gateway refuses.
 - **Cost.** A gateway node asks every store node each 5 s, instead of one.

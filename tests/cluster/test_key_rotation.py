@@ -47,7 +47,7 @@ def test_one_of_three_store_nodes_brings_no_key_file_back(candidates, history, e
     assert _select_key_file(candidates, 3, history) == expected
 
 
-async def test_stopped_store_node_still_counts_against_a_retired_key(tmp_path):
+async def test_stopped_store_node_counts_against_a_key_only_with_a_live_one(tmp_path):
     config = create_node_configs([NodeAddress(name, host=name) for name in "abc"], {})[0]
     async with SqliteStore(tmp_path / "store") as store:
         follower = MembershipFollower(config, store)
@@ -55,7 +55,10 @@ async def test_stopped_store_node_still_counts_against_a_retired_key(tmp_path):
         for _ in range(5):
             await send_heartbeat(store, "b", is_ready=True, token_key_digests=(b"new",))
             await follower.poll_store()
-    assert not follower.is_alive("c") and follower.is_token_key_rejected(b"old")
+        assert not follower.is_alive("c") and follower.is_token_key_rejected(b"old")
+        for _ in range(5):
+            await follower.poll_store()
+    assert not follower.is_token_key_rejected(b"newer") and not follower.lacks_active_token_key([b"newer"])
 
 
 # Writes to the secrets fail while `path` exists.

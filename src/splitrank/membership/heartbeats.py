@@ -200,11 +200,15 @@ class MembershipFollower:
         return self._has_key_majority(lambda digests: digests[0] not in key_digests)
 
     def _has_key_majority(self, condition: Callable[[tuple[bytes, ...]], bool]) -> bool:
-        """A stopped node counts by its last heartbeat. This node does not count: its file may be newer."""
+        """Stopped nodes count if a live one agrees. This node does not count: its file may be newer."""
         nodes = get_topology(self._config).active_nodes
         names = ({node.name for node in nodes} - {self._config.name}) & self._heartbeats.keys()
-        digest_lists = filter(None, (self._heartbeats[name].token_key_digests for name in names))
-        return 2 * sum(map(condition, digest_lists)) > len(nodes)
+        names = {
+            name
+            for name in names
+            if (digests := self._heartbeats[name].token_key_digests) and condition(digests)
+        }
+        return 2 * len(names) > len(nodes) and any(map(self.is_alive, names))
 
     def get_health(self, node_name: str) -> GatewayHealth:
         heartbeat = self._heartbeats[node_name]
