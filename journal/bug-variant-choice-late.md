@@ -27,6 +27,9 @@ SDKs ignore the new fields, and get the same prices as before.
 **Cost.** About 25 to 50 bytes for each entry before compression, only for items whose variant or sale will change. A write of such an item takes a pass over its variants for each of up to 32 dates.
 With [moved offers](bug-moved-item-loses-tile.md), the gzipped browser bundle grew from 72,770 to about 73,700 bytes, and its test's limit was raised from 73 to 75 KB.
 
+A model-run review measured 3,000 products with 8 staggered sales and 3 regions each. When all passed a date, another item's expiration waited 21 s instead of 3 s, and their
+stock update took 16 to 39 s instead of 5 to 6 s. Old schedules are no longer computed, which gave 11 s and 16 s in one run. In return, any change of such an item's variants sends its prices again.
+
 **Mistake.** At first, a compact offer without a sale took the short form, which has no schedule. Two of 120 seeds of the property test showed it.
 
 **Limits.** A schedule has 255 characters, so that an item fits a datagram exchange. After its last entry, the device keeps that variant, with the dates of its sale.

@@ -10,8 +10,8 @@ from splitrank.catalog.demand import estimate_popularity
 from splitrank.catalog.display_encoder import create_dictionary, encode_displays
 from splitrank.catalog.edits import index_edits
 from splitrank.catalog.encoder import ItemEncoder, compute_popularity
-from splitrank.catalog.item import CatalogError, CatalogItem, Offer
-from splitrank.catalog.price_schedules import compute_schedules, has_later_period
+from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem, Offer
+from splitrank.catalog.price_schedules import compute_schedules, has_later_period, list_priced_regions
 from splitrank.catalog.segments import Segment, assign_revision, create_table, merge_segments
 from splitrank.catalog.source import SourceEntry, compute_item_keys
 from splitrank.catalog.validation import MAX_REGION_COUNT
@@ -63,6 +63,7 @@ _AVAILABLE_EVERYWHERE: _RegionalRows = {DEFAULT_REGION: (True, Availability.AVAI
 _get_display_values = attrgetter(*DisplayFields._fields)
 # `regions` is included because devices in an added region have none of the item's fields.
 _get_description = attrgetter(*DisplayFields._fields, "vector", "regions")
+_get_price_inputs = attrgetter(*PRICE_FIELDS, "offers", "variants", "variant_period")
 _get_prior_inputs = attrgetter("sales_rank", "category")
 
 
@@ -178,22 +179,21 @@ def _list_prices(item: CatalogItem) -> _RegionalRows:
 
 
 def _index_scheduled_prices(changes: Iterable[ItemChange]) -> Segment:
-    """Write a row of PRICES and one of SCHEDULES if either changes, because devices follow only the first."""
+    """Write each row of SCHEDULES with that of PRICES, because devices follow only the latter's revision.
 
-    def list_rows(item: CatalogItem | None) -> dict[str, tuple[tuple[object, ...], str | None]]:
-        rows, schedules = (_list_prices(item), compute_schedules(item)) if item else ({}, {})
-        return {
-            region: (rows.get(region, rows[DEFAULT_REGION]), schedules.get(region))
-            for region in (*rows, *schedules)
-        }
-
+    An item's rows are all written if one of their inputs changes, which saves computing its old schedules.
+    """
     unset_row = tuple(np.zeros(1, PRICE_DTYPE).tolist()[0]), None
     tables: dict[str, dict[int, tuple[tuple[object, ...], str | None]]] = defaultdict(dict)
     for old_item, entry in changes:
-        old_rows, rows = list_rows(old_item), list_rows(entry.item)
-        if rows != old_rows:  # All regions are written, because an older index has no schedule of `old_item`.
-            for region in rows | old_rows:
-                tables[region][entry.item_number] = rows.get(region, unset_row)
+        item = entry.item
+        if old_item and item and _get_price_inputs(old_item) == _get_price_inputs(item):
+            continue
+        for region in list_priced_regions(old_item) if old_item else ():
+            tables[region][entry.item_number] = unset_row
+        rows, by_region = (_list_prices(item), compute_schedules(item)) if item else ({}, {})
+        for region in (*rows, *by_region):
+            tables[region][entry.item_number] = rows.get(region, rows[DEFAULT_REGION]), by_region.get(region)
     segment = {}
     for region, table in tables.items():
         keys, (prices, schedules) = np.fromiter(table, np.uint32), zip(*table.values(), strict=True)

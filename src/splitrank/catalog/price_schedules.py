@@ -13,6 +13,14 @@ def has_later_period(item: CatalogItem | None) -> bool:
     return bool(item and item.variant_period and item.variant_period[1])
 
 
+def list_priced_regions(item: CatalogItem) -> list[str]:
+    """Return all regions in which `item` may have prices or a schedule."""
+    offer_regions = (offer.region for each in (item, *item.variants) for offer in each.offers)
+    return sorted(
+        {DEFAULT_REGION, *offer_regions, *(code for each in item.variants for code in each.regions)}
+    )
+
+
 def _extract_prices(offer: Offer) -> Prices:
     if not offer.sale_price:
         return Prices(offer.price, offer.currency)
