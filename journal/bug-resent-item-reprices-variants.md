@@ -11,5 +11,6 @@ because a request with only `price` must still set all variants to it. The next 
 
 **Review.** A model-run review found that a retry differed if the edit itself changed the item's price, which then looked like a new one. Such an item now stores the
 request's digest until its next change, and ignores a repetition. A copy that another change has outdated still sets its prices for all variants.
+The review also found that new sale dates replaced the stated price with the selling price, and that a restated regional `available` showed hidden variants. Both are fixed.
 
 **Test.** `test_item_that_is_sent_back_changes_only_by_its_edit`.

@@ -273,7 +273,13 @@ def drop_restated_prices(item: CatalogItem, patch: ItemPatch) -> ItemPatch:
             return dict(values)
         if "sale_price" not in equal_names:
             equal_names.difference_update(SALE_DATES)
-        return {name: value for name, value in values.items() if name not in equal_names}
+        is_shown = values.get("available") and source.available and patch.values.get("available") is not False
+        if is_shown and isinstance(source, Offer):
+            equal_names.add("available")  # It may follow from one variant's stock.
+        kept = {name: value for name, value in values.items() if name not in equal_names}
+        if source.has_derived_sale and any(map(kept.get, SALE_DATES)):
+            kept["has_derived_sale"] = False  # The stated `price` applies outside the dates.
+        return kept
 
     values = drop_prices(item, patch.values)
     if offers := values.get("offers"):

@@ -936,16 +936,8 @@ def test_future_sale_keeps_the_selling_price_until_it_starts(catalog, content, s
         assert prices == ["80", min(sale_price, "80")]
 
 
-@pytest.mark.parametrize("content", [COMPARE_AT, VARIANTS])
-@pytest.mark.parametrize(
-    "edit",
-    [
-        {"title": "B"},
-        {"sale_price": "60"},
-        {"sale_end": 4 * 10**9},
-        {"sale_price": "70", "sale_start": 4 * 10**9},
-    ],
-)
+@pytest.mark.parametrize("content", [COMPARE_AT, VARIANTS, VARIANTS + "a,M,A,90,,5,91\n"])
+@pytest.mark.parametrize("edit", [{"title": "B"}, {"sale_price": "60"}, {"sale_price": None}])
 def test_item_that_is_sent_back_changes_only_by_its_edit(catalog, content, edit):
     catalog.import_file(content)
     expected = copy.deepcopy(catalog)
@@ -969,6 +961,7 @@ def test_showing_a_product_restores_the_variants_that_no_row_has_restocked(
     for row in ("a,L,{},4\n", other_row or "a,L,{},3\n"):
         catalog.update_file("id,sku,region,stock\n" + row.format(region))
         assert catalog.list_prices(region) == {"a": str(120 + bool(region))}
+    assert not catalog.send_upsert(**describe_item(catalog["a"])).change_count
     set_availability(True)
     assert catalog.list_prices(region) == {"a": str(expected + bool(region))}
 
@@ -990,3 +983,13 @@ def test_parent_column_of_floats_names_integer_identifiers(catalog, suffix):
     catalog.import_file("id,parent_id,name,price\n" + rows.format(suffix))
     assert catalog.list_prices() == {f"10{suffix}": "80", f"20{suffix}": "900", f"30{suffix}": "12"}
     assert Recalls({"10.0": Recall()}).hides_item(catalog[f"10{suffix}"])
+
+
+@pytest.mark.parametrize("content", [COMPARE_AT, VARIANTS])
+def test_item_that_is_sent_back_has_its_stated_price_after_a_new_sale(catalog, content):
+    catalog.import_file(content)
+    request = describe_item(catalog["a"]) | {"sale_price": "70", "sale_end": catalog.unix_time + DAY}
+    for _ in range(2):
+        catalog.send_upsert(**request)
+        assert catalog.list_prices("", catalog.unix_time + DAY) == {"a": "100"}
+        assert [each.price for each in catalog["a"].variants] == ["100", "120"] * (content == VARIANTS)
