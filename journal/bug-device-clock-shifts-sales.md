@@ -16,7 +16,8 @@ include sleep. That did not run on Windows.
 
 A stored uptime may be from before a reboot, and following it would then ignore the time for which the phone was off. Each sync therefore stores the Unix time
 of uptime 0, and a later run uses it only if the calendar minus the uptime precedes that sync. No reboot fits such readings, unless the clock was also set
-back, and then the uptime is a lower bound that is closer than the calendar. This needs no identifier of the boot. Restored storage drops the record.
+back, and then the uptime is a lower bound that is closer than the calendar. Restored storage drops the record. A model-run review noted that a volume can move to a
+host with more uptime, so on Linux the kernel's `boot_id` decides instead.
 
 Still open, because two histories give the device the same readings:
 
@@ -24,7 +25,7 @@ Still open, because two histories give the device the same readings:
 |---|---|
 | A browser's clock is set forward by an hour | An hour of sleep, during which `performance.now` stops |
 | The clock is changed, and the phone reboots | A phone that was off for that much longer or shorter |
-| Between runs, the clock is set forward by more than the uptime at the last sync | A reboot. Only this case could be resolved, by each platform's identifier of the boot |
+| Between runs and outside Linux, the clock is set forward by more than the uptime at the last sync | A reboot. Only this case could be resolved, by each platform's identifier of the boot |
 
 Ignoring the calendar in these cases would prolong every sale by each sleep or shutdown, which are far more frequent.
 

@@ -37,7 +37,8 @@ Such a tab writes the history unconditionally. With its real bundle, two tabs th
 - It also stores its changes as an edit, and a random identifier as an impression of campaign 0, which 0.3.0 keeps. The edit applies only to a
   history without that identifier. Applying it always would undo each `unhideItem` of the older tab.
 
-The edit starts at the history that its tab loaded last. So an older tab that misses that one too, such as the commits of two newer tabs, still
+The edit starts at the history that its tab loaded last, without edits. Including them lost 3 of 36 in a later run, after consecutive overwrites.
+So an older tab that misses that one too, such as the commits of two newer tabs, still
 overwrites the earlier changes. It reads each commit within milliseconds. Covering any number of them needs every earlier history, including erased ones.
 
 A model-run review found that `reset()` in the older tab leaves a closed newer tab's edit on the disk. It is never applied, and the next newer tab deletes it.

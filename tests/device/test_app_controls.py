@@ -167,8 +167,14 @@ input("ready")"""
             phone.upload_in_background()
         process.communicate(b"\n")
     phone.upload_in_background()
-    assert not phone.gateway.uploads
+    (tile,) = phone.device.get_next_tiles(1)
+    phone.gateway.set_availability([tile.item_number], 0)
+    phone.device.request_sync()
+    phone.run_for(1)
+    assert phone.device.refresh_tile(tile) is None and not phone.gateway.uploads
     phone.restart()
+    phone.open_feed()
+    assert not phone.device.client.can_train()
     assert len(phone.device._feed.behaviour.history.interests) == 0
 
 

@@ -77,6 +77,17 @@ def test_sale_follows_the_calendar_after_a_reboot_or_a_restore(uptime_hours, is_
         phone.device.client.save_state({})
 
 
+@pytest.mark.parametrize(("boot_id", "uptime_hours", "shift_hours"), [("a", 1, 3), ("b", 4, 0)])
+def test_boot_id_tells_a_changed_clock_from_another_host(boot_id, uptime_hours, shift_hours):
+    phone = VirtualPhone()
+    phone.clock.get_uptime, phone.clock.get_boot_id = lambda: 3600, lambda: "a"
+    tile = get_sale_tile(phone, start=3600, end=86400)
+    phone.clock.get_uptime, phone.clock.get_boot_id = lambda: 3600 * uptime_hours, lambda: boot_id
+    phone.clock.unix_offset += 3600 * shift_hours
+    phone.restart()
+    assert phone.device.refresh_tile(tile).sale_price == ""
+
+
 def test_uptime_on_windows_is_the_monotonic_time(monkeypatch):
     monkeypatch.setattr("splitrank.device.clock.sys", SimpleNamespace(platform="win32"))
     monkeypatch.setattr("splitrank.device.clock._UPTIME_CLOCK_ID", None)

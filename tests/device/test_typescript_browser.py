@@ -425,11 +425,16 @@ async def test_reset_in_an_older_tab_leaves_no_edit_of_a_closed_tab(open_tab):
 async def test_older_tab_that_missed_a_commit_does_not_overwrite_it(open_tab):
     older_tab = await open_older_tab(open_tab)
     tab = await open_tab()
+    await tab.evaluate("device.waitForSlate(1000).then(() => device.endSession())")
     await older_tab.evaluate("loadHistory()")
-    await tab.evaluate("device.hideItem('lamp'), device.recordView('lamp'), device.close()")
+    for item_id in ("lamp", "sofa"):
+        await tab.evaluate("storage.onChange()")
+        await tab.evaluate(
+            "(id) => (device.hideItem(id), device.recordView(id), device.setConsent(true))", item_id
+        )
+        await older_tab.evaluate("saveHistory()")
     await tab.close()
-    await older_tab.evaluate("saveHistory()")
-    assert await (await open_tab()).evaluate(COUNT_CHANGES) == [1, 1]
+    assert await (await open_tab()).evaluate(COUNT_CHANGES) == [2, 2]
 
 
 async def test_tab_does_not_overwrite_an_unread_history_of_an_older_tab(open_tab):

@@ -79,9 +79,7 @@ export function createBenchmark(engine, options) {
   async function fillLibrary({ responses, packs, previewPacks }) {
     const storage = engine.createStorage();
     const records = {};
-    previewPacks.forEach(([name, head, size]) =>
-      (records[name] = new Uint8Array(size)).set(parseHex(head)),
-    );
+    previewPacks.forEach(([name, head, size]) => (records[name] = new Uint8Array(size)).set(parseHex(head)));
     await storage.getPreviewStorage().load();
     await storage.getPreviewStorage().commit(records);
     for (const path in packs) packsByUrl[GATEWAY_URL + path] = parseHex(packs[path]);

@@ -352,7 +352,7 @@ class ProtocolClient:
 
     def _update_pauses(self) -> None:
         is_allowed = self.has_consent and self.cache.state.is_training_enabled and not self._is_upload_paused
-        has_upload = is_allowed and self.uploader.queue.queued
+        has_upload = is_allowed and not self.store.is_taken and self.uploader.queue.queued
         self.scheduler.set_paused(RequestType.SYNC, self.store.is_revoked)
         self.scheduler.set_paused(RequestType.UPLOAD, self.store.is_revoked or not has_upload)
         self.scheduler.set_paused(
@@ -523,7 +523,9 @@ class ProtocolClient:
         )
 
         if (uptime := self.clock.get_uptime()) is not None:
-            self.boot_time = BootTime(self.clock.get_unix_time() - uptime, cache.state.price_time)
+            self.boot_time = BootTime(
+                self.clock.get_unix_time() - uptime, cache.state.price_time, self.clock.get_boot_id()
+            )
         gateways = message.gateways if message.gateways or not message.continuation else self.gateways.listed
         previous_stale = self.gateways.stale
         stale = previous_stale.record_sync(response.gateway.url, message.catalog_age_seconds)

@@ -2,6 +2,8 @@
 
 import sys
 import time
+from functools import cache
+from pathlib import Path
 
 from splitrank.protocol.framing import Message
 
@@ -18,10 +20,21 @@ class BootTime(Message, frozen=True):
 
     unix_time: float
     price_time: float
+    boot_id: str = ""
 
-    def is_same_boot(self, unix_time: float, uptime: float) -> bool:
-        """Return whether the uptime began before that sync, by both the calendar and this record."""
+    def is_same_boot(self, unix_time: float, uptime: float, boot_id: str) -> bool:
+        """Without identifiers, the uptime must predate that sync by both the calendar and this record."""
+        if boot_id or self.boot_id:
+            return boot_id == self.boot_id
         return unix_time - uptime < self.price_time <= self.unix_time + uptime
+
+
+@cache
+def _read_boot_id() -> str:
+    try:
+        return Path("/proc/sys/kernel/random/boot_id").read_text()
+    except OSError:
+        return ""
 
 
 class Clock:
@@ -40,6 +53,10 @@ class Clock:
     def get_unix_time(self) -> float:
         """Return the calendar time, which the user can set to any value."""
         return time.time()
+
+    def get_boot_id(self) -> str:
+        """Return what identifies the start of the uptime, or "" on a platform other than Linux."""
+        return _read_boot_id() if type(self) is Clock else ""
 
     def get_uptime(self) -> float | None:
         """Return the seconds since boot, including sleep, or None if the platform or subclass lacks them."""

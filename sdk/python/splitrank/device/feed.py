@@ -263,7 +263,9 @@ class Feed:
         if (uptime := self._clock.get_uptime()) is not None:
             if self._boot_time is not None:
                 return self._boot_time + uptime
-            if (stored := self.stored_boot_time) and stored.is_same_boot(unix_time, uptime):
+            if (stored := self.stored_boot_time) and stored.is_same_boot(
+                unix_time, uptime, self._clock.get_boot_id()
+            ):
                 return stored.unix_time + uptime
         min_time = self._clock_origin + self._clock.get_monotonic_time() / self._clock.time_scale
         return min_time if min_time > unix_time + MAX_CLOCK_DRIFT_SECONDS else unix_time

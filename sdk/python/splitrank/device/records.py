@@ -40,12 +40,13 @@ class RecordStore:
     Two writers would each spend a whole privacy budget, and could lower the stored version.
     """
 
-    __slots__ = ("__weakref__", "_lock", "_storage", "is_revoked", "unsaved_markers")
+    __slots__ = ("__weakref__", "_lock", "_storage", "is_revoked", "is_taken", "unsaved_markers")
 
     def __init__(self, storage: Storage) -> None:
         self._storage = storage
         self._lock = threading.Lock()
         self.is_revoked = False
+        self.is_taken = False  # By another process, which may have logged out or withdrawn consent.
         self.unsaved_markers: set[str] = set()  # Of ERASURE_KEYS. No commit succeeds without them.
 
     def load(self) -> Mapping[str, bytes]:
@@ -71,8 +72,9 @@ class RecordStore:
             try:
                 self._storage.commit({**dict.fromkeys(self.unsaved_markers, b""), **changes})
                 self.unsaved_markers.clear()
+                self.is_taken = False
             except StorageTakenError:
-                self.is_revoked = True
+                self.is_taken = True
                 raise
             except OSError as error:
                 raise StorageError(f"cannot write the device storage: {error}") from error

@@ -156,6 +156,9 @@ class SqliteStorage:
         stored = {key: value for path in self._paths.values() for key, value in _load_file(path)}
         stored.pop(_CORRUPTION_MARKER_KEY, None)
         if not stored.items() <= self._records.items():
+            self._write_records(
+                {BUDGET_KEY: b""}
+            )  # It lacks this process's debits, so it must count as spent.
             self.close()
             raise StorageTakenError(f"another process has replaced the device storage {self.path}")
         self._lock_inodes = lock_inodes

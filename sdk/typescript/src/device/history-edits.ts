@@ -63,7 +63,7 @@ function applyEdit(current: Behaviour, base: Behaviour, edited: Behaviour): Beha
 }
 
 /** Return the history of `record` with the edits that follow it, or undefined if it is missing or corrupt. */
-export function decodeHistory(record: Uint8Array = NO_BYTES): Behaviour | undefined {
+export function decodeHistory(record: Uint8Array = NO_BYTES, appliesEdits = true): Behaviour | undefined {
   const takeBehaviour = () =>
     readOrSkip(() => {
       const frames = record;
@@ -73,7 +73,7 @@ export function decodeHistory(record: Uint8Array = NO_BYTES): Behaviour | undefi
   let behaviour = decodeBehaviour(record);
   if (behaviour) return behaviour;
   behaviour = takeBehaviour();
-  for (let base, edited; behaviour && (base = takeBehaviour()) && (edited = takeBehaviour());)
+  for (let base, edited; appliesEdits && behaviour && (base = takeBehaviour()) && (edited = takeBehaviour());)
     behaviour = applyEdit(behaviour, base, edited);
   return behaviour;
 }

@@ -83,7 +83,7 @@ export class DeviceState {
   unsavedToken?: Uint8Array; // For the other tabs. It is empty after a logout.
   /** Called after another device's commit to the same storage has been adopted. */
   onChange?: (changes: Records, isReset: boolean) => void;
-  private loadedBehaviour = NO_BEHAVIOUR;
+  private loadedBehaviour = NO_BEHAVIOUR; // Without edits, as an older tab reads it.
   private storedAccount: Account;
   private unsavedAccount?: Partial<Account>;
   private storedLogout: Uint8Array = NO_BYTES; // The digest of a token that was reset and is not yet replaced.
@@ -314,7 +314,9 @@ export class DeviceState {
     if (pool) this.installPool(pool);
     // The store also has the edits that this device has appended while it loaded the pool.
     const stored = changes[HISTORY_KEY] && decodeHistory(this.store.records[HISTORY_KEY]);
-    if (stored) this.feed.importBehaviour((this.loadedBehaviour = stored));
+    if (stored) this.feed.importBehaviour(stored);
+    if (stored && this.store.shared?.hasOlderWriter)
+      this.loadedBehaviour = decodeHistory(changes[HISTORY_KEY], false) ?? stored;
     if (trainingId !== this.storedAccount.trainingId) this.feed.takeSession();
     this.onChange?.(changes, historyId !== this.storedAccount.historyId);
   }
