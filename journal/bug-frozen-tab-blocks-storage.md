@@ -10,7 +10,8 @@ timeout of 15 s. `Device.open` then rejects with the remedy, and an open device 
 With the real bundle of 0.3.0 in a frozen tab, opening rejected after 15.4 s, and succeeded once that tab had resumed.
 
 A model-run review found that the timeout doubled events: a commit that can no longer be aborted succeeds later, and the tab applied its unsaved changes to it
-again. After a failed commit, those changes now become an edit, which repeats no event. Their campaign impressions still count twice in that case.
+again. After a timeout, those changes now become an edit, which repeats no event. Doing that after every failure accumulated 7 MB of edits.
+Their campaign impressions still count twice in that case.
 The review also found that nothing stored a `reset()` that had rejected meanwhile. A tab now saves its account and history as soon as the storage answers.
 A dialog such as `confirm()` in a current tab can block the storage too.
 

@@ -393,6 +393,13 @@ async def test_history_that_is_stored_after_its_timeout_has_each_event_once(open
     await tab.evaluate(HOLD_TRANSACTION)
     await tab.evaluate("device.recordView('lamp'), device.allowBackgroundUpload()")
     await tab.wait_for_function("advanceSeconds(1), storage.isBlocked")
+    save_repeatedly = """async (value) => {
+      Object.defineProperty(document, "visibilityState", { value, configurable: true });
+      for (let index = 0; index < 30; index++) await device.client.runner.saveHistory();
+      return storage.getRecords().history.length;
+    }"""
+    assert await tab.evaluate(save_repeatedly, "visible") < 100_000
+    assert await tab.evaluate(save_repeatedly, "hidden") < 1_100_000
     await tab.wait_for_function("isHeld = false, !storage.isBlocked")
     await tab.evaluate("device.recordView('sofa'), device.close()")
     assert await (await open_tab()).evaluate(COUNT_CHANGES) == [0, 2]

@@ -181,15 +181,14 @@ export class IndexedDbStorage implements SharedStorage {
    */
   private runTransaction<T>(mode: IDBTransactionMode, task: TransactionTask<T>): Promise<T> {
     return new Promise((resolve, reject) => {
-      const rejectAsBlocked = () =>
-        reject(new Error(`the storage "${this.name}" is blocked; close the other tabs of this site`));
-      if (this.isBlocked) return rejectAsBlocked();
+      const message = `the storage "${this.name}" is blocked; close the other tabs of this site`;
+      if (this.isBlocked) throw new Error(message);
       const transaction = this.getDatabase().transaction([RECORDS, COMMITS], mode, { durability: "strict" });
       let seconds = 0; // Counting intervals leaves out the time for which this page is suspended.
       const timer = setInterval(() => {
         if (++seconds !== TRANSACTION_TIMEOUT_SECONDS) return;
         this.isBlocked = true;
-        rejectAsBlocked();
+        reject(new DOMException(message, "TimeoutError"));
         try {
           transaction.abort();
         } catch {} // It is committing.

@@ -42,6 +42,7 @@ import {
 import { UploadQueue } from "./uploads.js";
 
 const STORAGE_FORMAT = 3; // Its block checksums differ, so an open tab of an older release trusts no such block.
+const MAX_EDITED_HISTORY_BYTES = 1_000_000; // About 17 edits. They accumulate while commits fail.
 
 const Account = defineRecord({
   deviceId: bytes,
@@ -221,7 +222,7 @@ export class DeviceState {
         if (await this.store.commitHistory(this.adoptCommit, history, edit)) return markSaved();
       } catch (error) {
         // The commit may succeed after its timeout. Unlike unsaved changes, an edit then repeats no event.
-        this.saveEdit(true);
+        if ((error as Error | null)?.name === "TimeoutError") this.saveEdit(true);
         throw error;
       }
       if (!mayRetry) return;
@@ -232,6 +233,7 @@ export class DeviceState {
   /** A page that may be closing can neither wait for its queued tasks nor retry, so it stores what any tab can merge. */
   saveEdit(isRequired = !isPageInteractive()): void {
     const { shared, records } = this.store;
+    if (records[HISTORY_KEY]?.length > MAX_EDITED_HISTORY_BYTES) return;
     const stored = shared?.appendHistory && isRequired && decodeHistory(records[HISTORY_KEY]);
     if (stored && stored.historyId === this.account.historyId && !this.isClosed)
       this.store.appendHistory(this.adoptCommit, encodeEdit(stored, this.feed.takeUnsavedChanges(stored)));
