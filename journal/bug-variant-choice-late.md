@@ -30,9 +30,14 @@ With [moved offers](bug-moved-item-loses-tile.md), the gzipped browser bundle gr
 A model-run review measured 3,000 products with 8 staggered sales and 3 regions each. When all passed a date, another item's expiration waited 21 s instead of 3 s, and their
 stock update took 16 to 39 s instead of 5 to 6 s. Old schedules are no longer computed, which gave 11 s and 16 s in one run. In return, any change of such an item's variants sends its prices again.
 
+Maintenance now also refreshes about 1,000 variants in each commit, together with the expirations that are due by then. That gave 3 s again in two runs
+(`test_expiration_does_not_wait_for_all_products_that_change_their_variant`). The stock update, which then started during the refresh, took 29 and 32 s.
+Refreshing 10,000 products of five variants takes 3.5 s instead of 1.6 s.
+
 **Mistake.** At first, a compact offer without a sale took the short form, which has no schedule. Two of 120 seeds of the property test showed it.
 
 **Limits.** A schedule has 255 characters, so that an item fits a datagram exchange. After its last entry, the device keeps that variant, with the dates of its sale.
 An item that an earlier SDK or index stored gets its schedule with its next change of price, at the latest at its next date.
+Both limits have an expected failure. Discarding each library at an SDK's upgrade was rejected on paper: every device would download 1.5 MB, for a price that is never too low.
 
 **Test.** `tests/candidates/test_price_schedules.py`, `tile-list.test.ts` and the `compact_syncs` conformance vectors.

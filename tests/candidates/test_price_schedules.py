@@ -1,5 +1,6 @@
 """An offline device shows the price that applies at each time, whichever way the item reached it."""
 
+from dataclasses import replace
 from functools import partial
 from random import Random
 
@@ -15,6 +16,7 @@ from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.catalog.view import SCHEDULES, CatalogView, compact_segments
 from splitrank.device.candidates import build_candidate_set
+from splitrank.device.library import EMPTY_TEXTS
 from splitrank.device.tiles import read_catalog_fields
 
 
@@ -138,3 +140,16 @@ def test_held_item_without_a_sale_gets_and_loses_a_schedule(tmp_path):
         import_file(catalog, tmp_path / "a.csv", content)
         client.catch_up(catalog)
         assert list_offline_tiles(client, START_TIME)["a"][2] == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gateway sends only changed prices")
+def test_library_of_an_earlier_sdk_gets_its_schedules_after_the_upgrade(tmp_path):
+    catalog, client = LocalCatalog(create_items(1)), CompactClient()
+    content = f"id,sku,title,price,sale_price,sale_end\na,S,A,100,40,{START_TIME}\na,M,A,60,,\n"
+    import_file(catalog, tmp_path / "a.csv", content)
+    client.catch_up(catalog)
+    library = client.cache.library
+    texts = {**library.texts, "price_schedule": (EMPTY_TEXTS,)}
+    client.cache = client.cache.replace_library(replace(library, texts=texts))
+    client.catch_up(catalog)
+    assert list_offline_tiles(client, START_TIME)["a"][2] == 60

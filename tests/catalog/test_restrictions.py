@@ -14,8 +14,9 @@ from fixtures.clocks import override_clock
 from fixtures.cluster import run_cluster
 from fixtures.waiting import wait_until
 from splitrank.candidates.local import LocalCatalog
+from splitrank.catalog.changes import ChangeWriter
 from splitrank.catalog.head import HEAD_KEY, encode_head, read_head
-from splitrank.catalog.item import Offer
+from splitrank.catalog.item import CatalogItem, Offer
 from splitrank.catalog.maintenance import GarbageCollector
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.product_pages import describe_related_items
@@ -324,3 +325,22 @@ async def test_recall_of_a_float_identifier_leaves_the_integer_one_visible(tmp_p
         assert (await catalog.get_served_items()).keys() == {"12"}
         await catalog.writer.set_recalls(["12.0", "13.0"], is_recalled=False)
         assert (await catalog.get_served_items()).keys() == {"12.0", "12", "13"}
+
+
+async def test_expiration_does_not_wait_for_all_products_that_change_their_variant(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.catalog.changes._MAX_REFRESHED_VARIANT_COUNT", 2, raising=False)
+    date = int(time.time()) + 86400
+    variants = (CatalogItem("", price="100", sale_price="40", sale_end=date), CatalogItem("", price="60"))
+    items = [create_item(index, variants=variants) for index in range(4)]
+    async with open_catalog(tmp_path, [*items, create_item(4, expiration_date=date + 1)]) as catalog:
+        commits, commit_changes = [], ChangeWriter._commit_large_changes
+
+        async def record_commit(writer, changes):
+            commits.append(changes[0].refreshed_item_ids)
+            return await commit_changes(writer, changes)
+
+        monkeypatch.setattr(ChangeWriter, "_commit_large_changes", record_commit)
+        with override_clock(get_unix_time=lambda: float(date + len(commits))):  # A commit takes a second.
+            await catalog.writer.expire_items()
+        assert ["item-4" in each for each in commits] == [False, True, False, False]
+        assert [each.offer.price for each in (await catalog.get_served_items()).values()] == ["60"] * 4

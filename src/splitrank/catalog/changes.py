@@ -1,6 +1,7 @@
 """Committing changes of some items: upserts, removals, recalls and expirations."""
 
 import asyncio
+from collections import deque
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
@@ -24,7 +25,7 @@ from splitrank.catalog.differences import (
 )
 from splitrank.catalog.head import CatalogHead
 from splitrank.catalog.identifiers import normalize_sku
-from splitrank.catalog.item import CatalogBusyError, CatalogError
+from splitrank.catalog.item import CatalogBusyError, CatalogError, CatalogItem
 from splitrank.catalog.journal import Journal
 from splitrank.catalog.patches import Upsert
 from splitrank.catalog.prepared import prepare_delta
@@ -53,6 +54,7 @@ MAX_SMALL_CHANGE_ITEM_COUNT = 100  # A larger change is prepared while the small
 _MAX_OPTIMISTIC_ITEM_COUNT = 1000
 _MAX_PREPARATION_COUNT = 3
 _MAX_EXPIRED_ITEM_COUNT = 50_000  # For one commit.
+_MAX_REFRESHED_VARIANT_COUNT = 1000  # Likewise. Their price schedules delay the next expiration.
 
 _Outcome = Differences | CatalogError
 
@@ -79,12 +81,15 @@ def _mark_refreshes(head: CatalogHead, changes: Sequence[Change]) -> CatalogHead
     return replace(head, withdrawal_revision=head.revision) if is_due else head
 
 
-def _list_expired_ids(view: CatalogView, unix_time: float) -> list[str]:
-    """Return the items that were written before a date that has passed, or after one that has not."""
+def _list_expired_ids(view: CatalogView, unix_time: float, since_time: float) -> list[str]:
+    """Return the items that were written before a date in (since_time, unix_time].
+
+    If `since_time` is 0, also return those that were written after a date that has not passed.
+    """
 
     def list_numbers(name: str, is_passed: bool) -> ItemNumbers:
         def is_due(times: NDArray[np.uint32]) -> NDArray[np.bool_]:
-            return (times > 0) & (times <= unix_time if is_passed else times > unix_time)
+            return (times > since_time) & (times <= unix_time) if is_passed else times > unix_time
 
         chain = view.get_chain(name)
         keys = np.concatenate(
@@ -93,11 +98,15 @@ def _list_expired_ids(view: CatalogView, unix_time: float) -> list[str]:
         # A later row may have replaced a due one.
         return keys.compress(is_due(chain.get_rows(keys, EXPIRATION_DTYPE)["time"]))
 
-    numbers = np.union1d(list_numbers(EXPIRATIONS, True), list_numbers(PASSED_DATES, False))[
-        :_MAX_EXPIRED_ITEM_COUNT
-    ]
+    numbers = list_numbers(EXPIRATIONS, True)
+    numbers = np.union1d(numbers, numbers if since_time else list_numbers(PASSED_DATES, False))
+    numbers = numbers[:_MAX_EXPIRED_ITEM_COUNT]
     displays = view.get_chain(ITEMS).get_contents(numbers)
     return [decode_display(each, view.display_dictionary).item_id for each in displays]
+
+
+def _is_expiring(item: CatalogItem, unix_time: float) -> bool:
+    return any(item.passed_expiration_date < date <= unix_time for date in item.list_expiration_dates())
 
 
 class ChangeWriter:
@@ -125,12 +134,30 @@ class ChangeWriter:
 
     async def expire_items(self) -> None:
         """Apply the dates that have passed since an item's last write, and undo those of a wrong clock."""
-        _, view = await self._rebuilder.load_view()
-        if view.get_max_revision(EXPIRATIONS) and (
-            item_ids := await asyncio.to_thread(_list_expired_ids, view, get_unix_time())
-        ):
-            with allow_reserved_space():
-                await self._commit_large_changes([Change((), (), item_ids)])
+        # Products that only change their variant take several commits, each with the expirations due by then.
+        products, since_time = deque[CatalogItem](), 0.0
+        while True:
+            head, view = await self._rebuilder.load_view()
+            unix_time, item_ids = get_unix_time(), dict[str, None]()
+            if view.get_max_revision(EXPIRATIONS):
+                item_ids = dict.fromkeys(
+                    await asyncio.to_thread(_list_expired_ids, view, unix_time, since_time)
+                )
+            if item_ids:
+                tables = await self._builder.load_tables(head.source)
+                for entry in (await asyncio.to_thread(find_entries, tables, item_ids)).values():
+                    if entry.item and entry.item.variants and not _is_expiring(entry.item, unix_time):
+                        products.append(entry.item)
+                        del item_ids[entry.item_id]
+            variant_count, since_time = 0, unix_time
+            while products and variant_count < _MAX_REFRESHED_VARIANT_COUNT:
+                variant_count += len(products[0].variants)
+                item_ids[products.popleft().item_id] = None
+            if item_ids:
+                with allow_reserved_space():
+                    await self._commit_large_changes([Change((), (), [*item_ids])])
+            if not products:
+                return
 
     async def list_recalls(self) -> list[str]:
         _, head = await self._committer.require_head()
