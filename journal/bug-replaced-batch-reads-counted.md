@@ -15,7 +15,8 @@ and one was rolled back. `store recover` kept the leader's batch, and B's receip
 | Acknowledge after a second entry has saved the commit index, and then discard | It doubles the disk synchronizations, and a read can still expose a version between the two entries |
 | A random batch identifier in each receipt | It changes the log's format, and does nothing for receipts of earlier releases |
 
-**Cost.** Up to 11 bytes for each upload in those batches, kept forever. An erasure cuts the device's digest to 8 bits.
+**Cost.** Up to 11 bytes for each upload in those batches, at first kept forever, which an independent model-run review showed to break the privacy promise. An erasure, or the
+expiry of those uploads after two days, now cuts a digest to 8 bits. From then on, a lost upload reads `counted` with a probability of n/256 if the kept batch has n uploads.
 
 **Remaining.** The recovery still keeps the replaced write. If that is a version, its number had other contents on the lost disks. No rule on the two disks avoids that,
 because they are the same if the version was published and only one disk was lost, and it must then stay. Two uploads of one device on one base version, one in

@@ -21,8 +21,8 @@ from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.epoch_numbers import find_import_obstacle
 from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import open_operator
-from splitrank.aggregation.final_batches import read_final_batches
-from splitrank.aggregation.version_records import HISTORY_ID_KEY, LATEST_KEY
+from splitrank.aggregation.final_batches import expire_device_digests, read_final_batches
+from splitrank.aggregation.version_records import HISTORY_ID_KEY, LATEST_KEY, read_latest_record
 from splitrank.cluster.etcd.recovery import _has_lost_log
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import load_node_config
@@ -315,3 +315,20 @@ async def test_import_is_refused_after_the_loss_of_every_machine_on_the_first_da
     async with open_operator(install_saved_node(operator, tmp_path / "lost")) as first_operator:
         await first_operator.import_catalog(create_items())
     assert find_import_obstacle(install_saved_node(operator, tmp_path / "new"))
+
+
+async def test_device_digests_of_the_final_batches_expire_with_their_uploads(operator):
+    control, device_id = operator.stores.control, bytes(16)
+    await operator.import_catalog(create_items())
+    async with contextlib.AsyncExitStack() as exit_stack:
+        harness = Harness([operator.config], operator.stores, exit_stack)
+        harness.start_aggregator()
+        await harness.submit(create_upload(device_id=device_id))
+    epoch = await recover_store(operator)
+    await operator.publish()
+    for bit_count in (32, 8):
+        await advance_cluster_time(control, DAY_SECONDS + 1)
+        await operator.publish()
+        await expire_device_digests(control, await read_latest_record(control))
+        expected = {(0, 0, 1): {(1, zlib.crc32(device_id) % 2**bit_count)}}
+        assert await read_final_batches(control, epoch) == expected

@@ -6,7 +6,7 @@ it. The position in a receipt then does not show which of the two was counted.
 """
 
 import zlib
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Collection, Container
 
 from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.log import ShardLog
@@ -82,13 +82,23 @@ async def read_final_batches(store: StoreReader, epoch: int) -> FinalBatches:
 
 
 async def erase_device_digests(store: Store, device_ids: Collection[bytes]) -> None:
-    replacements = {digest: digest & _ERASED_DIGEST_MASK for digest in map(zlib.crc32, device_ids)}
-    async for key, _ in _read_records(store, MAX_VERSION + 1):
+    await _truncate_digests(store, MAX_VERSION + 1, set(map(zlib.crc32, device_ids)))
+
+
+async def expire_device_digests(store: Store, latest: VersionRecord) -> None:
+    """Truncate every digest once the logs no longer keep the uploads of the earlier epochs."""
+    if 0 < latest.epoch < latest.expiry_floor:
+        await _truncate_digests(store, latest.epoch, range(2**32))
+
+
+async def _truncate_digests(store: Store, end_epoch: int, digests: Container[int]) -> None:
+    async for key, _ in _read_records(store, end_epoch):
         while value := await store.get_value(key):
             record = decode_versioned(value, _ShardBatches)
             for uploads in record.uploads_by_sequence.values():
                 uploads[:] = sorted(
-                    (version, replacements.get(digest, digest)) for version, digest in uploads
+                    (version, digest & _ERASED_DIGEST_MASK if digest in digests else digest)
+                    for version, digest in uploads
                 )
             if (encoded := encode_versioned(record)) == value:
                 break

@@ -16,6 +16,7 @@ from splitrank.admin.overview import OverviewReader
 from splitrank.admin.reports import ReportBuilder, write_report
 from splitrank.admin.status import read_recent_manifests
 from splitrank.admin.store_format import check_store_format
+from splitrank.aggregation.final_batches import expire_device_digests
 from splitrank.catalog.maintenance import run_catalog_maintenance
 from splitrank.cluster.announcer import NodeAnnouncer
 from splitrank.cluster.children import (
@@ -109,6 +110,8 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
                 if config.store.backend == "sqlite":
                     await store.reclaim_space()
                 STORE_USAGE.labels(group_index).set(await store.get_file_size_fraction())
+        if versions.latest_record and versions.final_batches:
+            await expire_device_digests(stores.control, versions.latest_record)
 
     async def report_format_error() -> None:
         try:
