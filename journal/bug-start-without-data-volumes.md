@@ -12,6 +12,9 @@ requires the data directory's mount, and `splitrank status` says that the empty 
 
 **Rejected.** Refusing to form a group while `secrets/epoch` exists: a restore begins in the same state, and machines that also lost their secrets would stay unprotected.
 
-**Cost.** A node that later starts on the leftover directory of the empty group waits for the operator too.
+An independent model-run review found two gaps. If a volume was mounted under a running node, its supervisor wrote the empty group's members onto it. A member now stops
+within half a second of that. And a node that later started on the leftover empty store was no longer rebuilt, so a voter mark now records that its store has no version.
+
+**Cost.** A node that starts on the leftover directory of an empty log group waits for the operator.
 
 **Test.** `test_disks_survive_a_start_of_every_node_without_its_data_volume` in `tests/cluster/etcd/test_forks.py`, and `test_disk_of_another_etcd_cluster`.

@@ -418,22 +418,22 @@ def test_majority_resumes_after_a_machine_is_lost_while_another_is_stopped():
 
 
 @pytest.mark.parametrize(
-    ("voters", "disk_epoch", "latest_epoch", "is_store_erased", "expected"),
+    ("voters", "disk_epoch", "latest_epoch", "has_seen_version", "expected"),
     [
-        pytest.param("ABC", 0, 0, True, WAIT, id="empty group"),
+        pytest.param("ABC", 0, None, True, WAIT, id="empty group"),
         pytest.param("ABC", 0, 0, False, WAIT, id="group that began anew"),
         pytest.param("ABC", 7, 7, False, WAIT, id="empty log group"),
         pytest.param("ABC", None, 0, False, WAIT, id="disk of release 0.3.0"),
-        pytest.param("A", None, 0, True, WAIT, id="only copy"),
+        pytest.param("A", None, None, True, WAIT, id="only copy"),
         pytest.param("ABC", 7, 8, False, REBUILD, id="restore"),
         pytest.param("A", None, 0, False, REBUILD, id="node that ran alone"),
-        pytest.param("", None, 0, True, REBUILD, id="unfinished bootstrap"),
+        pytest.param("", None, None, True, REBUILD, id="unfinished bootstrap"),
     ],
 )
-def test_disk_of_another_etcd_cluster(voters, disk_epoch, latest_epoch, is_store_erased, expected):
+def test_disk_of_another_etcd_cluster(voters, disk_epoch, latest_epoch, has_seen_version, expected):
     mark = None if disk_epoch is None else VoterMark("A", 1, ord("A"), generation=0, epoch=disk_epoch)
     report = create_report("A", 5, voters=voters, voter_mark=mark)
-    assert decide_foreign_disk("A", report, latest_epoch, is_store_erased).action is expected
+    assert decide_foreign_disk("A", report, latest_epoch, has_seen_version).action is expected
 
 
 @pytest.mark.parametrize(("removed_names", "expected"), [("", WAIT), ("E", START), ("DE", START)])

@@ -115,6 +115,41 @@ async def test_disks_survive_a_start_of_every_node_without_its_data_volume(tmp_p
         await assert_value_survives(cluster)
 
 
+async def test_volumes_that_are_mounted_under_running_nodes_replace_the_empty_store(tmp_path):
+    def swap_directory(index):
+        directory, other_directory = cluster.get_store_directory(index), tmp_path / f"other-{index}"
+        directory.rename(tmp_path / "swapped")
+        other_directory.mkdir(exist_ok=True)
+        other_directory.rename(directory)
+        (tmp_path / "swapped").rename(other_directory)
+
+    async def wait_for_marks(expected):
+        async def has_marks():
+            marks = [report and report.voter_mark for report in await cluster.fetch_reports()]
+            return all(mark and mark.may_have_versions == expected for mark in marks)
+
+        await wait_until(has_marks)
+
+    async with EtcdCluster(tmp_path / "cluster") as cluster:
+        await back_up_first_version(cluster, tmp_path / "backup")
+        await write_value(cluster, "key")
+        await wait_for_marks(True)
+        await cluster.kill(0, 1, 2)
+        for index in range(3):
+            swap_directory(index)
+        cluster.start(0, 1, 2)
+        await wait_for_marks(False)
+        await cluster.wait_until_healthy()
+        for index in range(3):
+            swap_directory(index)
+        await wait_for_marks(True)
+        await assert_value_survives(cluster)
+        await cluster.kill(2)
+        swap_directory(2)  # This node loses its volume, and finds the empty store again.
+        cluster.start(2)
+        await assert_value_survives(cluster)
+
+
 async def test_group_restarts_although_one_disk_predates_its_restore(tmp_path):
     async with EtcdCluster(tmp_path / "cluster") as cluster:
         restore_backup = await back_up_first_version(cluster, tmp_path / "backup")

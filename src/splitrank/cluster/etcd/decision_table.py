@@ -140,22 +140,24 @@ def decide_with_quorum(name: str, report: MemberReport, members: Sequence[GroupM
 
 
 def decide_foreign_disk(
-    name: str, report: MemberReport, latest_epoch: int, is_store_erased: bool
+    name: str, report: MemberReport, latest_epoch: int | None, has_seen_version: bool
 ) -> Decision:
     """Decide whether to rebuild a disk that belongs to another etcd cluster than the running group.
 
     Nodes that start without their data volumes form such a group, and this disk then has the real store.
-    `latest_epoch` is that of the running store's latest version, or 0. `is_store_erased` says that the
-    running store has no version, although this node has seen one.
+    `latest_epoch` is that of the running store's latest version, if it has one.
     """
-    if latest_epoch > (report.voter_mark.epoch if report.voter_mark else 0):
+    mark, is_store_erased = report.voter_mark, latest_epoch is None and has_seen_version
+    if latest_epoch is not None and mark and not mark.may_have_versions:
+        return Decision(Action.REBUILD, "the disk belongs to a store that never had a version")
+    if (latest_epoch or 0) > (mark.epoch if mark else 0):
         return Decision(Action.REBUILD, "the disk predates a restore")
     voter_names = [member.name for member in report.members if member.is_voter]
-    if report.voter_mark or (name in voter_names and (len(voter_names) > 1 or is_store_erased)):
+    if mark or (name in voter_names and (len(voter_names) > 1 or is_store_erased)):
         return Decision(
             Action.WAIT,
-            f"the running group began with empty disks, and lacks writes that {name} holds; "
-            'see "The copies differ" in docs/operator/recovery.md',
+            f"the running group lacks writes that {name} holds, because one of them began anew; "
+            'mount any missing data volume, and see "The copies differ" in docs/operator/recovery.md',
         )
     return Decision(Action.REBUILD, "the disk belongs to a group that no other node has joined")
 

@@ -22,6 +22,7 @@ class VoterMark(msgspec.Struct, frozen=True):
     # Together, these tell a disk from before a restore from a later one.
     created_at: float = 0.0  # Unix time.
     epoch: int = 0  # The highest that the node has saved while this member ran.
+    may_have_versions: bool = True  # False only in a control group that was seen to have none.
 
     @property
     def key(self) -> bytes:

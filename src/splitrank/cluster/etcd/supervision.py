@@ -12,7 +12,7 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from splitrank.admin.epoch_numbers import has_saved_epoch, load_saved_epoch
-from splitrank.aggregation.version_records import read_latest_record
+from splitrank.aggregation.version_records import MAX_VERSION, get_record_key, read_latest_record
 from splitrank.cluster.etcd.decision_table import (
     REMOVED,
     Action,
@@ -37,6 +37,7 @@ from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.etcd.status import VOTING_STATES
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, get_random, get_unix_time
+from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_topology_store
 from splitrank.membership.placement import get_client_url
 from splitrank.membership.topology import get_topology
@@ -82,8 +83,7 @@ class MemberSupervisor:
         self._process = EtcdProcess(config, group_index)
         self._group = EtcdGroup(config, group_index)
         self._space_maintainer = SpaceMaintainer(self._group.store, self._fetch_free_bytes)
-        self._members = self._process.load_members()  # Always equal to what the disk holds.
-        self._group.voter_mark = self._process.load_voter_mark()
+        self._load_disk_state()
         self._state = "starting"
         self._check_time, self._checked_trigger = 0.0, (0, 0)
         self._is_admitted = self._has_leader = self._is_leader = self._is_reseeding = False
@@ -94,6 +94,10 @@ class MemberSupervisor:
         self._group_token, self._bootstrap_token = get_random().randbytes(16).hex(), ""
         self._end_outage()
         self._evictor = MemberEvictor(config, self._group, report_client)
+
+    def _load_disk_state(self) -> None:
+        self._members = self._process.load_members()  # Always equal to what the disk holds.
+        self._group.voter_mark = self._process.load_voter_mark()
 
     def _set_state(self, state: str, level: int = logging.INFO) -> None:
         if state != self._state:
@@ -209,8 +213,8 @@ class MemberSupervisor:
         ):
             async with open_topology_store(self._config) as control:
                 record = await read_latest_record(control)
-            is_store_erased = record is None and has_saved_epoch(self._config)
-            return decide_foreign_disk(name, report, record.epoch if record else 0, is_store_erased)
+            latest_epoch = record.epoch if record else None
+            return decide_foreign_disk(name, report, latest_epoch, has_saved_epoch(self._config))
         return decision
 
     def _is_minority(self, members: tuple[GroupMember, ...]) -> bool:
@@ -237,6 +241,7 @@ class MemberSupervisor:
 
     async def _start_if_safe(self) -> bool:
         name = self._config.name
+        self._load_disk_state()  # A volume may have been mounted.
         if self._exit_count >= _DAMAGED_EXIT_COUNT and get_monotonic_time() > self._retry_time:
             self._exit_count = _DAMAGED_EXIT_COUNT - 1  # The cause may have been repaired.
         reports = await self._fetch_reports()
@@ -323,6 +328,7 @@ class MemberSupervisor:
             asyncio.create_task(coroutine)
             for coroutine in (
                 self._wait_for_exit(),
+                self._wait_for_directory_change(),
                 self._run_periodic_task(self._kill_when_hung, _MONITOR_INTERVAL_SECONDS),
                 self._run_periodic_task(self._poll_status, _RETRY_INTERVAL_SECONDS),
                 self._run_periodic_task(self._probe_local_member, _RETRY_INTERVAL_SECONDS),
@@ -362,6 +368,13 @@ class MemberSupervisor:
                 and log.position[1] >= self._commit_index
                 and is_same_directory()
             )
+
+    async def _wait_for_directory_change(self) -> None:
+        """Stop the member once a volume hides its directory, or its files would be written to that volume."""
+        with self._process.hold_directory() as is_same_directory:
+            while not self._process.directory.exists() or is_same_directory():
+                await asyncio.sleep(_MONITOR_INTERVAL_SECONDS)
+        self._set_state("stop: the data directory was replaced", logging.ERROR)
 
     async def _kill_when_hung(self) -> float:
         await self._process.kill_when_stalled(lambda: self._progress_count)
@@ -440,12 +453,27 @@ class MemberSupervisor:
                 return None
         return _MONITOR_INTERVAL_SECONDS
 
+    async def _may_have_versions(self) -> bool:
+        saved_mark = self._group.voter_mark
+        if self._group_index == 0 and not (saved_mark and saved_mark.may_have_versions):
+            with contextlib.suppress(SplitRankError):
+                return bool(
+                    await self._group.store.get_range(get_record_key(0), get_record_key(MAX_VERSION + 1), 1)
+                )
+        return True
+
     async def _save_voter_mark(self) -> None:
         status = await self._group.local_member.get_status()
         header, generation = status.header, get_generation(status.raftTerm)
         epoch = load_saved_epoch(self._config)
         mark = VoterMark(
-            self._config.name, header.cluster_id, header.member_id, generation, get_unix_time(), epoch
+            self._config.name,
+            header.cluster_id,
+            header.member_id,
+            generation,
+            get_unix_time(),
+            epoch,
+            await self._may_have_versions(),
         )
         saved_mark = self._group.voter_mark
         if not saved_mark or replace(saved_mark, created_at=mark.created_at) != mark:
