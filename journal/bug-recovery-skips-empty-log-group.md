@@ -9,3 +9,5 @@
 **Fix.** The command marks such a group, through its write barrier. **Cost.** None.
 
 **Test.** `test_recovery_of_an_empty_log_group_continues_when_its_other_nodes_start` in `tests/cluster/etcd/test_override.py`.
+
+**Another cause.** With three such clusters, 18 nodes, on two cores, both finished runs of the original test still failed, because a commit timed out.
