@@ -160,6 +160,9 @@ class LibraryClient:
             )
         exchange, _, body = await self._recorder.send_sync(self._name, request)
         if response := exchange.response:
+            # The request may have subtracted `detail_lag`. `check_responses` compares with the request.
+            if response.catalog_revision < self._request.catalog_revision:
+                return None
             self._dictionary = self._dictionary if response.kept_block_count else response.display_dictionary
             self._detail_lag, self._listed_packs = response.detail_lag, response.packs
             frames = wire.split_frames(b"".join(packs[: response.applied_pack_count]))
