@@ -8,4 +8,7 @@
 
 **Fix.** It writes the directory again if its token keys, authorities or join secret differ from the cluster's. **Cost.** The node then gets new certificates too.
 
-**Test.** `test_repeated_change_takes_rotated_token_keys` in `tests/cluster/etcd/test_node_changes.py`.
+**Second cause.** Seeds 209 and 404 showed a new node that never became ready. The command had read the keys before it waited for the store, and they were
+rotated meanwhile. It now reads them after its commit.
+
+**Test.** `test_repeated_change_takes_rotated_token_keys` and the test after it in `tests/cluster/etcd/test_node_changes.py`.

@@ -36,6 +36,9 @@ Refreshing 10,000 products of five variants takes 3.5 s instead of 1.6 s.
 
 **Mistake.** At first, a compact offer without a sale took the short form, which has no schedule. Two of 120 seeds of the property test showed it.
 
+An independent model-run review showed that a product which waited for its new variant missed its own expiration until its turn. Each commit now takes such products
+first (`test_product_that_waits_for_its_new_variant_expires_in_the_next_commit`).
+
 **Limits.** A schedule has 255 characters, so that an item fits a datagram exchange. After its last entry, the device keeps that variant, with the dates of its sale.
 An item that an earlier SDK or index stored gets its schedule with its next change of price, at the latest at its next date.
 Both limits have an expected failure. Discarding each library at an SDK's upgrade was rejected on paper: every device would download 1.5 MB, for a price that is never too low.

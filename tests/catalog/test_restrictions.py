@@ -344,3 +344,23 @@ async def test_expiration_does_not_wait_for_all_products_that_change_their_varia
             await catalog.writer.expire_items()
         assert ["item-4" in each for each in commits] == [False, True, False, False]
         assert [each.offer.price for each in (await catalog.get_served_items()).values()] == ["60"] * 4
+
+
+async def test_product_that_waits_for_its_new_variant_expires_in_the_next_commit(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.catalog.changes._MAX_REFRESHED_VARIANT_COUNT", 2)
+    date = int(time.time()) + 86400
+    variants = (CatalogItem("", price="100", sale_price="40", sale_end=date), CatalogItem("", price="60"))
+    items = [create_item(index, variants=variants) for index in range(9)]
+    items.append(create_item(9, variants=variants, expiration_date=date + 1))
+    async with open_catalog(tmp_path, items) as catalog:
+        is_served, commit_changes = [], ChangeWriter._commit_large_changes
+
+        async def record_commit(writer, changes):
+            result = await commit_changes(writer, changes)
+            is_served.append("item-9" in await catalog.get_served_items())
+            return result
+
+        monkeypatch.setattr(ChangeWriter, "_commit_large_changes", record_commit)
+        with override_clock(get_unix_time=lambda: float(date + len(is_served))):  # A commit takes a second.
+            await catalog.writer.expire_items()
+        assert is_served.index(False) == 1

@@ -1,6 +1,7 @@
 """Committing changes of some items: upserts, removals, recalls and expirations."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
@@ -105,8 +106,9 @@ def _list_expired_ids(view: CatalogView, unix_time: float, since_time: float) ->
     return [decode_display(each, view.display_dictionary).item_id for each in displays]
 
 
-def _is_expiring(item: CatalogItem, unix_time: float) -> bool:
-    return any(item.passed_expiration_date < date <= unix_time for date in item.list_expiration_dates())
+def _find_next_expiration(item: CatalogItem) -> float:
+    dates = (date for date in item.list_expiration_dates() if date > item.passed_expiration_date)
+    return min(dates, default=math.inf)
 
 
 class ChangeWriter:
@@ -135,7 +137,7 @@ class ChangeWriter:
     async def expire_items(self) -> None:
         """Apply the dates that have passed since an item's last write, and undo those of a wrong clock."""
         # Products that only change their variant take several commits, each with the expirations due by then.
-        products, since_time = deque[CatalogItem](), 0.0
+        products, since_time = deque[tuple[float, CatalogItem]](), 0.0
         while True:
             head, view = await self._rebuilder.load_view()
             unix_time, item_ids = get_unix_time(), dict[str, None]()
@@ -146,13 +148,16 @@ class ChangeWriter:
             if item_ids:
                 tables = await self._builder.load_tables(head.source)
                 for entry in (await asyncio.to_thread(find_entries, tables, item_ids)).values():
-                    if entry.item and entry.item.variants and not _is_expiring(entry.item, unix_time):
-                        products.append(entry.item)
+                    if entry.item and entry.item.variants:
+                        products.append((_find_next_expiration(entry.item), entry.item))
                         del item_ids[entry.item_id]
+            item_ids |= dict.fromkeys(item.item_id for date, item in products if date <= unix_time)
+            products = deque(each for each in products if each[0] > unix_time)
             variant_count, since_time = 0, unix_time
             while products and variant_count < _MAX_REFRESHED_VARIANT_COUNT:
-                variant_count += len(products[0].variants)
-                item_ids[products.popleft().item_id] = None
+                _, item = products.popleft()
+                variant_count += len(item.variants)
+                item_ids[item.item_id] = None
             if item_ids:
                 with allow_reserved_space():
                     await self._commit_large_changes([Change((), (), [*item_ids])])

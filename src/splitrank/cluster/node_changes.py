@@ -116,10 +116,11 @@ async def add_store_node(
             topology, nodes=tuple(updated if node == existing else node for node in topology.nodes)
         )
 
-    cluster_secrets = load_cluster_secrets(SecretFiles(config.secrets_directory))
+    load_cluster_secrets(files := SecretFiles(config.secrets_directory))  # Fails before any change.
     require_etcd(config)
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     topology = await _commit_change(config, add_node, replaced_name)
+    cluster_secrets = load_cluster_secrets(files)  # A rotation may have happened during the wait.
     node = _find_node(topology, address)
     assert node is not None
     path, secrets_directory = (

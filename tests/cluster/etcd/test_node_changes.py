@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fixtures.etcd import EtcdCluster, write_value
 from fixtures.waiting import wait_until
+from splitrank.cluster import node_changes
 from splitrank.cluster.certificates import generate_cluster_secrets
 from splitrank.cluster.etcd.recovery import override_waiting_members
 from splitrank.cluster.node_changes import add_store_node, remove_store_node, wait_for_departure
@@ -182,6 +183,22 @@ async def test_repeated_change_takes_rotated_token_keys(tmp_path):
                 config, address, tmp_path / "new", data_directory=tmp_path, replaced_name=address.name
             )
             assert (path.parent / "secrets/token-keys.json").read_bytes() == keys_path.read_bytes()
+
+
+async def test_change_takes_token_keys_that_were_rotated_while_it_waited(tmp_path, monkeypatch):
+    async with EtcdCluster(tmp_path / "cluster") as cluster:
+        config, address = cluster.configs[0], cluster.configs[2].address
+        keys_path = config.secrets_directory / "token-keys.json"
+
+        async def rotate_and_update(*arguments):
+            keys_path.write_bytes(generate_cluster_secrets().token_keys)
+            return await topology.update_topology(*arguments)
+
+        monkeypatch.setattr(node_changes, "update_topology", rotate_and_update)
+        path = await add_store_node(
+            config, address, tmp_path / "new", data_directory=tmp_path, replaced_name=address.name
+        )
+        assert (path.parent / "secrets/token-keys.json").read_bytes() == keys_path.read_bytes()
 
 
 async def test_three_survivors_of_five_restart_after_the_lost_nodes_were_removed(tmp_path):
