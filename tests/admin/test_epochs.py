@@ -15,19 +15,21 @@ from fixtures.aggregation import (
     create_upload,
     erase_stores,
 )
+from fixtures.clocks import override_clock
 from fixtures.cluster import create_items
 from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
-from splitrank.admin.epoch_numbers import find_import_obstacle
+from splitrank.admin.epoch_numbers import find_import_obstacle, save_epoch
 from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import open_operator
-from splitrank.aggregation.final_batches import expire_device_digests, read_final_batches
+from splitrank.aggregation.final_batches import expire_device_digests, is_batch_replaced, read_final_batches
 from splitrank.aggregation.version_records import HISTORY_ID_KEY, LATEST_KEY, read_latest_record
 from splitrank.cluster.etcd.recovery import _has_lost_log
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import load_node_config
 from splitrank.errors import SplitRankError
 from splitrank.gateway.sync import SyncService
+from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.messages import OutcomeStatus, SyncResponse
 from splitrank.protocol.receipts import LogPosition, parse_receipt, sign_receipt
 from splitrank.protocol.refusals import RefusalCode
@@ -332,3 +334,38 @@ async def test_device_digests_of_the_final_batches_expire_with_their_uploads(ope
         await expire_device_digests(control, await read_latest_record(control))
         expected = {(0, 0, 1): {(1, zlib.crc32(device_id) % 2**bit_count)}}
         assert await read_final_batches(control, epoch) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="8 bits of a digest match many devices")
+async def test_replaced_batch_is_recognized_after_its_digests_expired(operator):
+    await test_device_digests_of_the_final_batches_expire_with_their_uploads(operator)
+    control = operator.stores.control
+    batches = await read_final_batches(control, (await read_latest_record(control)).epoch)
+    position = LogPosition(epoch=0, shard=0, batch_sequence=1, base_version=1)
+    assert all(is_batch_replaced(batches, position, index.to_bytes(16)) for index in range(1, 2000))
+
+
+@pytest.mark.parametrize(
+    "keeps_epoch_file",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the epoch is unknown")
+        ),
+    ],
+)
+async def test_switch_in_an_erased_store_is_newer_than_the_lost_ones(operator, keeps_epoch_file):
+    async def read_revision():
+        await operator.set_controls(is_reranking_enabled=False)
+        await (membership := MembershipFollower(operator.config, operator.stores.control)).poll_store()
+        return membership.controls_revision
+
+    await operator.import_catalog(create_items())
+    epoch_path = SecretFiles(operator.config.secrets_directory).epoch
+    save_epoch(operator.config, await recover_store(operator))
+    lost_revision = await read_revision()
+    await erase_stores(operator.stores)
+    if not keeps_epoch_file:
+        epoch_path.unlink()
+    with override_clock(get_unix_time=lambda: time.time() + 60):
+        assert await read_revision() > lost_revision
