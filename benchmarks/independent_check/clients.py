@@ -125,7 +125,7 @@ class LibraryClient:
     """Keeps a library through long absences, changes of region and size limit, and lost blocks."""
 
     def __init__(self, recorder, name, tokens_by_region, region, accepts_compact):
-        self._recorder, self._name, self._tokens, self._region = recorder, name, tokens_by_region, region
+        self._recorder, self.name, self._tokens, self._region = recorder, name, tokens_by_region, region
         self._request, self._dictionary = create_first_request(b"", 255), b""
         self._accepts_compact, self._detail_lag, self._listed_packs = accepts_compact, 0, ()
 
@@ -158,7 +158,7 @@ class LibraryClient:
             request = request._replace(
                 continuation=b"", catalog_revision=request.catalog_revision - self._detail_lag
             )
-        exchange, _, body = await self._recorder.send_sync(self._name, request)
+        exchange, _, body = await self._recorder.send_sync(self.name, request)
         if response := exchange.response:
             # The request may have subtracted `detail_lag`. `check_responses` compares with the request.
             if response.catalog_revision < self._request.catalog_revision:
@@ -176,7 +176,7 @@ class LibraryClient:
                 for each in wire.split_frames(response.promoted_updates)
             ]
             self._recorder.history.installs.append(
-                Install(self._name, self._region, request, response, updates, groups, promoted)
+                Install(self.name, self._region, request, response, updates, groups, promoted)
             )
             self._request = create_next_request(request, response)
         return response

@@ -8,6 +8,7 @@ from itertools import accumulate, chain, product
 from operator import itemgetter
 
 from benchmarks.independent_check import wire
+from benchmarks.independent_check.history import History
 
 _DETAIL_NAMES = ("title", "category", "brand", "image")
 DEFAULT_VALUES = {
@@ -270,11 +271,20 @@ def check_convergence(evidence):
             if digests.setdefault(key, block_digests[part]) != block_digests[part]:
                 yield f"{install.client} differs from another in (region, revision, block, block_count) {key}"
         final_states[install.client] = install, available
-    for install, available in final_states.values():
+    yield from _check_final_states(evidence.catalog, final_states.values())
+
+
+def has_missing_items(history, client):
+    """Return whether `check_convergence` would report that `client` finally lacks an item."""
+    installs = [each for each in history.installs if each.client == client]
+    *_, (install, _, available, _) = _replay_installs(History(installs=installs))
+    return any(_check_final_states(CatalogModel(history), [(install, available)]))
+
+
+def _check_final_states(catalog, final_states):
+    for install, available in final_states:
         if install.response.block_count == install.response.total_block_count:
-            expected_ids = evidence.catalog.list_available_ids(
-                install.region, install.response.catalog_revision
-            )
+            expected_ids = catalog.list_available_ids(install.region, install.response.catalog_revision)
             if missing_ids := expected_ids - {item.display.item_id for item in available.values()}:
                 yield f"{install.client} finally lacks {len(missing_ids)} items, such as {min(missing_ids)}"
 

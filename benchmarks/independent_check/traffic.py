@@ -20,6 +20,7 @@ from benchmarks.independent_check.clients import (
 from benchmarks.independent_check.devices import Phone, import_sdk
 from benchmarks.independent_check.faults import ABSENCE_SECONDS, RECOVERY_TIMEOUT_SECONDS
 from benchmarks.independent_check.history import REGIONS, TIME_SCALE, History
+from benchmarks.independent_check.library_checks import has_missing_items
 from benchmarks.independent_check.mutations import list_missing_events
 from benchmarks.independent_check.operators import WRITER_COUNT, Operators
 from splitrank.protocol.tokens import issue_token
@@ -27,6 +28,7 @@ from splitrank.runtime.secrets import load_token_keys
 
 _LIBRARY_CLIENT_COUNT = 8
 _PROPAGATION_TIMEOUT_SECONDS = 20
+_PLANNING_TIMEOUT_SECONDS = 45
 
 
 def create_settings(node_count, seed):
@@ -81,11 +83,22 @@ async def _wait_for_gateways(recorder, token):
             await asyncio.sleep(0.5)
 
 
+async def _fill_final_library(history, client, deadline):
+    """A new item gets its slot in a later revision than its write's, so wait for it until `deadline`."""
+    await client.fill_library()
+    while time.time() < deadline and await asyncio.to_thread(has_missing_items, history, client.name):
+        await asyncio.sleep(1)
+        await client.fill_library()
+
+
 async def _read_final_state(recorder, token, library_clients):
     history = recorder.history
     await asyncio.gather(*(_collect_outcomes(recorder, each) for each in recorder.receipts))
     await _wait_for_gateways(recorder, token)
+    deadline = max(each.end for each in history.catalog_writes) + _PLANNING_TIMEOUT_SECONDS
     await asyncio.gather(*(client.fill_library() for client in library_clients))
+    for client in library_clients:  # Sequential, so that `deadline` also bounds the replays' CPU time.
+        await _fill_final_library(history, client, deadline)
     for url in recorder.urls:
         exchange, _, _ = await recorder.send_sync(url, create_first_request(token), url)
         history.final_syncs.append(exchange)
