@@ -1,5 +1,7 @@
 """The gate, the fit and the quality alert decide on complete and current evidence."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
@@ -20,15 +22,16 @@ from splitrank.aggregation.heads import read_heads
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog import committer
 from splitrank.catalog.held_out import build_validation_set
-from splitrank.membership.heartbeats import update_controls
+from splitrank.membership.heartbeats import send_heartbeat, update_controls
 from splitrank.model.weights import create_starting_weights
 from splitrank.store.interface import StoreUnavailableError, get_prefix_range
-from splitrank.versions import releases
+from splitrank.versions import publisher, releases
 from splitrank.versions.audit import audit_version
 from splitrank.versions.clock import read_cluster_time
 from splitrank.versions.erasure import erase_uploads
 from splitrank.versions.folding import fold_logs
 from splitrank.versions.lineage import commit_version, read_parent
+from splitrank.versions.outages import is_round_interrupted
 from splitrank.versions.publisher import publish_if_due, run_publisher
 from splitrank.versions.validation_records import load_validator, save_validation_set
 from splitrank.versions.validation_set import ValidationSet
@@ -299,7 +302,7 @@ async def test_erased_report_keeps_the_evidence_of_other_devices(start_harness, 
     assert (await operator.get_status()).quality.alert
 
 
-@pytest.mark.parametrize("outage", [None, "log_group", "quota", "pause"])
+@pytest.mark.parametrize("outage", [None, "log_group", "quota", "pause", "gateways"])
 async def test_early_votes_do_not_decide_a_round_with_an_outage(start_harness, outage):
     round_seconds = 2000
     intervals = {f"{bound}_publish_interval_seconds": DAY_SECONDS / 2 for bound in ("min", "max")}
@@ -314,16 +317,17 @@ async def test_early_votes_do_not_decide_a_round_with_an_outage(start_harness, o
         return 0.8 if (outage, method_name) == ("quota", "get_usage_fraction") else await call()
 
     async def has_half_round_passed():
+        await send_heartbeat(store, harness.config.name, is_ready=outage != "gateways")
         return await read_cluster_time(store) > start_time + round_seconds / 2
 
     await update_controls(store, is_training_enabled=outage != "pause")
     stores = intercept_stores(harness.stores, fail_log_group)
     config = replace(harness.config, time_scale=round_seconds)
-    publisher = harness.start_task(run_publisher(config, stores.replace_control(store)))
+    task = harness.start_task(run_publisher(config, stores.replace_control(store)))
     for _ in range(2):
         start_time = await read_cluster_time(store)
         await wait_until(has_half_round_passed)
-    await cancel_task(publisher)
+    await cancel_task(task)
     await update_controls(store, is_training_enabled=True)
     for _ in range(3):
         model = (await harness.publish()).model
@@ -332,3 +336,33 @@ async def test_early_votes_do_not_decide_a_round_with_an_outage(start_harness, o
     if outage:
         await submit_comparisons(harness, model, 40, 40)
         assert (await end_round(harness)).weights != trial.weights
+
+
+async def test_outage_during_a_fold_interrupts_the_round(start_harness, monkeypatch):
+    round_seconds = 2000
+    intervals = {f"{bound}_publish_interval_seconds": 1 for bound in ("min", "max")}
+    harness = await start_harness(comparison_round_seconds=round_seconds, **intervals)
+    store = harness.stores.control
+    await submit_comparisons(harness, await start_trial(harness), 40, 40)
+    parent = await read_parent(harness.config.aggregation, store)
+    has_folded, has_next_tick = asyncio.Event(), asyncio.Event()
+
+    async def fold_slowly(*arguments):
+        await asyncio.sleep(0.5)
+        has_folded.set()
+        return await fold_logs(*arguments)
+
+    async def stop_after_fold(*_arguments):
+        if has_folded.is_set():
+            has_next_tick.set()
+            await asyncio.Future()
+
+    async def fill_store(method_name, _keywords, call):
+        return 0.8 if method_name == "get_usage_fraction" and has_folded.is_set() else await call()
+
+    monkeypatch.setattr(publisher, "fold_logs", fold_slowly)
+    monkeypatch.setattr(publisher, "yield_to_holder", stop_after_fold)
+    config = replace(harness.config, time_scale=round_seconds)
+    harness.start_task(run_publisher(config, intercept_stores(harness.stores, fill_store)))
+    await has_next_tick.wait()
+    assert await is_round_interrupted(store, parent.manifest.training.validation.round_version)

@@ -30,7 +30,7 @@ class ClockDriver:
         self._time_scale = time_scale
         self._observed_value: bytes | None = None
         self._observed_at = 0.0
-        self.previous_time = 0.0  # The cluster time from which the latest advance began.
+        self.previous_time = self.latest_time = 0.0  # The cluster times before and after the latest advance.
 
     async def observe_clock(self) -> bool:
         """Return whether the clock has a value that is unchanged since the last call."""
@@ -50,5 +50,6 @@ class ClockDriver:
         value = encode_versioned(ClusterTime(seconds, observed.version))
         if not await self._store.commit(expected={CLOCK_KEY: self._observed_value}, puts={CLOCK_KEY: value}):
             return None
-        self._observed_value, self._observed_at, self.previous_time = value, now, observed.seconds
+        self._observed_value, self._observed_at = value, now
+        self.previous_time, self.latest_time = observed.seconds, seconds
         return seconds

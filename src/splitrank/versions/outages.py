@@ -6,8 +6,8 @@ they have more than their share of the votes. See journal/bug-outage-decides-tri
 
 from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.heads import read_heads
-from splitrank.config.aggregation import AggregationConfig
-from splitrank.membership.heartbeats import read_controls
+from splitrank.config.node import NodeConfig
+from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.framing import Message
 from splitrank.store.interface import StoreReader
 from splitrank.store.quota import UPLOAD_QUOTA_SHARE
@@ -34,8 +34,12 @@ async def is_round_interrupted(store: StoreReader, round_version: int) -> bool:
     return await _read_failed_sample_count(store, round_version) > _MAX_FAILED_SAMPLE_COUNT
 
 
-async def _is_refusing_uploads(stores: Stores, parent: Version) -> bool:
-    if not (await read_controls(stores.control)).is_training_enabled:
+async def _is_refusing_uploads(config: NodeConfig, stores: Stores, parent: Version) -> bool:
+    await (membership := MembershipFollower(config, stores.control)).poll_store()
+    live_names = [node.name for node in membership.list_nodes() if membership.is_alive(node.name)]
+    if not membership.controls.is_training_enabled:
+        return True
+    if live_names and not any(map(membership.is_ready, live_names)):
         return True
     heads = await read_heads(stores, parent.record)
     for shard, head in enumerate(heads):
@@ -44,15 +48,13 @@ async def _is_refusing_uploads(stores: Stores, parent: Version) -> bool:
     return False
 
 
-async def record_outage(
-    settings: AggregationConfig, stores: Stores, start_time: float, end_time: float
-) -> None:
+async def record_outage(config: NodeConfig, stores: Stores, start_time: float, end_time: float) -> None:
     """Take the samples that are due between two cluster times. Only the clock's driver calls this."""
-    interval = settings.comparison_round_seconds / _SAMPLES_PER_ROUND
+    interval = config.aggregation.comparison_round_seconds / _SAMPLES_PER_ROUND
     if not (sample_count := int(end_time // interval - start_time // interval)):
         return
-    parent = await read_parent(settings, stores.control)
-    if parent.manifest.model.candidate_weights and await _is_refusing_uploads(stores, parent):
+    parent = await read_parent(config.aggregation, stores.control)
+    if parent.manifest.model.candidate_weights and await _is_refusing_uploads(config, stores, parent):
         round_version = parent.manifest.training.validation.round_version
         sample_count += await _read_failed_sample_count(stores.control, round_version)
         outage = Outage(round_version, sample_count)

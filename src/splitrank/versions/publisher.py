@@ -87,10 +87,12 @@ async def run_publisher(config: NodeConfig, stores: Stores) -> None:
             while True:
                 await yield_to_holder(fenced_stores.control, RELEASE_LEASE_KEY)
                 if (cluster_time := await clock.advance_clock()) is not None:
-                    await record_outage(config.aggregation, fenced_stores, clock.previous_time, cluster_time)
+                    await record_outage(config, fenced_stores, clock.previous_time, cluster_time)
                     if not await publish_if_due(config.aggregation, fenced_stores, cluster_time, clock):
                         await asyncio.sleep(2 * tick_seconds)  # Another node may reach every shard.
                     await clock.observe_clock()
+                    # A publication advances the clock by the duration of its fold.
+                    await record_outage(config, fenced_stores, cluster_time, clock.latest_time)
                 is_failing = False
                 await asyncio.sleep(tick_seconds)
         except SplitRankError as error:
