@@ -297,16 +297,7 @@ async def test_recall_accepts_a_sku_as_a_file_spells_it(tmp_path, name, hidden_i
         assert len(await catalog.get_served_items()) == 2 and not await catalog.writer.list_recalls()
 
 
-@pytest.mark.parametrize(
-    "is_removed",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="relations hold item numbers"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_removed", [False, True])
 def test_item_that_returns_is_related_again(is_removed):
     catalog = LocalCatalog(create_items(3), related_items={"item-0": ["item-1", "item-2"]})
     catalog.apply_changes(*([], ["item-1"]) if is_removed else ([create_item(1, available=False)], []))

@@ -26,6 +26,7 @@ from splitrank.catalog.pages import plan_pages
 from splitrank.catalog.patches import Upsert
 from splitrank.catalog.plans import create_snapshot, plan_libraries
 from splitrank.catalog.related_items import relate_items
+from splitrank.catalog.returning_items import renumber_relations
 from splitrank.catalog.revisions import find_merge_start
 from splitrank.catalog.rules import ChangeRules, has_descriptions
 from splitrank.catalog.segments import Segment, estimate_size, merge_segments
@@ -184,6 +185,7 @@ class LocalCatalog:
             self.revision += 1
             self._append_segment(index_sequences("views", views, self.view, self.entries)[0])
         self.revision += 1
+        self._append_segment(renumber_relations(self.view))
         self._append_segment(relate_items(self.view, self.revision))
 
     def start_new_item_period(self) -> None:

@@ -12,6 +12,8 @@ from splitrank.catalog.edits import index_edits
 from splitrank.catalog.encoder import ItemEncoder, compute_popularity
 from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem, Offer
 from splitrank.catalog.price_schedules import compute_schedules, has_later_period, list_priced_regions
+from splitrank.catalog.related_items import find_sequence_items
+from splitrank.catalog.returning_items import find_previous_numbers, index_removals
 from splitrank.catalog.segments import Segment, assign_revision, create_table, merge_segments
 from splitrank.catalog.source import SourceEntry, compute_item_keys
 from splitrank.catalog.validation import MAX_REGION_COUNT
@@ -138,14 +140,26 @@ def index_vectors(feature_space: bytes, encoder: ItemEncoder, entries: Iterable[
 
 
 def index_priors(view: CatalogView, encoder: ItemEncoder, changes: Sequence[ItemChange]) -> Segment:
-    """An item without a sales rank, before and after, keeps the popularity that an order history gave it."""
+    """An item without a sales rank, before and after, keeps the popularity that an order history gave it.
+
+    So does one that is added again without a sales rank.
+    """
     item_numbers, items = _split_entries(entry for _, entry in changes)
-    unranked_numbers = {entry.item_number for old, entry in changes if old and old.sales_rank is None}
-    rows = view.get_chain(PRIORS).get_rows(item_numbers, PRIOR_DTYPE)
+    # The number whose stored popularity applies, by item number.
+    sources = {
+        entry.item_number: entry.item_number for old, entry in changes if old and old.sales_rank is None
+    }
+    if previous := find_previous_numbers(view, [entry for old, entry in changes if old is None]):
+        old_numbers = np.fromiter(previous, np.uint32)
+        sources |= {
+            previous[each]: each for each in old_numbers[find_sequence_items(view, old_numbers)].tolist()
+        }
+    source_numbers = np.array([sources.get(each, each) for each in item_numbers.tolist()], np.uint32)
+    rows = view.get_chain(PRIORS).get_rows(source_numbers, PRIOR_DTYPE)
     rows["popularity"] = [
         compute_popularity(item.sales_rank)
         if item.sales_rank
-        else (stored if number in unranked_numbers else estimate_popularity(item.attributes))
+        else (stored if number in sources else estimate_popularity(item.attributes))
         for number, item, stored in zip(
             item_numbers.tolist(), items, rows["popularity"].tolist(), strict=True
         )
@@ -288,7 +302,7 @@ def _index_batch(
         segment |= index_descriptions(view.display_dictionary, described)
     if ranked := select_changes(_get_prior_inputs):
         segment |= index_priors(view, next(iter(encoders.values())), ranked)
-    return segment
+    return segment | index_removals([entry for _, entry in changes if entry.item is None])
 
 
 def index_catalog(encoders: Mapping[bytes, ItemEncoder], entries: Sequence[SourceEntry]) -> Segment:

@@ -13,7 +13,6 @@ from splitrank.catalog.identifiers import find_item_indexes
 from splitrank.catalog.item import CatalogError
 from splitrank.catalog.item_pairs import count_pairs
 from splitrank.catalog.related_items import (
-    MAX_PAIR_COUNT,
     find_library_items,
     get_sequence_counts,
     index_pairs,
@@ -21,7 +20,7 @@ from splitrank.catalog.related_items import (
 )
 from splitrank.catalog.segments import Segment, create_table
 from splitrank.catalog.source import SourceEntry
-from splitrank.catalog.view import PRIORS, RELATED, RELATED_DTYPE, SUPPLIED, CatalogView
+from splitrank.catalog.view import MAX_PAIR_COUNT, PRIORS, RELATED, RELATED_DTYPE, SUPPLIED, CatalogView
 from splitrank.model.arrays import IndexArray
 from splitrank.protocol.tables import MAX_RELATED_COUNT
 from splitrank.tables.related_items import RelatedTable

@@ -11,9 +11,11 @@ from splitrank.catalog.head import CatalogHead
 from splitrank.catalog.pages import plan_pages
 from splitrank.catalog.plans import plan_libraries
 from splitrank.catalog.rebuilds import (
+    RebuildBase,
     Rebuilder,
 )
 from splitrank.catalog.related_items import relate_items
+from splitrank.catalog.returning_items import renumber_relations
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.segments import PENDING_REVISION, Segment, assign_revision, create_table, estimate_size
 from splitrank.catalog.view import (
@@ -55,12 +57,27 @@ class Planner:
 
     async def relate_items(self, *, is_exact: bool = False) -> CatalogHead:
         """See `related_items.relate_items`."""
+        await self._renumber_relations()
         base_head, base_view = await self._rebuilder.load_view()
         segment = await asyncio.to_thread(relate_items, base_view, PENDING_REVISION, is_exact=is_exact)
         if segment:
             await wait_for_space(self._store, estimate_size(segment))
         head = await self._append_segment(base_head, base_view, segment, (PAIRS,))
         return head or (await self._committer.require_head())[1]
+
+    async def _renumber_relations(self) -> None:
+        """It is a rebuild, because an import of relations writes only the rows that differ from its base."""
+
+        async def append_rows(head: CatalogHead, _: object) -> CatalogHead:
+            segment = await asyncio.to_thread(renumber_relations, await self._builder.load_view(head))
+            return await self._builder.append_revision(head, segment) if segment else head
+
+        if segment := await asyncio.to_thread(renumber_relations, (await self._rebuilder.load_view())[1]):
+            await wait_for_space(self._store, estimate_size(segment))
+            async with self._rebuilder.hold_rebuild_lease():
+                await self._rebuilder.commit_rebuild(
+                    RebuildBase(*await self._rebuilder.load_view(), {}), append_rows
+                )
 
     async def apply_model(self, feature_space: bytes, weights: Weights) -> None:
         """Plan the pages for the current libraries and the model with `weights`."""

@@ -11,14 +11,25 @@ from numpy.typing import NDArray
 
 from splitrank.catalog.held_out import Source
 from splitrank.catalog.item_pairs import Pairs, compare_titles, join_pairs, score_pairs, sum_pairs
+from splitrank.catalog.returning_items import list_renumbered_items
 from splitrank.catalog.segments import Segment, Table, assign_revision, create_table, merge_tables
-from splitrank.catalog.view import ITEMS, PAIRS, RELATED, RELATED_DTYPE, SINGLE_KEY, CatalogView, ItemNumbers
+from splitrank.catalog.view import (
+    COUNT_DTYPE,
+    ITEMS,
+    MAX_PAIR_COUNT,
+    PAIR_DTYPE,
+    PAIRS,
+    RELATED,
+    RELATED_DTYPE,
+    SINGLE_KEY,
+    CatalogView,
+    ItemNumbers,
+)
 from splitrank.model.arrays import IndexArray, MaskArray, count_earlier_occurrences, create_triangular_kernel
 from splitrank.protocol.displays import decode_display
 from splitrank.protocol.items import POPULARITY_PER_DOUBLING, PRICE_BUCKETS_PER_DOUBLING
 from splitrank.protocol.tables import MAX_RELATED_COUNT
 
-MAX_PAIR_COUNT = 16  # For each item and source.
 _MAX_STORED_ITEM_COUNT = 1 << 18  # For each source: those in the most sequences.
 _WEIGHT_UNIT = 1 / 8
 _TITLE_WEIGHT = 0.1  # One sequence of two otherwise unseen items scores 0.075.
@@ -29,10 +40,6 @@ _PRIOR_TITLE_WEIGHT = 20  # Titles count in full until pairs show otherwise.
 _TITLE_SAMPLE_SIZE = 32
 _ABSENT_TARGET_FACTOR = 1e-3
 _MIN_KEPT_SCORE_FRACTION = 0.5
-_COUNT_DTYPE = np.dtype([("sequence_count", "<u4")])
-_PAIR_DTYPE = np.dtype(
-    [*_COUNT_DTYPE.descr, ("references", "<u4", (MAX_PAIR_COUNT,)), ("weights", "<u4", (MAX_PAIR_COUNT,))]
-)
 
 
 def replace_rows(view: CatalogView, name: str, item_numbers: ItemNumbers, rows: NDArray[np.void]) -> Table:
@@ -55,7 +62,7 @@ def find_library_items(view: CatalogView, item_numbers: ItemNumbers) -> MaskArra
 
 def get_sequence_counts(view: CatalogView, source: Source, item_numbers: ItemNumbers) -> IndexArray:
     return (
-        view.get_chain(PAIRS + source).get_rows(item_numbers, _COUNT_DTYPE)["sequence_count"].astype(np.intp)
+        view.get_chain(PAIRS + source).get_rows(item_numbers, COUNT_DTYPE)["sequence_count"].astype(np.intp)
     )
 
 
@@ -85,7 +92,7 @@ def index_pairs(
     indexes = np.flatnonzero(sequence_counts)
     indexes = np.sort(indexes[np.argsort(-sequence_counts[indexes], kind="stable")[:_MAX_STORED_ITEM_COUNT]])
     pairs = pairs.select_pairs(np.isin(pairs.sources, indexes))
-    rows, cells = np.zeros(len(indexes), _PAIR_DTYPE), _locate_cells(indexes, pairs)
+    rows, cells = np.zeros(len(indexes), PAIR_DTYPE), _locate_cells(indexes, pairs)
     rows["sequence_count"] = sequence_counts[indexes]
     rows["references"][cells] = item_numbers[pairs.targets] + 1
     rows["weights"][cells] = np.rint(pairs.weights / _WEIGHT_UNIT)
@@ -123,6 +130,7 @@ def relate_items(view: CatalogView, revision: int, *, is_exact: bool = False) ->
         is_old = sum(column[row_indexes] == references for column in old_rows.T)
         best_scores = np.bincount(indexes.searchsorted(best.sources), best.weights)
         is_kept = np.bincount(row_indexes, pairs.weights * is_old) > _MIN_KEPT_SCORE_FRACTION * best_scores
+        is_kept &= ~np.isin(old_rows, list_renumbered_items(view)[0] + 1).any(axis=1)
         table = table.select_rows(~np.isin(table.keys, item_numbers[indexes[is_kept]]))
     return segment | assign_revision({RELATED: table}, revision)
 
@@ -134,7 +142,7 @@ def _migrate_order_rows(view: CatalogView) -> Segment:
     segment = {PAIRS: create_table(SINGLE_KEY, None)}
     if not view.get_chain(PAIRS + "orders").tables:
         item_numbers = view.get_chain(RELATED).list_keys()
-        rows = np.zeros(len(item_numbers), _PAIR_DTYPE)
+        rows = np.zeros(len(item_numbers), PAIR_DTYPE)
         old_rows = view.get_chain(RELATED).get_rows(item_numbers, RELATED_DTYPE)
         rows["references"][:, :MAX_RELATED_COUNT] = old_rows["references"]
         rows["weights"] = np.arange(MAX_PAIR_COUNT, 0, -1)
@@ -160,7 +168,7 @@ def _read_pairs(view: CatalogView, item_numbers: ItemNumbers) -> tuple[Pairs, In
     for source in get_args(Source):
         chain = view.get_chain(PAIRS + source)
         indexes = np.flatnonzero(np.isin(item_numbers, chain.list_keys()))
-        rows = chain.get_rows(item_numbers[indexes], _PAIR_DTYPE)
+        rows = chain.get_rows(item_numbers[indexes], PAIR_DTYPE)
         sequence_counts[indexes] += rows["sequence_count"]
         cells = np.nonzero(rows["references"])
         targets = _find_indexes(item_numbers, rows["references"][cells] - 1)

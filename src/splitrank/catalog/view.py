@@ -34,6 +34,7 @@ PAIRS = "pairs/"  # By source: what related_items.py derives RELATED from.
 # If a row has the revision of the item's in ITEMS, only the end of the display changed since `base_revision`.
 EDITS = "edits"
 LOST_RELATIVES = "lost_relatives"  # Without columns. Rewritten when a related item leaves a library.
+REMOVALS = "removals"  # The item key that the number had, for returning_items.py.
 # Other tables.
 KEYS = "keys"  # By the item key that tokens carry.
 PLANS = "plans/"  # By slot.
@@ -68,6 +69,16 @@ PRICE_DTYPE = np.dtype(
 AVAILABILITY_DTYPE = np.dtype([("is_set", "?"), ("availability", "u1")])
 # Each is an item number plus 1, and 0 pads the list.
 RELATED_DTYPE = np.dtype([("is_set", "?"), ("references", "<u4", (MAX_RELATED_COUNT,))])
+MAX_PAIR_COUNT = 16  # For each item and source.
+COUNT_DTYPE = np.dtype([("sequence_count", "<u4")])
+PAIR_DTYPE = np.dtype(
+    [*COUNT_DTYPE.descr, ("references", "<u4", (MAX_PAIR_COUNT,)), ("weights", "<u4", (MAX_PAIR_COUNT,))]
+)
+IMPORTED_RELATIONS = {
+    PAIRS + "views": PAIR_DTYPE,
+    PAIRS + "orders": PAIR_DTYPE,
+    RELATED + SUPPLIED: RELATED_DTYPE,
+}
 
 ItemNumbers = NDArray[np.unsignedinteger]
 _EMPTY_CHAIN = TableChain()
@@ -233,6 +244,19 @@ class CatalogView:
         return rows["item_number"].copy(), np.maximum(rows["revision"], min_revision)
 
 
+def _list_related_removals(merged: Segment) -> ItemNumbers:
+    """Return the numbers in REMOVALS that an imported relation holds, which their items would get back."""
+    if REMOVALS not in merged:
+        return SINGLE_KEY[:0]
+    numbers = merged[REMOVALS].keys
+    is_related = np.zeros(len(numbers), np.bool_)
+    for name, dtype in IMPORTED_RELATIONS.items():
+        if table := merged.get(name):
+            rows = TableChain([table]).get_rows(numbers, dtype)
+            is_related |= (rows != np.zeros(1, dtype)) | np.isin(numbers + 1, table.columns["references"])
+    return numbers[is_related]
+
+
 def compact_segments(segments: Sequence[Segment], feature_spaces: Collection[bytes]) -> Segment:
     """Merge a whole chain, without retired plans, the vectors of other spaces and removed items."""
     kept_vectors = {VECTORS + tag.hex() for tag in feature_spaces}
@@ -253,8 +277,13 @@ def compact_segments(segments: Sequence[Segment], feature_spaces: Collection[byt
     ]
     planned = [table.columns["item_number"] for name, table in merged.items() if name.startswith(PLANS)]
     stored_numbers = np.concatenate([no_keys, *visible])
+    related_numbers = _list_related_removals(merged)
     for name, table in merged.items():
-        if name == KEYS:
+        if name == REMOVALS:
+            merged[name] = table.select_rows(np.isin(table.keys, related_numbers))
+        elif name == PRIORS or name in IMPORTED_RELATIONS:
+            merged[name] = table.select_rows(np.isin(table.keys, np.append(stored_numbers, related_numbers)))
+        elif name == KEYS:
             merged[name] = table.select_rows(np.isin(table.columns["item_number"], stored_numbers))
         elif (
             name == AVAILABILITIES
