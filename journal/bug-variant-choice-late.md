@@ -39,8 +39,17 @@ Refreshing 10,000 products of five variants takes 3.5 s instead of 1.6 s.
 An independent model-run review showed that a product which waited for its new variant missed its own expiration until its turn. Each commit now takes such products
 first (`test_product_that_waits_for_its_new_variant_expires_in_the_next_commit`).
 
-**Limits.** A schedule has 255 characters, so that an item fits a datagram exchange. After its last entry, the device keeps that variant, with the dates of its sale.
-An item that an earlier SDK or index stored gets its schedule with its next change of price, at the latest at its next date.
-Both limits have an expected failure. Discarding each library at an SDK's upgrade was rejected on paper: every device would download 1.5 MB, for a price that is never too low.
+**Upgraded apps.** An SDK up to 0.3.0 installs prices without their schedules, and a gateway sends only changes, so the upgraded app lacked them. A response now has
+`first_schedule_revision`. A device that first gets it while it already holds that revision moves its cursor before it, as a plain request does, and its second sync repeats the changes since.
+If the library's plan is no older than the schedules, that is one refill. The field takes 3 to 10 bytes a sync, only in regions with schedules.
 
-**Test.** `tests/candidates/test_price_schedules.py`, `tile-list.test.ts` and the `compact_syncs` conformance vectors.
+| Rejected on paper | Why |
+|---|---|
+| Discard each library at an SDK's upgrade | Every device would download 1.5 MB and lose its visible tiles, also in shops without schedules |
+| A flag in the request | A gateway of 0.3.0 refuses unknown fields |
+
+**Still open.** A schedule has 255 characters. After its last entry, the device keeps that variant, with the dates of its sale, so it can show a dearer variant but no sale outside its
+dates (`test_schedule_that_is_cut_anywhere_gives_only_a_price_that_applies`). No larger limit removes the case. A slate's inline item must fit an exchange of about 10 KB, and a product
+may have 4,096 variants with a sale each, whose random dates alone take 16 KB. `test_offline_device_follows_any_number_of_sales` is expected to fail.
+
+**Test.** `tests/candidates/test_price_schedules.py`, `tile-list.test.ts`, `packs.test.ts` and the `compact_syncs` conformance vectors.

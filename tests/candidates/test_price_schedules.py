@@ -4,6 +4,7 @@ from dataclasses import replace
 from functools import partial
 from random import Random
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -12,8 +13,10 @@ from fixtures.catalog_phone import CatalogPhone
 from fixtures.clocks import override_clock
 from fixtures.shop_model import CURRENCIES, DAY, START_TIME, draw_shop, list_tiles, write_file
 from splitrank.candidates.local import LocalCatalog
+from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers.files import read_catalog
+from splitrank.catalog.variant_patches import refresh_prices
 from splitrank.catalog.view import SCHEDULES, CatalogView, compact_segments
 from splitrank.device.candidates import build_candidate_set
 from splitrank.device.library import EMPTY_TEXTS
@@ -142,14 +145,48 @@ def test_held_item_without_a_sale_gets_and_loses_a_schedule(tmp_path):
         assert list_offline_tiles(client, START_TIME)["a"][2] == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gateway sends only changed prices")
-def test_library_of_an_earlier_sdk_gets_its_schedules_after_the_upgrade(tmp_path):
-    catalog, client = LocalCatalog(create_items(1)), CompactClient()
-    content = f"id,sku,title,price,sale_price,sale_end\na,S,A,100,40,{START_TIME}\na,M,A,60,,\n"
-    import_file(catalog, tmp_path / "a.csv", content)
-    client.catch_up(catalog)
-    library = client.cache.library
-    texts = {**library.texts, "price_schedule": (EMPTY_TEXTS,)}
-    client.cache = client.cache.replace_library(replace(library, texts=texts))
-    client.catch_up(catalog)
-    assert list_offline_tiles(client, START_TIME)["a"][2] == 60
+@pytest.mark.parametrize("is_compact", [False, True])
+@pytest.mark.parametrize("has_first_item", [False, True])
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_library_of_an_earlier_sdk_gets_its_schedules_after_the_upgrade(
+    is_compact, has_first_item, is_upgraded
+):
+    variants = CatalogItem("", price="100", sale_price="40", sale_end=START_TIME), CatalogItem("", price="60")
+    item = refresh_prices(CatalogItem("a", "A", variants=variants), START_TIME - DAY)
+    catalog, client = LocalCatalog(create_items(1100) + [item] * has_first_item), CompactClient()
+    sync = (
+        partial(client.catch_up, catalog)
+        if is_compact
+        else lambda: [client.sync(catalog.get_index()).response]
+    )
+    sync()
+    catalog.apply_changes([item])
+    sync()
+    if is_upgraded:
+        library = client.cache.library
+        texts = {**library.texts, "price_schedule": (EMPTY_TEXTS,) * library.block_count}
+        state = msgspec.structs.replace(client.cache.state, first_schedule_revision=0)
+        client.cache = replace(client.cache, state=state).replace_library(replace(library, texts=texts))
+    responses = sync() + sync()
+    assert list_offline_tiles(client, START_TIME)["a"][2] == 60 and len(client.get_items()) == 1101
+    refill_count = sum(not each.kept_block_count for each in responses + sync())
+    assert refill_count == (is_upgraded and has_first_item)
+    assert client.create_request().catalog_revision == catalog.revision
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_schedule_that_is_cut_anywhere_gives_only_a_price_that_applies(tmp_path, monkeypatch, seed):
+    random = Random(seed)
+    for max_length in (0, 45, 90):
+        monkeypatch.setattr("splitrank.protocol.price_schedules.MAX_SCHEDULE_LENGTH", max_length)
+        catalog, shop = LocalCatalog(create_items(1)), draw_shop(random, "csv")
+        import_file(catalog, tmp_path / "a.csv", write_file(shop, "csv"))
+        for region in CURRENCIES:
+            (client := CompactClient(region=region)).catch_up(catalog)
+            for unix_time in range(START_TIME - DAY, START_TIME + 4 * DAY, DAY):
+                for item_id, (*_, price, currency) in list_offline_tiles(client, unix_time).items():
+                    assert (price, currency) in [
+                        (offers[source].get_price(unix_time), CURRENCIES[source])
+                        for offers in shop[item_id].variants.values()
+                        if (source := region if region in offers else "") in offers
+                    ]

@@ -116,3 +116,35 @@ test("plain requests ask for no new blocks once the metered budget is spent", as
   const [, first, second] = phone.sent.map(({ body }) => decodeMessage(SyncRequest, body).maxBlockCount);
   expect([first > 5, second]).toEqual([true, 5]);
 });
+
+test.each([
+  [0, 7, [9, 9, 6, 9]],
+  [7, 7, [9, 9, 9, 9]],
+])(
+  "a library whose schedules were announced as %i and then %i is repeated only if it lacks them",
+  async (first, later, expected) => {
+    const revisions: number[] = [];
+    const fetch = async (_: any, { body }: any) => {
+      const { blockCount, catalogRevision, continuation } = decodeMessage(SyncRequest, body);
+      if (blockCount) revisions.push(catalogRevision);
+      expect(continuation.length).toBe(Number(catalogRevision === 9));
+      const response = createSlate({
+        continuation: Uint8Array.of(1),
+        catalogRevision: 9,
+        firstScheduleRevision: revisions.length < 2 ? first : later,
+        keptBlockCount: blockCount,
+        blockCount: 1,
+        vectorBlockCount: 1,
+        totalBlockCount: 1,
+        updates: blockCount ? [] : [createItems(createRange(0, 256))],
+      });
+      return new Response(response);
+    };
+    for (let index = 0; index < 5; index++) {
+      await phone.restart(false, { fetch });
+      phone.device.requestSync();
+      await runFor(30);
+    }
+    expect(revisions).toEqual(expected);
+  },
+);

@@ -182,6 +182,7 @@ class CandidateIndex:
             library_id=library_id,
             catalog_revision=revision,
             total_block_count=library.encoder.plan.block_count,
+            first_schedule_revision=view.find_first_schedule_revision(name),
         )
         region = self._regions[name] = self._current_regions[token_region] = _Region(
             library, slates, compact_slates, library_id, fields

@@ -171,6 +171,14 @@ class CatalogView:
         row = self.read_regional_row(SCHEDULES, region, item_number) if SCHEDULES in self._chains else None
         return str(row[0], "ascii") if row else ""
 
+    def find_first_schedule_revision(self, region: str) -> int:
+        """Return 0 if `region` has no schedule. A replaced one may count until it is merged."""
+        tables = (
+            table for each in {DEFAULT_REGION, region} for table in self.get_chain(SCHEDULES + each).tables
+        )
+        revisions = (table.columns["revision"][table.columns["length"] > 0] for table in tables)
+        return min((int(each.min()) for each in revisions if len(each)), default=0)
+
     def list_changed_items(self, prefix: str, region: str, since_revision: int) -> ItemNumbers:
         item_numbers = self.get_chain(prefix).list_keys(since_revision)
         if prefix == PRIORS and (offsets := self._chains.get(POPULARITY_OFFSETS)):

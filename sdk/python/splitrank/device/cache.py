@@ -51,6 +51,7 @@ class SyncState(Message, frozen=True, kw_only=True):
     withdrawals: Withdrawals | None = None  # None if nothing is known before `catalog_revision`.
     switch_revision: UInt53 = 0  # The highest ever installed.
     moved_offers: tuple[bytes, ...] = ()
+    first_schedule_revision: UInt53 = 0  # The last one other than 0.
 
 
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
@@ -96,19 +97,20 @@ class Cache:
     def create_request(self, token: bytes, *, accepts_compact: bool, **fields: Any) -> SyncRequest:
         """Return a request with this cache's cursor, and with the other `fields`."""
         state = self.state
+        continuation = state.continuation if accepts_compact else b""
         return SyncRequest(
             token=token,
             model_version=state.model_version,
             feature_space=self.reported_feature_space,
             slate_counter=state.slate_counter,
             library_id=state.library_id,
-            catalog_revision=state.catalog_revision - (0 if accepts_compact else state.detail_lag),
+            catalog_revision=state.catalog_revision - (0 if continuation else state.detail_lag),
             block_count=state.block_count,
             vector_block_count=state.vector_block_count if self.reported_feature_space else 0,
             rules_digest=state.rules.digest,
             rules_revision=state.rules.revision,
             accepts_compact=accepts_compact,
-            continuation=state.continuation if accepts_compact else b"",
+            continuation=continuation,
             **fields,
         )
 
@@ -262,7 +264,14 @@ def apply_sync_response_in_steps(
         is_reranking_disabled_by_arm=switches.is_reranking_disabled_by_arm and may_rerank,
         withdrawals=withdrawals,
         moved_offers=response.moved_offers if keeps_items else (),
+        first_schedule_revision=response.first_schedule_revision or cache.state.first_schedule_revision,
         switch_revision=max(response.switch_revision, cache.state.switch_revision),
     )
+    first_revision = response.first_schedule_revision
+    # An earlier SDK installed that revision without its schedules, so the next sync starts before it.
+    is_first_notice = response.kept_block_count and not cache.state.first_schedule_revision
+    if is_first_notice and 0 < first_revision <= cache.state.catalog_revision:
+        detail_lag = max(state.detail_lag, state.catalog_revision - first_revision + 1)
+        state = msgspec.structs.replace(state, continuation=b"", detail_lag=detail_lag)
     weights = get_usable_weights(rules.frozen_model or model, model.feature_space, max_feature_schema)
     return Cache(state=state, model=model, weights=weights, slate=slate).replace_library(library)

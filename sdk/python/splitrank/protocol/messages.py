@@ -163,6 +163,7 @@ class SyncResponse(Message, frozen=True, kw_only=True):
     withdrawal_start_revision: UInt53 = 0
     is_draining: bool = False
     switch_revision: UInt53 = 0
+    first_schedule_revision: UInt53 = 0
 
 
 class UploadKind(IntEnum):

@@ -206,8 +206,20 @@ export function* applySyncResponse(
   const keepsGateways = response.continuation.length > 0 && response.gateways.length === 0;
   const { gateways } = keepsGateways ? previous.cursor : response;
   const heldBlocks = yield* applyUpdates(blocks, updates, dictionary);
+  const firstScheduleRevision = response.firstScheduleRevision || previous.cursor.firstScheduleRevision;
+  const cursor = { ...response, ...EMPTY_BULK, gateways, rules, ...switches, firstScheduleRevision };
+  // An earlier SDK installed that revision without its schedules, so the next sync starts before it.
+  const isFirstNotice = keptBlockCount > 0 && !previous.cursor.firstScheduleRevision;
+  if (
+    isFirstNotice &&
+    firstScheduleRevision > 0 &&
+    firstScheduleRevision <= previous.cursor.catalogRevision
+  ) {
+    cursor.continuation = NO_BYTES;
+    cursor.detailLag = Math.max(cursor.detailLag, catalogRevision - firstScheduleRevision + 1);
+  }
   const cache = {
-    cursor: { ...response, ...EMPTY_BULK, gateways, rules, ...switches },
+    cursor,
     featureSpace,
     slateCounter: previous.slateCounter + 1,
     clockOffset: (response.unixTime || unixTime) - unixTime,

@@ -67,14 +67,13 @@ export class Syncer {
     const maxBlockCount = this.installer.getMaxBlockCount(cache, mayGrow);
     const capabilities = { maxBlockCount, maxFeatureSchema: FEATURE_SCHEMA };
     const downloaded = packs.listContents();
+    const { catalogRevision, continuation, detailLag } = cache.cursor;
     const body = encodeMessage(SyncRequest, {
       ...cache.cursor,
       ...(acceptsCompact
         ? { acceptsCompact, downloadedPackCount: downloaded.length, maxPackBytes: packs.getMaxPackBytes() }
-        : {
-            continuation: undefined,
-            catalogRevision: cache.cursor.catalogRevision - cache.cursor.detailLag,
-          }),
+        : { continuation: undefined }),
+      catalogRevision: catalogRevision - (acceptsCompact && continuation.length > 0 ? 0 : detailLag),
       ...capabilities,
       ...(this.mustReplaceLibrary && { libraryId: undefined, continuation: undefined }),
       rulesDigest: cache.cursor.rules?.digest,

@@ -192,6 +192,7 @@ export const SyncResponse = defineMessage("SyncResponse", {
   switchRevision: [38, UINT64],
   priceSchedules: [40, defineRepeated(defineNested(PriceSchedule))],
   movedOffers: [41, defineRepeated(BYTES)],
+  firstScheduleRevision: [42, UINT64],
 });
 export type SyncResponse = Decoded<typeof SyncResponse>;
 
