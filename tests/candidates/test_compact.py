@@ -479,3 +479,29 @@ def test_first_response_fits_although_its_slate_lies_behind_many_large_items():
     catalog.plan_libraries()
     client.catch_up(catalog)
     assert len(client.get_slate()) >= 300
+
+
+@pytest.mark.parametrize("max_block_count", [4, 6, 255])
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_slate_is_full_after_most_best_sellers_have_gone(max_block_count, is_replaced):
+    catalog, client = LocalCatalog(create_items(4000)), CompactClient(max_block_count=max_block_count)
+    client.catch_up(catalog)
+    new_items = [create_item(4000 + index, sales_rank=index + 1) for index in range(1000 * is_replaced)]
+    catalog.apply_changes(new_items, [f"item-{index}" for index in range(1000)])
+    catalog.pack_lister.early_requests_per_second, refill_count = 0, 0
+    for _ in range(5):
+        refill_count += not client.sync_catalog(catalog).kept_block_count
+        assert len(client.get_slate()) >= 300
+    assert client.is_current() and refill_count == (max_block_count < 8)
+
+
+def test_new_device_gets_a_full_slate_just_after_most_best_sellers_have_gone(monkeypatch):
+    catalog = LocalCatalog(create_items(4000))
+    monkeypatch.setattr(EncodingBudget, "yield_to_event_loop", lambda _: None)
+    monkeypatch.setattr("splitrank.candidates.overlays.OverlayCache.encode_overlay", lambda *args: args[-1]())
+    catalog.get_index()._budget.start_enforcing()  # As in a gateway, which keeps cached blocks for seconds.
+    with override_clock(get_monotonic_time=lambda: 100.0):
+        CompactClient().sync_catalog(catalog, download_count=0)
+        catalog.apply_changes([], [f"item-{index}" for index in range(1000)])
+        (client := CompactClient()).sync_catalog(catalog, download_count=0)
+    assert len(client.get_slate()) >= 300

@@ -296,11 +296,12 @@ class CandidateIndex:
             groups.remove(max(groups[1:], key=len))
         rest = update.encode_rest(lister, step, directory_code, free_bytes - len(slate))
         body = b"".join([create_frame(b"".join([fields, offers, slate, rest])), *update.frames])
-        if len(body) < MAX_RESPONSE_BYTES or request.max_block_count <= _FALLBACK_BLOCK_COUNT:
+        if len(body) >= MAX_RESPONSE_BYTES and request.max_block_count > _FALLBACK_BLOCK_COUNT:
+            request, is_personalized = replace(request, max_block_count=_FALLBACK_BLOCK_COUNT), False
+        elif not (update.kept_count and region.compact_slates.is_short(slate_count, update.detail_revision)):
             return body
-        request = replace(request, block_count=0, max_block_count=_FALLBACK_BLOCK_COUNT, continuation=b"")
         return self.answer_compact_sync(
-            request,
+            replace(request, block_count=0, continuation=b""),
             claims,
             model,
             shared_fields,
@@ -308,7 +309,7 @@ class CandidateIndex:
             lister,
             max_bytes,
             gateways_field,
-            False,
+            is_personalized,
             variant,
         )
 

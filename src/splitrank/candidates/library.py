@@ -133,6 +133,13 @@ class RegionLibrary:
             self._slate_revisions[block_count] = revisions.item(SLATE_SIZE - 1) if has_slate else math.inf
         return self._slate_revisions[block_count]
 
+    def lacks_slate(self, block_count: int, revision: int) -> bool:
+        """Return whether these blocks fill a slate only with items that were assigned after `revision`."""
+        return (
+            revision < self.encoder.plan.last_revision
+            and revision < self.get_slate_revision(block_count) < math.inf
+        )
+
     def _reset_counts(self, first_revision: int) -> None:
         self._change_counts = ChangeCounts(first_revision)
         self._offer_counts = ChangeCounts(first_revision)
@@ -200,6 +207,7 @@ class RegionLibrary:
             now > self._fill_revision_expiry
             or self._fill_revision < self.first_revision
             or not self.budget.executor
+            or self.lacks_slate(self.min_block_count, self._fill_revision)
         ):
             self._fill_revision, self._fill_revision_expiry = (
                 self.encoder.revision,

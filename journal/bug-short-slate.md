@@ -1,0 +1,33 @@
+# A slate was nearly empty after most best sellers had gone
+
+**Found by** a model-run review of release 0.3.0, whose manual promised 300 items on one page and allowed fewer on another.
+
+**Symptom.** A device with fewer than eight blocks, such as one without a budget for packs, had 37 items after 1,000 best sellers of 10,000 items sold out,
+and 2 after 1,500. It stayed so until the new items' details arrived. Release 0.3.0 gave the same counts, and after a stock-out it never sent other items.
+
+**Cause.** Offers empty a reassigned slot at once, and its row follows later. A slate names only slots of the first blocks.
+
+**Fix.** If a compact response would leave its slate with under 300 items although the plan has them, it starts a new library. New devices also
+stop getting cached blocks from before such a change. Sending only the slate's rows was rejected on paper: the gateway cannot record that, so it would repeat them in every sync.
+
+**Cost.** One response of 30 to 60 KB over HTTPS for each such device, which then downloads its other blocks again. A larger library pays that only if it lacks nearly all of the
+items in the blocks that its slate uses.
+
+**Test.** `test_slate_is_full_after_most_best_sellers_have_gone` and `test_new_device_gets_a_full_slate_just_after_most_best_sellers_have_gone`.
+
+## A title's age
+
+Release 0.3.0 also said that each write "reaches a device at its next sync", while its page on packs said that details take several. The first sentence never held for
+titles, images and new items. The manual now keeps it for prices and availability. These are the syncs over UDP until a device with 10,000 items had every new title,
+in one process, without the early listing of packs:
+
+| New titles | 0.3.0 | Now | 0.3.0, without packs | Now, without packs |
+|---|---|---|---|---|
+| 100 | 1 | 1 | 1 | 1 |
+| 1,000 | 8 | 8 | 8 | 8 |
+| 4,000 | 4 | 4 | [Never](bug-details-wait-for-pack.md) | 31 |
+| 10,000 | 4 | 4 | Never | 76 |
+
+It cannot hold for every write. A thousand random titles take about 80 KB, and an exchange of datagrams carries about 10 KB. A response without a limit was
+[tried](bug-moved-item-loses-tile.md): every device then downloads the whole change within one sync interval, which is the surge that packs prevent. Even over HTTPS, a response
+is limited to 4 MiB, and a write is not.
