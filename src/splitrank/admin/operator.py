@@ -103,6 +103,7 @@ class Operator:
         create_patch: CreatePatch | None = None,
         check_replacement: Callable[[int], None] | None = None,
         is_new_cluster: bool = False,
+        other_price_columns: tuple[str, ...] | None = None,
     ) -> ChangeResult:
         """See `Importer.import_items`. The first import also publishes version 1."""
         async with self.run_command("catalog import", f"{len(items)} items") as (stores, catalog, _):
@@ -110,6 +111,8 @@ class Operator:
             result = await catalog.import_items(
                 items, report_progress, create_patch=create_patch, check_replacement=check_replacement
             )
+            if other_price_columns is not None:
+                await catalog.set_other_price_columns(other_price_columns)
             feature_space = (await _require_summary(catalog)).feature_spaces[0]
             if not await self.get_latest_version():  # Devices may hold an erased cluster's switch revision.
                 await update_controls(stores.control)

@@ -72,6 +72,7 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
     journal_window: JournalWindow = JournalWindow()  # Earlier releases reset it, and the next fields.
     last_import_time: float = 0.0  # The `start_time` of the last import that finished.
     last_commit_time: float = 0.0  # Of the last record of `journal`. See change_times.py.
+    other_price_columns: tuple[str, ...] = ()  # See `CatalogFile.list_other_price_columns`.
 
     @property
     def feature_spaces(self) -> tuple[bytes, ...]:

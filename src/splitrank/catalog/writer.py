@@ -11,7 +11,7 @@ from splitrank.catalog.committer import Committer
 from splitrank.catalog.differences import (
     create_change,
 )
-from splitrank.catalog.head import EPOCH_SHIFT, encode_head, read_head
+from splitrank.catalog.head import EPOCH_SHIFT, CatalogHead, encode_head, read_head
 from splitrank.catalog.imports import Importer
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.journal import Journal
@@ -80,6 +80,16 @@ class CatalogWriter:
             feature_spaces=head.feature_spaces,
             stored_bytes=sum(blob.size for blob in head.list_blobs()),
         )
+
+    async def get_other_price_columns(self) -> tuple[str, ...]:
+        return (await self._committer.require_head())[1].other_price_columns
+
+    async def set_other_price_columns(self, names: tuple[str, ...]) -> None:
+        async def set_names(head: CatalogHead) -> CatalogHead:
+            return replace(head, other_price_columns=names)
+
+        if names != await self.get_other_price_columns():
+            await self._committer.update_head(set_names)
 
     async def find_items(self, item_ids: Iterable[str]) -> dict[str, CatalogItem]:
         _, head = await self._committer.require_head()

@@ -993,3 +993,50 @@ def test_item_that_is_sent_back_has_its_stated_price_after_a_new_sale(catalog, c
         catalog.send_upsert(**request)
         assert catalog.list_prices("", catalog.unix_time + DAY) == {"a": "100"}
         assert [each.price for each in catalog["a"].variants] == ["100", "120"] * (content == VARIANTS)
+
+
+@pytest.mark.parametrize(
+    ("imported_name", "name"),
+    [("regular_price", "regular_price"), ("compare_at_price", "Regular Price"), ("List price", "list_price")],
+)
+def test_update_without_the_selling_price_of_its_import_is_refused(catalog, imported_name, name):
+    catalog.import_file(f"item_id,title,{imported_name},price\na,A,100,70\n")
+    catalog.import_file("item_id,stock\na,3\n")
+    with pytest.raises(CatalogError, match=f"another column than '{name}'"):
+        catalog.update_file(f"item_id,{name}\na,90\n")
+    catalog.update_file(f"item_id,{name},price\na,90,75\n")
+    assert catalog.list_prices() == {"a": "75"}
+    catalog.update_file(f"item_id,{name}\na,80\n", columns={"price": name})
+    assert catalog.list_prices() == {"a": "80"}
+    catalog.import_file(f"item_id,title,{name}\na,A,100\n")
+    catalog.update_file(f"item_id,{name}\na,90\n")
+    assert catalog.list_prices() == {"a": "90"}
+
+
+def write_groups(catalog_format, rows):
+    names = ("id", "item_group_id", "title", "price")
+    if catalog_format == "merchant_xml":
+        return create_feed(*(dict(zip(names, row.split(","), strict=True)) for row in rows))
+    return "".join(f"{row}\n" for row in (",".join(names), *rows))
+
+
+GROUPS = ["s,jacket,Jacket,50", "m,jacket,Jacket,60", "red,,Cap,10", "l,coat,Coat,70"]
+
+
+@pytest.mark.parametrize("catalog_format", ["csv", "merchant_tsv", "merchant_xml"])
+@pytest.mark.parametrize(
+    ("row", "owner"),
+    [
+        ("s,,Jacket,55", "jacket"),
+        ("red,cap,Cap,12", "red"),
+        ("s,coat,Coat,50", "jacket"),
+        ("l,x,X,5", "coat"),
+    ],
+)
+def test_update_that_moves_an_offer_to_another_product_is_refused(catalog, catalog_format, row, owner):
+    catalog.import_file(write_groups(catalog_format, GROUPS), format=catalog_format)
+    with pytest.raises(CatalogError, match=f"belongs to the product '{owner}'"):
+        catalog.update_file(write_groups(catalog_format, [row]), format=catalog_format)
+    rows = [*GROUPS, "xs,jacket,Jacket,40", "blue,red,Cap,8", "hat,,Hat,5", "left,glove,Glove,3"]
+    catalog.update_file(write_groups(catalog_format, rows), format=catalog_format)
+    assert catalog.list_prices() == {"jacket": "40", "red": "8", "coat": "70", "hat": "5", "glove": "3"}

@@ -77,6 +77,12 @@ def check_tiles(directory, gateways):
     prices = {tile.title: f"{tile.price} {tile.currency}" for tile in tiles.values()}
     assert prices == {"Lamp": "28 EUR", "Vase": "9 USD"}
 
+    path.write_text("id,title,list_price,price\nlamp,Lamp,40,30\nvase,Vase,15,9\n")
+    run_command("catalog", "import", path)
+    path.write_text("id,list_price\nlamp,45\n")
+    with pytest.raises(subprocess.CalledProcessError):
+        run_command("catalog", "update", path)
+
 
 async def test_fields_of_a_file_reach_the_tiles_of_each_region(tmp_path):
     async with run_cluster(tmp_path, [CatalogItem("lamp", "Earlier title")]) as (cluster, _):

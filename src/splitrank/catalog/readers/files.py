@@ -64,6 +64,16 @@ class CatalogFile:
         removals = map(self.patch_builder.create_removal_patch, self.list_unlisted_ids())
         return [*patches, *filter(None, removals)]
 
+    def list_other_price_columns(self) -> tuple[str, ...] | None:
+        """Return the normalized synonyms of `price` with another meaning here, or None without prices."""
+        if "price" not in self.columns:
+            return None
+        names = self.ignored_columns + ["regular_price"] * ("compare_at_price" in self.columns)
+        synonyms = {*map(normalize_name, flat.COLUMN_NAMES["price"])} - {
+            normalize_name(self.columns["price"])
+        }
+        return tuple(sorted(synonyms.intersection(map(normalize_name, names))))
+
     def list_unlisted_ids(self) -> list[str]:
         """Return the products that are unpublished, hidden or expired, or whose listed variants are."""
         other_exclusions = (Exclusion.OUT_OF_STOCK, Exclusion.PARENT_MISSING)

@@ -20,9 +20,23 @@ class FindItems(Protocol):
         """Return at least the stored items with one of `item_ids` or `skus`. Only `skus` need a scan."""
 
 
-def read_partial_catalog(path: Path, options: CatalogOptions, find_items: FindItems) -> CatalogFile:
-    """Read `path` a second time if it has variants whose products only the stored catalog identifies."""
+def read_partial_catalog(
+    path: Path, options: CatalogOptions, find_items: FindItems, other_price_columns: Collection[str]
+) -> CatalogFile:
+    """Read `path` a second time if it has variants whose products only the stored catalog identifies.
+
+    `other_price_columns` is the result of `list_other_price_columns` for the last import.
+    """
     catalog = read_catalog(path, dataclasses.replace(options, stored_parent_ids={}))
+    if (
+        normalize_name(name := catalog.columns.get("price", "")) in other_price_columns
+        and "price" not in options.columns
+        and "sale_price" not in catalog.columns
+    ):
+        raise CatalogError(
+            f"{path}: the last import took the selling price from another column than {name!r}; add that"
+            f" column, or pass --column 'price={name}' to sell at these prices"
+        )
     item_ids = {*(item.item_id for item in catalog.items), *catalog.exclusions}
     id_name = normalize_name(catalog.columns.get("item_id", ""))
     if catalog.format == CatalogFormat.WIX and id_name == "handleid" and "price" in catalog.columns:
@@ -37,8 +51,36 @@ def read_partial_catalog(path: Path, options: CatalogOptions, find_items: FindIt
         _check_product_ids(path, catalog, stored_items)
         _check_additions(path, catalog, stored_items, find_items)
     if catalog.missing_parents and (parent_ids := _find_parent_ids(catalog, find_items)):
-        return read_catalog(path, dataclasses.replace(options, stored_parent_ids=parent_ids))
+        catalog = read_catalog(path, dataclasses.replace(options, stored_parent_ids=parent_ids))
+    if "item_group_id" in catalog.columns and "item_id" not in options.columns:
+        _check_groups(path, catalog, find_items)
     return catalog
+
+
+def _check_groups(path: Path, catalog: CatalogFile, find_items: FindItems) -> None:
+    """Refuse a row that would add an offer which one other product has, and would keep at its old price."""
+    items = catalog.items + catalog.unavailable_items
+    stored_items = {item.item_id: item for item in find_items([item.item_id for item in items])}
+    group_ids: dict[str, str] = {}  # By the identifier of each row that adds an offer.
+    for item in items:
+        stored = stored_items.get(item.item_id)
+        known_names = {stored.item_id, *stored.skus} if stored else set()
+        for listing, variant in catalog.patch_builder.get_rows(item).variants:
+            name = listing.row_id.partition(" (")[0] if listing.has_parent else item.item_id
+            if name not in known_names and (variant.price if stored else has_description(item)):
+                group_ids[name] = item.item_id
+    owners = [
+        (name, item.item_id)
+        for item in (find_items(group_ids, group_ids) if group_ids else ())
+        for name in group_ids.keys() & (_list_offer_ids(item) if item.skus else {item.item_id})
+    ]
+    counts, removed_ids = Counter(name for name, _ in owners), set(catalog.list_removed_ids())
+    for name, item_id in sorted(owners):
+        if counts[name] == 1 and item_id != group_ids[name] and item_id not in removed_ids:
+            raise CatalogError(
+                f"{path}: {name[:80]!r} belongs to the product {item_id[:80]!r}; import the whole catalog"
+                f" to move it to {group_ids[name][:80]!r}, or pass {_format_id_option(catalog)} to keep both"
+            )
 
 
 def _check_wix_columns(path: Path, catalog: CatalogFile, stored_items: Iterable[CatalogItem]) -> None:
