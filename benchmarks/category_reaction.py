@@ -14,7 +14,7 @@ from random import Random
 
 from fixtures.cluster import run_cluster
 from splitrank.catalog.readers.files import read_catalog
-from splitrank.device import Device, MemoryStorage
+from splitrank.device import Device, DeviceOptions, MemoryStorage
 from splitrank.device.runner import ClientRunner
 from splitrank.device.transport import Transport
 
@@ -56,7 +56,8 @@ async def measure_reactions(arguments, directory):
     async with run_cluster(directory, items) as (cluster, operator):
         for index in range(arguments.devices):
             token = operator.issue_token(f"device-{arguments.seed}-{index}")
-            device = Device(gateways=cluster.gateways, token=token, storage=MemoryStorage())
+            options = DeviceOptions(metered_daily_pack_bytes=0) if arguments.first_sync else DeviceOptions()
+            device = Device(gateways=cluster.gateways, token=token, storage=MemoryStorage(), options=options)
             await fill_library(device, arguments.first_sync)
             if not index:  # Every device has this library, so its tiles serve as targets for all.
                 tiles = defaultdict(list)
@@ -79,7 +80,9 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("catalog", type=Path)
     parser.add_argument("--devices", type=int, default=40)
-    parser.add_argument("--first-sync", action="store_true", help="use devices in their first minute")
+    parser.add_argument(
+        "--first-sync", action="store_true", help="use devices that have synced once, without packs"
+    )
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--skipped", default="Sports Shoes", help="the end of the skipped category's name")
     parser.add_argument("--target", default="Rain Jacket", help="the end of a category's name to report")

@@ -41,8 +41,7 @@ The edit starts at the history that its tab loaded last, without edits. Includin
 So an older tab that misses that one too, such as the commits of two newer tabs, still
 overwrites the earlier changes. It reads each commit within milliseconds. Covering any number of them needs every earlier history, including erased ones.
 
-A model-run review found that `reset()` in the older tab leaves a closed newer tab's edit on the disk. It is never applied, and the next newer tab deletes it.
-Release 0.3.0 erases only records that it also overwrites, so no record can both survive its saves and be erased by its reset.
+Its `reset()` [left those edits on the disk](bug-older-tab-leaves-edits.md).
 
 Cost: One small entry for each save, until a tab opens alone. A hidden page writes five times as many bytes to IndexedDB, still a fixed number.
 After a conflict of a hidden page, an event that both tabs recorded identically counts once. The code has about 1.1 KB gzipped, which the bundle

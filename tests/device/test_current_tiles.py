@@ -51,6 +51,18 @@ def test_refreshed_tile_has_the_current_price_and_a_removed_one_is_none():
     assert phone.device.refresh_tile(repriced) is None
 
 
+@pytest.mark.parametrize("method_name", ["hide_item", "record_order"])
+@pytest.mark.parametrize("is_in_library", [True, False])
+def test_tile_of_a_hidden_or_ordered_item_is_removed(method_name, is_in_library):
+    phone = VirtualPhone()
+    phone.open_feed()
+    tiles = [each for each in phone.device.get_next_tiles(1000) if each.is_in_library == is_in_library]
+    phone.sync_again()
+    getattr(phone.device, method_name)(tiles[0].item_id)
+    phone.device.record_view(tiles[1].item_id)
+    assert [phone.device.refresh_tile(each) is None for each in tiles[:2]] == [True, False]
+
+
 def test_tile_of_an_earlier_slate_stays_only_for_a_few_minutes():
     phone = VirtualPhone()
     phone.open_feed()

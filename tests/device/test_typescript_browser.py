@@ -417,18 +417,6 @@ async def test_reset_that_timed_out_is_stored_once_the_storage_answers(open_tab)
     assert await (await open_tab()).evaluate(COUNT_CHANGES) == [0, 0]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="release 0.3.0 erases only the history's record"
-)
-async def test_reset_in_an_older_tab_leaves_no_edit_of_a_closed_tab(open_tab):
-    older_tab = await open_older_tab(open_tab)
-    await older_tab.evaluate("loadHistory()")
-    tab = await open_tab()
-    await tab.evaluate("device.recordView('lamp'), device.close()")
-    await older_tab.evaluate("saveHistory()")
-    assert [key for key in await tab.evaluate(LIST_KEYS) if "history" in key] == ["history"]
-
-
 async def test_older_tab_that_missed_a_commit_does_not_overwrite_it(open_tab):
     older_tab = await open_older_tab(open_tab)
     tab = await open_tab()
@@ -496,6 +484,39 @@ async def test_tab_that_closes_during_a_read_keeps_its_changes(open_tab):
     await tab.reload()
     next_tab = await open_tab()
     assert await next_tab.evaluate(COUNT_CHANGES) == [1, 1]
+
+
+async def test_pages_that_close_before_any_commit_keep_hidden_items_and_training_events(open_tab, site):
+    tab = await open_tab()
+    await tab.evaluate("device.close()")
+    visit_page = f"""async ({{ itemId, ...options }}) => {{
+      await ({OPEN_DEVICE})(options);
+      storage.runTransaction = () => new Promise(() => {{}});  // The browser drops the page's transactions.
+      device.client.runner.options.minSessionMs = 1e9;
+      device.hideItem(itemId);
+      device.recordView(itemId);
+      addEventListener("pagehide", () => device.endSession());
+    }}"""
+    for index in range(10):
+        await tab.reload()
+        await tab.evaluate(visit_page, {"itemId": f"{index}", "hasConsent": True, **site[2]})
+    await tab.reload()
+    next_tab = await open_tab()
+    assert await next_tab.evaluate(COUNT_CHANGES) == [10, 10]
+    assert await next_tab.evaluate("device.client.feed.behaviour.log.length") == 10
+
+
+async def test_edits_without_changes_leave_room_for_the_edit_of_a_closing_tab(open_tab):
+    tab = await open_tab()
+    await tab.evaluate("""async () => {
+      await device.setConsent(true);
+      storage.runTransaction = () => new Promise(() => {});
+      for (let index = 0; index < 8; index++) device.client.state.saveEdit(true);  // As in 8 idle tabs.
+      device.hideItem("lamp");
+      addEventListener("pagehide", () => device.endSession());
+    }""")
+    await tab.reload()
+    assert await (await open_tab()).evaluate(COUNT_CHANGES) == [1, 0]
 
 
 async def close_during_transaction(tab):

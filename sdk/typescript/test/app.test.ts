@@ -201,10 +201,7 @@ test("an upload leaves through setBackgroundTimer while no other timer runs", as
   expect(phone.countEvents("acknowledged")).toBe(1);
 });
 
-test.each([
-  [20, 150],
-  [2500, 3500],
-])("requests have the same times after commits of %i ms and of %i ms", async (...durationsMs) => {
+async function compareRequestTimes(...durationsMs: number[]) {
   const times = [];
   for (const durationMs of durationsMs) {
     restartClock();
@@ -219,7 +216,16 @@ test.each([
   }
   expect(times[0].length).toBeGreaterThan(2);
   expect(times[1]).toEqual(times[0]);
-});
+}
+
+test.each([
+  [20, 150],
+  [2500, 3500],
+])("requests have the same times after commits of %i ms and of %i ms", compareRequestTimes);
+
+test.fails("requests have the same times if the app's work lengthens an install beyond 0.5 s", () =>
+  compareRequestTimes(20, 600),
+);
 
 test("refused tokens cause no loop, and the first replacement is tried at once", async () => {
   phone.answer = () => refuse(401, "invalid_token");

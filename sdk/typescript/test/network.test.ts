@@ -5,11 +5,13 @@ import { type ClientRequest, type RequestListener, createServer, request } from 
 import type { AddressInfo } from "node:net";
 import { Readable } from "node:stream";
 import { buffer } from "node:stream/consumers";
+import { Worker } from "node:worker_threads";
 import { gzipSync } from "node:zlib";
 import { afterEach, beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
 // @ts-expect-error The package has no type declarations.
 import { fetch as polyfillFetch } from "whatwg-fetch";
 import { Device, type DeviceEvent, type DeviceOptions, MemoryStorage } from "../src/index.js";
+import { sleep } from "../src/device/clock.js";
 import { Transport } from "../src/device/transport.js";
 import { runInHermes } from "../hermes/run.mjs";
 import { answerRequest, createSlate } from "./gateway.js";
@@ -167,6 +169,38 @@ test("training blocks the thread equally long with and without taps", async () =
     minPausesMs[trial % 2] = Math.min(minPausesMs[trial % 2], performance.now() - startTime);
   }
   expect(minPausesMs[1] / minPausesMs[0]).toBeCloseTo(1, 1);
+});
+
+/** Return whether a sync reaches a server on another thread while the app calls `runApp` for `maxDurationMs`. */
+async function isSyncReceived(runApp: (device: Device) => Promise<void> | undefined, maxDurationMs: number) {
+  const requestCounts = new Int32Array(new SharedArrayBuffer(4));
+  const worker = new Worker(
+    `const { parentPort, workerData } = require("node:worker_threads");
+    const server = require("node:http").createServer(() => Atomics.add(workerData, 0, 1));
+    server.listen(0, "127.0.0.1", () => parentPort.postMessage(server.address().port));`,
+    { eval: true, workerData: requestCounts },
+  );
+  onTestFinished(async () => void (await worker.terminate()));
+  const [port] = await once(worker, "message");
+  let workerUrl: string | undefined;
+  const { device, waitForEvent } = await openDevice(serveNormally, {
+    fetch: (url, options) => fetch(workerUrl ?? url, options),
+  });
+  await waitForEvent("install");
+  await sleep(600); // Until the install's fixed duration has passed.
+  workerUrl = `http://127.0.0.1:${port}`;
+  device.requestSync();
+  const endTime = performance.now() + maxDurationMs;
+  while (Atomics.load(requestCounts, 0) === 0 && performance.now() < endTime) await runApp(device);
+  return Atomics.load(requestCounts, 0) > 0;
+}
+
+test("a sync reaches the server while the app is idle", async () => {
+  expect(await isSyncReceived(() => sleep(1), 60_000)).toBe(true);
+});
+
+test.fails("a sync reaches the server while the app ranks tiles", async () => {
+  expect(await isSyncReceived((device) => void device.getNextTiles(1), 300)).toBe(true);
 });
 
 test("a device uses datagrams in Hermes, and trains once the app supplies random values", async () => {

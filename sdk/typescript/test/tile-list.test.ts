@@ -52,6 +52,20 @@ test("a list fills after the first sync, and follows prices, removals and a logo
   list.close();
 });
 
+test("a list removes the tiles of hidden and ordered items after the next sync, but not of viewed ones", async () => {
+  const list = new TileList(phone.device, () => {});
+  phone.device.startSession();
+  list.appendTiles(4);
+  await runFor(2);
+  const [hiddenId, orderedId, ...otherIds] = list.tiles.map(({ itemId }) => itemId);
+  phone.device.hideItem(hiddenId);
+  phone.device.recordOrder(orderedId);
+  phone.device.recordView(otherIds[0]);
+  await runFor(90);
+  expect(list.tiles.map(({ itemId }) => itemId)).toEqual(otherIds);
+  list.close();
+});
+
 test("an offline list follows a price schedule, also after a restart", async () => {
   const [start, end] = [20, 30].map((seconds) => Math.floor(Date.now() / 1000) + seconds);
   const priceSchedules = encodeLines([`${start} 20.00 EUR 12.00 ${start} ${end};${end} 18.00 EUR   ;`]);

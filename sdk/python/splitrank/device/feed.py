@@ -212,7 +212,9 @@ class Feed:
         _validate_tile(tile)
         with self._lock:
             candidates = self._adopt_candidates()
-            if tile.reset_count != self._reset_count:
+            key = compute_item_key(tile.item_id)
+            excluded = (*self.behaviour.hidden_items, *self.behaviour.ordered_items)
+            if tile.reset_count != self._reset_count or any(each.key == key for each in excluded):
                 return None
             if (row := candidates.find_row(tile.item_id)) is None:
                 state, now = candidates.cache.state, self._clock.get_unix_time()

@@ -49,6 +49,7 @@ const LOG_OFFSET = EVENTS_OFFSET + MAX_EVENT_COUNT * EVENT_LENGTH;
 const WORD_COUNT = LOG_OFFSET + MAX_LOG_LENGTH * EVENT_LENGTH;
 // In word 2. With any other value, the words up to HIDDEN_OFFSET are zero or the personal weights of release 0.2.0.
 const FORMAT_3_MARKER = 0xffffffff;
+const NONCE_SIZE = 8;
 
 const BehaviourRecord = defineRecord({ featureSpace: text, seed: bytes, words: bytes });
 
@@ -85,9 +86,16 @@ export const NO_BEHAVIOUR: Behaviour = {
 /** Return a name of fixed length for `tag`, whose own length the server chooses. */
 export const hashFeatureSpace = (tag: Uint8Array) => formatHex(computeDigest(tag));
 
-/** XOR `buffer` with a xorshift stream. Otherwise a storage that compresses, as IndexedDB does, undoes the padding. */
-function applyMask(buffer: ArrayBuffer, seed: Uint8Array): ArrayBuffer {
+/**
+ * XOR `buffer` with a xorshift stream. Otherwise a storage that compresses, as IndexedDB does, undoes the padding.
+ * A `seed` of NONCE_SIZE marks an encrypted record, whose stream is SHAKE-128 of `key` and `seed`.
+ */
+function applyMask(buffer: ArrayBuffer, seed: Uint8Array, key: number[] = []): ArrayBuffer {
   const words = new Int32Array(buffer);
+  if (seed.length === NONCE_SIZE) {
+    const stream = computeDigest(new Uint8Array(Uint32Array.of(...key, ...seed).buffer), buffer.byteLength);
+    return new Int32Array(stream.buffer).map((word, index) => word ^ words[index]).buffer;
+  }
   let state = seed.reduce((value, byte) => (value << 8) | byte, 0) | 1;
   for (let index = 0; index < words.length; index++) {
     state ^= state << 13;
@@ -97,7 +105,7 @@ function applyMask(buffer: ArrayBuffer, seed: Uint8Array): ArrayBuffer {
   return buffer;
 }
 
-export function encodeBehaviour(behaviour: Behaviour): Uint8Array {
+export function encodeBehaviour(behaviour: Behaviour, key?: number[]): Uint8Array {
   const events = listEvents(behaviour.history);
   const words = new Uint32Array(WORD_COUNT);
   const { historyId, trainingId, log } = behaviour;
@@ -110,11 +118,11 @@ export function encodeBehaviour(behaviour: Behaviour): Uint8Array {
   words.set([behaviour.shortSessionNumbers.length, ...behaviour.shortSessionNumbers], SHORT_SESSION_OFFSET);
   events.forEach((event, index) => words.set(encodeEvent(event), EVENTS_OFFSET + index * EVENT_LENGTH));
   log.forEach((event, index) => words.set(event, LOG_OFFSET + index * EVENT_LENGTH));
-  const seed = Uint8Array.from({ length: 4 }, () => 256 * Math.random());
+  const seed = Uint8Array.from({ length: key ? NONCE_SIZE : 4 }, () => 256 * Math.random());
   return encodeFrame(BehaviourRecord, {
     ...behaviour,
     seed,
-    words: new Uint8Array(applyMask(words.buffer, seed)),
+    words: new Uint8Array(applyMask(words.buffer, seed, key)),
   });
 }
 
@@ -127,8 +135,8 @@ const createHistory = (events: BehaviourEvent[]) =>
     ),
   );
 
-/** Return undefined if `encoded` is corrupt. */
-export function decodeBehaviour(encoded: Uint8Array): Behaviour | undefined {
+/** Return undefined if `encoded` is corrupt. With a wrong `key`, the result has a random `historyId`. */
+export function decodeBehaviour(encoded: Uint8Array, key?: number[]): Behaviour | undefined {
   const record = readOrSkip(() => decodeFrame(BehaviourRecord, encoded));
   if (record?.words.length !== 4 * WORD_COUNT) {
     const old = readOrSkip(() => decodeFormat1History(encoded));
@@ -140,7 +148,7 @@ export function decodeBehaviour(encoded: Uint8Array): Behaviour | undefined {
       }
     );
   }
-  const words = new Uint32Array(applyMask(new Uint8Array(record.words).buffer, record.seed));
+  const words = new Uint32Array(applyMask(new Uint8Array(record.words).buffer, record.seed, key));
   if (words[2] !== FORMAT_3_MARKER) words.fill(0, RESERVATION_OFFSET, HIDDEN_OFFSET);
   const [historyId, trainingId, , eventCount, logLength] = words;
   const readEvents = (offset: number, length: number) =>

@@ -9,13 +9,14 @@ import { Runner } from "./runner.js";
 import type { Attempt, Scheduler } from "./scheduler.js";
 import { areBytesEqual } from "../protocol/framing.js";
 import { DeviceState, drawIdentifier, loadPool } from "./state.js";
-import { type Records } from "./storage.js";
+import { HISTORY_KEY, type Records } from "./storage.js";
 import { RecordStore } from "./records.js";
 import { Syncer } from "./syncer.js";
 import { getMonotonicTime, runInLongSlices, startTimer, yieldThread } from "./clock.js";
 import { type UploadBlocker, Uploader } from "./uploader.js";
 
 const MAX_SYNC_WAIT_SECONDS = 1; // For a device that has stored items.
+const MAX_UNMERGED_HISTORY_BYTES = 200_000; // A history with three edits.
 
 export interface DeviceStatus {
   isSyncFailing: boolean; // The latest round of attempts installed nothing.
@@ -57,7 +58,7 @@ export class ProtocolClient {
     checkBoolean("hasConsent", hasConsent);
     checkCount("minSessionMs", options.minSessionMs ?? 0);
     const store = RecordStore.getInstance(options.storage);
-    return store.runExclusive(async () => {
+    const client = await store.runExclusive(async () => {
       await store.load();
       const pool = await runInLongSlices(loadPool(store.records));
       await yieldThread();
@@ -70,6 +71,10 @@ export class ProtocolClient {
       void client.saveAccount(); // It also reserves the history's space before there is any behaviour.
       return client;
     });
+    // Pages that close before that commit would accumulate edits, until the next one has no room.
+    if (store.records[HISTORY_KEY]?.length > MAX_UNMERGED_HISTORY_BYTES)
+      await client.runner.enqueue(async () => {});
+    return client;
   }
 
   get isInSession(): boolean {
@@ -96,8 +101,8 @@ export class ProtocolClient {
   }
 
   endSession(): Promise<void> {
-    this.state.saveEdit();
     const training = this.uploader.endSession(this.feed.endSession());
+    this.state.saveEdit();
     this.scheduler.endSession();
     this.runner.resumeInstall?.(); // Timers may stop once the app is hidden.
     this.saveTickets();

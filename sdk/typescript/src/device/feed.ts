@@ -296,6 +296,8 @@ export class Feed {
     const { pool } = this;
     parseTile(tile);
     if (tile.historyId !== this.behaviour.historyId || tile.resetCount < this.resetCount) return undefined;
+    const hash = hashText(tile.itemId);
+    if (this.behaviour.hiddenItems.has(hash) || this.behaviour.orderedItems.has(hash)) return undefined;
     const row = findRow(pool, tile.itemId);
     if (row !== undefined)
       return pool.columns.availability[row] === 1

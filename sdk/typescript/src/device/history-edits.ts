@@ -2,6 +2,7 @@
 
 import {
   type Behaviour,
+  type ImpressionCount,
   MAX_HIDDEN_COUNT,
   MAX_ORDERED_COUNT,
   NO_BEHAVIOUR,
@@ -14,8 +15,17 @@ import { NO_BYTES, joinBytes, readFrame, readOrSkip } from "../protocol/framing.
 import { MAX_RULE_COUNT } from "../protocol/messages.js";
 import { mergeImpressions } from "./campaigns.js";
 
+const MIN_KEY_COUNT = 2 ** 31;
+
 /** It is stored as the day of an impression of campaign 0, which release 0.3.0 keeps when it saves a history. */
 const getCommitId = ({ impressions }: Behaviour) => impressions.find(([campaignId]) => campaignId === 0)?.[1];
+
+/**
+ * The key of the edits is stored as an impression with an impossible count. A reset in a tab of release 0.3.0 leaves
+ * the edits on the disk, but erases the key.
+ */
+const isKey = ([, , tileCount]: ImpressionCount) => tileCount >= MIN_KEY_COUNT;
+export const findKey = ({ impressions }: Behaviour) => impressions.find(isKey);
 
 /** Apply to `current` what changed from `base` to `edited`. Applying it twice repeats only its impressions. */
 function applyEdit(current: Behaviour, base: Behaviour, edited: Behaviour): Behaviour {
@@ -64,36 +74,57 @@ function applyEdit(current: Behaviour, base: Behaviour, edited: Behaviour): Beha
 
 /** Return the history of `record` with the edits that follow it, or undefined if it is missing or corrupt. */
 export function decodeHistory(record: Uint8Array = NO_BYTES, appliesEdits = true): Behaviour | undefined {
-  const takeBehaviour = () =>
+  const takeBehaviour = (key?: number[]) =>
     readOrSkip(() => {
       const frames = record;
       [, record] = readFrame(frames);
-      return decodeBehaviour(frames.subarray(0, frames.length - record.length));
+      return decodeBehaviour(frames.subarray(0, frames.length - record.length), key);
     });
   let behaviour = decodeBehaviour(record);
   if (behaviour) return behaviour;
   behaviour = takeBehaviour();
-  for (let base, edited; appliesEdits && behaviour && (base = takeBehaviour()) && (edited = takeBehaviour());)
+  const key = behaviour && findKey(behaviour);
+  for (
+    let base, edited;
+    appliesEdits && behaviour && (base = takeBehaviour(key)) && (edited = takeBehaviour(key));
+  )
     behaviour = applyEdit(behaviour, base, edited);
   return behaviour;
 }
 
-export const encodeEdit = (base: Behaviour, edited: Behaviour) =>
-  joinBytes([base, edited].map(encodeBehaviour));
+/** With `hasOlderWriter`, the edit holds nothing readable that this writer's reset or withdrawal must erase. */
+export function encodeEdit(
+  base: Behaviour,
+  edited: Behaviour,
+  hasOlderWriter = false,
+  key?: ImpressionCount,
+): Uint8Array {
+  if (hasOlderWriter) {
+    // A withdrawal keeps the key. Another `trainingId` empties the stored log, whose events an upload may have used.
+    const impressions = edited.impressions.filter((each) => !isKey(each));
+    edited = { ...edited, impressions, log: [], trainingId: 2 ** 32 * Math.random() };
+    base = { ...base, log: [] };
+  }
+  return joinBytes([encodeBehaviour(base, key), encodeBehaviour(edited, key)]);
+}
 
-/** Return the record of `behaviour`, and an edit that applies only if a tab that has not loaded the record overwrites it. */
+/**
+ * Return the record of `behaviour`, and an edit that applies only if a tab that has not loaded the record overwrites it.
+ * Without the stored `key`, the record gets a new one. That tab would erase it, so the edit is then not encrypted.
+ */
 export function encodeRecoverableHistory(
   base: Behaviour,
   behaviour: Behaviour,
   commitId: number,
+  key?: ImpressionCount,
 ): Uint8Array[] {
+  const [first, second, third] = crypto.getRandomValues(new Uint32Array(3));
   const impressions = behaviour.impressions
-    .filter(([campaignId]) => campaignId !== 0)
-    .slice(1 - MAX_RULE_COUNT);
-  impressions.push([0, commitId, 1]);
+    .filter((each) => each[0] !== 0 && !isKey(each))
+    .slice(2 - MAX_RULE_COUNT);
+  impressions.push([0, commitId, 1], key ?? [first, second, (third | MIN_KEY_COUNT) >>> 0]);
   const edited = { ...behaviour, impressions };
-  // The edit must hold nothing that a reset or a withdrawal has erased.
+  // The edit must hold nothing that a reset has erased.
   if (base.historyId !== edited.historyId) base = NO_BEHAVIOUR;
-  if (edited.log.length === 0 || base.trainingId !== edited.trainingId) base = { ...base, log: [] };
-  return [encodeBehaviour(edited), encodeEdit(base, edited)];
+  return [encodeBehaviour(edited), encodeEdit(base, edited, true, key)];
 }

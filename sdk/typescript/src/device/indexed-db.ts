@@ -117,13 +117,13 @@ export class IndexedDbStorage implements SharedStorage {
     return true;
   }
 
-  async appendHistory(edit: Uint8Array) {
+  async appendHistory(edit: Uint8Array, hasChanges: boolean) {
     // Edits apply in the order of their keys, so this one follows all that it is based on, whatever the clock says.
     const prefix = this.getEditPrefix();
     const times = [...this.editKeys].map((key) => parseInt(key.slice(prefix.length)) + 1 || 0);
     const key = `${prefix}${Math.max(Date.now(), ...times)}/${Math.random()}`;
     this.editKeys.add(key);
-    this.pendingEdits.addEdit(key, edit);
+    this.pendingEdits.addEdit(key, edit, hasChanges);
     await this.runTransaction("readwrite", (transaction) => this.writeRecords(transaction, { [key]: edit }));
     this.pendingEdits.deleteEdit(key);
   }

@@ -21,10 +21,7 @@ export class PendingEdits {
   constructor(private readonly prefix: string) {}
 
   listKeys(): string[] {
-    const names = (useLocalStorage(Object.keys) ?? []).filter((name) => name.startsWith(this.prefix));
-    return [
-      ...new Set([...Object.keys(this.ownEdits), ...names.map((name) => name.slice(this.prefix.length))]),
-    ];
+    return [...new Set([...Object.keys(this.ownEdits), ...this.listStoredKeys()])];
   }
 
   getEdit(key: string): Uint8Array {
@@ -32,8 +29,8 @@ export class PendingEdits {
     return this.ownEdits[key] ?? new Uint8Array(stored.length).map((_, index) => stored.charCodeAt(index));
   }
 
-  addEdit(key: string, edit: Uint8Array): void {
-    if (this.listKeys().length < MAX_STORED_COUNT)
+  addEdit(key: string, edit: Uint8Array, hasChanges: boolean): void {
+    if (hasChanges && this.listStoredKeys().length < MAX_STORED_COUNT)
       useLocalStorage((storage) => storage.setItem(this.prefix + key, decodeLatin1(edit)));
     this.ownEdits[key] = edit;
   }
@@ -41,5 +38,10 @@ export class PendingEdits {
   deleteEdit(key: string): void {
     delete this.ownEdits[key];
     useLocalStorage((storage) => storage.removeItem(this.prefix + key));
+  }
+
+  private listStoredKeys(): string[] {
+    const names = (useLocalStorage(Object.keys) ?? []).filter((name) => name.startsWith(this.prefix));
+    return names.map((name) => name.slice(this.prefix.length));
   }
 }

@@ -32,8 +32,8 @@ export class RecordStore {
   }
 
   /** Unlike the other writes, it may be called during a task, and takes effect at once. */
-  appendHistory(author: Subscriber, edit: Uint8Array): void {
-    this.shared!.appendHistory!(edit).catch(() => {}); // The history's next commit reports a failure.
+  appendHistory(author: Subscriber, edit: Uint8Array, hasChanges: boolean): void {
+    this.shared!.appendHistory!(edit, hasChanges).catch(() => {}); // The history's next commit reports a failure.
     void this.publishChanges({ [HISTORY_KEY]: joinBytes([this.records[HISTORY_KEY], edit]) }, author);
   }
 

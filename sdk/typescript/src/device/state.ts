@@ -1,7 +1,7 @@
 /** What an installation stores. A change takes effect after its commit, except that erasing takes effect at once. */
 
 import { NO_BEHAVIOUR, encodeBehaviour } from "./behaviour.js";
-import { decodeHistory, encodeEdit, encodeRecoverableHistory } from "./history-edits.js";
+import { decodeHistory, encodeEdit, encodeRecoverableHistory, findKey } from "./history-edits.js";
 import { encodeCacheChanges, loadCache } from "./cache-records.js";
 import { type Cache, removePersonalization } from "./cache.js";
 import { Feed } from "./feed.js";
@@ -215,11 +215,17 @@ export class DeviceState {
       let [behaviour, markSaved] = this.feed.exportBehaviour(isInSession);
       // A tab that had not yet loaded a withdrawal may have logged its session.
       if (behaviour.trainingId !== this.account.trainingId) behaviour = { ...behaviour, log: [] };
-      const [history, edit] = this.store.shared?.hasOlderWriter
-        ? encodeRecoverableHistory(this.loadedBehaviour, behaviour, drawIdentifier())
+      const hasOlderWriter = this.store.shared?.hasOlderWriter;
+      const stored = hasOlderWriter && decodeHistory(this.store.records[HISTORY_KEY], false);
+      const key = stored && stored.historyId === behaviour.historyId ? findKey(stored) : undefined;
+      const [history, edit] = hasOlderWriter
+        ? encodeRecoverableHistory(this.loadedBehaviour, behaviour, drawIdentifier(), key)
         : [encodeBehaviour(behaviour)];
       try {
-        if (await this.store.commitHistory(this.adoptCommit, history, edit)) return markSaved();
+        if (await this.store.commitHistory(this.adoptCommit, history, edit)) {
+          markSaved();
+          if (key || !edit) return; // Otherwise another commit replaces the edit with an encrypted one.
+        }
       } catch (error) {
         // The commit may succeed after its timeout. Unlike unsaved changes, an edit then repeats no event.
         if ((error as Error | null)?.name === "TimeoutError") this.saveEdit(true);
@@ -235,8 +241,12 @@ export class DeviceState {
     const { shared, records } = this.store;
     if (records[HISTORY_KEY]?.length > MAX_EDITED_HISTORY_BYTES) return;
     const stored = shared?.appendHistory && isRequired && decodeHistory(records[HISTORY_KEY]);
-    if (stored && stored.historyId === this.account.historyId && !this.isClosed)
-      this.store.appendHistory(this.adoptCommit, encodeEdit(stored, this.feed.takeUnsavedChanges(stored)));
+    if (!stored || stored.historyId !== this.account.historyId || this.isClosed) return;
+    const edited = this.feed.takeUnsavedChanges(stored);
+    const edit = shared.hasOlderWriter
+      ? encodeEdit(stored, edited, true, findKey(stored))
+      : encodeEdit(stored, edited);
+    this.store.appendHistory(this.adoptCommit, edit, edited !== stored);
   }
 
   async saveImageSpending(): Promise<void> {

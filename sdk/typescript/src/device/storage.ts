@@ -29,9 +29,9 @@ export interface SharedStorage extends DeviceStorage {
   /**
    * Append `edit` to the value that every writer loads for HISTORY_KEY, whatever they have committed. It is removed by
    * a successful `commitHistoryIfCurrent` of this writer, or of one that has loaded it. Even if it rejects, each
-   * load of this writer that resolves after the call includes `edit`.
+   * load of this writer that resolves after the call includes `edit`. An edit without `hasChanges` may be lost.
    */
-  appendHistory?(edit: Uint8Array): Promise<void>;
+  appendHistory?(edit: Uint8Array, hasChanges: boolean): Promise<void>;
   /** Return at least the records that other writers have committed since the last load. */
   loadChanges(): Promise<Records>;
   /** Set by the SDK. The storage calls it after another writer's commit. */

@@ -66,10 +66,11 @@ export class Uploader {
   /** Log `session`, and queue its upload if one is allowed. Call it before the session is marked as ended. */
   endSession(session: Session): Promise<void> {
     const { trainingId } = this.state.account;
-    const { isSessionTooShort } = this;
+    // A closing page may never run the task, so a session without an upload is logged at once.
+    const earlyLog = this.findSessionBlocker() && this.logSession(session, trainingId, false);
     return this.runner.enqueue(async () => {
-      const mayTrain = !isSessionTooShort && this.canTrain(trainingId);
-      const log = this.logSession(session, trainingId, mayTrain);
+      const mayTrain = !earlyLog && this.canTrain(trainingId);
+      const log = earlyLog ?? this.logSession(session, trainingId, mayTrain);
       // The log is stored before the upload, so that no crash leads to training on its events again.
       // A closing tab runs no callback, so there the second commit cannot wait for the first.
       const isSequential = !this.state.store.shared || !mayTrain;
