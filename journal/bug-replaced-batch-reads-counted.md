@@ -7,19 +7,31 @@ and one was rolled back. `store recover` kept the leader's batch, and B's receip
 
 **Cause.** The outcome followed from the receipt's position alone.
 
-**Fix.** The start of an epoch records the devices in each shard's last four unfolded batches. Another device's receipt for such a batch reads `lost`.
+**First fix.** The start of an epoch records a digest of each device in each shard's last four unfolded batches. Another device's receipt for such a batch reads `lost`.
+An independent model-run review showed that keeping the digests broke the privacy promise, so an erasure, or the expiry of those uploads after two days, cuts them to 8 bits.
+From then on, a lost upload read `counted` again, with a probability of n/256 if the kept batch had n uploads.
+
+**Second fix.** A receipt ends with an upload tag: 32 bits of a digest of the device and the random `upload_id`. The epoch also records the tags, and keeps them, because
+without the `upload_id` they identify no device. They also tell two uploads of one device apart, and cover a batch with an erased row.
+
+Tags begin at the first version that is published while every node can verify them, and depend on the upload's base version. Switching them on at a moment instead would give a retry
+another receipt than its original.
 
 | Rejected option | Reason |
 |---|---|
 | Discard the uncommitted end of the log | The disks equal those after one loss, with a follower that was behind. The batch was then acknowledged |
 | Acknowledge after a second entry has saved the commit index, and then discard | It doubles the disk synchronizations, and a read can still expose a version between the two entries |
-| A random batch identifier in each receipt | It changes the log's format, and does nothing for receipts of earlier releases |
+| A random batch identifier in each receipt | It changes the log's format, which a tag of the upload does not |
+| Answer `lost` once the digests are cut | After an ordinary restore, counted uploads would read `lost` |
 
-**Cost.** Up to 11 bytes for each upload in those batches, at first kept forever, which an independent model-run review showed to break the privacy promise. An erasure, or the
-expiry of those uploads after two days, now cuts a digest to 8 bits. From then on, a lost upload reads `counted` with a probability of n/256 if the kept batch has n uploads.
+**Cost.** 4 bytes in each receipt, one digest for each upload, and one read for each version in each process. The epoch stores up to 17 bytes for each upload in those batches.
+A gateway node of 0.3.0 that was stopped during the upgrade [stays unready](bug-stopped-gateway-misses-upgrade.md) from the next version on, instead of from the next catalog change.
 
-**Remaining.** The recovery still keeps the replaced write. If that is a version, its number had other contents on the lost disks. No rule on the two disks avoids that,
-because they are the same if the version was published and only one disk was lost, and it must then stay. Two uploads of one device on one base version, one in
-each batch, cannot be told apart either.
+**Remaining.** A receipt on a version from before the end of the upgrade has no tag, and relies on the 8 bits. No fix is possible: such a receipt holds nothing secret, so whatever tells
+the server that a device was in the batch tells that to any reader of the store.
 
-**Test.** `test_upload_is_lost_if_a_recovery_keeps_the_batch_that_it_replaced` in `tests/admin/test_epochs.py`.
+The recovery also keeps the replaced write. If that is a version, its number had other contents on the lost disks. No rule on the two disks avoids that,
+because they are the same if the version was published and only one disk was lost, and it must then stay.
+
+**Test.** `test_upload_is_lost_if_a_recovery_keeps_the_batch_that_it_replaced`, `test_replaced_batch_is_recognized_after_its_digests_expired` and
+`test_receipts_get_tags_after_the_upgrade_and_a_retry_keeps_its_receipt` in `tests/admin/test_epochs.py`.

@@ -5,10 +5,12 @@ import shutil
 import time
 import zlib
 
+import msgspec
 import pytest
 
 from fixtures.aggregation import (
     DAY_SECONDS,
+    FEATURE_SPACE,
     Harness,
     advance_cluster_time,
     create_device_id,
@@ -22,23 +24,25 @@ from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.epoch_numbers import find_import_obstacle, save_epoch
 from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import open_operator
-from splitrank.aggregation.final_batches import expire_device_digests, is_batch_replaced, read_final_batches
+from splitrank.aggregation.final_batches import expire_device_digests, read_final_batches
 from splitrank.aggregation.version_records import HISTORY_ID_KEY, LATEST_KEY, read_latest_record
-from splitrank.cluster.etcd.recovery import _has_lost_log
+from splitrank.cluster.etcd.recovery import has_lost_log
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import load_node_config
 from splitrank.errors import SplitRankError
 from splitrank.gateway.sync import SyncService
-from splitrank.membership.heartbeats import MembershipFollower
+from splitrank.membership.heartbeats import Heartbeat, MembershipFollower, get_heartbeat_key
 from splitrank.protocol.messages import OutcomeStatus, SyncResponse
-from splitrank.protocol.receipts import LogPosition, parse_receipt, sign_receipt
+from splitrank.protocol.receipts import LogPosition, parse_receipt, parse_upload_tag, sign_receipt
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.wire import decode_content
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.store.compatibility import ProtocolVersion
 from splitrank.store.fencing import require_recovery
 from splitrank.store.interface import get_prefix_range
 from splitrank.versions.erasure import erase_uploads
 from splitrank.versions.follower import VersionFollower
+from splitrank.versions.releases import publish_initial_version
 
 
 def ignore_progress(stage, fraction):
@@ -83,6 +87,23 @@ async def fetch_statuses(operator, receipt_key, device_id, receipts):
         decode_content(service._resolve_receipt(device_id, receipt), SyncResponse).outcomes[0].status
         for receipt in receipts
     ]
+
+
+async def read_device_digests(store, epoch):
+    return {key: batch.device_digests for key, batch in (await read_final_batches(store, epoch)).items()}
+
+
+async def fetch_receipt(operator, upload):
+    async with contextlib.AsyncExitStack() as exit_stack:
+        harness = Harness([operator.config], operator.stores, exit_stack)
+        harness.start_aggregator()
+        await harness.submit(upload)
+        return await harness.client.submit_upload(*upload)
+
+
+async def register_node(store, protocol_version):
+    heartbeat = msgspec.msgpack.encode(Heartbeat(0.0, True, protocol_version=protocol_version))
+    await store.commit(expected={}, puts={get_heartbeat_key("other"): heartbeat})
 
 
 async def recover_store(operator):
@@ -145,11 +166,11 @@ async def test_interrupted_restore_exposes_no_revision_of_its_epoch(operator, mo
 async def test_log_group_that_is_erased_before_its_first_fold_issues_no_receipt(start_harness):
     harness = await start_harness(shard_count=1, group_count=2)
     assert (await harness.submit(create_upload())).batch_sequence == 1
-    assert not await _has_lost_log(harness.stores)
+    assert not await has_lost_log(harness.stores)
     await harness.stores.groups[1].commit(expected={}, puts={}, deleted_ranges=[("", "~")])
     for _ in range(3):
         assert await harness.submit_once(create_upload()) is RefusalCode.UNAVAILABLE
-    assert await _has_lost_log(harness.stores)
+    assert await has_lost_log(harness.stores)
 
 
 @pytest.mark.parametrize("group_count", [1, 2])
@@ -250,8 +271,8 @@ async def test_upload_to_a_store_that_began_anew_before_the_restore_is_lost(
     assert await fetch_statuses(operator, receipt_key, device_id, receipts) == [counted, lost]
     await recover_store(operator)
     assert await fetch_statuses(operator, receipt_key, device_id, receipts) == [counted, lost]
-    # Release 0.3.0 reads only format 1, and would issue receipts without the history identifier.
-    assert ((await operator.stores.control.get_value(LATEST_KEY))[0] == 1) == is_from_earlier_release
+    # Release 0.3.0 reads only format 1, and would issue receipts without the history identifier or a tag.
+    assert (await operator.stores.control.get_value(LATEST_KEY))[0] != 1
     async with open_operator(LocalCluster.create(tmp_path / "new").config) as new_operator:
         await restore_backup(new_operator, tmp_path / "backup", 100, ignore_progress)
         assert await fetch_statuses(new_operator, b"other key", device_id, receipts) == [counted, lost]
@@ -272,22 +293,17 @@ async def test_upload_is_lost_if_a_recovery_keeps_the_batch_that_it_replaced(ope
     await operator.import_catalog(create_items())
     for device_id in (kept_id := create_device_id(0), create_device_id(0)):
         await control.commit(expected={}, puts={}, deleted_ranges=[get_prefix_range("shards/")])
-        async with contextlib.AsyncExitStack() as exit_stack:
-            harness = Harness([operator.config], operator.stores, exit_stack)
-            harness.start_aggregator()
-            await harness.submit(upload := create_upload(device_id=device_id))
-            receipts[device_id] = await harness.client.submit_upload(*upload)
+        receipts[device_id] = await fetch_receipt(operator, create_upload(device_id=device_id))
         if is_erased_first:
             await erase_uploads(operator.config, operator.stores, [kept_id])
         images.append(await control.get_range("", "~", 10_000))
     assert len(set(map(parse_receipt, receipts.values()))) == 1
     await recover_image(operator, images[0])
-    if is_erased_first:
-        assert (await list_statuses())[0] == OutcomeStatus.COUNTED
-        return
     assert await list_statuses() == [OutcomeStatus.COUNTED, OutcomeStatus.LOST]
+    if is_erased_first:
+        return
     await erase_uploads(operator.config, operator.stores, [kept_id])
-    batches = await read_final_batches(control, await recover_store(operator))
+    batches = await read_device_digests(control, await recover_store(operator))
     assert batches == {(0, 0, 1): {(1, zlib.crc32(kept_id) % 256)}}
     assert await list_statuses() == [OutcomeStatus.COUNTED, OutcomeStatus.LOST]
 
@@ -333,16 +349,65 @@ async def test_device_digests_of_the_final_batches_expire_with_their_uploads(ope
         await operator.publish()
         await expire_device_digests(control, await read_latest_record(control))
         expected = {(0, 0, 1): {(1, zlib.crc32(device_id) % 2**bit_count)}}
-        assert await read_final_batches(control, epoch) == expected
+        assert await read_device_digests(control, epoch) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="8 bits of a digest match many devices")
-async def test_replaced_batch_is_recognized_after_its_digests_expired(operator):
-    await test_device_digests_of_the_final_batches_expire_with_their_uploads(operator)
-    control = operator.stores.control
-    batches = await read_final_batches(control, (await read_latest_record(control)).epoch)
-    position = LogPosition(epoch=0, shard=0, batch_sequence=1, base_version=1)
-    assert all(is_batch_replaced(batches, position, index.to_bytes(16)) for index in range(1, 2000))
+@pytest.mark.parametrize(
+    ("protocol_version", "is_same_device"),
+    [
+        (max(ProtocolVersion), False),
+        (max(ProtocolVersion), True),
+        pytest.param(
+            ProtocolVersion.RELEASE_0_4,
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the receipt has no tag"),
+        ),
+    ],
+)
+async def test_replaced_batch_is_recognized_after_its_digests_expired(
+    operator, protocol_version, is_same_device
+):
+    receipt_key = SecretFiles(operator.config.secrets_directory).receipt_key.read_bytes()
+    control, receipts, images = operator.stores.control, [], []
+    await register_node(control, protocol_version)
+    await operator.import_catalog(create_items())
+    kept_id, device_ids = create_device_id(0), iter(lambda: create_device_id(0), None)
+    similar_id = next(each for each in device_ids if zlib.crc32(each) % 256 == zlib.crc32(kept_id) % 256)
+    lost_id = kept_id if is_same_device else similar_id
+    for device_id in (kept_id, lost_id):
+        await control.commit(expected={}, puts={}, deleted_ranges=[get_prefix_range("shards/")])
+        receipts.append(await fetch_receipt(operator, create_upload(device_id=device_id)))
+        images.append(await control.get_range("", "~", 10_000))
+    await recover_image(operator, images[0])
+    for _ in range(3):
+        await operator.publish()
+        await advance_cluster_time(control, DAY_SECONDS + 1)
+    await expire_device_digests(control, latest := await read_latest_record(control))
+    assert await read_device_digests(control, latest.epoch) == {(0, 0, 1): {(1, zlib.crc32(kept_id) % 256)}}
+    assert await fetch_statuses(operator, receipt_key, kept_id, receipts[:1]) == [OutcomeStatus.COUNTED]
+    assert await fetch_statuses(operator, receipt_key, lost_id, receipts[1:]) == [OutcomeStatus.LOST]
+
+
+@pytest.mark.parametrize("protocol_version", [ProtocolVersion.RELEASE_0_3, ProtocolVersion.RELEASE_0_4])
+async def test_receipts_get_tags_after_the_upgrade_and_a_retry_keeps_its_receipt(operator, protocol_version):
+    receipt_key = SecretFiles(operator.config.secrets_directory).receipt_key.read_bytes()
+    control, device_id = operator.stores.control, create_device_id(0)
+    await register_node(control, protocol_version)
+    await publish_initial_version(operator.config, operator.stores, FEATURE_SPACE)
+    # Release 0.3.0 reads only format 1.
+    assert ((await control.get_value(LATEST_KEY))[0] == 1) == (
+        protocol_version == ProtocolVersion.RELEASE_0_3
+    )
+    receipts = [await fetch_receipt(operator, upload := create_upload(device_id=device_id))]
+    await register_node(control, max(ProtocolVersion))
+    version = (await operator.publish()).model.version
+    assert (await control.get_value(LATEST_KEY))[0] != 1
+    assert await fetch_receipt(operator, upload) == receipts[0]
+    for base_version in (1, version):
+        receipts.append(await fetch_receipt(operator, create_upload(base_version, device_id=device_id)))
+    assert [bool(parse_upload_tag(receipt)) for receipt in receipts] == [False, False, True]
+    await operator.publish()
+    assert await fetch_statuses(operator, receipt_key, device_id, receipts) == [OutcomeStatus.COUNTED] * 3
 
 
 @pytest.mark.parametrize(

@@ -5,6 +5,7 @@ mutating. SPLITRANK_FUZZ_FACTOR multiplies the number of inputs.
 """
 
 import contextlib
+import itertools
 
 import pytest
 
@@ -64,8 +65,8 @@ def test_mutated_token_or_receipt_never_verifies():
         with contextlib.suppress(ProtocolError):
             assert len(parse_token(mutated.decode("latin-1"))) == len(parse_token(token_text))
     position = LogPosition(1, 2, 3, 4)
-    for history_id in (b"", b"1234"):
-        receipt = sign_receipt(b"key", b"device", position, history_id)
+    for history_id, upload_tag in itertools.product((b"", b"1234"), repeat=2):
+        receipt = sign_receipt(b"key", b"device", position, history_id, upload_tag)
         assert verify_receipt(b"key", b"device", receipt) == position
         assert verify_receipt(b"key", b"other", receipt) is None
         assert not any(

@@ -19,7 +19,7 @@ from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.messages import MAX_REQUEST_BYTES, UploadRequest
-from splitrank.protocol.receipts import LogPosition, sign_receipt
+from splitrank.protocol.receipts import LogPosition, compute_upload_tag, sign_receipt
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.protocol.token_format import compute_shard
 from splitrank.runtime.secrets import SecretFiles, read_secret
@@ -181,7 +181,9 @@ class _ShardSender:
             base_version = upload.request.base_version
             if verdict in _ACKNOWLEDGMENTS:
                 position = LogPosition(epoch.number, shard, sequence, base_version)
-                receipt = sign_receipt(self._receipt_key, upload.device_id, position, epoch.history_id)
+                is_tagged = 0 < epoch.first_tagged_version <= base_version
+                tag = compute_upload_tag(upload.device_id, upload.request.upload_id) if is_tagged else b""
+                receipt = sign_receipt(self._receipt_key, upload.device_id, position, epoch.history_id, tag)
                 upload.deliver_result(receipt)
                 continue
             code, message = _REFUSALS[UploadStatus(verdict)]

@@ -1,19 +1,23 @@
-"""The devices in the last batches of each ended epoch, which verify the receipts for those batches.
+"""The uploads in the last batches of each ended epoch, which verify the receipts for those batches.
 
 A leader that is cut off keeps a batch that the majority then replaces by another with the same sequence. If
 the majority's disks are lost or old, a recovery cannot tell that batch from an acknowledged one, and keeps
-it. The position in a receipt then does not show which of the two was counted.
+it. The position in a receipt then does not show which of the two was counted, but its upload tag does. A
+receipt from before a cluster's upgrade has no tag, and is verified by a digest of its device.
 """
 
 import zlib
 from collections.abc import AsyncIterator, Collection, Container
+from typing import NamedTuple
+
+import msgspec
 
 from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.log import ShardLog
-from splitrank.aggregation.uploads import ERASED_KIND, ROW_STRUCT
+from splitrank.aggregation.uploads import ERASED_KIND, ROW_STRUCT, UploadTable
 from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION, VersionRecord
 from splitrank.protocol.framing import Message
-from splitrank.protocol.receipts import LogPosition
+from splitrank.protocol.receipts import UPLOAD_TAG_SIZE, LogPosition, compute_upload_tag
 from splitrank.store.interface import Store, StoreReader
 
 _PREFIX = f"{LATEST_KEY}/final-batches/"
@@ -22,43 +26,64 @@ _MAX_BATCH_COUNT = 4
 _PAGE_LENGTH = 8
 _ERASED_DIGEST_MASK = 0xFF  # These bits identify no device, and keep the outcome of an erased one's receipt.
 
-# By epoch, shard and sequence: the base version of each upload, and the CRC-32 of its device identifier.
-FinalBatches = dict[tuple[int, int, int], frozenset[tuple[int, int]]]
+
+class FinalBatch(NamedTuple):
+    """A set is empty if it was not recorded."""
+
+    device_digests: frozenset[tuple[int, int]]  # Each upload's base version, and the CRC-32 of its device.
+    upload_tags: frozenset[bytes]
+
+
+FinalBatches = dict[tuple[int, int, int], FinalBatch]  # By epoch, shard and sequence.
 
 
 class _ShardBatches(Message, frozen=True):
     epoch: int
     shard: int
     uploads_by_sequence: dict[int, list[tuple[int, int]]]
+    tags_by_sequence: dict[int, list[bytes]] = msgspec.field(default_factory=dict)
 
 
-def is_batch_replaced(batches: FinalBatches, position: LogPosition, device_id: bytes) -> bool:
+def is_batch_replaced(
+    batches: FinalBatches, position: LogPosition, device_id: bytes, upload_tag: bytes
+) -> bool:
     """Return whether the log kept another batch at `position` than the one with this device's upload."""
-    if (uploads := batches.get((position.epoch, position.shard, position.batch_sequence))) is None:
+    if (batch := batches.get((position.epoch, position.shard, position.batch_sequence))) is None:
         return False
+    if upload_tag and batch.upload_tags:
+        return upload_tag not in batch.upload_tags
     digest = zlib.crc32(device_id)
-    return all(
-        (position.base_version, each) not in uploads for each in (digest, digest & _ERASED_DIGEST_MASK)
+    return bool(batch.device_digests) and batch.device_digests.isdisjoint(
+        (position.base_version, each) for each in (digest, digest & _ERASED_DIGEST_MASK)
+    )
+
+
+def _list_upload_tags(uploads: UploadTable) -> list[bytes]:
+    """An erased row begins with the digest from which its tag was cut."""
+    return sorted(
+        device_id[:UPLOAD_TAG_SIZE] if kind == ERASED_KIND else compute_upload_tag(device_id, upload_id)
+        for device_id, upload_id, _, kind in ROW_STRUCT.iter_unpack(uploads.packed_rows)
     )
 
 
 async def record_final_batches(log: ShardLog, parent: VersionRecord, last_sequence: int) -> None:
     """Record the batches through `last_sequence`, which ends the epoch of `parent`.
 
-    A batch that was folded, or that has an erased row, is known to have been committed.
+    A batch that was folded is known to have been committed. One with an erased row gets no device digests.
     """
     after = max(parent.log_ends[log.shard], last_sequence - _MAX_BATCH_COUNT)
-    uploads_by_sequence = {}
+    record = _ShardBatches(parent.epoch, log.shard, {})
     async for segment in log.read_segments(after, last_sequence):
         for sequence in range(segment.first_sequence, segment.last_sequence + 1):
             uploads = segment.slice_batches(sequence - 1, sequence).uploads
+            record.tags_by_sequence[sequence] = _list_upload_tags(uploads)
             if ERASED_KIND not in uploads.rows["kind"]:
-                uploads_by_sequence[sequence] = sorted(
+                record.uploads_by_sequence[sequence] = sorted(
                     (base_version, zlib.crc32(device_id))
                     for device_id, _, base_version, _ in ROW_STRUCT.iter_unpack(uploads.packed_rows)
                 )
-    if uploads_by_sequence:
-        value = encode_versioned(_ShardBatches(parent.epoch, log.shard, uploads_by_sequence))
+    if record.tags_by_sequence:
+        value = encode_versioned(record)
         await log.control_store.commit(
             expected={}, puts={f"{_PREFIX}{parent.epoch:010}/{log.shard:04}": value}
         )
@@ -75,9 +100,12 @@ async def _read_records(store: StoreReader, end_epoch: int) -> AsyncIterator[tup
 async def read_final_batches(store: StoreReader, epoch: int) -> FinalBatches:
     """Return the recorded batches of the epochs before `epoch`."""
     return {
-        (record.epoch, record.shard, sequence): frozenset(uploads)
+        (record.epoch, record.shard, sequence): FinalBatch(
+            frozenset(record.uploads_by_sequence.get(sequence, ())),
+            frozenset(record.tags_by_sequence.get(sequence, ())),
+        )
         async for _, record in _read_records(store, epoch)
-        for sequence, uploads in record.uploads_by_sequence.items()
+        for sequence in record.uploads_by_sequence.keys() | record.tags_by_sequence.keys()
     }
 
 

@@ -27,10 +27,10 @@ from splitrank.aggregation.transport import (
     REPLY_DEADLINE_SECONDS,
     AppendReply,
     FailureStatus,
-    QualifiedEpoch,
     QueuedRequest,
     create_failure_reply,
     distribute_reply,
+    qualify_epoch,
     take_requests,
 )
 from splitrank.aggregation.uploads import UploadTable, concatenate_tables
@@ -317,8 +317,8 @@ class ShardAggregator:
 
     def _send_replies(self, requests: list[QueuedRequest], classification: Classification) -> None:
         verdicts, sequences = classification.verdicts.tobytes(), classification.sequences.tolist()
-        history_id = self._versions.history_id
-        epoch = QualifiedEpoch(self._head.epoch, history_id) if history_id else self._head.epoch
+        versions = self._versions
+        epoch = qualify_epoch(self._head.epoch, versions.history_id, versions.first_tagged_version)
         distribute_reply(AppendReply("", epoch, verdicts, sequences), requests)
         for verdict in set(verdicts):
             metrics.VERDICTS.labels(UploadStatus(verdict).name.lower()).inc(verdicts.count(verdict))

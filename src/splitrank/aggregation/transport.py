@@ -5,7 +5,7 @@ import contextlib
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable
 from enum import IntEnum
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import msgspec
 
@@ -59,14 +59,21 @@ class AppendFailure(Message, frozen=True):
 class QualifiedEpoch(Message, frozen=True):
     number: UInt32
     history_id: bytes
+    first_tagged_version: UInt32 = 0
+
+
+def qualify_epoch(number: int, history_id: bytes, first_tagged_version: int) -> int | QualifiedEpoch:
+    """Omit the trailing fields that are unused, because a node that predates a field refuses it."""
+    if first_tagged_version:
+        return QualifiedEpoch(number, history_id, first_tagged_version)
+    return cast(QualifiedEpoch, (number, history_id)) if history_id else number
 
 
 class AppendReply(Message, frozen=True):
     # If set, there are no verdicts, and the uploads may or may not be in the log. During a rolling upgrade,
     # nodes of release 0.2.0 require "" for a success, and send a string for a failure.
     error: AppendFailure | str = ""
-    # An integer if the cluster has no `history_id`, because releases before 0.4.0 refuse another field.
-    epoch: UInt32 | QualifiedEpoch = 0
+    epoch: UInt32 | QualifiedEpoch = 0  # From `qualify_epoch`.
     verdicts: bytes = b""
     sequences: list[int] = msgspec.field(default_factory=list)
 

@@ -21,6 +21,9 @@ LATEST_KEY = "versions/latest"  # A copy of the latest record.
 # Random, and committed with version 1. Receipts repeat it, because an erased store numbers its versions and
 # batches from 1 again. It is absent if a node ran a release before 0.4.0 at that time.
 HISTORY_ID_KEY = f"{LATEST_KEY}/history-id"
+# The receipts of uploads on this base version and later ones have an upload tag, so a retry gets the same
+# receipt. It is the first version that was published while every node could verify such a receipt.
+FIRST_TAGGED_VERSION_KEY = f"{LATEST_KEY}/first-tagged-version"
 MAX_VERSION = 2**32 - 1
 PAGE_LENGTH = 256
 _MAX_CACHED_PAGE_COUNT = 64
@@ -120,6 +123,7 @@ class VersionSource(Protocol):
     latest_record: VersionRecord | None
     records: RecordCache
     history_id: bytes
+    first_tagged_version: int  # 0 if receipts have no upload tag yet.
 
     @property
     def latest_version(self) -> int: ...

@@ -17,7 +17,7 @@ from splitrank.gateway.admission import ShedLevel
 from splitrank.gateway.directory import GatewayDirectory
 from splitrank.gateway.variants import VariantSelector
 from splitrank.protocol.messages import Outcome, OutcomeStatus, SyncRequest, SyncResponse
-from splitrank.protocol.receipts import parse_history_id, parse_receipt, verify_history_id
+from splitrank.protocol.receipts import parse_history_id, parse_receipt, parse_upload_tag, verify_history_id
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.protocol.versions import Model
@@ -150,7 +150,7 @@ class SyncService:
             # An outcome follows from public manifests, so it reveals nothing if the signing key is unknown.
             history_id = parse_history_id(receipt)
         if history_id == versions.history_id:
-            if is_batch_replaced(versions.final_batches, position, device_id):
+            if is_batch_replaced(versions.final_batches, position, device_id, parse_upload_tag(receipt)):
                 return Outcome(OutcomeStatus.LOST, 0)
             return versions.get_outcome(position)
         # During its first day, a cluster may still be replaced by a restore of the receipt's history.

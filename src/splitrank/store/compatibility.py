@@ -19,6 +19,7 @@ class ProtocolVersion(IntEnum):
 
     RELEASE_0_3 = 3
     RELEASE_0_4 = 4
+    UPLOAD_TAGS = 5  # Also release 0.4.0, whose first builds lack them.
 
 
 class OutdatedNodeError(StoreUnavailableError):

@@ -7,6 +7,7 @@ from bisect import bisect_left
 from splitrank.aggregation.encoding import decode_versioned
 from splitrank.aggregation.final_batches import FinalBatches, read_final_batches
 from splitrank.aggregation.version_records import (
+    FIRST_TAGGED_VERSION_KEY,
     HISTORY_ID_KEY,
     LATEST_KEY,
     PAGE_LENGTH,
@@ -40,6 +41,7 @@ class VersionFollower(KeyFollower):
         self.records = RecordCache(stores.control)
         self.unverified_epoch = -1
         self.history_id = b""
+        self.first_tagged_version = 0
         self.final_batches: FinalBatches = {}
         self._latest_frame = b""
         self._changed = asyncio.Event()
@@ -61,6 +63,7 @@ class VersionFollower(KeyFollower):
         if record is None or record.version <= self.latest_version:
             return
         history_id = await self._store.get_value(HISTORY_ID_KEY) or b""
+        first_tagged_version = int(await self._store.get_value(FIRST_TAGGED_VERSION_KEY) or 0)
         manifest, frame = await require_manifest_and_frame(self._store, record.version)
         records, known_version, final_batches = self.records, self.latest_version, self.final_batches
         if self.latest_record and (self.latest_record.epoch, self.history_id) != (record.epoch, history_id):
@@ -72,6 +75,7 @@ class VersionFollower(KeyFollower):
         if record.version > self.latest_version:
             self.latest, self.latest_record, self.records = manifest, record, records
             self._latest_frame, self.history_id, self.final_batches = frame, history_id, final_batches
+            self.first_tagged_version = first_tagged_version
             self._changed.set()
             self._changed = asyncio.Event()
 

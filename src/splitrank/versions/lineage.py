@@ -12,6 +12,7 @@ from splitrank.aggregation import metrics
 from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.heads import check_shard_count
 from splitrank.aggregation.version_records import (
+    FIRST_TAGGED_VERSION_KEY,
     HISTORY_ID_KEY,
     LATEST_KEY,
     RecordCache,
@@ -200,6 +201,18 @@ async def require_manifest_readers(store: Store) -> None:
     await require_upgraded_nodes(store, ProtocolVersion.RELEASE_0_3, "publishing a version")
 
 
+async def _encode_latest_record(store: Store, record: VersionRecord) -> dict[str, bytes]:
+    """Return the writes that make `record` the latest, and extend receipts as far as every node allows."""
+    puts = {}
+    if not (is_extended := await store.get_value(FIRST_TAGGED_VERSION_KEY) is not None):
+        if record.version == 1 and not await list_outdated_nodes(store, ProtocolVersion.RELEASE_0_4):
+            puts[HISTORY_ID_KEY] = get_random().randbytes(HISTORY_ID_SIZE)
+        if not await list_outdated_nodes(store, ProtocolVersion.UPLOAD_TAGS):
+            puts[FIRST_TAGGED_VERSION_KEY] = b"%d" % record.version
+        is_extended = bool(puts) or await store.get_value(HISTORY_ID_KEY) is not None
+    return puts | {LATEST_KEY: encode_versioned(record, has_extended_receipts=is_extended)}
+
+
 async def commit_version(
     settings: AggregationConfig,
     store: Store,
@@ -242,10 +255,7 @@ async def commit_version(
             get_record_key(version): encode_versioned(record),
             get_manifest_key(version): encode_versioned(manifest),
         }
-        if parent is None and not await list_outdated_nodes(store, ProtocolVersion.RELEASE_0_4):
-            puts[HISTORY_ID_KEY] = get_random().randbytes(HISTORY_ID_SIZE)
-        has_history_id = HISTORY_ID_KEY in puts or await store.get_value(HISTORY_ID_KEY) is not None
-        puts[LATEST_KEY] = encode_versioned(record, has_history_id=has_history_id)
+        puts |= await _encode_latest_record(store, record)
         if draft.packed_reports:
             puts[get_reports_key(version)] = draft.packed_reports
         if draft.encoded_alert is not None:

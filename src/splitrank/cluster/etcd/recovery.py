@@ -115,7 +115,7 @@ async def override_waiting_members(config: NodeConfig, command_age_seconds: floa
     }
 
 
-async def _has_lost_log(stores: Stores, group: Store | None = None) -> bool:
+async def has_lost_log(stores: Stores, group: Store | None = None) -> bool:
     """Return whether a log of `group`, or of any, has lost batches, as it has once every disk was empty."""
     if record := await read_latest_record(stores.control):
         for shard, log_end in enumerate(record.log_ends):
@@ -134,7 +134,7 @@ async def _mark_lost_log_group(config: NodeConfig, stores: Stores, group_index: 
     async with EtcdStore(create_group_client(config, group_index), obeys_barrier=False) as store:
         with contextlib.suppress(FencedError):  # It is already marked, or its epoch has started meanwhile.
             fenced_store = await fence_store(store)
-            if await _has_lost_log(stores, stores.groups[group_index]):
+            if await has_lost_log(stores, stores.groups[group_index]):
                 await require_recovery(fenced_store)
 
 
@@ -142,7 +142,7 @@ async def check_recovery_finished(config: NodeConfig) -> None:
     async with await open_stores(config) as stores:
         if await is_recovery_pending(stores):
             raise SplitRankError("a recovery is starting its epoch; if that lasts, see the nodes' logs")
-        if await _has_lost_log(stores):
+        if await has_lost_log(stores):
             raise SplitRankError(f"a log group has lost acknowledged uploads; run `{OVERRIDE_COMMAND}`")
 
 
@@ -161,7 +161,7 @@ async def recover_groups(config: NodeConfig, timeout: float, command_age_seconds
                         return False
                     if not await is_recovery_pending(stores):
                         control = await fence_store(stores.control)  # Raises if no version has survived.
-                        if not await _has_lost_log(stores):
+                        if not await has_lost_log(stores):
                             return True
                         await require_recovery(control)
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
