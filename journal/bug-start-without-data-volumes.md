@@ -15,6 +15,9 @@ requires the data directory's mount, and `splitrank status` says that the empty 
 An independent model-run review found two gaps. If a volume was mounted under a running node, its supervisor wrote the empty group's members onto it. A member now stops
 within half a second of that. And a node that later started on the leftover empty store was no longer rebuilt, so a voter mark now records that its store has no version.
 
-**Cost.** A node that starts on the leftover directory of an empty log group waits for the operator.
+That left a regression: a node on the leftover directory of an empty log group waited for the operator. A log group's mark now records that it has no upload. The mark trails the
+first upload by a second, so such a disk is rebuilt only from the log group that the control group has registered.
 
-**Test.** `test_disks_survive_a_start_of_every_node_without_its_data_volume` in `tests/cluster/etcd/test_forks.py`, and `test_disk_of_another_etcd_cluster`.
+**Cost.** One read a second for each member of a group that is still empty.
+
+**Test.** `test_disks_survive_a_start_of_every_node_without_its_data_volume` and `test_leftover_empty_log_group_is_rebuilt_and_never_replaces_the_real_one` in `tests/cluster/etcd/test_forks.py`, and `test_disk_of_another_etcd_cluster`.

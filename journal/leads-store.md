@@ -26,8 +26,8 @@ Later tests left more:
 
 | Lead | Result |
 |---|---|
-| The leader twice removed a rebuilding learner whose node was starved of CPU time | Not repeated. A removal requires 20 s without a report of a running member from that node's supervisor, and `absent_member_timeout_seconds` raises that |
+| The leader twice removed a rebuilding learner whose node was starved of CPU time | [Reproduced](bug-slow-rebuild.md) |
 | A gateway node of 0.3.0 that is absent while the last format is raised stays unready until it is upgraded | [Reproduced](bug-stopped-gateway-misses-upgrade.md) |
 | Five nodes had no leader after a growth | [Reproduced](bug-unrecorded-removal-blocks-restart.md) |
 | With two of five nodes lost, the first `remove-node` keeps waiting | Intended: a node leaves only once every remaining one votes. It ends after the second command (`test_node_changes.py`) |
-| `replace-node` fails once every machine of the control group is gone | Intended: that group holds the list of nodes. The message of `store recover` now names a restore to a new cluster |
+| `replace-node` fails once every machine of the control group is gone | Intended: that group holds the list of nodes. The manual sent the operator there while a log group had a leader, and now names the restore, as `store recover` does. With six nodes, a restore also succeeded after the three were reinstalled at their addresses |

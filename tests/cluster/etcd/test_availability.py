@@ -1,17 +1,25 @@
 """The store resumes by itself whenever the nodes can know that it holds every acknowledged write."""
 
 import asyncio
+import itertools
 import signal
+import time
+from collections import Counter
+from collections.abc import AsyncIterator
 from pathlib import Path
 
+import psutil
 import pytest
 
 from fixtures.etcd import EtcdCluster, write_value
 from fixtures.waiting import wait_until
-from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND
+from splitrank.cluster.etcd import supervision
+from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND, GroupMember
+from splitrank.cluster.etcd.group import EtcdGroup
 from splitrank.cluster.etcd.process import EtcdProcess
 from splitrank.cluster.etcd.recovery import recover_groups
 from splitrank.cluster.launcher import LocalCluster
+from splitrank.cluster.peers import PEER_TIMEOUT_SECONDS
 from splitrank.runtime import progress
 from splitrank.store.interface import StoreUnavailableError
 
@@ -108,3 +116,66 @@ async def test_silent_etcd_is_killed_only_once_its_database_stops_growing(
         await asyncio.sleep(0.01)
     assert not watchdog.done()
     assert await process.wait_for_exit() == -signal.SIGKILL
+
+
+@pytest.fixture
+async def cluster_with_silent_learner(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> AsyncIterator[EtcdCluster]:
+    """The third node's etcd answers nothing and appends to its log, as it does until it has caught up."""
+
+    async def start_silent_etcd(process: EtcdProcess, *_: object) -> None:
+        (directory := process.directory / "member" / "wal").mkdir(parents=True, exist_ok=True)
+        process._process = await asyncio.create_subprocess_exec(
+            "sh", "-c", "while echo >> 0.wal; do sleep 0.1; done", cwd=directory
+        )
+
+    async def has_learner() -> bool:
+        reports = await cluster.fetch_reports()
+        return all(report and not all(each.is_voter for each in report.members) for report in reports[:2])
+
+    async with EtcdCluster(tmp_path, settings={"store": {"absent_member_timeout_seconds": 4}}) as cluster:
+        await cluster.kill(2)
+        cluster.erase_disk(2)
+        monkeypatch.setattr(EtcdProcess, "start", start_silent_etcd)
+        monkeypatch.setattr(progress, "_MAX_BUSY_POLL_COUNT", 4)
+        monkeypatch.setattr(supervision, "_RECENT_CHANGE_SECONDS", 0.0)
+        cluster.start(2)
+        await wait_until(has_learner)
+        yield cluster
+
+
+async def test_supervisors_leave_the_link_to_a_slow_learner_free(
+    cluster_with_silent_learner: EtcdCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def count_listing(group: EtcdGroup) -> tuple[GroupMember, ...]:
+        listing_counts[group] += 1
+        return await list_members(group)
+
+    list_members, listing_counts = EtcdGroup.list_members, Counter[EtcdGroup]()
+    monkeypatch.setattr(EtcdGroup, "list_members", count_listing)
+    start_time = time.monotonic()
+    await asyncio.sleep(2)
+    await wait_until(lambda: len(listing_counts) == 3)
+    assert max(listing_counts.values()) <= 4 * (time.monotonic() - start_time)
+
+
+async def test_learner_that_replays_a_long_log_is_neither_removed_nor_killed(
+    cluster_with_silent_learner: EtcdCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def read_log_slowly(directory: Path) -> None:
+        scan_times.append(time.monotonic())
+        time.sleep(scan_seconds)
+
+    cluster, scan_seconds, scan_times = cluster_with_silent_learner, PEER_TIMEOUT_SECONDS + 0.5, list[float]()
+    members = EtcdProcess(cluster.configs[0], 0).load_members()
+    learner_process = await wait_until(
+        lambda: next((each for each in psutil.Process().children() if each.name() == "sh"), None)
+    )
+    monkeypatch.setattr("splitrank.cluster.etcd.process.read_raft_log", read_log_slowly)
+    for _ in range(4):
+        await asyncio.gather(cluster.fetch_reports(), cluster.fetch_reports(), asyncio.sleep(2))
+    assert EtcdProcess(cluster.configs[0], 0).load_members() == members
+    assert learner_process.is_running()
+    assert (await cluster.fetch_reports(includes_log=False))[2].state == "rebuild: the disk is empty"
+    assert min(later - earlier for earlier, later in itertools.pairwise(scan_times)) >= scan_seconds

@@ -436,6 +436,15 @@ def test_disk_of_another_etcd_cluster(voters, disk_epoch, latest_epoch, has_seen
     assert decide_foreign_disk("A", report, latest_epoch, has_seen_version).action is expected
 
 
+@pytest.mark.parametrize(
+    ("latest_epoch", "has_lost_log", "expected"), [(7, False, REBUILD), (7, True, WAIT), (None, False, WAIT)]
+)
+def test_disk_that_was_empty_when_it_was_marked(latest_epoch, has_lost_log, expected):
+    mark = VoterMark("A", 1, ord("A"), generation=0, epoch=7, may_have_versions=False)
+    report = create_report("A", 5, voter_mark=mark)
+    assert decide_foreign_disk("A", report, latest_epoch, True, has_lost_log).action is expected
+
+
 @pytest.mark.parametrize(("removed_names", "expected"), [("", WAIT), ("E", START), ("DE", START)])
 def test_three_survivors_of_five_restart_once_a_lost_node_is_removed(removed_names, expected):
     reports = {name: create_report(name, 5) for name in "ABC"} | dict.fromkeys("DE")

@@ -6,15 +6,18 @@ import shutil
 import pytest
 from aetcd import rpc
 
+from fixtures.aggregation import FEATURE_SPACE, create_table, create_upload
 from fixtures.etcd import EtcdCluster, back_up_first_version, write_value
 from fixtures.waiting import wait_until
 from splitrank.admin.epoch_numbers import save_epoch
+from splitrank.aggregation.log import EMPTY_HEAD, ShardLog
 from splitrank.cluster.etcd.process import EtcdProcess
 from splitrank.cluster.etcd.recovery import override_waiting_members
 from splitrank.membership.connections import open_stores
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.etcd_client import RpcError
 from splitrank.store.records import encode_record
+from splitrank.versions.releases import publish_initial_version
 
 pytestmark = pytest.mark.slow
 
@@ -148,6 +151,51 @@ async def test_volumes_that_are_mounted_under_running_nodes_replace_the_empty_st
         swap_directory(2)  # This node loses its volume, and finds the empty store again.
         cluster.start(2)
         await assert_value_survives(cluster)
+
+
+async def test_leftover_empty_log_group_is_rebuilt_and_never_replaces_the_real_one(tmp_path):
+    def swap_directory(index):
+        directory, other_directory = (
+            cluster.get_store_directory(index) / "group-1",
+            tmp_path / f"other-{index}",
+        )
+        directory.rename(tmp_path / "swapped")
+        other_directory.mkdir(exist_ok=True)
+        other_directory.rename(directory)
+        (tmp_path / "swapped").rename(other_directory)
+
+    async def restart_on_other_directories(*indexes):
+        await wait_until(lambda: all(EtcdProcess(each, 1).load_voter_mark() for each in cluster.configs))
+        await cluster.kill(*indexes)
+        for index in indexes:
+            swap_directory(index)
+        cluster.start(*indexes)
+
+    async def get_decision():
+        report = (await cluster.fetch_reports(1))[2]
+        return report and (report.has_leader or "lacks writes" in report.state) and report.state
+
+    async with EtcdCluster(tmp_path / "cluster", settings={"store": {"log_group_count": 1}}) as cluster:
+        await publish_initial_version(cluster.configs[0], cluster.stores, FEATURE_SPACE)
+        await (log := ShardLog(cluster.stores, 0)).renew_fence()
+        await log.register_fence()
+        empty_mark = await wait_until((process := EtcdProcess(cluster.configs[2], 1)).load_voter_mark)
+        head = await log.append_batch(EMPTY_HEAD, EMPTY_HEAD, create_table([create_upload()]))
+        await cluster.kill(2)
+        process.save_voter_mark(empty_mark)  # As if the node had stopped just after the first upload.
+        await cluster.kill(0, 1)
+        for index in range(3):
+            swap_directory(index)
+        cluster.start(0, 1, 2)
+        await cluster.wait_until_healthy()
+        await restart_on_other_directories(2)
+        assert "lacks writes that node-3 holds" in await wait_until(get_decision)
+        await restart_on_other_directories(0, 1)
+        await cluster.wait_until_healthy()
+        await restart_on_other_directories(2)
+        assert "lacks writes" not in await wait_until(get_decision)
+        await cluster.wait_until_healthy()
+        assert await log.read_head() == head
 
 
 async def test_group_restarts_although_one_disk_predates_its_restore(tmp_path):

@@ -33,7 +33,7 @@ def create_report(state: str, names: str) -> MemberReport:
 async def test_members_must_agree_with_one_leader(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, reports: list[tuple[str, str]], expected: list[bool]
 ) -> None:
-    async def fetch_reports(*_: object) -> dict[str, MemberReport]:
+    async def fetch_reports(*_: object, **__: object) -> dict[str, MemberReport]:
         return {name: create_report(*fields) for name, fields in zip("ABC", reports, strict=True)}
 
     monkeypatch.setattr(ReportClient, "fetch_reports", fetch_reports)

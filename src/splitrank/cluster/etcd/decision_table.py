@@ -140,16 +140,21 @@ def decide_with_quorum(name: str, report: MemberReport, members: Sequence[GroupM
 
 
 def decide_foreign_disk(
-    name: str, report: MemberReport, latest_epoch: int | None, has_seen_version: bool
+    name: str,
+    report: MemberReport,
+    latest_epoch: int | None,
+    has_seen_version: bool,
+    has_lost_log: bool = False,
 ) -> Decision:
     """Decide whether to rebuild a disk that belongs to another etcd cluster than the running group.
 
     Nodes that start without their data volumes form such a group, and this disk then has the real store.
-    `latest_epoch` is that of the running store's latest version, if it has one.
+    `latest_epoch` is that of the running store's latest version, if it has one. `has_lost_log` says that the
+    running log group is not the one that the control group knows. A mark trails its disk's first write.
     """
     mark, is_store_erased = report.voter_mark, latest_epoch is None and has_seen_version
-    if latest_epoch is not None and mark and not mark.may_have_versions:
-        return Decision(Action.REBUILD, "the disk belongs to a store that never had a version")
+    if latest_epoch is not None and not has_lost_log and mark and not mark.may_have_versions:
+        return Decision(Action.REBUILD, "the disk belongs to a group that never had a version or an upload")
     if (latest_epoch or 0) > (mark.epoch if mark else 0):
         return Decision(Action.REBUILD, "the disk predates a restore")
     voter_names = [member.name for member in report.members if member.is_voter]

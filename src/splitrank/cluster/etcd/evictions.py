@@ -46,7 +46,7 @@ class MemberEvictor:
     async def evict_member(self, members: tuple[GroupMember, ...]) -> None:
         """Remove at most one of `members`. Call this on the leader, each EVICTION_INTERVAL_SECONDS."""
         start_time, topology = get_monotonic_time(), get_topology(self._config)
-        reports = await self._report_client.fetch_reports(self._group.index)
+        reports = await self._report_client.fetch_reports(self._group.index, includes_log=False)
         # Capped, so that a pause of this process does not count against a member.
         elapsed_seconds = min(get_monotonic_time() - start_time, 2 * EVICTION_INTERVAL_SECONDS)
         active_names = topology.list_active_members(self._group.index)

@@ -22,7 +22,7 @@ class VoterMark(msgspec.Struct, frozen=True):
     # Together, these tell a disk from before a restore from a later one.
     created_at: float = 0.0  # Unix time.
     epoch: int = 0  # The highest that the node has saved while this member ran.
-    may_have_versions: bool = True  # False only in a control group that was seen to have none.
+    may_have_versions: bool = True  # False if the group was seen to have none, or a log group no upload.
 
     @property
     def key(self) -> bytes:

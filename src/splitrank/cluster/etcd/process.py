@@ -145,9 +145,14 @@ class EtcdProcess:
         return shutil.disk_usage(self._config.data_directory).free
 
     async def read_log(self) -> RaftLog | None:
-        """The scan can take seconds, so it outlives a caller's timeout and its result is cached."""
+        """The scan can take seconds, so it outlives a caller's timeout and its result is cached.
+
+        One scan runs at a time. While etcd appends, a scan for each caller would starve the event loop.
+        """
+        if (earlier_task := self._log_task) and not earlier_task[1].done():
+            await asyncio.wait([earlier_task[1]])
         stamp = [(path, get_file_stamp(path)) for path in list_segments(self.directory)]
-        if self._log_task is None or self._log_task[0] != stamp:
+        if self._log_task is None or (self._log_task is earlier_task and earlier_task[0] != stamp):
             self._log_task = stamp, asyncio.ensure_future(asyncio.to_thread(read_raft_log, self.directory))
         return await asyncio.shield(self._log_task[1])
 
@@ -319,6 +324,11 @@ class EtcdProcess:
         """etcd answers no request while it receives or defragments a database, but that file grows."""
         stamps = map(get_file_stamp, (self.directory / "member" / "snap").glob("*"))
         return sum(stamp[-1] for stamp in stamps if stamp)
+
+    def get_write_stamps(self) -> object:
+        """Return a value that changes when etcd appends or applies an entry."""
+        paths = [*list_segments(self.directory), self.directory / "member" / "snap" / "db"]
+        return list(map(get_file_stamp, paths))
 
     async def kill_when_stalled(self, get_progress: Callable[[], object]) -> None:
         assert self._process

@@ -12,8 +12,9 @@ from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.membership.placement import get_group_nodes
 
 _REPORT_PATH = "/v1/store-groups/{}"
+_NO_LOG_PARAMETER = "no-log"
 
-ReportHandler = Callable[[Override | None], Awaitable[MemberReport]]
+ReportHandler = Callable[[Override | None, bool], Awaitable[MemberReport]]
 
 
 def create_report_routes(handlers: Mapping[int, ReportHandler]) -> list[web.RouteDef]:
@@ -24,7 +25,8 @@ def create_report_routes(handlers: Mapping[int, ReportHandler]) -> list[web.Rout
         if handler is None:
             raise web.HTTPNotFound
         override = msgspec.json.decode(await request.read() or b"null", type=Override | None)
-        return web.Response(body=msgspec.json.encode(await handler(override)))
+        report = await handler(override, _NO_LOG_PARAMETER not in request.query)
+        return web.Response(body=msgspec.json.encode(report))
 
     return [route(_REPORT_PATH.format("{index:[0-9]}"), handle_request) for route in (web.get, web.post)]
 
@@ -35,13 +37,18 @@ class ReportClient(PeerClient):
         self._config = config
 
     async def fetch_reports(
-        self, group_index: int, *, overrides: Mapping[str, Override] = {}
+        self, group_index: int, *, overrides: Mapping[str, Override] = {}, includes_log: bool = True
     ) -> dict[str, MemberReport | None]:
-        """Return the report of each node of the group, or None where there is no answer."""
+        """Return the report of each node of the group, or None where there is no answer.
+
+        A member that is catching up may need longer than the timeout to read its log. Only the decision table
+        needs `includes_log`.
+        """
+        path = _REPORT_PATH.format(group_index) + ("" if includes_log else f"?{_NO_LOG_PARAMETER}")
 
         async def fetch_report(node: NodeAddress) -> MemberReport | None:
             override = msgspec.json.encode(overrides[node.name]) if node.name in overrides else None
-            body = await self.send_request(node, _REPORT_PATH.format(group_index), override)
+            body = await self.send_request(node, path, override)
             try:
                 return msgspec.json.decode(body or b"", type=MemberReport)
             except msgspec.DecodeError:

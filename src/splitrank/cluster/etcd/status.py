@@ -50,7 +50,9 @@ async def fetch_member_statuses(config: NodeConfig) -> list[MemberStatus]:
         return []
     client = ReportClient(config)
     try:
-        groups = await asyncio.gather(*map(client.fetch_reports, range(get_group_count(config))))
+        groups = await asyncio.gather(
+            *(client.fetch_reports(index, includes_log=False) for index in range(get_group_count(config)))
+        )
     finally:
         await client.close()
     removed_names = get_topology(config).removed_names

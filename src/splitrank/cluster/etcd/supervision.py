@@ -33,12 +33,13 @@ from splitrank.cluster.etcd.group import EtcdGroup
 from splitrank.cluster.etcd.history import VoterMark
 from splitrank.cluster.etcd.process import MIN_FREE_BYTES, EtcdProcess
 from splitrank.cluster.etcd.raft_log import get_generation
+from splitrank.cluster.etcd.recovery import has_lost_log
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.etcd.status import VOTING_STATES
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, get_random, get_unix_time
 from splitrank.errors import SplitRankError
-from splitrank.membership.connections import open_topology_store
+from splitrank.membership.connections import open_stores, open_topology_store
 from splitrank.membership.placement import get_client_url
 from splitrank.membership.topology import get_topology
 from splitrank.store.etcd_client import (
@@ -54,7 +55,7 @@ from splitrank.store.etcd_maintenance import (
     SpaceMaintainer,
 )
 from splitrank.store.fencing import FencedError
-from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.interface import StoreUnavailableError, get_prefix_range
 
 _RETRY_INTERVAL_SECONDS = 0.1
 _MONITOR_INTERVAL_SECONDS = 0.5
@@ -66,6 +67,10 @@ _MAX_UNOBSERVED_SECONDS = 2.5  # Between etcd's last status and the notice of it
 _PROBE_INTERVAL_SECONDS = 2.0
 _MAX_PROBE_AGE_SECONDS = _PROBE_INTERVAL_SECONDS + REQUEST_TIMEOUT_SECONDS
 _STOP_PREPARATION_SECONDS = 15.0
+_SLOW_POLL_SECONDS = 1.0
+_RECENT_CHANGE_SECONDS = 10.0  # After etcd's start, or a change of the members.
+_VERSION_RANGE = get_record_key(0), get_record_key(MAX_VERSION + 1)
+_LOG_RANGE = get_prefix_range("shards/")
 _TRANSIENT_ERRORS = (StoreUnavailableError, FencedError, RpcError, OSError)
 
 logger = logging.getLogger(__name__)
@@ -90,7 +95,7 @@ class MemberSupervisor:
         self._progress_count = self._exit_count = self._member_id = self._commit_index = 0
         self._status_time = self._probe_time = -math.inf
         self._is_stopping = False
-        self._retry_time = self._leader_time = self._listed_time = 0.0
+        self._retry_time = self._leader_time = self._listed_time = self._change_time = 0.0
         self._group_token, self._bootstrap_token = get_random().randbytes(16).hex(), ""
         self._end_outage()
         self._evictor = MemberEvictor(config, self._group, report_client)
@@ -116,11 +121,13 @@ class MemberSupervisor:
         self._override: Override | None = None
         self._silent_since: dict[str, float] = {}  # By node name.
 
-    async def create_report(self, override: Override | None = None) -> MemberReport:
+    async def create_report(
+        self, override: Override | None = None, includes_log: bool = True
+    ) -> MemberReport:
         self._override = override or self._override
         has_leader, free_bytes = self._has_leader, self._process.get_free_bytes()
         return MemberReport(
-            log=None if has_leader else await self._process.read_log(),
+            log=await self._process.read_log() if includes_log and not has_leader else None,
             is_running=self._is_admitted,
             has_leader=has_leader,
             members=self._group.resolve_names(self._members),
@@ -214,8 +221,16 @@ class MemberSupervisor:
             async with open_topology_store(self._config) as control:
                 record = await read_latest_record(control)
             latest_epoch = record.epoch if record else None
-            return decide_foreign_disk(name, report, latest_epoch, has_saved_epoch(self._config))
+            return decide_foreign_disk(
+                name, report, latest_epoch, has_saved_epoch(self._config), await self._has_lost_log()
+            )
         return decision
+
+    async def _has_lost_log(self) -> bool:
+        if self._group_index == 0:
+            return False
+        async with await open_stores(self._config) as stores:
+            return await has_lost_log(stores, stores.groups[self._group_index])
 
     def _is_minority(self, members: tuple[GroupMember, ...]) -> bool:
         return sum(member.is_voter for member in members) < get_quorum_size(self._group.target_size)
@@ -320,7 +335,7 @@ class MemberSupervisor:
     async def _monitor_until_exit(self) -> bool:
         """Return whether etcd may be restarted without a new decision."""
         self._leader_time, self._status_time = get_monotonic_time(), -math.inf
-        self._probe_time = -math.inf
+        self._probe_time, self._change_time = -math.inf, get_monotonic_time()
         self._evictor.reset_absences()
         check_interval = self._config.store.integrity_check_interval_seconds
         self._check_time, self._verified_members = 0.0, tuple[GroupMember, ...]()
@@ -377,7 +392,13 @@ class MemberSupervisor:
         self._set_state("stop: the data directory was replaced", logging.ERROR)
 
     async def _kill_when_hung(self) -> float:
-        await self._process.kill_when_stalled(lambda: self._progress_count)
+        # A starting etcd is silent until it has replayed the entries that followed its snapshot.
+        await self._process.kill_when_stalled(
+            lambda: (
+                self._progress_count,
+                self._status_time == -math.inf and self._process.get_write_stamps(),
+            )
+        )
         self._set_state("etcd was killed, because it did not answer", logging.ERROR)
         return _MONITOR_INTERVAL_SECONDS
 
@@ -455,11 +476,10 @@ class MemberSupervisor:
 
     async def _may_have_versions(self) -> bool:
         saved_mark = self._group.voter_mark
-        if self._group_index == 0 and not (saved_mark and saved_mark.may_have_versions):
+        if not (saved_mark and saved_mark.may_have_versions):
+            key_range = _LOG_RANGE if self._group_index else _VERSION_RANGE
             with contextlib.suppress(SplitRankError):
-                return bool(
-                    await self._group.store.get_range(get_record_key(0), get_record_key(MAX_VERSION + 1), 1)
-                )
+                return bool(await self._group.store.get_range(*key_range, 1))
         return True
 
     async def _save_voter_mark(self) -> None:
@@ -485,7 +505,7 @@ class MemberSupervisor:
         members = await self._group.list_members()
         own_entry = next((member for member in members if member.name == self._config.name), None)
         if own_entry is None or own_entry.member_id != self._member_id:
-            return _RETRY_INTERVAL_SECONDS
+            return self._get_membership_poll_delay()
         self._listed_time = get_monotonic_time()
         voter_names = [member.name for member in members if member.is_voter]
         if own_entry.is_voter and len(voter_names) > 1:
@@ -497,7 +517,7 @@ class MemberSupervisor:
             # etcd saves its commit index only with the next entry. Until then, a restart undoes the change.
             await self._group.commit_probe()
             await asyncio.to_thread(self._process.save_members, members)
-            self._members = members
+            self._members, self._change_time = members, get_monotonic_time()
         if not own_entry.is_voter:
             reports = await self._report_client.fetch_reports(self._group_index)
             recorded_count = sum(
@@ -512,7 +532,12 @@ class MemberSupervisor:
                 return 0.0
         if self._is_leader and self._group.has_write_barrier and not self._is_minority(members):
             await self._group.remove_write_barrier()
-        return 2 * _MONITOR_INTERVAL_SECONDS if len(voter_names) == len(members) else _RETRY_INTERVAL_SECONDS
+        return _SLOW_POLL_SECONDS if len(voter_names) == len(members) else self._get_membership_poll_delay()
+
+    def _get_membership_poll_delay(self) -> float:
+        """Each poll sends Raft messages to a learner, which delay its snapshot on a slow link."""
+        is_change_recent = get_monotonic_time() - self._change_time < _RECENT_CHANGE_SECONDS
+        return _RETRY_INTERVAL_SECONDS if is_change_recent else _SLOW_POLL_SECONDS
 
     async def _evict_member(self) -> float:
         if self._is_leader:
