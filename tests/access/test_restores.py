@@ -1,8 +1,10 @@
 """A restore, an outdated copy or another cluster's copy undoes no change of the access records."""
 
+import contextlib
 import functools
 import shutil
 import struct
+import time
 from random import Random
 from unittest.mock import Mock
 
@@ -11,7 +13,8 @@ import pytest
 from aiohttp import test_utils
 
 from fixtures.admin import create_headers, serve_api
-from fixtures.aggregation import erase_stores
+from fixtures.aggregation import DAY_SECONDS, Harness, create_upload, erase_stores
+from fixtures.clocks import override_clock
 from fixtures.cluster import create_items
 from splitrank.access import revocations
 from splitrank.access.credentials import CredentialVerifier, Scope
@@ -24,6 +27,7 @@ from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store import fencing
+from splitrank.store.interface import get_prefix_range
 from splitrank.store.records import encode_record
 from splitrank.store.sqlite import SqliteStore
 
@@ -71,7 +75,30 @@ async def test_changes_that_the_empty_store_accepted_are_merged_with_the_backup(
     await operator.reinstate_devices(["found"])
     await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
     assert await read_revoked_ids(operator) == revocations.compute_device_ids(OLD_DEVICES + NEW_DEVICES)
-    assert not await revocations.list_erased_devices(operator.get_access_records(operator.stores))
+    records = operator.get_access_records(operator.stores)
+    (found_id,) = revocations.compute_device_ids(["found"])
+    assert not len(decode_listed_devices((await records.read_record(f"erased-{found_id[-1]}")).content))
+
+
+@pytest.mark.parametrize("is_reinstated", [False, True])
+async def test_restore_repeats_an_erasure_whose_refusal_has_ended(operator, tmp_path, is_reinstated):
+    async def is_identified(device):
+        (device_id,) = revocations.compute_device_ids([device])
+        entries = await operator.stores.control.get_range(*get_prefix_range("shards/"), 100)
+        return any(device_id in value for _, value in entries)
+
+    async with contextlib.AsyncExitStack() as exit_stack:
+        harness = Harness([operator.config], operator.stores, exit_stack)
+        harness.start_aggregator()
+        for device_id in revocations.compute_device_ids(["erased", "other"]):
+            await harness.submit(create_upload(device_id=device_id))
+    await create_backup(operator, tmp_path / "backup", ignore_progress)
+    await operator.erase_devices(["erased"], days=30 if is_reinstated else 1)
+    await operator.reinstate_devices(["other", *["erased"] * is_reinstated])
+    await erase_stores(operator.stores)
+    with override_clock(get_unix_time=lambda: time.time() + 29 * DAY_SECONDS):
+        await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    assert [await is_identified(device) for device in ("erased", "other")] == [False, True]
 
 
 async def test_changes_acknowledged_just_before_the_loss_of_the_store_survive(operator, tmp_path):

@@ -116,16 +116,22 @@ async def test_forward_clock_step_ends_no_revocation_or_erasure(
         assert await view.find_rows(create_table([create_upload(device_id=early_id)])) == [0]
 
 
-async def test_expired_rows_are_deleted_once_cluster_time_has_advanced_too(tmp_path):
+@pytest.mark.parametrize(
+    ("list_devices", "name", "first_day"),
+    [(revoke_devices, "devices-0", 32), (record_erasures, "erased-0", 3)],
+)
+async def test_expired_rows_are_deleted_once_cluster_time_has_advanced_too(
+    tmp_path, list_devices, name, first_day
+):
     async with SqliteStore(tmp_path / "store") as store:
         records, start_time = AccessRecords(store, SecretFiles(tmp_path), read_cluster_time), time.time()
         for day in range(40):
             await set_cluster_time(store, min(day, 32) * 86400)
             with override_clock(get_unix_time=lambda day=day: start_time + day * 86400):
-                await record_erasures(records, [bytes([day] + 15 * [0])], 0.5)
-        content = (await read_stored_record(store, "erased-0")).content
+                await list_devices(records, [bytes([day] + 15 * [0])], 0.5)
+        content = (await read_stored_record(store, name)).content
     assert np.frombuffer(content, DEVICE_DTYPE)["device_id"].tolist() == [
-        bytes([day] + 15 * [0]) for day in range(32, 40)
+        bytes([day] + 15 * [0]) for day in range(first_day, 40)
     ]
 
 

@@ -107,6 +107,7 @@ DEVICE_DTYPE = np.dtype([*_FORMAT_1_FIELDS, ("listed_at", "<u8"), ("reinstated_a
 MAX_REVOKED_BUCKET_LENGTH = 2048
 # The merge of two full buckets must fit in one commit.
 MAX_ERASED_BUCKET_LENGTH = int(0.48 * MAX_COMMIT_BYTES / DEVICE_DTYPE.itemsize)
+_MIN_ERASED_ROW_SECONDS = 30 * 86400  # A restore repeats an erasure for this long, even if its refusal ended.
 
 DeviceRows = NDArray[np.void]
 
@@ -118,10 +119,11 @@ def decode_listed_devices(content: bytes, *, includes_expired: bool = False) -> 
     return rows[(rows["listed_at"] > rows["reinstated_at"]) & is_current]
 
 
-def merge_devices(contents: Sequence[bytes], confirmed_time: float = 0.0) -> bytes:
+def merge_devices(contents: Sequence[bytes], confirmed_time: float = 0.0, min_row_seconds: int = 0) -> bytes:
     """A device stays listed for the longest of the periods that began after its last reinstatement.
 
-    Its row is deleted if it has expired at the Unix time `confirmed_time`.
+    Its row is deleted if it has expired at the Unix time `confirmed_time`, and was listed `min_row_seconds`
+    before that.
     """
     rows = np.frombuffer(b"".join(contents), DEVICE_DTYPE)
     device_ids, indices = np.unique(rows["device_id"].view("S16"), return_inverse=True)
@@ -139,7 +141,9 @@ def merge_devices(contents: Sequence[bytes], confirmed_time: float = 0.0) -> byt
     is_in_force = rows["listed_at"] > merged["reinstated_at"][indices]
     set_maximum("is_erased", is_in_force)
     set_maximum("expires_at", is_in_force | is_reinstated[indices])  # A reinstatement outlasts what it ends.
-    return merged[merged["expires_at"] > confirmed_time].tobytes()
+    listed_times = np.minimum(merged["listed_at"] / 1e6, merged["expires_at"])  # A revision can be ahead.
+    deletion_times = np.maximum(merged["expires_at"], listed_times + min_row_seconds)
+    return merged.compress(deletion_times > confirmed_time).tobytes()
 
 
 def drop_ended_devices(content: bytes, max_row_count: int) -> bytes:
@@ -172,10 +176,14 @@ def get_content_format(record_name: str, confirmed_time: float = 0.0) -> Content
     if record_name == GATEWAYS_NAME:
         return ContentFormat(_merge_gateways)
     # The merge applies the limit too, or each copy would bring back the rows that a writer has dropped.
-    max_row_count = (
-        MAX_ERASED_BUCKET_LENGTH if record_name.startswith(ERASED_PREFIX) else MAX_REVOKED_BUCKET_LENGTH
+    max_row_count, min_row_seconds = (
+        (MAX_ERASED_BUCKET_LENGTH, _MIN_ERASED_ROW_SECONDS)
+        if record_name.startswith(ERASED_PREFIX)
+        else (MAX_REVOKED_BUCKET_LENGTH, 0)
     )
     return ContentFormat(
-        lambda contents: drop_ended_devices(merge_devices(contents, confirmed_time), max_row_count),
+        lambda contents: drop_ended_devices(
+            merge_devices(contents, confirmed_time, min_row_seconds), max_row_count
+        ),
         _migrate_devices,
     )

@@ -107,7 +107,7 @@ async def revoke_devices(records: AccessRecords, device_ids: Iterable[bytes], da
 
 
 async def record_erasures(records: AccessRecords, device_ids: Iterable[bytes], days: float) -> None:
-    """For `days`, refuse the devices' uploads, and make a restore erase their earlier ones again."""
+    """Refuse the devices' uploads for `days`, and make a restore erase their earlier ones again."""
     await _update_list(records, _ERASED_LIST, device_ids, days, "listed_at")
 
 
@@ -117,9 +117,13 @@ async def reinstate_devices(records: AccessRecords, device_ids: Collection[bytes
 
 
 async def list_erased_devices(records: AccessRecords) -> set[bytes]:
+    """Return the devices that a restore must erase again, including those that may upload again."""
     device_ids: set[bytes] = set()
     for name in await list_record_names(records.store):
-        if name.startswith((ERASED_PREFIX, REVOKED_PREFIX)):  # Format 1 had only the second list.
+        if name.startswith(ERASED_PREFIX):
+            rows = np.frombuffer((await records.read_record(name)).content, DEVICE_DTYPE)
+            device_ids.update(rows["device_id"][rows["listed_at"] > 0].tolist())
+        elif name.startswith(REVOKED_PREFIX):  # Format 1 had only this list.
             rows = decode_listed_devices((await records.read_record(name)).content)
             device_ids.update(rows["device_id"][rows["is_erased"]].tolist())
     return device_ids
