@@ -113,6 +113,8 @@ async def create_backup(operator: Operator, path: Path, report_progress: Progres
                         (key, value)
                         for key, value in page
                         if not (key.startswith(FENCE_PREFIX) or is_node_record(key))
+                        # A change of `log_group_count` could once leave a log in its former group.
+                        and _get_destination(stores, key) is store
                     ]
                     await _write_entries(backup, entries)
                     record_count += len(entries)

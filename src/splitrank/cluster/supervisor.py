@@ -26,6 +26,7 @@ from splitrank.cluster.store_node import run_store_services
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
+from splitrank.membership.group_count import save_log_group_count
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.events import wait_for_event
 from splitrank.runtime.processes import stop_process
@@ -163,6 +164,9 @@ async def run_node(config: NodeConfig, config_path: Path) -> None:
     set_batch_policy(config, is_batch=True)
     with lock_data_directory(config):
         config.format_error_path.unlink(missing_ok=True)
+        is_etcd_node = config.store.backend == "etcd" and not config.is_gateway_node
+        if is_etcd_node:
+            save_log_group_count(config)
         check_prerequisites(config)
         logger.info("starting; devices connect to port %d", config.address.gateway_port)
         _renew_certificates(config)
@@ -171,7 +175,7 @@ async def run_node(config: NodeConfig, config_path: Path) -> None:
         services.append(
             follow_store_nodes(config) if config.is_gateway_node else _keep_certificates_valid(config)
         )
-        if config.store.backend == "etcd" and not config.is_gateway_node:
+        if is_etcd_node:
             services.append(run_store_services(config))
         services.append(record_loop_progress(get_process_slot(config, Role.SUPERVISOR, 0).progress_path))
         tasks = list(map(asyncio.create_task, services))

@@ -123,6 +123,7 @@ async def has_lost_log_incarnation(stores: Stores, shard: int) -> bool:
     value = await stores.control.get_value(f"{_LOG_INCARNATION_PREFIX}{shard}")
     return (
         value is not None
+        and len(stores.groups) > 1  # Otherwise a node with a wrong `log_group_count` wrote it.
         and await stores.get_shard_store(shard).get_value(INCARNATION_KEY) != value[INCARNATION_BYTES:]
         and await stores.control.get_value(INCARNATION_KEY) == value[:INCARNATION_BYTES]
     )

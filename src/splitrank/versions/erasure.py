@@ -6,6 +6,7 @@ from collections.abc import Collection
 
 from splitrank.aggregation.erasure import LogEraser
 from splitrank.aggregation.final_batches import erase_device_digests
+from splitrank.aggregation.heads import check_shard_count
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.version_records import RecordCache, read_latest_record
 from splitrank.config.node import NodeConfig
@@ -17,6 +18,8 @@ from splitrank.versions.releases import publish_now
 
 async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collection[bytes]) -> int:
     """Return the number of erased uploads."""
+    if record := await read_latest_record(stores.control):
+        check_shard_count(config.aggregation, record)
     ids_by_shard = defaultdict(list)
     for device_id in sorted(device_ids):
         ids_by_shard[compute_shard(device_id, config.aggregation.shard_count)].append(device_id)

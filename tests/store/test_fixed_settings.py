@@ -1,0 +1,67 @@
+"""The settings that place the upload logs cannot change in an existing cluster."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from fixtures.aggregation import open_harness
+from fixtures.cluster import create_items
+from fixtures.waiting import wait_until
+from splitrank.admin.backup import create_backup
+from splitrank.admin.operator import Operator
+from splitrank.cluster.etcd.recovery import has_lost_log
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.cluster.supervisor import run_node
+from splitrank.config.node import ConfigError, NodeConfig
+from splitrank.errors import SplitRankError
+from splitrank.membership.connections import open_stores
+from splitrank.membership.topology import get_topology, save_topology
+from splitrank.store.fencing import fence_store, register_log_incarnation
+from splitrank.store.sqlite import SqliteStore
+from splitrank.store.stores import Stores
+
+
+def set_log_group_count(config: NodeConfig, count: int) -> NodeConfig:
+    return replace(config, store=replace(config.store, log_group_count=count))
+
+
+@pytest.mark.slow
+async def test_node_and_commands_refuse_another_log_group_count(tmp_path: Path) -> None:
+    settings = {"store": {"backend": "etcd", "log_group_count": 1}}
+    async with LocalCluster.create(tmp_path, settings=settings) as cluster:
+        await wait_until((cluster.config.data_directory / "store" / "group-0").exists)
+        await (node := cluster.nodes[0]).kill()
+        for count in (0, 2):
+            config = set_log_group_count(node.config, count)
+            message = f"is {count}, but .* with 1; set it back"
+            with pytest.raises(ConfigError, match=message):
+                await open_stores(config)
+            with pytest.raises(ConfigError, match=message):
+                await run_node(config, node.config_path)
+        await (await open_stores(node.config)).close()
+
+
+async def test_empty_node_refuses_more_log_groups_than_its_topology_has(tmp_path: Path) -> None:
+    config = LocalCluster.create(tmp_path, node_count=3).config
+    save_topology(config, replace(get_topology(config), revision=1))
+    with pytest.raises(ConfigError, match=r"is 1, but .* with 0"):
+        await open_stores(set_log_group_count(config, 1))
+
+
+async def test_records_that_a_changed_log_group_count_left_are_ignored(tmp_path: Path) -> None:
+    config = LocalCluster.create(tmp_path / "cluster").config
+    async with SqliteStore(tmp_path / "control") as control, SqliteStore(tmp_path / "log") as log_store:
+        await (operator := Operator(config, Stores((control, log_store)))).import_catalog(create_items())
+        await register_log_incarnation(control, await fence_store(log_store), 0)
+        assert not await has_lost_log(Stores((control,)))
+        for store in (control, log_store):
+            await store.commit(expected={}, puts={"shards/0000/barrier": b"barrier"})
+        assert (await create_backup(operator, tmp_path / "backup", lambda *_: None)).version == 1
+
+
+async def test_erasure_refuses_another_shard_count(tmp_path: Path) -> None:
+    async with open_harness(tmp_path) as harness:
+        config = replace(harness.config, aggregation=replace(harness.config.aggregation, shard_count=1))
+        with pytest.raises(SplitRankError, match="shard_count is 1"):
+            await Operator(config, harness.stores).erase_devices(["device"])
