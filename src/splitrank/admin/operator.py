@@ -19,6 +19,7 @@ from splitrank.admin.status import ClusterStatus, StatusReader
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.blobs import get_cache_directory
 from splitrank.catalog.differences import ChangeResult, RecallResult
+from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.head import read_served_space, read_space_condition
 from splitrank.catalog.held_out import Source, build_validation_set, refresh_validation_set
 from splitrank.catalog.imports import CreatePatch
@@ -103,7 +104,7 @@ class Operator:
         create_patch: CreatePatch | None = None,
         check_replacement: Callable[[int], None] | None = None,
         is_new_cluster: bool = False,
-        other_price_columns: tuple[str, ...] | None = None,
+        file_layout: FileLayout | None = None,
     ) -> ChangeResult:
         """See `Importer.import_items`. The first import also publishes version 1."""
         async with self.run_command("catalog import", f"{len(items)} items") as (stores, catalog, _):
@@ -111,8 +112,8 @@ class Operator:
             result = await catalog.import_items(
                 items, report_progress, create_patch=create_patch, check_replacement=check_replacement
             )
-            if other_price_columns is not None:
-                await catalog.set_other_price_columns(other_price_columns)
+            if file_layout:
+                await catalog.set_file_layout(file_layout)
             feature_space = (await _require_summary(catalog)).feature_spaces[0]
             if not await self.get_latest_version():  # Devices may hold an erased cluster's switch revision.
                 await update_controls(stores.control)

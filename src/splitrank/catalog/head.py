@@ -6,6 +6,7 @@ import msgspec
 
 from splitrank.aggregation.version_records import LATEST_KEY, read_latest_record
 from splitrank.catalog.blobs import COMMITTED, PENDING, BlobReference
+from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.item import CatalogError
 from splitrank.environment import get_random
 from splitrank.store.compatibility import ProtocolVersion, require_upgraded_nodes
@@ -72,7 +73,7 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
     journal_window: JournalWindow = JournalWindow()  # Earlier releases reset it, and the next fields.
     last_import_time: float = 0.0  # The `start_time` of the last import that finished.
     last_commit_time: float = 0.0  # Of the last record of `journal`. See change_times.py.
-    other_price_columns: tuple[str, ...] = ()  # See `CatalogFile.list_other_price_columns`.
+    file_layout: FileLayout = FileLayout()  # Of the last import with prices or groups.
 
     @property
     def feature_spaces(self) -> tuple[bytes, ...]:

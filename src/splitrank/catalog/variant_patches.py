@@ -1,12 +1,14 @@
 """Applying a patch to an item, and keeping the item and its stored variants in agreement."""
 
+import math
 from collections.abc import Iterable, Mapping, Sequence
+from operator import itemgetter
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
-from splitrank.catalog.item import PRICE_FIELDS, SALE_FIELDS, CatalogError, CatalogItem, Offer
+from splitrank.catalog.item import PRICE_FIELDS, SALE_DATES, SALE_FIELDS, CatalogError, CatalogItem, Offer
 from splitrank.catalog.patches import (
     CURRENCY_CANDIDATES,
     IS_SELLING_PRICE,
@@ -38,7 +40,11 @@ def patch_item(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Catalog
     if (patched := _patch_product(_restore_stock(item, edit, unix_time), edit, unix_time)) is None:
         return None
     patched = mark_shared_prices(item, edit, patched)
-    if edit != patch and _changes_restated_prices(patched, patch, edit):
+    # A repetition could find another variant's sale displayed.
+    moves_sale = len(item.variants) > 1 and _has_dates_only(
+        edit.values, *(edit.values.get("offers") or {}).values()
+    )
+    if (moves_sale and patched != item) or (edit != patch and _changes_restated_prices(patched, patch, edit)):
         return replace(patched, request_digest=_compute_patch_digest(patch))
     return replace(patched, request_digest=b"") if item.request_digest and patched != item else patched
 
@@ -78,7 +84,7 @@ def _patch_product(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Cat
             list_skipped_variants(item, patch)
         )
         if keeps_others and len(variants) > named_count:
-            patch = replace(patch, values=_drop_empty_values(_select_description(patch, variants)))
+            patch = replace(patch, values=drop_empty_values(_select_description(patch, variants)))
         implied_fields = {*item.implied_fields} - {"regions"}
         if all(variant.regions for variant in variants) and any(each.implied_fields for each in variants):
             implied_fields.add("regions")
@@ -103,7 +109,7 @@ def _patch_product(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Cat
         patched = replace(patched, variants=(replace(variant, skus=(*variant.skus, *added_skus)),))
     if not item.variants:
         return patched
-    return _copy_prices(check_item(_clear_stockouts(patched, patch)), patch, unix_time)
+    return _copy_prices(check_item(_clear_stockouts(patched, patch)), item, patch, unix_time)
 
 
 def _restore_stock(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem:
@@ -226,11 +232,11 @@ def _select_description(patch: ItemPatch, variants: Sequence[CatalogItem]) -> Ma
     return {name: value for name, value in patch.values.items() if name not in ("title", "image", "url")}
 
 
-def _drop_empty_values(values: Mapping[str, Any]) -> dict[str, Any]:
+def drop_empty_values(values: Mapping[str, Any]) -> dict[str, Any]:
     """An empty cell of some variants does not clear what the others may have given the product."""
     kept = {name: value for name, value in values.items() if value or name == "available"}
     if "attributes" in kept:
-        kept["attributes"] = _drop_empty_values(kept["attributes"])
+        kept["attributes"] = drop_empty_values(kept["attributes"])
     return kept
 
 
@@ -450,8 +456,31 @@ def _select_prices(source: CatalogItem | Offer, stated: Mapping[str, Any]) -> di
     return values | select_values(source, SALE_FIELDS) if stated.get("sale_price") else values
 
 
-def _copy_prices(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem:
-    """A price or sale of the whole product becomes that of each variant."""
+def _has_dates_only(*all_values: Mapping[str, Any] | None) -> bool:
+    return any(
+        each and "sale_price" not in each and not each.keys().isdisjoint(SALE_DATES) for each in all_values
+    )
+
+
+def _list_other_sales(item: CatalogItem, region: str, unix_time: float) -> set[int]:
+    """Return the indexes of the variants with a sale that new dates for the whole product do not mean.
+
+    They mean the running sales and the displayed one, or else the next or the last one.
+    """
+    sources = (each.get_offer(region) if region else each for each in (item, *item.variants))
+    periods = {
+        index: (each.sale_start or 0, each.sale_end or math.inf)
+        for index, each in enumerate(sources, -1)
+        if each.sale_price
+    }
+    later = sorted(each for each in periods.values() if each[1] > unix_time)
+    selected = [each for each in later if each[0] <= unix_time or each == periods.get(-1)]
+    selected = selected or later[:1] or sorted(periods.values(), key=itemgetter(1))[-1:]
+    return {index for index, period in periods.items() if period not in selected}
+
+
+def _copy_prices(item: CatalogItem, previous: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem:
+    """A price or sale of the whole product becomes that of each variant. `previous` lacks that change."""
     values = _select_prices(item, patch.values)
     if CURRENCY_CANDIDATES in patch.values:
         values["currency"] = item.currency
@@ -470,7 +499,25 @@ def _copy_prices(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Catal
             values.setdefault("offers", {})[region] = offer_values
     if not values:
         return item
+    offers = values.pop("offers", {})
+    other_sales = {
+        region: _list_other_sales(previous, region, unix_time)
+        for region, each in {"": values, **offers}.items()
+        if _has_dates_only(each)
+    }
+
+    def create_patch(index: int) -> ItemPatch:
+        by_region = {
+            region: {
+                key: each[key]
+                for key in each
+                if key not in SALE_DATES or index not in other_sales.get(region, ())
+            }
+            for region, each in {"": values, **offers}.items()
+        }
+        return ItemPatch(item.item_id, by_region.pop("") | ({"offers": by_region} if offers else {}))
+
     variants = tuple(
-        _apply_values(each, ItemPatch(item.item_id, values), unix_time) for each in item.variants
+        _apply_values(each, create_patch(index), unix_time) for index, each in enumerate(item.variants)
     )
     return replace(choose_prices(item, variants, unix_time), variants=variants, variant_period=None)

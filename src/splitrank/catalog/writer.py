@@ -11,6 +11,7 @@ from splitrank.catalog.committer import Committer
 from splitrank.catalog.differences import (
     create_change,
 )
+from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.head import EPOCH_SHIFT, CatalogHead, encode_head, read_head
 from splitrank.catalog.imports import Importer
 from splitrank.catalog.item import CatalogItem
@@ -81,15 +82,15 @@ class CatalogWriter:
             stored_bytes=sum(blob.size for blob in head.list_blobs()),
         )
 
-    async def get_other_price_columns(self) -> tuple[str, ...]:
-        return (await self._committer.require_head())[1].other_price_columns
+    async def get_file_layout(self) -> FileLayout:
+        return (await self._committer.require_head())[1].file_layout
 
-    async def set_other_price_columns(self, names: tuple[str, ...]) -> None:
-        async def set_names(head: CatalogHead) -> CatalogHead:
-            return replace(head, other_price_columns=names)
+    async def set_file_layout(self, file_layout: FileLayout) -> None:
+        async def replace_layout(head: CatalogHead) -> CatalogHead:
+            return replace(head, file_layout=file_layout)
 
-        if names != await self.get_other_price_columns():
-            await self._committer.update_head(set_names)
+        if file_layout != await self.get_file_layout():
+            await self._committer.update_head(replace_layout)
 
     async def find_items(self, item_ids: Iterable[str]) -> dict[str, CatalogItem]:
         _, head = await self._committer.require_head()

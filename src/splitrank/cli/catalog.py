@@ -72,8 +72,8 @@ def _read_partial_file(path: Path, options: CatalogOptions, config: Path) -> "Ca
     def find_items(item_ids: Collection[str], skus: Collection[str] = ()) -> list[CatalogItem]:
         return run_operator(config, lambda operator: operator.catalog.find_products(item_ids, skus))
 
-    price_columns = run_operator(config, lambda operator: operator.catalog.get_other_price_columns())
-    catalog = read_partial_catalog(path, options, find_items, price_columns)
+    layout = run_operator(config, lambda operator: operator.catalog.get_file_layout())
+    catalog = read_partial_catalog(path, options, find_items, layout)
     print_warnings(catalog, is_partial=True)
     return catalog
 
@@ -206,7 +206,7 @@ def import_catalog(
                 create_patch=catalog.create_import_patch,
                 check_replacement=check_replacement,
                 is_new_cluster=is_new_cluster,
-                other_price_columns=catalog.list_other_price_columns(),
+                file_layout=catalog.find_layout(),
             )
         return catalog, result, previous_count
 

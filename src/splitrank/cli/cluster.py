@@ -73,7 +73,7 @@ async def _import_first_catalog(
         create_patch=catalog.create_import_patch,
         check_replacement=refuse_replacement,
         is_new_cluster=True,
-        other_price_columns=catalog.list_other_price_columns(),
+        file_layout=catalog.find_layout(),
     )
 
 

@@ -1040,3 +1040,88 @@ def test_update_that_moves_an_offer_to_another_product_is_refused(catalog, catal
     rows = [*GROUPS, "xs,jacket,Jacket,40", "blue,red,Cap,8", "hat,,Hat,5", "left,glove,Glove,3"]
     catalog.update_file(write_groups(catalog_format, rows), format=catalog_format)
     assert catalog.list_prices() == {"jacket": "40", "red": "8", "coat": "70", "hat": "5", "glove": "3"}
+
+
+def write_parent_rows(columns, rows):
+    prefixes = ("j,,", "s,j,", "m,j,")
+    lines = (f"{prefix}{row}\n" for prefix, row in zip(prefixes, rows, strict=True) if row)
+    return f"id,parent_id,title,{columns}\n" + "".join(lines)
+
+
+@pytest.mark.parametrize(
+    ("columns", "rows", "index", "row", "is_refused"),
+    [
+        ("price,stock", ["J,50,", "S,,0", "M,,1"], 2, "M,,7", True),
+        ("price,sale_price", ["J,50,40", "S,60,", "M,50,"], 2, "M2,50,", True),
+        ("price,regions", ["J,,DE", "S,60,", "M,50,"], 2, "M,55,", True),
+        ("price,offers.DE.price", ["J,,30", "S,60,", "M,50,"], 2, "M,55,", True),
+        ("price,stock", ["J,10,", "S,10,0", "M,60,1"], 0, "K,10,", True),
+        ("price,stock", ["J,,0", "S,10,0", "M,60,1"], 0, "K,,0", True),
+        ("price,status", ["J,,draft", "S,50,active", "M,50,active"], 2, "M,55,active", False),
+        ("price,status", ["J,,active", "S,50,active", "M,60,active"], 1, "S,50,draft", False),
+        ("price,status", ["J,10,active", "S,50,active", "M,60,active"], 0, "J,10,draft", False),
+        ("price,sale_price,brand", ["J,,,Acme", "S,60,,", "M,50,45,"], 1, "S,40,,", False),
+        ("price,stock", ["J,,", "S,10,0", "M,60,1"], 0, "K,,", False),
+    ],
+)
+def test_update_with_one_row_of_a_product_equals_an_import_or_is_refused(
+    catalog, columns, rows, index, row, is_refused
+):
+    def list_tiles():
+        return [
+            (catalog[key].title, catalog[key].brand, catalog.list_prices(region))
+            for region in ("", "DE")
+            for key in catalog.list_prices(region)
+        ]
+
+    other_rows = "".join(f"{each},5{',' * columns.count(',')}\n" for each in ("cap,,Cap", "red,cap,Red"))
+    catalog.import_file(write_parent_rows(columns, rows) + other_rows)
+    rows = [*rows[:index], row, *rows[index + 1 :]]
+    content = write_parent_rows(columns, [each * (each is row) for each in rows])
+    if is_refused:
+        with pytest.raises(CatalogError, match=r"add (its row|their rows)"):
+            catalog.update_file(content)
+    catalog.update_file(write_parent_rows(columns, rows) if is_refused else content)
+    tiles = list_tiles()
+    catalog.import_file(write_parent_rows(columns, rows) + other_rows)
+    assert tiles == list_tiles()
+
+
+@pytest.mark.parametrize("region", ["", "DE"])
+@pytest.mark.parametrize(
+    ("days", "dates", "expected"),
+    [
+        ([(-5, 5), (-45, -40)], {"sale_end": 20}, [40, 40, 50]),
+        ([(-5, 5), (30, 40)], {"sale_start": -9, "sale_end": 20}, [40, 40, 20]),
+        ([(-5, 5), (-2, 3)], {"sale_end": 20}, [20, 20, 50]),
+        ([(-5, 5), (30, 40)], {"sale_start": 8, "sale_end": 12}, [50, 40, 20]),
+        ([(-9, -5), (-45, -40)], {"sale_end": 20}, [40, 40, 50]),
+        ([(30, 40), (5, 8)], {"sale_start": -1}, [20, 50, 40]),
+    ],
+)
+def test_new_dates_of_a_product_leave_the_other_sales_of_its_variants(catalog, region, days, dates, expected):
+    now, prefix = catalog.unix_time, f"offers.{region}." if region else ""
+    rows = (
+        f"a,{price},A,50,{price},{now + start * DAY},{now + end * DAY}\n"
+        for price, (start, end) in zip((40, 20), days, strict=True)
+    )
+    catalog.import_file(
+        f"item_id,sku,title,price,{prefix}sale_price,{prefix}sale_start,{prefix}sale_end\n" + "".join(rows)
+    )
+    values = {name: now + day * DAY for name, day in dates.items()}
+    for _ in range(2):
+        catalog.send_upsert("a", **({"offers": {region: values}} if region else values))
+        assert [int(catalog.list_prices(region, now + day * DAY)["a"]) for day in (0, 10, 35)] == expected
+
+
+@pytest.mark.parametrize(
+    ("header", "row", "name"),
+    [
+        ("handleId,fieldType,discountMode,discountValue", "j,Product,PERCENT,0", "discountValue"),
+        ("handleId,fieldType,surcharge", "j,Product,", "surcharge"),
+        ("Handle,Variant SKU,Variant Inventory Policy", "j,s,deny", "Variant Inventory Policy"),
+        ("item_id,title,offers.DE.compare_at_price", "j,J,9", "offers.DE.compare_at_price"),
+    ],
+)
+def test_column_that_needs_an_absent_one_is_named(read_text, header, row, name):
+    assert name in read_text(f"{header}\n{row}\n").ignored_columns

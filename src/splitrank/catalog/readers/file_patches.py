@@ -22,6 +22,7 @@ from splitrank.catalog.readers.options import CatalogFormat
 from splitrank.catalog.readers.pricing import PriceTable
 from splitrank.catalog.readers.row_fields import FEED_COLUMNS, RowFields, find_row_fields
 from splitrank.catalog.rules import has_description
+from splitrank.catalog.variant_patches import drop_empty_values
 from splitrank.catalog.variants import select_values
 from splitrank.tables.currencies import Currencies, find_currencies, get_currency_code
 from splitrank.tables.delimited import normalize_name
@@ -46,7 +47,9 @@ class PatchBuilder:
         columns: Mapping[str, str],
         price_table: PriceTable,
         rows: Mapping[str, ProductRows],
+        expects_parent_rows: bool,
     ) -> None:
+        self._expects_parent_rows = expects_parent_rows
         self._format = catalog_format
         self._price_table = price_table
         self._rows = rows
@@ -72,6 +75,13 @@ class PatchBuilder:
             fallbacks.pop("skus", None)
         if self._lacks_parent_row(rows):  # A variation's name and image are not those of its product.
             values, fallbacks = {}, {}
+        elif self.omits_parent_row(rows):
+            values = {
+                name: each
+                for name, each in drop_empty_values(values).items()
+                if name not in (*DESCRIPTIVE_FIELDS, "url")
+            }
+            fallbacks = {}
         patch = ItemPatch(
             item.item_id,
             values,
@@ -161,6 +171,14 @@ class PatchBuilder:
     def get_rows(self, item: CatalogItem) -> ProductRows:
         return self._rows.get(item.item_id) or ProductRows(
             [Variant(Listing(0, CatalogItem(""), is_variant=False), item)], [], []
+        )
+
+    def omits_parent_row(self, rows: ProductRows) -> bool:
+        """Whether an update has only variants of a product that an import describes in a row of its own."""
+        return (
+            self._expects_parent_rows
+            and all(each.region for each in rows.parents)
+            and any(variant.listing.has_parent for variant in rows.variants)
         )
 
     def _find_fields(self, row_fields: frozenset[str]) -> RowFields:

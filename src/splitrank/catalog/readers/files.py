@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers import flat, merchant_xml
@@ -64,15 +65,23 @@ class CatalogFile:
         removals = map(self.patch_builder.create_removal_patch, self.list_unlisted_ids())
         return [*patches, *filter(None, removals)]
 
-    def list_other_price_columns(self) -> tuple[str, ...] | None:
-        """Return the normalized synonyms of `price` with another meaning here, or None without prices."""
-        if "price" not in self.columns:
+    def find_layout(self) -> FileLayout | None:
+        """Return None for a file without prices and groups, such as a stock feed."""
+        if self.columns.keys().isdisjoint(("price", "item_group_id")):
             return None
         names = self.ignored_columns + ["regular_price"] * ("compare_at_price" in self.columns)
-        synonyms = {*map(normalize_name, flat.COLUMN_NAMES["price"])} - {
-            normalize_name(self.columns["price"])
-        }
-        return tuple(sorted(synonyms.intersection(map(normalize_name, names))))
+        synonyms = set(map(normalize_name, flat.COLUMN_NAMES["price"]))
+        synonyms.discard(normalize_name(self.columns.get("price", "")))
+        all_rows = map(
+            self.patch_builder.get_rows,
+            self.items + self.unavailable_items if "item_group_id" in self.columns else (),
+        )
+        groups = [rows for rows in all_rows if any(each.listing.has_parent for each in rows.variants)]
+        return FileLayout(
+            other_price_columns=tuple(sorted(synonyms.intersection(map(normalize_name, names)))),
+            has_parent_rows=2 * sum(any(not each.region for each in rows.parents) for rows in groups)
+            > len(groups),
+        )
 
     def list_unlisted_ids(self) -> list[str]:
         """Return the products that are unpublished, hidden or expired, or whose listed variants are."""
@@ -240,6 +249,8 @@ def _create_catalog(
         ignored_columns=[name for name in ignored_names if name.strip()],
         # An earlier time has passed in every time zone.
         has_assumed_utc=context.times.latest_assumed_time > context.times.current_time - 12 * 3600,
-        patch_builder=PatchBuilder(context.format, context.columns, price_table, products.rows),
+        patch_builder=PatchBuilder(
+            context.format, context.columns, price_table, products.rows, options.expects_parent_rows
+        ),
         missing_parents=frozenset(context.missing_parents),
     )

@@ -51,6 +51,12 @@ _REQUIRED_FIELDS = {
     "status": "published",
     "compare_at_price": "price",
     "on_sale": "sale_price",
+    "surcharge": "price",
+    "discount_value": "price",
+    "discount_mode": "discount_value",
+    "pre_order_enabled": "availability",
+    "inventory_tracker": "inventory_quantity",
+    "inventory_policy": "inventory_quantity",
 }
 _WOOCOMMERCE_OFFER_NAMES = frozenset({"In stock?", "Regular price", "Sale price"})  # In exact spelling.
 _BIGCOMMERCE_ROW_KINDS = frozenset({"product", "variant", "image", "video", "sku", "rule"})
@@ -113,4 +119,10 @@ def find_catalog_columns(
         cells = (cell for cell in cells if cell not in DATABASE_NULLS)
         if not all(_COUNTRY_CODE.fullmatch(code) for cell in cells for code in split_regions(cell)):
             del indexes["region"]
-    return {field: index for field, index in indexes.items() if _REQUIRED_FIELDS.get(field, field) in indexes}
+    return {field: index for field, index in indexes.items() if _get_required_field(field) in indexes}
+
+
+def _get_required_field(field: str) -> str:
+    if field.startswith("offers.") and field.endswith(".compare_at_price"):
+        return field.removesuffix("compare_at_price") + "price"
+    return _REQUIRED_FIELDS.get(field, field)

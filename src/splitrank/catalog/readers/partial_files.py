@@ -6,7 +6,9 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Protocol
 
+from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers.files import CatalogFile, read_catalog
 from splitrank.catalog.readers.options import MERCHANT_FORMATS, CatalogFormat, CatalogOptions
 from splitrank.catalog.rules import has_description
@@ -21,15 +23,17 @@ class FindItems(Protocol):
 
 
 def read_partial_catalog(
-    path: Path, options: CatalogOptions, find_items: FindItems, other_price_columns: Collection[str]
+    path: Path, options: CatalogOptions, find_items: FindItems, layout: FileLayout
 ) -> CatalogFile:
     """Read `path` a second time if it has variants whose products only the stored catalog identifies.
 
-    `other_price_columns` is the result of `list_other_price_columns` for the last import.
+    `layout` is that of the last import.
     """
+    expects_parent_rows = layout.has_parent_rows and "item_id" not in options.columns
+    options = dataclasses.replace(options, expects_parent_rows=expects_parent_rows)
     catalog = read_catalog(path, dataclasses.replace(options, stored_parent_ids={}))
     if (
-        normalize_name(name := catalog.columns.get("price", "")) in other_price_columns
+        normalize_name(name := catalog.columns.get("price", "")) in layout.other_price_columns
         and "price" not in options.columns
         and "sale_price" not in catalog.columns
     ):
@@ -53,16 +57,60 @@ def read_partial_catalog(
     if catalog.missing_parents and (parent_ids := _find_parent_ids(catalog, find_items)):
         catalog = read_catalog(path, dataclasses.replace(options, stored_parent_ids=parent_ids))
     if "item_group_id" in catalog.columns and "item_id" not in options.columns:
-        _check_groups(path, catalog, find_items)
+        stored_items = {
+            item.item_id: item
+            for item in find_items({*(item.item_id for item in catalog.items), *catalog.exclusions})
+        }
+        _check_groups(path, catalog, stored_items, find_items)
+        if expects_parent_rows:
+            _check_omitted_rows(path, catalog, stored_items)
     return catalog
 
 
-def _check_groups(path: Path, catalog: CatalogFile, find_items: FindItems) -> None:
+def _check_omitted_rows(path: Path, catalog: CatalogFile, stored_items: Mapping[str, CatalogItem]) -> None:
+    """Refuse a row whose meaning depends on a row of its product that the file omits."""
+    for item in catalog.items + catalog.unavailable_items:
+        if not ((stored := stored_items.get(item.item_id)) and stored.variants):
+            continue
+        rows = catalog.patch_builder.get_rows(item)
+        (listing, _), *others = rows.variants
+        if catalog.patch_builder.omits_parent_row(rows):
+            patches = catalog.patch_builder.create_update_patch(item).variants
+            if not (names := [name for each in patches for name in _list_cleared_fields(stored, each)]):
+                continue
+            cause = (
+                f"an empty {names[0]} of a variant may stand for that of {item.item_id[:80]!r}; add its row"
+            )
+        elif others or rows.excluded_variants or listing.has_parent or listing.region:
+            continue
+        elif item.price or item.sale_price or listing.has_quantity:
+            cause = f"the variants of {item.item_id[:80]!r} may not share its price or stock; add their rows"
+        else:
+            continue
+        raise CatalogError(f"{path}: {cause}, or pass {_format_id_option(catalog)} to apply it as it is")
+
+
+def _list_cleared_fields(stored: CatalogItem, patch: ItemPatch) -> list[str]:
+    """Return the fields that a variant may have inherited, and that its `patch` leaves empty."""
+    variants = [each for each in stored.variants if not {*each.skus}.isdisjoint(patch.values["skus"])]
+    return [
+        name
+        for region, values in {"": patch.values, **patch.values.get("offers", {})}.items()
+        for name in ("price", "sale_price", "regions", "expiration_date")
+        if name in values
+        and not values[name]
+        and all(
+            getattr(each.get_offer(region) if region else each, name) for each in variants or stored.variants
+        )
+    ]
+
+
+def _check_groups(
+    path: Path, catalog: CatalogFile, stored_items: Mapping[str, CatalogItem], find_items: FindItems
+) -> None:
     """Refuse a row that would add an offer which one other product has, and would keep at its old price."""
-    items = catalog.items + catalog.unavailable_items
-    stored_items = {item.item_id: item for item in find_items([item.item_id for item in items])}
     group_ids: dict[str, str] = {}  # By the identifier of each row that adds an offer.
-    for item in items:
+    for item in catalog.items + catalog.unavailable_items:
         stored = stored_items.get(item.item_id)
         known_names = {stored.item_id, *stored.skus} if stored else set()
         for listing, variant in catalog.patch_builder.get_rows(item).variants:

@@ -1,0 +1,10 @@
+# Extending a sale revived another variant's ended one
+
+An independent model-run test of the connectors sent only a later `sale_end` for a product on sale at 40. The tile showed 20, which another variant had cost in November.
+
+**Cause.** Dates without a `sale_price` were copied to every variant, whatever its sale.
+
+**Fix.** They apply to the running sales and the displayed one, or else to the next or the last one. The item records the request's digest, because a repetition could otherwise
+find another sale displayed. An import with the sale columns repairs a revived sale.
+
+**Test.** `test_new_dates_of_a_product_leave_the_other_sales_of_its_variants`.

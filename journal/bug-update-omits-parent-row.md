@@ -1,0 +1,21 @@
+# An update with one row of a product misread it
+
+**Found by** an independent model-run test of the connectors, with delta files that have the `id` and `parent_id` columns of the import.
+
+**Symptom.** A variant's row alone cleared the price, sale or regions that it had inherited, replaced the product's title, and put a draft on sale. The product's row alone
+gave its from-price or its quantity of 0 to every variant.
+
+**Cause.** The reader copies a parent's values into its variants, and nothing recorded that the shop's products have rows of their own.
+
+**Fix.** The head records whether most groups of the last import had such a row. A variant's row alone then describes no product, as in a WooCommerce export, so it cannot add one.
+A row whose meaning depends on an omitted one is refused with the rows to add.
+
+| Rejected on paper | Why |
+|---|---|
+| A mark on each stored product | A draft is not stored |
+| Keep the stored value for an empty cell | A variant's own sale could then never end |
+| Store the parent's row, and read the update together with it | It would undo the requests that have changed the product since |
+
+**Cost.** Such a shop must send the product's row to end a variant's sale. The check starts with the first import after the upgrade, and an update with an `item_group_id` reads its stored products once more.
+
+**Test.** `test_update_with_one_row_of_a_product_equals_an_import_or_is_refused`.
