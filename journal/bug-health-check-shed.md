@@ -3,15 +3,38 @@
 **Found by** the overload benchmarks, and reproduced by an independent model-run test of the gateway: 12 and 18 of 20 checks failed while
 the node answered every sync over UDP. A balancer removed all nodes together.
 
-**Cause.** A worker sheds new connections before TLS, where a check looks like a device.
+**Cause.** A worker sheds new connections before TLS, where a check looks like a device. A check was lost in three places: the kernel dropped its SYN, the worker
+reset it in its own queue, or its request waited behind thousands of established connections.
 
-**Fix.** The port after the gateway port is for checks. Each worker serves it with a second HTTP server, which has its own accept queue, poller and
-connection table, and a round in each turn of the event loop. The node's own probe uses it too.
+**The first fix was incomplete.** It gave checks the port after the gateway port, with a second HTTP server in each worker. Balancers that were set up for 0.3.0 still
+checked the devices' port, and the original case still failed 18 checks in a row.
 
-**Rejected.** On the devices' port nothing identifies a check: behind a proxy it even has their address, and a full accept queue drops it in the kernel.
-The admin listener would take serving nodes out of the balancer whenever their control processes restart.
+**Fix.**
 
-**Cost.** A balancer must check port 7401. A worker keeps 64 connections there, so few devices of 0.2.0 can hold one.
+1. A worker records the **signature** of each connection that sends a check: its source address with the cipher suites of its ClientHello, or with the start of a plaintext request.
+   A balancer that preserves addresses differs from devices in the first, and a TCP proxy in the second. Workers share signatures through files, because one of many rarely gets a check.
+2. While it knows a signature, a worker keeps the kernel's queue long, empties it, and peeks at each connection. Those that match get their own queue, and a busy round polls them itself.
+3. Devices may share the signature: behind a proxy that encrypts again, and in the original case, whose clients have one address and one TLS context. Only a handshake tells those apart,
+   and the worker has no time for it. So it passes the matching sockets that have waited 0.25 s to a child process, with its own readiness. The child answers checks and refuses the rest.
 
-**Test.** `test_health_checks_succeed_while_connections_of_devices_are_reset` in `tests/cluster/test_readiness.py`. It fails on the devices' port.
-The original case checks that port, so it no longer applies. Pointed at the port for checks, it passed 20 of 20.
+| Rejected | Reason |
+|---|---|
+| No server name or no ALPN marks a check | Devices that reach a node by its address send no name, and some balancers send one |
+| One process accepts for all workers | It would limit a large node's connection rate, also without an overload |
+| The child gets every shed connection | A refusal after the handshake costs 85% of an answer, so on busy cores it would halve the goodput behind every kind of balancer |
+| The admin listener | Serving nodes would leave the balancer whenever their control processes restart |
+| Remove the second port | Devices of 0.2.0 may have stored it, and checks there cost no goodput |
+
+**Cost.** These runs had `overload --devices 5100 --rate 440 --seconds 240`, with a capacity of 440 syncs a second. Each pair ran side by side on three cores of a busy machine. Tests shared
+them in the first pair, whose generator lagged by 140 ms at p99, against 10 to 19 ms. The checks came from `curl`, with a timeout of 2 s. No acknowledged upload was lost.
+
+| Checks on the devices' port | Goodput in the surge | Normal after | Failed checks |
+|---|---|---|---|
+| None | 103%, 101%, 96% | 81, 73, 79 s | |
+| One a second | 86%, 87%, 79% | 79, 72, 77 s | 0 of about 800; the slowest took 1.1 s |
+
+The loss of goodput lasts for an hour after any client's check on that port. The child competes with its worker for a core. It takes about 0.4 s to start, which the first check may wait.
+
+**Limits.** A balancer is unknown until one check from its address has been answered. Checks still fail if accepting alone saturates a worker, or if handshakes with their signature saturate the child.
+
+**Tests.** `tests/gateway/test_health_checks.py`, and the last two tests of `tests/cluster/test_readiness.py`. The original case passes 20 of 20 checks, also at 900 connections a second instead of 400.

@@ -107,6 +107,7 @@ async def _run_role(
             SharedReadiness(readiness_paths, slot.role_index) if len(readiness_paths) > 1 else None,
             AdminReadiness(get_admin_progress_path(config)),
             get_unsaved_keys_path(config),
+            get_metrics_directory(config) / "check-signatures",
             worker_type or GatewayWorker,
         )
     async with contextlib.AsyncExitStack() as stack:

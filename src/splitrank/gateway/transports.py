@@ -1,6 +1,8 @@
 """Opens the sockets of one worker, and runs its transports."""
 
 import asyncio
+from collections.abc import Callable
+from pathlib import Path
 
 from splitrank.config.node import NodeConfig
 from splitrank.gateway.admission import LoadMonitor
@@ -8,6 +10,8 @@ from splitrank.gateway.datagram.server import DatagramServer
 from splitrank.gateway.datagram.tickets import TicketSealer
 from splitrank.gateway.datagram.udp import open_udp_socket
 from splitrank.gateway.https.connection_table import ServerLimits
+from splitrank.gateway.https.health_checks import CheckSignatures
+from splitrank.gateway.https.overflow import OverflowProcess
 from splitrank.gateway.https.routes import HttpRoutes
 from splitrank.gateway.https.server import HttpServer
 from splitrank.gateway.https.tls import TlsTerminator
@@ -32,6 +36,8 @@ async def run_transports(
     tls: TlsTerminator | None,
     workers_per_core: float,
     draining: asyncio.Event,
+    get_unready_reason: Callable[[], str],
+    signature_directory: Path | None,
 ) -> None:
     """Serve devices until cancelled, then finish the requests in progress."""
     gateway, host, port = config.gateway, config.listen_host, config.address.gateway_port
@@ -42,10 +48,12 @@ async def run_transports(
         idle_timeout_seconds=gateway.get_idle_timeout_seconds(),
     )
     udp_socket = open_udp_socket(host, port) if gateway.datagrams_enabled else None
-    server = HttpServer(routes.handle_request, load_monitor, limits, tls)
+    overflow = OverflowProcess(config.secrets_directory, get_unready_reason)
+    signatures = CheckSignatures(signature_directory)
+    server = HttpServer(routes.handle_request, load_monitor, limits, tls, signatures, overflow.send_sockets)
     for tcp_port in (port, config.address.alias_port):
         server.listen(host, tcp_port)
-    # Before its handshake, a health check differs from a device only in its port. So it has its own queues.
+    # Checks on this port have their own queues, so they cost an overloaded worker nothing else.
     health_limits = ServerLimits(
         max_connections=_MAX_HEALTH_CONNECTIONS,
         idle_timeout_seconds=limits.idle_timeout_seconds,
@@ -56,6 +64,8 @@ async def run_transports(
     async with asyncio.TaskGroup() as group:
         group.create_task(server.run())
         group.create_task(health_server.run())
+        if tls:
+            group.create_task(overflow.run(tls))
         if udp_socket:
             group.create_task(
                 DatagramServer(

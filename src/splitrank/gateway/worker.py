@@ -96,11 +96,13 @@ class GatewayWorker:
         shared_readiness: SharedReadiness | None = None,
         admin_readiness: AdminReadiness | None = None,
         unsaved_keys_path: Path | None = None,
+        signature_directory: Path | None = None,
     ) -> None:
         self._config = config
         self._shared_readiness = shared_readiness  # None if the node has no other worker.
         self._admin_readiness = admin_readiness
         self._unsaved_keys_path = unsaved_keys_path
+        self._signature_directory = signature_directory
         self._secret_files = SecretFiles(config.secrets_directory)
         self._versions = VersionFollower(stores)
         self._catalog = CatalogReplica(stores.control, get_cache_directory(config), config.time_scale)
@@ -215,6 +217,8 @@ class GatewayWorker:
             tls=self._certificate.terminator if self._certificate else None,
             workers_per_core=self._workers_per_core,
             draining=self.draining,
+            get_unready_reason=self.get_unready_reason,
+            signature_directory=self._signature_directory,
         )
 
     def get_unready_reason(self) -> str:
@@ -346,6 +350,7 @@ async def run_gateway_worker(
     shared_readiness: SharedReadiness | None,
     admin_readiness: AdminReadiness,
     unsaved_keys_path: Path,
+    signature_directory: Path,
     worker_type: type[GatewayWorker] = GatewayWorker,
 ) -> None:
     worker = worker_type(
@@ -356,6 +361,7 @@ async def run_gateway_worker(
         shared_readiness,
         admin_readiness,
         unsaved_keys_path,
+        signature_directory,
     )
     gc.freeze()  # Imported modules are permanent; excluding them shortens every full collection.
     await worker.run()

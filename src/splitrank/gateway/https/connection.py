@@ -11,6 +11,7 @@ from enum import IntEnum
 
 from splitrank.gateway import metrics
 from splitrank.gateway.https.connection_table import ConnectionTable, EvictionPool
+from splitrank.gateway.https.health_checks import HEALTH_CHECK_PATHS, CheckSignatures, compute_signature
 from splitrank.gateway.https.messages import (
     HttpCodec,
     RequestHandler,
@@ -50,6 +51,7 @@ class ConnectionContext:
     table: ConnectionTable
     tls: TlsTerminator | None
     handle_request: RequestHandler
+    check_signatures: CheckSignatures
 
 
 class Connection:
@@ -64,6 +66,7 @@ class Connection:
         "_polled_events",
         "_progress",
         "_record_sent",
+        "_signature",
         "_socket",
         "_source_host",
         "_tls_session",
@@ -85,6 +88,7 @@ class Connection:
         self._context = context
         self._socket = client_socket
         self._source_host = source_host
+        self._signature: int | None = None  # Of the first bytes, until the first request.
         self._tls_session = context.tls and context.tls.create_session()
         self._is_handshaking = context.tls is not None
         self._progress = _Progress.ACCEPTED
@@ -110,6 +114,8 @@ class Connection:
                 if not received:
                     self.close()
                     return
+                if self._signature is None and self._progress is _Progress.ACCEPTED:
+                    self._signature = compute_signature(self._source_host, received)
             yield
             plaintext = b"" if self._is_closing else received
             if plaintext and self._is_handshaking:
@@ -190,6 +196,9 @@ class Connection:
             self._is_closing = codec.is_closed
             return codec.interim_response
         head, body = request
+        if self._signature is not None and head.path in HEALTH_CHECK_PATHS:
+            self._context.check_signatures.record_signature(self._signature)
+        self._signature = None
         if head.websocket_key:
             self._codec = WebSocketCodec()
             return encode_upgrade_response(head)

@@ -50,8 +50,14 @@ class AdmissionQueue(deque[QueuedSocket]):
         return self.pop() if select_queue_end(now - self[0].accept_time) else self.popleft()
 
     def shed_sockets(self, min_accept_time: float) -> None:
+        for queued in self.take_late_sockets(min_accept_time):
+            shed_connection(queued)
+
+    def take_late_sockets(self, min_accept_time: float) -> list[QueuedSocket]:
+        late_sockets = []
         while len(self) > _MIN_QUEUE_LENGTH and self[0].accept_time < min_accept_time:
-            shed_connection(self.popleft())
+            late_sockets.append(self.popleft())
+        return late_sockets
 
 
 def create_listening_socket(host: str, port: int) -> socket.socket:

@@ -13,6 +13,7 @@ from splitrank.gateway.admission import LoadMonitor
 from splitrank.gateway.datagram.tickets import TicketSealer
 from splitrank.gateway.datagram.udp import pack_address
 from splitrank.gateway.https.downloads import DownloadService
+from splitrank.gateway.https.health_checks import HEALTH_CHECK_PATHS, answer_health_check
 from splitrank.gateway.https.messages import RequestHead, Response, format_head, format_refusal
 from splitrank.gateway.service import DeviceRequest, MessageHandler, Reply, convert_error
 from splitrank.protocol.datagrams import (
@@ -48,7 +49,6 @@ _MANIFEST_HEAD = format_head(
     HTTPStatus.OK, f"Content-Type: {CONTENT_TYPE}", "Cache-Control: public, max-age=31536000, immutable"
 )
 _LATEST_MANIFEST_HEAD = format_head(HTTPStatus.OK, f"Content-Type: {CONTENT_TYPE}", "Cache-Control: no-store")
-_OK = Response(format_head(HTTPStatus.OK, "Content-Type: text/plain", "Cache-Control: no-store"), b"ok\n")
 _PREFLIGHT = Response(
     format_head(
         HTTPStatus.OK,
@@ -126,11 +126,8 @@ class HttpRoutes:
                     return self._answer_pack(head)
                 except EncodingPendingError as error:
                     return self._loop.create_task(self._finish_pack(head, error.future))
-            if head.path == "/healthz":
-                return _OK
-            if head.path == "/readyz":  # A failed probe is no refused device, so no metric counts it.
-                reason = self._get_unready_reason()
-                return format_refusal(Refusal(RefusalCode.RETRY_ELSEWHERE, reason)) if reason else _OK
+            if head.path in HEALTH_CHECK_PATHS:
+                return answer_health_check(head.path, self._get_unready_reason)
             if match := _PREVIEW_PATH_PATTERN.fullmatch(head.path):
                 try:
                     content = (self._preview_directory / match[1]).read_bytes()
