@@ -9,7 +9,13 @@
 - **Gaps of the first fix**, from a model-run review. A node that had missed only `add` and `activate` stayed `ready`; it now fails if it lacks the majority's active key. The retired key
   returned while a second store node was stopped; that node's last heartbeat now counts if a live node agrees, so that lost machines cannot outvote a survivor's new keys. And without a majority a gateway node keeps a file that any store node still has.
 - **Rejected.** A generation number in the file: release 0.3.0 refuses unknown fields, also in backends. A stored list of retired keys: one wrongly copied file would retire the current key for good.
-- **Limits.** The comparison needs three store nodes and the store, so an outdated node that is also cut off accepts its old key. A `failing` node's admin API still issues tokens, which every gateway refuses.
+- **The retired key returned 10 s after the node lost the store**, even on a node that had been `failing`, because keys may be rotated in an outage. A model-run audit of the open bugs found
+  this. The last heartbeats now count until the node's own file changes. They do not if that file changed within 10 s before the last poll: the others' heartbeats lag, and all nodes would fail together.
+  A node that alone had a newer file for longer, and then loses the store, stays `failing` until the store returns or its file changes.
+- **Open: a node that is cut off before the rotation** accepts the retired key until it gets the new file or reaches the store. No fix is possible. Take two runs that are equal until T. In one, every other node loses
+  power at T, and this node must serve valid tokens without a time limit, because syncs need only one gateway. In the other, it is cut off at T, and the key is retired. It receives the same bytes in both.
+  A token under an unknown key proves nothing, since anyone can make one up. Such a node accepts no upload, because it reaches no log.
+- **Limits.** The comparison needs a live store node other than this one. A `failing` node's admin API still issues tokens, which every gateway refuses.
 - **Cost.** A gateway node asks every store node each 5 s, instead of one.
 - **Same cause.** On a full disk, `credential create` failed after its commit, and the secret was lost. A copy that cannot be saved now gives a warning, and the node saves it later.
-- **Shown by** `tests/cluster/test_key_rotation.py` and `test_credential_is_returned_although_the_copy_cannot_be_saved`.
+- **Shown by** `tests/cluster/test_key_rotation.py`, where the open case is an expected failure, and `test_credential_is_returned_although_the_copy_cannot_be_saved`.

@@ -1,25 +1,31 @@
 import contextlib
+import time
 import uuid
 
 import aiohttp
 import msgspec
 import pytest
 
+from fixtures.clocks import override_clock
 from fixtures.cluster import run_cluster
 from fixtures.waiting import wait_until
 from splitrank.cluster.deployment import create_node_configs
 from splitrank.cluster.joining import _select_key_file
 from splitrank.cluster.key_rotation import activate_key, add_key, retire_keys
+from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import NodeAddress
+from splitrank.gateway.worker import GatewayWorker
 from splitrank.membership.heartbeats import MembershipFollower, send_heartbeat
 from splitrank.membership.probes import NodeState
 from splitrank.protocol.messages import SYNC_PATH, SyncRequest
+from splitrank.protocol.refusals import RefusalError
 from splitrank.protocol.token_format import parse_token
 from splitrank.protocol.tokens import TokenKeys, issue_token
 from splitrank.protocol.wire import encode_message
 from splitrank.runtime.files import write_atomically
-from splitrank.runtime.secrets import SecretFiles
+from splitrank.runtime.secrets import SecretFiles, compute_token_key_digests, load_token_keys
 from splitrank.store.sqlite import SqliteStore
+from splitrank.store.stores import Stores
 
 
 @pytest.mark.parametrize("step_count", range(4))
@@ -59,6 +65,71 @@ async def test_stopped_store_node_counts_against_a_key_only_with_a_live_one(tmp_
         for _ in range(5):
             await follower.poll_store()
     assert not follower.is_token_key_rejected(b"newer") and not follower.lacks_active_token_key([b"newer"])
+
+
+class KeyComparison:
+    """A worker of the first of three store nodes. It is cut off whenever it does not poll."""
+
+    def __init__(self, directory, store):
+        config = LocalCluster.create(directory, node_count=3).config
+        self._store, self._path = store, SecretFiles(config.secrets_directory).token_keys
+        self._other_names = [node.name for node in config.nodes[1:]]
+        self.old_keys = load_token_keys(self._path)
+        self.new_keys = retire_keys(activate_key(add_key(self.old_keys)))
+        self.worker = GatewayWorker(config, Stores((store,)))
+
+    async def poll_store(self, other_nodes_keys):
+        digests = tuple(compute_token_key_digests(other_nodes_keys).values())
+        for name in self._other_names:
+            await send_heartbeat(self._store, name, is_ready=True, token_key_digests=digests)
+        await self.worker._membership.poll_store()
+
+    def copy_keys(self, token_keys):
+        write_atomically(self._path, msgspec.json.encode(token_keys))
+        self.worker._reload_token_keys()
+
+    def is_accepted_a_day_later(self, token_keys):
+        with override_clock(get_monotonic_time=lambda: time.monotonic() + 86400):
+            self.worker._update_staleness()
+        with contextlib.suppress(RefusalError):
+            token = parse_token(issue_token(token_keys, "phone"))
+            self.worker.service.token_verifier.verify_token(token, time.time())
+            return not self.worker.service.key_error
+        return False
+
+
+@pytest.fixture
+async def comparison(tmp_path):
+    async with SqliteStore(tmp_path / "store") as store:
+        yield KeyComparison(tmp_path / "cluster", store)
+
+
+@pytest.mark.parametrize("has_activated_key", [False, True])
+async def test_retired_key_does_not_return_when_its_node_is_cut_off(comparison, has_activated_key):
+    if has_activated_key:
+        keys = comparison.new_keys.keys | comparison.old_keys.keys
+        with override_clock(get_monotonic_time=lambda: time.monotonic() - 60):
+            comparison.copy_keys(TokenKeys(comparison.new_keys.active_key_id, keys))
+    await comparison.poll_store(comparison.new_keys)
+    assert not comparison.is_accepted_a_day_later(comparison.old_keys)
+    assert comparison.is_accepted_a_day_later(comparison.new_keys) == has_activated_key
+    comparison.copy_keys(comparison.new_keys)
+    assert comparison.is_accepted_a_day_later(comparison.new_keys)
+
+
+@pytest.mark.parametrize("is_copied_before_the_last_poll", [False, True])
+async def test_keys_can_be_rotated_while_the_store_fails(comparison, is_copied_before_the_last_poll):
+    await comparison.poll_store(comparison.old_keys)
+    comparison.copy_keys(comparison.new_keys)
+    if is_copied_before_the_last_poll:  # The other nodes' heartbeats lag behind their files.
+        await comparison.poll_store(comparison.old_keys)
+    assert comparison.is_accepted_a_day_later(comparison.new_keys)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node cannot tell a partition from an outage")
+async def test_node_that_is_cut_off_before_a_rotation_refuses_the_retired_key(comparison):
+    await comparison.poll_store(comparison.old_keys)
+    assert not comparison.is_accepted_a_day_later(comparison.old_keys)
 
 
 # Writes to the secrets fail while `path` exists.

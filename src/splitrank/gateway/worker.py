@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import logging
+import math
 import signal
 from collections.abc import Callable
 from pathlib import Path
@@ -53,7 +54,7 @@ _EXPORT_INTERVAL_SECONDS = 1.0
 _EXPIRY_EXPORT_INTERVAL_SECONDS = 30.0
 _RELOAD_INTERVAL_SECONDS = 1.0
 _TICKET_KEY_INTERVAL_SECONDS = 60.0
-_MAX_KEY_COMPARISON_AGE_SECONDS = 10.0  # Keys may be rotated while the store is down.
+_KEY_DISTRIBUTION_SECONDS = 10.0  # Until every node has a new key file, and its heartbeat shows it.
 
 logger = logging.getLogger(__name__)
 
@@ -138,6 +139,7 @@ class GatewayWorker:
         self.load_monitor = LoadMonitor()
         self._downloads = DownloadService(self.load_monitor, config.gateway.download_bytes_per_second)
         token_keys = self._token_keys = load_token_keys(self._get_token_keys_path())
+        self._key_change_time = -math.inf
         self.sealer = TicketSealer(
             stores.control, token_keys, validates_port=config.gateway.are_addresses_hidden
         )
@@ -299,7 +301,8 @@ class GatewayWorker:
         token_keys = load_token_keys(self._get_token_keys_path())
         self.service.token_verifier = TokenVerifier(token_keys)  # This validates every key.
         self.sealer.set_token_keys(token_keys)
-        self._token_keys = token_keys
+        if token_keys != self._token_keys:
+            self._token_keys, self._key_change_time = token_keys, get_monotonic_time()
         self._compare_token_keys()
 
     def _get_token_keys_path(self) -> Path:
@@ -307,9 +310,16 @@ class GatewayWorker:
         return path if path and path.exists() else self._secret_files.token_keys
 
     def _compare_token_keys(self) -> None:
-        """Accept no key that most store nodes lack, because this node may have missed its retirement."""
+        """Accept no key that most store nodes lack, because this node may have missed its retirement.
+
+        Without the store, the last heartbeats count until this node's file changes: keys may be rotated then.
+        """
         token_keys, membership = self._token_keys, self._membership
-        is_current = get_monotonic_time() - membership.controls_confirmed_at < _MAX_KEY_COMPARISON_AGE_SECONDS
+        poll_time = membership.controls_confirmed_at
+        is_current = (
+            get_monotonic_time() - poll_time < _KEY_DISTRIBUTION_SECONDS
+            or poll_time - self._key_change_time > _KEY_DISTRIBUTION_SECONDS
+        )
         digests = compute_token_key_digests(token_keys)
         keys = {
             key_id: token_keys.keys[key_id]
