@@ -102,6 +102,9 @@ recovered at 50% but not at 60%. These attempts ran in virtual time, with one se
 Only the last shrinks the backlog, and it does not restore service. With a tenth of the devices on HTTPS, 88% of their new syncs still took over a second after 480 s, against 98%.
 At a normal load of 25%, 65% of them did so after 120 s, against none. It would also let a few forged probes stop all handshakes. So none was kept.
 
+A later attempt made refusals rarer: waits of up to 2,400 s instead of 120 s, spaced at 5% of the worker's speed instead of 25%. The waiting sessions still grew, from 12,488 after 30 s to 14,041
+after 480 s, against 12,504 and 14,101 without it. So the length of the wait is not what sustains the backlog, and the change was not kept.
+
 **Tests.** `tests/gateway/test_overload_recovery.py` runs the datagram server against the SDK's scheduler in virtual time, and has the open case as an expected
 failure. `test_connections_do_not_expire_in_the_accept_queue_while_datagrams_overload` in `tests/gateway/test_server.py` uses real sockets.
 [results.md](../docs/results.md) has the runs on real processes.

@@ -59,6 +59,39 @@ async def test_node_uses_the_time_of_most_store_nodes(tmp_path, offsets):
     assert served_time == pytest.approx(1.8e9, abs=3)
 
 
+@pytest.mark.parametrize(
+    "running_count",
+    [
+        3,
+        *(
+            pytest.param(
+                count,
+                marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no majority of clocks"),
+            )
+            for count in (1, 2)
+        ),
+    ],
+)
+async def test_node_whose_clock_is_ahead_serves_a_running_campaign_and_the_true_time(tmp_path, running_count):
+    """Devices start and end sales by the served time."""
+    names = "a" if running_count == 1 else "abc"
+    config = create_node_configs([NodeAddress(name, host=name) for name in names], {})[0]
+    async with open_operator(LocalCluster.create(tmp_path).config) as operator:
+        end = datetime.fromtimestamp(time.time() + 3600, UTC)
+        await operator.feed.set_campaign("short", item_ids=["a"], end=end)
+        store = operator.stores.control
+        membership, settings = MembershipFollower(config, store), SettingsFollower(store)
+        await settings.refresh()
+        for _ in range(2):
+            for name in names[1:running_count]:
+                await send_heartbeat(store, name, is_ready=True)
+            with shift_clock(7200):
+                await membership.poll_store()
+                served_time = membership.clock.get_unix_time()
+    assert "short" in settings.get_settings(served_time).settings.campaigns
+    assert served_time == pytest.approx(time.time(), abs=60)
+
+
 async def test_campaign_survives_a_clock_that_was_ahead_and_ended_ones_make_room(tmp_path):
     async with open_operator(LocalCluster.create(tmp_path).config) as operator:
         editor, follower = operator.feed, SettingsFollower(operator.stores.control)
