@@ -3,8 +3,8 @@ RELEASE_COMMIT_0.1.0 := c75f5ca
 RELEASE_COMMIT_0.2.0 := 8a5399e
 RELEASE_COMMIT_0.3.0 := a0b81d4
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
-# Unlike pytest's own count of the cores, this one respects the CPU affinity.
-export PYTEST_XDIST_AUTO_NUM_WORKERS ?= $(shell env -u OMP_NUM_THREADS nproc)
+# A test's cluster needs two cores. Unlike pytest's own count of the cores, nproc respects the CPU affinity.
+export PYTEST_XDIST_AUTO_NUM_WORKERS ?= $(shell echo $$((($$(env -u OMP_NUM_THREADS nproc) + 1) / 2)))
 
 .PHONY: install demo example-app test test-lowest test-procedures test-quick test-react-native test-seeds test-store test-typescript test-upgrade test-generator lint bench bench-setup etcd go kotlin nginx schema
 

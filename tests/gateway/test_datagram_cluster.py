@@ -169,8 +169,14 @@ async def test_only_the_main_port_is_announced_but_the_stored_ports_of_an_old_de
     phone, address = Phone(*running), running[0].config.address
     await phone.fetch_ticket(address.base_port + 1)
     assert {msgspec.structs.astuple(gateway)[1:] for gateway in phone.cursor.gateways} <= {(), (0, 0)}
+
+    async def send_upload(port):
+        """Return None after a temporary refusal, which a busy machine can cause."""
+        status = (await phone.post_message(port, UPLOADS_PATH, phone.encode_upload())).status
+        return None if status == 503 else status
+
     for port in (address.base_port, address.base_port + 19):
-        assert (await phone.post_message(port, UPLOADS_PATH, phone.encode_upload())).status == 200
+        assert await wait_until(lambda port=port: send_upload(port)) == 200
 
 
 @pytest.mark.skipif(not shutil.which("nginx"), reason="nginx is not on PATH; `make test` installs it")
