@@ -11,7 +11,7 @@ their earlier releases. No other install of that run lowered a revision.
 **Fix.** `LibraryClient` discards a response below its stored revision. No check changed: the exchange is still recorded, and a response below
 the request's revision is still a violation. `packs.md` now repeats the rule beside the subtraction.
 
-**Limit.** After its first compact request, the client keeps `accepts_compact` in the requests that are meant to be plain. They only drop the
-continuation and subtract the lag, so this client does not cover a change from compact to plain responses.
+**Second fault.** After its first compact request, the client kept `accepts_compact` in the requests that were meant to be plain, so it never
+changed from compact to plain responses. Those requests now clear all four compact fields.
 
 **Cost.** None. **Test.** `tests/test_library_client.py`.

@@ -7,7 +7,12 @@
 **Cause.** The catalog's head got the new epoch's revision before the epoch was published, and a running gateway served it.
 
 **Fix.** The head is staged, and written by the commit that publishes the version. Reserving each attempted epoch was rejected, because a repetition
-would no longer publish the version after its floor. The original case waits for the early revision, so it can no longer interrupt the restore.
+would no longer publish the version after its floor.
+
+**The original script.** `interrupted_restore_strands_devices.py` sends its signal once `status` shows the new epoch's revision. That exposure was the bug, so the
+trigger no longer fires, and the script usually fails its setup. It passed once, when its repeatedly suspended restore failed without the signal. A model that wrote
+none of the fix ran a copy that suspends the restore once the head is staged, waits 8 s and interrupts it. The device kept revision 1, got version 100,001
+from the repetition, and dropped a recalled item. The script is at fault, and the promise holds.
 
 Seed 46 then showed a superseded restore that reported a missing catalog. It now reports that it was fenced.
 

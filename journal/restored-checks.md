@@ -76,3 +76,19 @@ A full run without `../shared/data` skipped 27 tests in `make test`, 4 in `make 
 | Hostile server, all 94 cases with one pair, which checks no times | 82ffd65 | Passed |
 
 Both failed runs shared their three cores with seeds, and the second also with the hostile server. No run on five nodes has completed since 0.3.0.
+
+## Third review
+
+A model that changed no product code read the checks that had changed from 82ffd654 to 916f42b0.
+
+| Change | Weaker? | Now |
+|---|---|---|
+| [The client discards an older revision](bug-checker-older-revision.md) (af6313a8) | No. The protocol requires it, and the exchange is still checked | Its plain requests are really plain |
+| [The final read waits 45 s](bug-checker-final-read-before-planning.md) (916f42b0) | Not for new items. It also covered restocks | A restock must be complete at its revision, after every sync |
+| `DivergedCopyError` is suppressed in a setup step (7b508530) | No. That compaction was skipped silently before | The case with three voters had never compacted, and now does |
+| `test_disk_of_an_earlier_cluster_does_not_replace_a_new_one` has a restore | Yes, it lost the case without one | A second test has that case: the old disk serves nothing, keeps its versions, and rejoins once erased |
+| The simulator had no outdated topology after a lost majority | Yes | The operator omits that step with probability 0.5. Only then may the next `secrets_loss` need `store recover` |
+| The simulator had no saved files under a day old | Yes | They have probability 0.5 in seeds without imports |
+
+With imports too, new saved files failed seed 158, in which version 1 had two contents. That is [the open bug](bug-import-before-restore.md), which now has an
+expected failure on whole nodes, in `tests/simulation/test_virtual_faults.py`. The other 39 seeds that were tried passed.

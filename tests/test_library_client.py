@@ -9,7 +9,7 @@ import pytest
 from benchmarks.independent_check import wire
 from benchmarks.independent_check.clients import LibraryClient
 from benchmarks.independent_check.history import CatalogWrite, Exchange, History, Install
-from benchmarks.independent_check.library_checks import CatalogModel, check_convergence
+from benchmarks.independent_check.library_checks import CatalogModel, check_convergence, check_libraries
 from benchmarks.independent_check.serving_checks import check_responses
 from benchmarks.independent_check.traffic import _fill_final_library
 
@@ -54,3 +54,36 @@ async def test_new_item_must_get_its_slot_before_the_deadline(deadline, violatio
     await _fill_final_library(history, SimpleNamespace(name="library", fill_library=fill_library), deadline)
     evidence = SimpleNamespace(history=history, catalog=CatalogModel(history))
     assert len(list(check_convergence(evidence))) == violation_count
+
+
+async def test_plain_request_of_a_compact_client_has_no_compact_field():
+    history = History()
+
+    async def send_sync(client, request):
+        response = wire.SyncResponse(continuation=b"cursor" * request.accepts_compact)
+        history.syncs.append(Exchange(client, 0, 0, request, "ok", response))
+        return history.syncs[-1], 200, wire.encode_frame(response)
+
+    recorder = SimpleNamespace(history=history, random=Random(1), send_sync=send_sync)
+    client = LibraryClient(recorder, "library", {"": ""}, "", accepts_compact=True)
+    for _ in range(100):
+        await client._sync()
+    plain_requests = [each.request for each in history.syncs[1:] if not each.request.accepts_compact]
+    assert {(each.continuation, each.max_pack_bytes) for each in plain_requests} == {(b"", 0)}
+
+
+@pytest.mark.parametrize(
+    ("field", "revision", "is_violation"),
+    [("available", 2, False), ("available", 3, True), ("is_present", 3, False)],
+)
+def test_restock_must_arrive_with_its_revision(field, revision, is_violation):
+    values = [{"is_present": True}, {field: False}, {field: True}]
+    writes = [CatalogWrite(0, 1, False, index, {"item": each}) for index, each in enumerate(values, 1)]
+    row = {"attributes": (), "display": wire.Display("item"), "is_available": False}
+    response = wire.SyncResponse(catalog_revision=revision, block_count=1)
+    install = Install(
+        "library", "", wire.SyncRequest(), response, [wire.Table(b"", [0], None, [row])], [], []
+    )
+    history = History(catalog_writes=writes, installs=[install])
+    violations = check_libraries(SimpleNamespace(history=history, catalog=CatalogModel(history)))
+    assert any("holds item as unavailable" in each for each in violations) == is_violation

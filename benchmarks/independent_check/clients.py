@@ -156,7 +156,11 @@ class LibraryClient:
             )
         else:
             request = request._replace(
-                continuation=b"", catalog_revision=request.catalog_revision - self._detail_lag
+                accepts_compact=False,
+                downloaded_pack_count=0,
+                max_pack_bytes=0,
+                continuation=b"",
+                catalog_revision=request.catalog_revision - self._detail_lag,
             )
         exchange, _, body = await self._recorder.send_sync(self.name, request)
         if response := exchange.response:

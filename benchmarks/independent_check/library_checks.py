@@ -51,7 +51,7 @@ class CatalogModel:
             is_restored: sorted(self._list_writes(history, is_restored), key=itemgetter(0))
             for is_restored in {False, bool(history.restore)}
         }
-        for name in ("_get_writes", "_get_periods", "_list_boundaries", "_compare_item"):
+        for name in ("_get_writes", "_get_periods", "_list_boundaries", "_compare_item", "_is_available"):
             setattr(self, name, cache(getattr(self, name)))
 
     @staticmethod
@@ -155,13 +155,25 @@ class CatalogModel:
             ):
                 yield f"{item.display.item_id} {error} in region {region!r} at revision {revision}"
 
+    def _is_available(self, key, revision, region):
+        return self._list_availabilities(self._get_values(key, revision), region) == {True}
+
     def list_available_ids(self, region, revision):
         is_restored = revision >= _MIN_RESTORED_REVISION
         return {
             item_id
             for item_id in set().union(*(values for *_, values in self._writes.get(is_restored, ())))
-            if self._list_availabilities(self._get_values((is_restored, item_id), revision), region) == {True}
+            if self._is_available((is_restored, item_id), revision, region)
         }
+
+    def list_restocked_ids(self, item_ids, region, revision):
+        """Yield those of `item_ids` that are available. One that returns from a removal is a new item."""
+        for item_id in item_ids:
+            boundaries = self._list_boundaries(key := (revision >= _MIN_RESTORED_REVISION, item_id))
+            if self._is_available(key, boundaries[bisect_right(boundaries, revision) - 1], region) and all(
+                each.value for each in self._get_writes(key)["is_present"][1:]
+            ):
+                yield item_id
 
 
 def _empty_slots(items, slots):
@@ -200,7 +212,10 @@ def _drop_unused_period(item):
 
 
 def _replay_installs(history):
-    """Yield each install, its tag, the available items by slot after it, and its slate and promoted items."""
+    """Yield each install, its tag, and the items that the client has after it.
+
+    Those are the available items by slot, the slate and promoted items, and the unavailable identifiers.
+    """
     libraries, promoted = defaultdict(dict), defaultdict(dict)
     for install in history.installs:
         request, response = install.request, install.response
@@ -223,16 +238,26 @@ def _replay_installs(history):
         slate = [available[slot] for each in install.groups for slot in each.slots or () if slot in available]
         slate += [wire.Item(**row) for each in install.groups if not each.slots for row in each.rows]
         slate += promoted[install.client].values()
-        yield install, tag, available, [item for item in slate if item.is_available]
+        unavailable_ids = {
+            item.display.item_id
+            for slot, item in library.items()
+            if not item.is_available and slot < slot_count
+        }
+        yield install, tag, available, [item for item in slate if item.is_available], unavailable_ids
 
 
 def check_libraries(evidence):
-    """Whatever a client or a device may show equals the acknowledged catalog at its revision."""
+    """Whatever a client or a device may show equals the acknowledged catalog at its revision.
+
+    A restock needs no new slot, so it must also be complete at its revision.
+    """
     catalog = evidence.catalog
-    for install, _, available, slate in _replay_installs(evidence.history):
+    for install, _, available, slate, unavailable_ids in _replay_installs(evidence.history):
         items, revision = [*available.values(), *slate], install.response.catalog_revision
         for error in catalog.list_differences(items, install.region, revision, install.response.detail_lag):
             yield f"{install.client}: {error}"
+        for item_id in catalog.list_restocked_ids(unavailable_ids, install.region, revision):
+            yield f"{install.client} holds {item_id} as unavailable at revision {revision}"
         min_count = 300
         if install.response.detail_lag:  # The first blocks may have emptied slots that await their rows.
             held_count = sum(slot < 4 * wire.BLOCK_SIZE for slot in available)
@@ -258,7 +283,7 @@ def check_detail_lag(evidence):
 def check_convergence(evidence):
     """A block depends only on the region and the revision, and finally no available item is missing."""
     digests, final_states = {}, {}
-    for install, _, available, _ in _replay_installs(evidence.history):
+    for install, _, available, *_ in _replay_installs(evidence.history):
         response, block_digests = install.response, Counter()
         block_count = response.block_count - response.hidden_block_count
         for slot, item in available.items():
@@ -277,7 +302,7 @@ def check_convergence(evidence):
 def has_missing_items(history, client):
     """Return whether `check_convergence` would report that `client` finally lacks an item."""
     installs = [each for each in history.installs if each.client == client]
-    *_, (install, _, available, _) = _replay_installs(History(installs=installs))
+    *_, (install, _, available, *_) = _replay_installs(History(installs=installs))
     return any(_check_final_states(CatalogModel(history), [(install, available)]))
 
 
@@ -292,7 +317,7 @@ def _check_final_states(catalog, final_states):
 def check_vectors(evidence):
     """Every vector that a client holds or a device ranks was produced for its model's tag."""
     vectors, tags = {}, defaultdict(set)
-    for install, tag, available, slate in _replay_installs(evidence.history):
+    for install, tag, available, slate, _ in _replay_installs(evidence.history):
         for table in (*install.updates, *install.groups):
             if table.rows and "vector" in table.rows[0] and table.feature_space != tag:
                 yield f"{install.client} got vectors of {table.feature_space.hex()} under {tag.hex()}"

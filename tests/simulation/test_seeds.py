@@ -98,3 +98,14 @@ LOSS = ("machine_replacement", "c", 10, 90)
 def test_override_needs_a_lost_machine_and_a_coinciding_stop(faults, is_justified):
     records = [FaultRecord(kind, list(names), *times) for kind, names, *times in faults]
     assert is_override_justified(FaultRecord("store_override", [], 60), records) == is_justified
+
+
+@pytest.mark.parametrize(
+    ("is_outdated", "end_time", "is_justified"), [(True, 90, True), (False, 90, False), (True, 50, False)]
+)
+def test_restore_needs_the_override_only_with_an_outdated_topology(is_outdated, end_time, is_justified):
+    records = [
+        FaultRecord("majority_loss", ["b", "c"], 10, 30),
+        FaultRecord("secrets_loss", ["a", "d", "e"], 40, end_time, is_topology_outdated=is_outdated),
+    ]
+    assert is_override_justified(FaultRecord("store_override", [], 60), records) == is_justified

@@ -63,10 +63,37 @@ async def test_procedure_repairs_the_store(faults, operator, kind, new_node_coun
     assert not await is_training_enabled(operator)
 
 
-@pytest.mark.parametrize("loses_secrets", [False, True])
-async def test_import_before_the_restore_does_not_reuse_version_1(faults, operator, loses_secrets):
+@pytest.mark.parametrize("is_topology_outdated", [False, True])
+async def test_restore_after_a_lost_majority_needs_the_override_only_with_an_outdated_topology(
+    faults, operator, monkeypatch, is_topology_outdated
+):
+    faults.outdated_topology_fraction = float(is_topology_outdated)
+    await faults.inject(TimelineEvent(0, "majority_loss", duration_s=1))
+    recovered_version = await operator.get_latest_version()
+    monkeypatch.setattr(faults._rng, "choice", lambda _: "secrets_loss")
+    await faults.inject(TimelineEvent(0, "cluster_loss", duration_s=1))
+    expected_kinds = ["majority_loss", "secrets_loss", *["store_override"] * is_topology_outdated]
+    assert [each.kind for each in faults.records] == expected_kinds
+    assert faults.records[1].is_topology_outdated == is_topology_outdated
+    async with open_operator(operator.config) as restored:
+        assert await restored.get_latest_version() > recovered_version
+        assert not await is_training_enabled(restored)
+
+
+FIRST_DAY_LOSS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the files equal those of the first installation"
+)
+
+
+@pytest.mark.parametrize(
+    ("loses_secrets", "is_deployment_new"),
+    [(False, False), (True, False), pytest.param(True, True, marks=FIRST_DAY_LOSS)],
+)
+async def test_import_before_the_restore_does_not_reuse_version_1(
+    faults, operator, loses_secrets, is_deployment_new
+):
     await wait_until(lambda: has_saved_epoch(operator.config))
-    await faults.procedures.erase_cluster(loses_secrets=loses_secrets)
+    await faults.procedures.erase_cluster(loses_secrets=loses_secrets, is_deployment_new=is_deployment_new)
     await faults.procedures.wait_for_store()
     async with open_operator(operator.config) as importer:
         with contextlib.suppress(SplitRankError):

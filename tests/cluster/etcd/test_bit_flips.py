@@ -6,6 +6,7 @@ import os
 import shutil
 import struct
 from random import Random
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -14,6 +15,7 @@ from fixtures.waiting import wait_until
 from splitrank.membership.connections import open_stores
 from splitrank.store.etcd_client import DivergedCopyError
 from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.quota import UPLOAD_QUOTA_SHARE
 
 pytestmark = pytest.mark.slow
 
@@ -197,7 +199,7 @@ async def test_rebuild_does_not_copy_a_tree_whose_searches_miss_a_record(tmp_pat
 
 
 @pytest.mark.parametrize(("voter_count", "is_compacted"), [(3, True), (2, False), (2, True)])
-async def test_copy_with_an_additional_record_is_outvoted(tmp_path, voter_count, is_compacted):
+async def test_copy_with_an_additional_record_is_outvoted(tmp_path, monkeypatch, voter_count, is_compacted):
     """A flipped bit in the key of a deletion brings the record back, with a valid checksum."""
 
     async def list_new_voters():
@@ -221,7 +223,12 @@ async def test_copy_with_an_additional_record_is_outvoted(tmp_path, voter_count,
         await cluster.wait_until_healthy()
         if is_compacted:  # This races with the first integrity check.
             await write_value(cluster, "later")
-            with contextlib.suppress(DivergedCopyError):
-                await cluster.stores.control.reclaim_space()
+            store = cluster.stores.control
+            if voter_count == 3:  # A nearly full store compacts regardless, and a majority needs no history.
+                monkeypatch.setattr(store, "get_usage_fraction", AsyncMock(return_value=UPLOAD_QUOTA_SHARE))
+                await store.reclaim_space()
+            else:  # The history breaks the tie, so the compaction is refused until then.
+                with contextlib.suppress(DivergedCopyError):
+                    await store.reclaim_space()
         assert await wait_until(list_new_voters) == ["node-3"]
         assert await cluster.stores.control.get_value(KEY) is None

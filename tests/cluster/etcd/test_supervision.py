@@ -522,6 +522,41 @@ async def test_disk_of_an_earlier_cluster_does_not_replace_a_new_one(cluster, tm
     await assert_on_every_member(cluster, "key")
 
 
+@pytest.mark.parametrize("has_versions", [False, True])
+async def test_disk_of_an_earlier_cluster_does_not_replace_one_without_a_restore(
+    cluster, tmp_path, has_versions
+):
+    """A disk with versions may hold the real store, so it waits until the operator erases one side."""
+
+    async def get_decision():
+        report = (await cluster.fetch_reports())[C]
+        return report and (report.has_leader or "lacks writes" in report.state) and report.state
+
+    if has_versions:
+        await back_up_first_version(cluster, tmp_path / "backup")
+    await write_value(cluster, "key", b"earlier cluster")
+    await cluster.kill(A, B, C)
+    restore_disk = copy_disk(cluster, C)
+    for index in (A, B, C):
+        cluster.erase_disk(index)
+    cluster.start(A, B, C)
+    await cluster.wait_until_healthy()
+    await write_value(cluster, "key")
+    await cluster.kill(C)
+    restore_disk()
+    cluster.start(C)
+    decision = await wait_until(get_decision)
+    assert "lacks writes" in decision or not has_versions
+    await write_value(cluster, "meanwhile")
+    async with await open_stores(cluster.configs[C]) as stores:
+        assert await stores.control.get_value("key") == b"acknowledged"
+    if "lacks writes" in decision:
+        await cluster.kill(C)
+        cluster.erase_disk(C)
+        cluster.start(C)
+    await assert_on_every_member(cluster, "key")
+
+
 async def test_commits_through_leader_kills_are_applied_at_most_once_and_never_falsely_refused(cluster):
     store, outcomes = cluster.stores.control, {}
 

@@ -32,9 +32,9 @@ def _may_stop_store(record: FaultRecord, loss: FaultRecord, records: Sequence[Fa
 
 def is_override_justified(override: FaultRecord, records: Sequence[FaultRecord]) -> bool:
     """An empty or old disk never justifies it, and neither does a lost machine alone."""
-    return any(
+    active_records = [each for each in records if _is_active(each, override.start_time, override.start_time)]
+    return any(each.is_topology_outdated for each in active_records) or any(
         loss.kind == "majority_loss" or any(_may_stop_store(each, loss, records) for each in records)
-        for loss in records
-        if (loss.is_permanent or loss.kind in ("machine_replacement", "majority_loss"))
-        and _is_active(loss, override.start_time, override.start_time)
+        for loss in active_records
+        if loss.is_permanent or loss.kind in ("machine_replacement", "majority_loss")
     )

@@ -71,6 +71,8 @@ class ServerFaults:
     ) -> None:
         self.records: list[FaultRecord] = []
         self.machines: list[Machine] = []
+        # The probabilities that the saved files are under a day old, and not updated after a lost majority.
+        self.new_deployment_fraction = self.outdated_topology_fraction = 0.5
         # Entered for a power loss, which unmounts the disk: another process may have the store open.
         self.release_store_files: Callable[[], contextlib.AbstractAsyncContextManager[None]] = (
             contextlib.nullcontext
@@ -78,6 +80,8 @@ class ServerFaults:
         self._directory, self._node_count, self._kinds = directory, node_count, set(kinds)
         self._settings, self._cores = dict(settings or {}), cores
         self._rng = random.Random(seed)
+        self._saved_files_rng = random.Random(f"saved files {seed}")
+        self._is_topology_outdated = False
         self._network: PrivateNetwork | None = None
         self._unsupported_reasons = dict.fromkeys(
             _REPLICA_KINDS if node_count == 1 else (), "the cluster has one node"
@@ -257,6 +261,7 @@ class ServerFaults:
         """The operator omits this after one replacement, so that restores also start from outdated files."""
         for machine in self.machines:
             machine.save_topology()
+        self._is_topology_outdated = False
 
     async def _run_disaster(self, event: TimelineEvent) -> None:
         """Begin with a healthy store. Faults that lose no disk may overlap the procedure."""
@@ -272,7 +277,10 @@ class ServerFaults:
                 restore_backup = await procedures.back_up_store()
                 await self._sleep_until_repair(event.duration_s)
                 record.kind = self._rng.choice(("cluster_loss", "secrets_loss"))
-                await procedures.erase_cluster(loses_secrets=record.kind == "secrets_loss")
+                loses_secrets = record.kind == "secrets_loss"
+                record.is_topology_outdated = loses_secrets and self._is_topology_outdated
+                is_new = self._saved_files_rng.random() < self.new_deployment_fraction
+                await procedures.erase_cluster(loses_secrets=loses_secrets, is_deployment_new=is_new)
                 await procedures.wait_for_store()
                 await restore_backup()
             elif event.kind == "majority_loss":
@@ -287,8 +295,10 @@ class ServerFaults:
                 await self._sleep_until_repair(event.duration_s)
                 await procedures.replace_machines(machines)
             await procedures.wait_for_store()
-            if event.kind == "majority_loss":  # Step 6 of "Replace a lost machine" in recovery.md.
-                self._save_topologies()
+            if event.kind == "majority_loss":
+                self._is_topology_outdated = True
+                if self._saved_files_rng.random() >= self.outdated_topology_fraction:
+                    self._save_topologies()  # Step 6 of "Replace a lost machine" in recovery.md.
             record.end_time = get_unix_time()
 
     @contextlib.asynccontextmanager

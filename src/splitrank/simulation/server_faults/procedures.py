@@ -43,6 +43,7 @@ class FaultRecord:
     start_time: float  # Unix time.
     end_time: float | None = None  # None until the repair, so forever for a lost machine.
     is_permanent: bool = False
+    is_topology_outdated: bool = False  # The saved files of a `secrets_loss` still list a lost majority.
 
     def get_recovery_seconds(self) -> float:
         """Return how long the cluster has had to recover since the repair, or since a permanent loss."""
@@ -165,8 +166,11 @@ class Procedures:
         name, version = await self._run_command(back_up)
         return lambda: self._run_command(restore)
 
-    async def erase_cluster(self, *, loses_secrets: bool) -> None:
-        """With `loses_secrets`, nodes start from the saved `deployment/`, which has no later changes."""
+    async def erase_cluster(self, *, loses_secrets: bool, is_deployment_new: bool = False) -> None:
+        """With `loses_secrets`, nodes start from the saved `deployment/`, which has no later changes.
+
+        With `is_deployment_new`, those files are under a day old, and so permit a first import.
+        """
         machines = [machine for machine in self._machines if not machine.is_lost]
         async with contextlib.AsyncExitStack() as stack:
             for machine in machines:
@@ -177,6 +181,9 @@ class Procedures:
                     files = SecretFiles(machine.node.config.secrets_directory)
                     shutil.rmtree(files.access_directory, ignore_errors=True)
                     files.epoch.unlink(missing_ok=True)
+                    files.creation_time.unlink(missing_ok=True)
+                    if is_deployment_new:
+                        files.creation_time.write_bytes(b"%d" % get_unix_time())
                     files.topology.unlink(missing_ok=True)
                     if machine.saved_topology:
                         files.topology.write_bytes(machine.saved_topology)
