@@ -181,6 +181,17 @@ def write_authority(authority: Authority, join_secret: bytes, files: SecretFiles
     write_atomically(files.authority, authority.content)
 
 
+def has_invalid_certificate(files: SecretFiles) -> bool:
+    """Return whether the current time is outside the validity of a readable certificate of this node."""
+    now = datetime.datetime.fromtimestamp(get_unix_time(), datetime.UTC)
+    for path in (files.node_certificate, files.gateway_certificate):
+        with contextlib.suppress(OSError, ValueError, x509.InvalidVersion):
+            certificate = x509.load_pem_x509_certificate(path.read_bytes())
+            if not certificate.not_valid_before_utc <= now <= certificate.not_valid_after_utc:
+                return True
+    return False
+
+
 def renew_certificates(files: SecretFiles, node: NodeAddress) -> list[Path]:
     """Issue a store node's certificates that are absent or due, and return their paths."""
     authority, renewed_paths = load_authority(files), []

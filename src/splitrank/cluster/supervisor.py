@@ -10,7 +10,7 @@ from pathlib import Path
 
 from prometheus_client.multiprocess import mark_process_dead
 
-from splitrank.cluster.certificates import renew_certificates
+from splitrank.cluster.certificates import has_invalid_certificate, renew_certificates
 from splitrank.cluster.children import (
     ProcessSlot,
     Role,
@@ -121,12 +121,16 @@ def _renew_certificates(config: NodeConfig) -> None:
 
 
 async def _keep_certificates_valid(config: NodeConfig) -> None:
-    """A deleted node.crt or node.key is replaced at once, because etcd reads them for each connection."""
+    """A deleted node.crt or node.key is replaced at once, because etcd reads them for each connection.
+
+    So is a certificate that is invalid now, because a wrong clock may have dated it.
+    """
     files = SecretFiles(config.secrets_directory)
     renewed_at = get_monotonic_time()
     while True:
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         is_due = get_monotonic_time() - renewed_at >= _RENEWAL_INTERVAL_SECONDS
+        is_due |= has_invalid_certificate(files)
         if is_due or not (files.node_certificate.exists() and files.node_key.exists()):
             _renew_certificates(config)
             renewed_at = get_monotonic_time()

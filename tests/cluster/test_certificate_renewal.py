@@ -1,0 +1,51 @@
+"""The supervisor's renewal of a store node's certificates, with a wrong clock."""
+
+import asyncio
+import time
+
+import pytest
+
+from fixtures.clocks import override_clock
+from fixtures.waiting import wait_until
+from splitrank.cluster import supervisor
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.gateway.certificate import read_certificates
+
+
+def shift_clock(days):
+    return override_clock(get_unix_time=lambda: time.time() + days * 86400)
+
+
+def count_valid_certificates(files):
+    certificates = [
+        read_certificates(path)[0] for path in (files.node_certificate, files.gateway_certificate)
+    ]
+    return sum(
+        each.not_valid_before_utc.timestamp() < time.time() < each.not_valid_after_utc.timestamp()
+        for each in certificates
+    )
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    monkeypatch.setattr(supervisor, "_POLL_INTERVAL_SECONDS", 0.01)
+    return LocalCluster.create(tmp_path, node_count=3)
+
+
+@pytest.mark.parametrize("offset_days", [-3650, 730])
+async def test_certificates_from_a_start_with_a_wrong_clock_are_replaced_once_it_is_corrected(
+    cluster, offset_days
+):
+    with shift_clock(offset_days):
+        supervisor._renew_certificates(cluster.config)
+    assert count_valid_certificates(cluster.secret_files) == 0
+    async with asyncio.TaskGroup() as group:
+        renewal = group.create_task(supervisor._keep_certificates_valid(cluster.config))
+        await wait_until(lambda: count_valid_certificates(cluster.secret_files) == 2, 20)
+        renewal.cancel()
+
+
+async def test_clock_step_within_the_validity_replaces_no_certificate_early(cluster):
+    with shift_clock(730), pytest.raises(TimeoutError):
+        await asyncio.wait_for(supervisor._keep_certificates_valid(cluster.config), 0.2)
+    assert count_valid_certificates(cluster.secret_files) == 2
