@@ -16,7 +16,7 @@ from fixtures.waiting import wait_until
 from splitrank.cluster.etcd import supervision
 from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND, GroupMember
 from splitrank.cluster.etcd.group import EtcdGroup
-from splitrank.cluster.etcd.process import EtcdProcess
+from splitrank.cluster.etcd.process import EtcdProcess, find_etcd
 from splitrank.cluster.etcd.recovery import recover_groups
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.cluster.peers import PEER_TIMEOUT_SECONDS
@@ -140,6 +140,7 @@ async def cluster_with_silent_learner(
         monkeypatch.setattr(EtcdProcess, "start", start_silent_etcd)
         monkeypatch.setattr(progress, "_MAX_BUSY_POLL_COUNT", 4)
         monkeypatch.setattr(supervision, "_RECENT_CHANGE_SECONDS", 0.0)
+        monkeypatch.setattr(supervision, "_JOIN_SECONDS", 0.0)
         cluster.start(2)
         await wait_until(has_learner)
         yield cluster
@@ -179,3 +180,23 @@ async def test_learner_that_replays_a_long_log_is_neither_removed_nor_killed(
     assert learner_process.is_running()
     assert (await cluster.fetch_reports(includes_log=False))[2].state == "rebuild: the disk is empty"
     assert min(later - earlier for earlier, later in itertools.pairwise(scan_times)) >= scan_seconds
+
+
+async def test_joining_etcd_may_idle_while_it_looks_for_a_lost_member(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+) -> None:
+    async with EtcdCluster(tmp_path / "cluster") as cluster:
+        await cluster.kill(2)
+        cluster.erase_disk(2)
+        (script := tmp_path / "etcd").write_text(f'#!/bin/sh\nsleep 6\nexec {find_etcd()} "$@"\n')
+        script.chmod(0o700)
+        monkeypatch.setattr("splitrank.cluster.etcd.process.find_etcd", lambda: str(script))
+        monkeypatch.setattr(progress, "_MAX_IDLE_POLL_COUNT", 4)
+        cluster.start(2)
+
+        async def get_outcome() -> bool:
+            report = (await cluster.fetch_reports())[2]
+            return "etcd was killed" in caplog.text or bool(report and report.has_leader)
+
+        await wait_until(get_outcome)
+        assert "etcd was killed" not in caplog.text

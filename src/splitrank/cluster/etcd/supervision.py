@@ -67,6 +67,9 @@ _MAX_UNOBSERVED_SECONDS = 2.5  # Between etcd's last status and the notice of it
 _PROBE_INTERVAL_SECONDS = 2.0
 _MAX_PROBE_AGE_SECONDS = _PROBE_INTERVAL_SECONDS + REQUEST_TIMEOUT_SECONDS
 _STOP_PREPARATION_SECONDS = 15.0
+# A joining etcd idles for 30 s if a lost member's host name does not resolve, and for 10 s for each member
+# whose machine is silent.
+_JOIN_SECONDS = 60.0
 _SLOW_POLL_SECONDS = 1.0
 _RECENT_CHANGE_SECONDS = 10.0  # After etcd's start, or a change of the members.
 _VERSION_RANGE = get_record_key(0), get_record_key(MAX_VERSION + 1)
@@ -392,13 +395,17 @@ class MemberSupervisor:
         self._set_state("stop: the data directory was replaced", logging.ERROR)
 
     async def _kill_when_hung(self) -> float:
-        # A starting etcd is silent until it has replayed the entries that followed its snapshot.
-        await self._process.kill_when_stalled(
-            lambda: (
-                self._progress_count,
-                self._status_time == -math.inf and self._process.get_write_stamps(),
-            )
-        )
+        def get_progress() -> object:
+            if self._status_time > -math.inf:
+                return self._progress_count
+            if is_joining and (now := get_monotonic_time()) < join_deadline:
+                return now
+            # A starting etcd is silent until it has replayed the entries that followed its snapshot.
+            return self._progress_count, self._process.get_write_stamps()
+
+        is_joining = all(member.name != self._config.name for member in self._members)
+        join_deadline = get_monotonic_time() + _JOIN_SECONDS
+        await self._process.kill_when_stalled(get_progress)
         self._set_state("etcd was killed, because it did not answer", logging.ERROR)
         return _MONITOR_INTERVAL_SECONDS
 
