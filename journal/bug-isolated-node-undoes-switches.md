@@ -9,8 +9,7 @@
   raise the revision above lost ones. It is stored in an entry's name, because 0.3.0 refuses other values than Booleans, and other keys in the polled range.
   The age now covers the version, the settings and the switches too, and a late answer counts from the time at which it was due.
 - **Regression**, from a model-run review. If a restored cluster lost its store again, a switch that was set in the empty cluster had too low a revision. Commands now use the node's saved epoch.
-  Without `secrets/epoch`, such a switch reaches devices only with the restore. No revision avoids that. If an epoch outweighs a clock error of some length, a command
-  that lacks the epoch is behind for that long. With the clock alone, a restore under a wrong clock would leave devices with the lost switches, and nothing would end that.
+  A command may lack `secrets/epoch`, so a gateway also [never lowers its revision](bug-empty-store-resets-settings.md).
 - **Limits.** Apps up to 0.3.0 can still go back. Older switches that arrive with new rules can turn a switch off until the next sync, because the cause may be a new arm.
 - **Cost.** 7 to 10 bytes in each response. A switch that was turned on just before an outage of the store reaches the remaining devices after it.
 - **Shown by** `test_device_never_returns_to_older_switches`, `faults.test.ts`, `test_reported_age_covers_the_version_the_settings_and_the_switches`,

@@ -305,3 +305,40 @@ async def test_surviving_gateway_keeps_its_settings_and_switches_until_the_resto
         await membership.poll_store()
     assert is_reranking_enabled and not settings.campaigns and settings.revision > lost_settings.revision
     assert membership.controls_revision > restored_revision > lost_revision
+
+
+@pytest.mark.parametrize("sees_empty_store", [False, True])
+async def test_surviving_gateway_applies_changes_on_top_of_its_settings(tmp_path, sees_empty_store):
+    async with open_operator(LocalCluster.create(tmp_path / "cluster").config) as operator:
+        follower = SettingsFollower(operator.stores.control)
+
+        async def read_served_settings():
+            await follower.refresh()
+            return follower.get_settings(0).settings
+
+        await operator.set_campaign("deleted", item_ids=["item-1"])
+        await follower.refresh()
+        await operator.feed.delete_campaign("deleted")
+        assert not (await read_served_settings()).campaigns
+        await operator.import_catalog(create_items())
+        await operator.set_campaign("saved", item_ids=["item-1"])
+        await create_backup(operator, tmp_path / "backup", ignore_progress)
+        await operator.set_campaign("lost", item_ids=["item-2"])
+        await operator.feed.set_arm("experiment", "frozen", fraction=0.5, frozen_version=1)
+        lost_revision = (await read_served_settings()).revision
+        await erase_stores(operator.stores)
+        if sees_empty_store:
+            await follower.refresh()
+        for name in ("deleted", "new"):
+            await operator.set_campaign(name, item_ids=["item-3"])
+            await follower.refresh()
+        await operator.feed.delete_campaign("deleted")
+        settings = await read_served_settings()
+        assert (list(settings.campaigns), list(settings.experiments)) == (
+            ["lost", "new", "saved"],
+            ["experiment"],
+        )
+        assert settings.revision > lost_revision  # Otherwise devices with the lost rules are refused.
+        await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+        settings = await read_served_settings()
+        assert (list(settings.campaigns), settings.experiments) == (["new", "saved"], {})

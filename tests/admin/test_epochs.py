@@ -31,7 +31,7 @@ from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import load_node_config
 from splitrank.errors import SplitRankError
 from splitrank.gateway.sync import SyncService
-from splitrank.membership.heartbeats import Heartbeat, MembershipFollower, get_heartbeat_key
+from splitrank.membership.heartbeats import Controls, Heartbeat, MembershipFollower, get_heartbeat_key
 from splitrank.protocol.messages import OutcomeStatus, SyncResponse
 from splitrank.protocol.receipts import LogPosition, parse_receipt, parse_upload_tag, sign_receipt
 from splitrank.protocol.refusals import RefusalCode
@@ -410,27 +410,22 @@ async def test_receipts_get_tags_after_the_upgrade_and_a_retry_keeps_its_receipt
     assert await fetch_statuses(operator, receipt_key, device_id, receipts) == [OutcomeStatus.COUNTED] * 3
 
 
-@pytest.mark.parametrize(
-    "keeps_epoch_file",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the epoch is unknown")
-        ),
-    ],
-)
-async def test_switch_in_an_erased_store_is_newer_than_the_lost_ones(operator, keeps_epoch_file):
-    async def read_revision():
-        await operator.set_controls(is_reranking_enabled=False)
-        await (membership := MembershipFollower(operator.config, operator.stores.control)).poll_store()
+@pytest.mark.parametrize("keeps_epoch_file", [True, False])
+async def test_switch_in_an_erased_store_is_not_older_than_the_lost_ones(operator, keeps_epoch_file):
+    """Only a gateway that has outlived the store serves devices before the restore."""
+    membership = MembershipFollower(operator.config, operator.stores.control)
+
+    async def set_switch(**changes):
+        await operator.set_controls(**changes)
+        await membership.poll_store()
         return membership.controls_revision
 
     await operator.import_catalog(create_items())
-    epoch_path = SecretFiles(operator.config.secrets_directory).epoch
     save_epoch(operator.config, await recover_store(operator))
-    lost_revision = await read_revision()
+    lost_revision = await set_switch(is_reranking_enabled=False)
     await erase_stores(operator.stores)
     if not keeps_epoch_file:
-        epoch_path.unlink()
+        SecretFiles(operator.config.secrets_directory).epoch.unlink()
     with override_clock(get_unix_time=lambda: time.time() + 60):
-        assert await read_revision() > lost_revision
+        assert await set_switch(is_training_enabled=False) >= lost_revision + keeps_epoch_file
+    assert membership.controls == Controls(is_training_enabled=False, is_reranking_enabled=False)

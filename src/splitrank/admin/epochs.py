@@ -23,7 +23,7 @@ from splitrank.catalog.head import HEAD_KEY
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.records import renew_settings
-from splitrank.membership.heartbeats import update_controls
+from splitrank.membership.heartbeats import read_controls, update_controls
 from splitrank.membership.topology import get_topology
 from splitrank.protocol.versions import Manifest
 from splitrank.store.fencing import (
@@ -72,9 +72,11 @@ async def start_epoch(
     ]
     for shard, log_head in enumerate(heads):
         await record_final_batches(ShardLog(stores, shard), parent.record, log_head.sequence)
-    # Gateways that have outlived the store keep their settings and switches while these records are absent.
+    # Gateways that have outlived the store keep their settings and switches until these records are renewed.
     await renew_settings(stores.control)
-    await update_controls(stores.control, epoch)
+    await update_controls(
+        stores.control, epoch, **msgspec.structs.asdict(await read_controls(stores.control))
+    )
     access_records = operator.get_access_records(stores)
     await access_records.reconcile_copies()
     if erased_ids := await list_erased_devices(access_records):

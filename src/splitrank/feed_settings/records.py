@@ -27,6 +27,7 @@ FORMAT_VERSION = 1
 MAX_RUNNING_COUNT = 4
 MAX_STOPPED_COUNT = 32  # The latest ones stay available for reports.
 MAX_CAMPAIGN_COUNT = 256
+MIN_RENEWED_REVISION = 10**9  # Only the start of an epoch raises a revision this high.
 _MAX_RECORD_BYTES = 500_000  # A commit holds the previous value too.
 
 _CommandRunner = Callable[[str, str], AbstractAsyncContextManager[tuple[Stores, object, bytes]]]
@@ -137,20 +138,27 @@ def _add_campaigns(settings: FeedSettings, campaigns: Mapping[str, Campaign]) ->
     _retry_without_ended_campaigns(settings, lambda: check_device_limits(settings.campaigns.values()))
 
 
-def merge_settings(earlier: bytes | None, later: bytes | None) -> bytes:
-    """An experiment or campaign of `later` replaces that of `earlier` with the same name."""
-    settings, changes = decode_settings(earlier), decode_settings(later)
-    settings.experiments |= changes.experiments
-    settings.preview_index_url = changes.preview_index_url or settings.preview_index_url
+def overlay_settings(earlier: FeedSettings, changes: FeedSettings) -> FeedSettings:
+    """An experiment or campaign of `changes` replaces that of `earlier` with the same name."""
+    settings = replace(
+        earlier,
+        revision=earlier.revision + changes.revision,
+        experiments=earlier.experiments | changes.experiments,
+        preview_index_url=changes.preview_index_url or earlier.preview_index_url,
+    )
     if changes.campaigns:
         _add_campaigns(settings, changes.campaigns)
-    return _encode_settings(settings)
+    return decode_settings(_encode_settings(settings))  # This checks the other limits.
+
+
+def merge_settings(earlier: bytes | None, later: bytes | None) -> bytes:
+    return _encode_settings(overlay_settings(decode_settings(earlier), decode_settings(later)))
 
 
 async def renew_settings(store: Store) -> None:
     """Give the settings of a new epoch a revision above the lost ones. `store` has no other writer."""
     settings = await read_settings(store)
-    settings.revision = max(settings.revision + 1, int(get_unix_time()))
+    settings.revision = max(settings.revision + 1, int(get_unix_time()), MIN_RENEWED_REVISION)
     await store.commit(expected={}, puts={SETTINGS_KEY: _encode_settings(settings)})
 
 

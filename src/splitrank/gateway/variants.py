@@ -7,15 +7,18 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.candidates.variants import CampaignTracker, FeedVariant
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.experiments import MAX_ARM_COUNT, Arm, ArmAssigner
 from splitrank.feed_settings.records import (
+    MIN_RENEWED_REVISION,
     SETTINGS_KEY,
     TOKEN_ARMS_PREFIX,
     FeedSettings,
     decode_settings,
     list_frozen_versions,
+    overlay_settings,
 )
 from splitrank.membership.heartbeats import Controls
 from splitrank.model.shapes import DEFAULT_SHAPE, convert_weights, decode_manifest_weights
@@ -41,12 +44,13 @@ class ServedSettings(NamedTuple):
 
 
 class SettingsFollower(KeyFollower):
-    """Keeps the last settings while the store is down or awaits a restore."""
+    """Keeps the last settings while the store is down. Until a restore, it applies changes on top of them."""
 
     def __init__(self, store: Store) -> None:
         super().__init__(store, SETTINGS_KEY)
         self._served: ServedSettings | None = None
         self._stored = FeedSettings()  # With ended campaigns, because the clock may be set back.
+        self._complete = FeedSettings()  # Without the changes in a store that has no version.
         self._commit = store.commit
         self._token_arm_tasks: dict[str, asyncio.Task[None]] = {}
 
@@ -60,11 +64,19 @@ class SettingsFollower(KeyFollower):
 
     async def _adopt_value(self, value: bytes | None) -> None:
         if value is None and self._served:
+            self._complete = self._stored
             return
-        settings = decode_settings(value)
-        versions = list_frozen_versions(settings)
-        manifests = {version: await require_manifest(self._store, version) for version in versions}
-        self._stored = settings
+        settings, manifests = decode_settings(value), dict[int, Manifest]()
+        is_complete = settings.revision >= MIN_RENEWED_REVISION or bool(
+            await self._store.get_value(LATEST_KEY)
+        )
+        if self._served and not is_complete:
+            with contextlib.suppress(SplitRankError):  # Together, they may exceed a limit.
+                settings = overlay_settings(self._complete, settings)
+            manifests |= self._served.frozen_manifests
+        for version in list_frozen_versions(settings) - manifests.keys():
+            manifests[version] = await require_manifest(self._store, version)
+        self._stored, self._complete = settings, settings if is_complete else self._complete
         self._served = ServedSettings(settings, manifests, self._record_token_arm)
 
     def _record_token_arm(self, experiment_name: str) -> None:

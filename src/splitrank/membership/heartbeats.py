@@ -256,7 +256,9 @@ class MembershipFollower:
         entries = dict(await self._store.get_range(*get_prefix_range(_PREFIX), limit=MAX_NODE_COUNT))
         self.controls_confirmed_at = poll_time
         if value := entries.pop(CONTROLS_KEY, None):  # Only the loss of the store removes the record.
-            self.controls, self.controls_revision = _decode_controls(value), _decode_controls_revision(value)
+            # An erased store knows neither the other switches nor their revision.
+            self.controls = _decode_controls(merge_controls(msgspec.msgpack.encode(self.controls), value))
+            self.controls_revision = max(self.controls_revision, _decode_controls_revision(value))
         for name in [name for name in self._heartbeats if get_heartbeat_key(name) not in entries]:
             del self._heartbeats[name], self._missed_counts[name]
             self._loss_times.pop(name, None)

@@ -1,0 +1,16 @@
+# A change before a restore cancelled the other switch and every campaign
+
+**Found by** an independent model-run check of clients' histories.
+
+**Symptom.** The store was erased while a gateway node kept running. After `training off` and one `campaign set`, that node turned re-ranking on again and dropped a pin, until the restore.
+
+**Cause.** The empty store's records hold only the new entries, and a gateway took each for the whole state.
+
+**Fix.** A gateway keeps a switch that the record omits, and never lowers the switches' revision. The start of an epoch writes every switch. While the store has no version, the gateway
+applies the experiments and campaigns on top of its last ones, by the rule of a restore.
+
+**Rejected.** Deciding only by the absence of a version. A restore writes the settings before its version, so the gateway would have kept the lost entries afterwards.
+
+**Cost.** Until its first epoch, a cluster's workers make one more read for each change of the settings. If both sets together exceed a limit, only the new one applies.
+
+**Test.** `test_surviving_gateway_applies_changes_on_top_of_its_settings` in `tests/admin/test_backup.py`, and `test_switch_in_an_erased_store_is_not_older_than_the_lost_ones` in `tests/admin/test_epochs.py`.
