@@ -188,7 +188,9 @@ async def test_joining_etcd_may_idle_while_it_looks_for_a_lost_member(
     async with EtcdCluster(tmp_path / "cluster") as cluster:
         await cluster.kill(2)
         cluster.erase_disk(2)
-        (script := tmp_path / "etcd").write_text(f'#!/bin/sh\nsleep 6\nexec {find_etcd()} "$@"\n')
+        (script := tmp_path / "etcd").write_text(
+            f'#!/bin/sh\n[ $1 = --version ] || sleep 6\nexec {find_etcd()} "$@"\n'
+        )
         script.chmod(0o700)
         monkeypatch.setattr("splitrank.cluster.etcd.process.find_etcd", lambda: str(script))
         monkeypatch.setattr(progress, "_MAX_IDLE_POLL_COUNT", 4)
@@ -200,3 +202,21 @@ async def test_joining_etcd_may_idle_while_it_looks_for_a_lost_member(
 
         await wait_until(get_outcome)
         assert "etcd was killed" not in caplog.text
+
+
+async def test_node_with_an_outdated_etcd_waits_instead_of_joining(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def get_decision() -> str | None:
+        report = (await cluster.fetch_reports())[2]
+        return report.state if report and (report.is_running or "install" in report.state) else None
+
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.kill(2)
+        cluster.erase_disk(2)
+        with monkeypatch.context() as patch:
+            patch.setattr("splitrank.cluster.etcd.process.VERIFIED_ETCD_SERIES", ("3.3",))
+            patch.setattr("splitrank.cluster.etcd.process._read_etcd_version", lambda *_: "3.3.27")
+            cluster.start(2)
+            assert "install etcd 3." in await wait_until(get_decision)
+        await cluster.wait_until_healthy()

@@ -159,6 +159,12 @@ class EtcdGroup:
         nodes = get_group_nodes(self._config, self.index)
         return {get_client_url(node, self.index): node.name for node in nodes if node.name in names}
 
+    async def fetch_voter_versions(self, members: Sequence[GroupMember]) -> list[str]:
+        """Return the etcd version of each other voter among `members`, or nothing if one does not answer."""
+        urls, statuses = self._get_other_voters(members), await self._client.fetch_statuses()
+        versions = [status.version for member, status in statuses.items() if member.url in urls]
+        return versions if len(versions) == len(urls) else []
+
     async def does_local_copy_equal_all(self) -> bool:
         """Only voters count, because any other node's copy is erased before it votes again, or is new."""
         with contextlib.suppress(RpcError, StoreUnavailableError):

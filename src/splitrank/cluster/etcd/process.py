@@ -10,7 +10,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -80,6 +80,10 @@ def _read_etcd_version(path: str, modification_time: int) -> str:
     return output.partition("etcd Version: ")[2].partition("\n")[0]
 
 
+def get_series(etcd_version: str) -> str:
+    return ".".join(etcd_version.split(".")[:2])
+
+
 def find_etcd() -> str:
     """Return the path of an etcd whose log format raft_log.py is known to read and write."""
     if get_environment().is_virtual:
@@ -91,12 +95,24 @@ def find_etcd() -> str:
             "or run a single node, which uses SQLite"
         )
     version = _read_etcd_version(path, os.stat(path).st_mtime_ns)
-    if ".".join(version.split(".")[:2]) not in VERIFIED_ETCD_SERIES:
+    if get_series(version) not in VERIFIED_ETCD_SERIES:
         raise SplitRankError(
             f"{path} has version {version!r}, whose log format is unverified; install etcd "
             f"{' or '.join(VERIFIED_ETCD_SERIES)}, or run it separately and set store.external_endpoints"
         )
     return path
+
+
+def find_required_series(member_versions: Collection[str]) -> str | None:
+    """Return the series that this node must install to join members of `member_versions`, if it lacks that.
+
+    A group takes the lowest series of its members, and refuses a new member with a lower one.
+    """
+    if get_environment().is_virtual or not member_versions:
+        return None
+    local_version = _read_etcd_version(path := find_etcd(), os.stat(path).st_mtime_ns)
+    series = min(map(get_series, member_versions))
+    return series if series > get_series(local_version) else None
 
 
 async def _forward_output(output: asyncio.StreamReader) -> None:

@@ -31,7 +31,7 @@ from splitrank.cluster.etcd.decision_table import (
 from splitrank.cluster.etcd.evictions import EVICTION_INTERVAL_SECONDS, MemberEvictor, list_blocking_voters
 from splitrank.cluster.etcd.group import EtcdGroup
 from splitrank.cluster.etcd.history import VoterMark
-from splitrank.cluster.etcd.process import MIN_FREE_BYTES, EtcdProcess
+from splitrank.cluster.etcd.process import MIN_FREE_BYTES, EtcdProcess, find_required_series
 from splitrank.cluster.etcd.raft_log import get_generation
 from splitrank.cluster.etcd.recovery import has_lost_log
 from splitrank.cluster.etcd.reports import ReportClient
@@ -279,6 +279,10 @@ class MemberSupervisor:
             action, reason = Action.REBUILD if members else Action.RESEED, "an earlier reseed was interrupted"
         if action is Action.REBUILD and name in removed_names:
             action, reason = REMOVED
+        if action is Action.REBUILD and (
+            series := find_required_series(await self._group.fetch_voter_versions(members))
+        ):
+            action, reason = Action.WAIT, f"the other members refuse this node's etcd; install etcd {series}"
         if action is Action.WAIT:
             self._set_state(f"waiting: {reason}", logging.WARNING)
             return False
