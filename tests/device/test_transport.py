@@ -3,6 +3,7 @@ import contextlib
 import itertools
 import socket
 import ssl
+from dataclasses import replace
 
 import pytest
 
@@ -297,3 +298,27 @@ async def test_stale_gateway_gets_a_new_connection(start_server, catalog_age_sec
         device.request_sync()
         await wait_until(lambda: len(server.requests) >= 2)
     assert server.connection_count == expected_count
+
+
+async def test_erased_upload_is_not_retransmitted():
+    phone, transport, is_erased = VirtualPhone(uses_datagrams=True), Transport(), False
+    phone.run_session()
+    phone.device.allow_background_upload()
+    phone.clock.now += 2
+    with socket.socket(type=socket.SOCK_DGRAM) as server:
+        server.bind(("127.0.0.1", 0))
+        server.setblocking(False)
+        port, loop = server.getsockname()[1], asyncio.get_running_loop()
+        gateway = GatewayAddress(f"http://127.0.0.1:{port}", port, port)
+        request = replace(
+            phone.device.client.poll_request(), gateways=(gateway,), is_erased=lambda: is_erased
+        )
+        sending = asyncio.create_task(transport.send(request, lambda: None))
+        await loop.sock_recv(server, 2048)
+        transport.retransmit(request)
+        await loop.sock_recv(server, 2048)
+        is_erased = True
+        transport.retransmit(request)
+        server.sendto(b"end", server.getsockname())
+        assert await loop.sock_recv(server, 2048) == b"end"
+        sending.cancel()

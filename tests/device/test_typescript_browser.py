@@ -387,7 +387,8 @@ async def test_write_that_succeeds_after_its_timeout_does_not_undo_a_withdrawal(
     assert await next_tab.evaluate(COUNT_CHANGES) == [1, 0]
 
 
-async def test_history_that_is_stored_after_its_timeout_has_each_event_once(open_tab):
+@pytest.mark.parametrize(("visibility", "max_bytes"), [("visible", 100_000), ("hidden", 1_100_000)])
+async def test_history_that_is_stored_after_its_timeout_has_each_event_once(open_tab, visibility, max_bytes):
     tab = await open_tab(MOCK_INTERVALS)
     await tab.evaluate("device.setConsent(false).then(() => device.endSession())")
     await tab.evaluate(HOLD_TRANSACTION)
@@ -398,8 +399,7 @@ async def test_history_that_is_stored_after_its_timeout_has_each_event_once(open
       for (let index = 0; index < 30; index++) await device.client.runner.saveHistory();
       return storage.getRecords().history.length;
     }"""
-    assert await tab.evaluate(save_repeatedly, "visible") < 100_000
-    assert await tab.evaluate(save_repeatedly, "hidden") < 1_100_000
+    assert await tab.evaluate(save_repeatedly, visibility) < max_bytes
     await tab.wait_for_function("isHeld = false, !storage.isBlocked")
     await tab.evaluate("device.recordView('sofa'), device.close()")
     assert await (await open_tab()).evaluate(COUNT_CHANGES) == [0, 2]
