@@ -48,7 +48,8 @@ What remains is the app's own thread: a request can start a few milliseconds lat
 
 ## Why three timing signals remain
 
-A model-run review asked for another attempt at them. This is an argument, and nothing new was built or measured.
+A model-run review asked for another attempt at them. [The training pause](bug-training-pause-on-slow-phones.md) now follows the phone's speed, up to a limit.
+The rest is an argument.
 
 Padding hides work only if its fixed duration exceeds that work on every phone. JavaScript cannot interrupt a step, and no duration of a step is a bound for
 all phones, so any fixed pause can be overrun. Dropping the upload after an overrun does not shorten the pause that the server has already seen. The same

@@ -11,6 +11,7 @@ vi.mock(import("../src/device/clock.js"), async (importOriginal) => {
   const timing = await importOriginal();
   return {
     ...timing,
+    measureSlowdown: () => 1,
     runInFixedTime: async <T>(createSteps: Function) => timing.runSteps<T>(createSteps(() => false)),
   };
 });

@@ -100,8 +100,21 @@ describe.each([
   });
 });
 
-test.fails("a much slower device has the same pauses after an empty and a full session", async () => {
-  const listSlowPauses = (events: BehaviourEvent[]) =>
-    listPauses(events, MODELS["a Gaussian delta"], false, 4 * SLOW_PHONE_OPERATION_MS);
-  expect(await listSlowPauses(views)).toEqual(await listSlowPauses([]));
-});
+async function compareSlowPauses(slowdown: number, isInteractive: boolean) {
+  for (const model of Object.values(MODELS)) {
+    const listSlowPauses = (events: BehaviourEvent[]) =>
+      listPauses(events, model, isInteractive, slowdown * SLOW_PHONE_OPERATION_MS);
+    expect(await listSlowPauses(views)).toEqual(await listSlowPauses([]));
+  }
+}
+
+test.each([1.25, 2, 2.5, 4, 5, 10])(
+  "a device that is %f times slower has the same pauses after an empty and a full session",
+  async (slowdown) => {
+    for (const isInteractive of [true, false]) await compareSlowPauses(slowdown, isInteractive);
+  },
+);
+
+test.fails("a device that is 20 times slower has the same pauses after an empty and a full session", () =>
+  compareSlowPauses(20, true),
+);

@@ -3,6 +3,8 @@
 const TRAINING_DURATION_MS = 200;
 const TRAINING_SLICE_MS = 40; // No step starts in its second half.
 const TRAINING_GAP_MS = 5; // Between slices. It exceeds the least delay of the page's nested timers.
+const MAX_SLOWDOWN = 8;
+const MAX_REFERENCE_RUN_COUNT = 3; // The fastest counts, because other work can interrupt a run.
 const MAX_POLLING_MS = 2500;
 const SLICE_MS = 3;
 const MAX_EQUAL_READING_COUNT = 2_000_000; // Ends the wait under the fake timers of an app's tests.
@@ -89,27 +91,41 @@ function padDuration(startTime: number, periodMs: number): void {
   }
 }
 
+/** Return the power of two by which this device needs longer pauses, given that `runReference` may take `maxMs`. */
+export function measureSlowdown(runReference: () => unknown, maxMs: number): number {
+  let slowdown = MAX_SLOWDOWN;
+  for (let index = 0; index < MAX_REFERENCE_RUN_COUNT && slowdown > 1; index++) {
+    const startTime = performance.now();
+    runReference();
+    const durationMs = performance.now() - startTime;
+    while (slowdown > 1 && durationMs <= (maxMs * slowdown) / 2) slowdown /= 2;
+  }
+  return slowdown;
+}
+
 /**
  * Run the steps in pauses of a fixed number and length, because a server can time those through any connection that
- * the thread serves. The steps get a multiple of `TRAINING_DURATION_MS`: in slices while `isInteractive`, and otherwise
- * in one pause. They must finish soon after `isExpired` returns true, which it does from half of that time.
+ * the thread serves. The steps get a multiple of `slowdown * TRAINING_DURATION_MS`: in slices while `isInteractive`,
+ * and otherwise in one pause. They must finish soon after `isExpired` returns true, which it does from half of that time.
  */
 export async function runInFixedTime<T>(
   createSteps: (isExpired: () => boolean) => Steps<T>,
   isInteractive: () => boolean,
+  slowdown: number,
 ): Promise<T> {
+  const [durationMs, sliceMs] = [slowdown * TRAINING_DURATION_MS, slowdown * TRAINING_SLICE_MS];
   let [startTime, spentMs] = [0, 0];
-  const steps = createSteps(() => spentMs + performance.now() - startTime > TRAINING_DURATION_MS / 2);
+  const steps = createSteps(() => spentMs + performance.now() - startTime > durationMs / 2);
   for (let step: IteratorResult<void, T> | undefined; ;) {
     if (isInteractive()) await sleep(TRAINING_GAP_MS); // No slice shares its task with the caller's work.
-    if (step?.done && spentMs % TRAINING_DURATION_MS === 0) return step.value;
+    if (step?.done && spentMs % durationMs === 0) return step.value;
     const isSliced = isInteractive();
-    const workMs = isSliced ? TRAINING_SLICE_MS / 2 : Infinity;
+    const workMs = isSliced ? sliceMs / 2 : Infinity;
     startTime = performance.now();
     try {
       while (!step?.done && performance.now() - startTime < workMs) step = steps.next();
     } finally {
-      padDuration(startTime, isSliced ? TRAINING_SLICE_MS : TRAINING_DURATION_MS);
+      padDuration(startTime, isSliced ? sliceMs : durationMs);
     }
     if (step?.done && !isSliced) return step.value;
     spentMs += workMs;

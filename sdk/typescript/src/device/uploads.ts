@@ -19,7 +19,8 @@ import {
   readOrSkip,
   uint32,
 } from "../protocol/framing.js";
-import { runInFixedTime, runInSlices, sleep } from "./clock.js";
+import { measureSlowdown, runInFixedTime, runInSlices, runSteps, sleep } from "./clock.js";
+import { EMPTY_HISTORY } from "../model/history.js";
 import { type TrainingLog, extendSession } from "../model/training-log.js";
 import { type Session, compareModels, trainSession } from "../model/training.js";
 import { compareRankings } from "../model/rank-quality.js";
@@ -29,6 +30,7 @@ import { WEIGHT_COUNT, decodeWeights } from "../model/weights.js";
 export const MAX_UNRESOLVED_COUNT = 64;
 
 const UPLOAD_ID_SIZE = 16;
+const MAX_EMPTY_TRAINING_MS = 36; // On a slower device, a step can overrun its slice. One pause has twice that margin.
 
 /** Oldest entries first. Payloads and receipts have a meaning only under `deviceId`. */
 const QueueEntries = defineRecord({
@@ -82,19 +84,27 @@ export async function createUpload(
   if (!selectedWeights) return undefined;
   const steps = generateCodebook(privacy, queue.deviceId, version, WEIGHT_COUNT);
   const codebook = isComparison ? [] : await runInSlices(steps, () => isInteractive() && sleep());
+  const slowdown = measureSlowdown(
+    () => runSteps(trainSession(weights, { history: EMPTY_HISTORY, events: [] } as unknown as Session)),
+    isInteractive() ? MAX_EMPTY_TRAINING_MS : 2 * MAX_EMPTY_TRAINING_MS,
+  );
   return {
     uploadId: new Uint8Array(random(new Uint32Array(UPLOAD_ID_SIZE / 4)).buffer),
     baseVersion: version,
     kind: isComparison ? COMPARISON_UPLOAD : hasTrainingWeights ? TRAINING_DELTA_UPLOAD : DELTA_UPLOAD,
-    payload: await runInFixedTime(function* (isExpired) {
-      if (isComparison) {
-        const difference = isTrial
-          ? yield* compareRankings(selectedWeights, weights, getExamples(), isExpired)
-          : yield* compareModels(weights, selectedWeights, getExamples(), isExpired);
-        return randomizeComparison(difference, privacy.epsilon, random);
-      }
-      const delta = yield* trainSession(selectedWeights, getExamples(), isExpired);
-      return yield* randomizeDelta(delta, privacy, codebook, random);
-    }, isInteractive),
+    payload: await runInFixedTime(
+      function* (isExpired) {
+        if (isComparison) {
+          const difference = isTrial
+            ? yield* compareRankings(selectedWeights, weights, getExamples(), isExpired)
+            : yield* compareModels(weights, selectedWeights, getExamples(), isExpired);
+          return randomizeComparison(difference, privacy.epsilon, random);
+        }
+        const delta = yield* trainSession(selectedWeights, getExamples(), isExpired);
+        return yield* randomizeDelta(delta, privacy, codebook, random);
+      },
+      isInteractive,
+      slowdown,
+    ),
   };
 }
