@@ -25,7 +25,7 @@ async function countLaterTrainedEvents() {
   }
   vi.mocked(trainSession).mockClear();
   await phone.runSession(5, 0);
-  return vi.mocked(trainSession).mock.calls[0][1].events.length;
+  return vi.mocked(trainSession).mock.lastCall![1].events.length;
 }
 
 // The third session finds the budget spent.
@@ -52,7 +52,7 @@ test.each(["restore", "reset", "withdrawal"])("waiting sessions are dropped by a
 test("a device trains from the training weights", async () => {
   phone.slate = createSlate({ model: { version: 2, trainingWeights: HALVES } });
   await countLaterTrainedEvents();
-  expect(vi.mocked(trainSession).mock.calls[0][0]).toEqual(Array(WEIGHT_COUNT).fill(0.5));
+  expect(vi.mocked(trainSession).mock.lastCall![0]).toEqual(Array(WEIGHT_COUNT).fill(0.5));
 });
 
 test("a device compares once for each cohort, and each event once, across restarts", async () => {

@@ -11,7 +11,6 @@ vi.mock(import("../src/device/clock.js"), async (importOriginal) => {
   const timing = await importOriginal();
   return {
     ...timing,
-    measureSlowdown: () => 1,
     runInFixedTime: async <T>(createSteps: Function) => timing.runSteps<T>(createSteps(() => false)),
   };
 });
