@@ -24,4 +24,7 @@ without a running store node.
 The store and the importing machine hold the same bytes in both. Measuring the offset leaves an error of a message's delay, for which the same two runs exist. More frequent
 reads narrow the interval, but only a message at the very start would close it, and the process cannot send one before it has started.
 
+Without a running store node, the machine's first read follows the command's start by its whole startup, and the same two runs exist for that interval. Measuring the writer's offset afterwards
+does not separate them, because its clock may have been corrected since the change.
+
 **Test.** `test_precedence_does_not_depend_on_the_clock_of_the_writer`, whose cases without observations are expected to fail.

@@ -18,6 +18,17 @@ Model-run reviews of 0.3.0 listed these suspicions without confirming them.
 | A transaction of two users counts twice | [Fixed](bug-order-total-repeated.md) |
 | Variant and image rows of BigCommerce become products | [Fixed](bug-bigcommerce-subset-accepted.md) |
 
+A later model-run test of the connectors saw these once:
+
+| Lead | Result |
+|---|---|
+| An update with only `unit_price` replaces the price | [Fixed](bug-list-price-becomes-price.md) |
+| Long image URLs give a library of under 1,024 items | [Fixed](bug-long-urls-shrink-library.md) |
+| An update with a title and no status column adds a product that the import left out as a draft | As documented: it equals that request to the admin API |
+| A row with a product's own `item_id` and one SKU changes the product's title | Likewise. The row names the product, unlike one with an `item_group_id` |
+| A product with regional rows only stays limited to them after an import without a `region` column | As documented: those columns cannot express regions |
+| A WooCommerce variation that is in stock without a price gives a tile without one | Unchanged. The tile shows what the file states, and no other amount |
+
 ## Checks of the readers
 
 Nine third-party catalogs, with 125,519 items, give the same items and exclusions as with 0.3.0. The only difference is the new internal flag

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fixtures.catalog import IndexClient, create_item, create_items
+from fixtures.catalog import CompactClient, IndexClient, create_item, create_items
 from fixtures.libraries import REGIONS, change_catalog_and_client, check_client
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.frames import FrameEncoder
@@ -196,3 +196,13 @@ def test_only_a_lasting_stockout_costs_an_item_its_slot():
         catalog.plan_libraries(10, stock_revision)
         swap_counts.append(np.count_nonzero(catalog.view.get_plan("")[0] != plan))
     assert swap_counts == [0, 10]
+
+
+@pytest.mark.parametrize("is_compact", [False, True])
+def test_first_sync_has_1024_items_with_long_signed_urls(is_compact):
+    rng = random.Random(1)
+    images = (f"https://images.example/{rng.randbytes(1000).hex()}" for _ in range(1100))
+    catalog = LocalCatalog([create_item(index, image=image) for index, image in enumerate(images)])
+    client = CompactClient()
+    client.sync_catalog(catalog) if is_compact else client.sync(catalog.get_index())
+    assert len(client.get_items()) >= 1024

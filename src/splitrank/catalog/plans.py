@@ -33,7 +33,6 @@ from splitrank.catalog.view import (
 from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.items import NO_ITEM_NUMBER, ItemArray
-from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.tables import MAX_SLOT_COUNT
 
 MAX_LIBRARY_BYTES = 2_710_000  # On the wire, over the life of an installation.
@@ -41,7 +40,7 @@ MAX_LIBRARY_BYTES = 2_710_000  # On the wire, over the life of an installation.
 _TEXT_DOWNLOAD_COUNT = 2.4  # Fitted to workloads/reference-fleet.toml; see journal/library-simulation.md.
 _MAX_WITHHELD_ITEM_COUNT = PAGE_SIZE - SLATE_SIZE  # A region that lacks no more shares the default plan.
 _MAX_UNNEEDED_PLAN_COUNT = 8  # Retiring a plan makes its devices refill, and stock-outs come and go.
-_MIN_SLOT_COUNT = 2 * BLOCK_SIZE  # More than a slate, whatever the size of the items.
+_MIN_SLOT_COUNT = FIRST_SLOT_COUNT  # Whatever the size of the items.
 _ROW_BYTES = 24  # Besides the display fields and related slots.
 _OUT_OF_STOCK_PENALTY = 16  # Popularity; such an item keeps its slot unless it is near the cutoff.
 _ADMISSION_FRACTION = 0.8  # Hysteresis: an item displaces another only from this far up the ideal order.
