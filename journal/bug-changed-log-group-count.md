@@ -8,8 +8,8 @@ backup failed. If the operator set it back instead, `store status` kept failing.
 **Cause.** Nothing recorded the count, so the nodes took the new, empty group for a lost log. `device erase` likewise ignored a changed `shard_count`.
 
 **Fix.** A store node records the count in its store directory. The node and its commands refuse another one, and one that exceeds the groups of `topology.json`.
-`store status` and backups ignore the records that such a change has left. `device erase` checks `shard_count`.
+The same holds for `member_count`, which places the groups too. `store status` and backups ignore the records that such a change has left. `device erase` checks `shard_count`.
 
-**Cost.** One small file. A node's first start with this release records whatever count it then has.
+**Cost.** Two small files. A node's first start with this release records whatever values it then has.
 
 **Test.** `tests/store/test_fixed_settings.py`.

@@ -31,3 +31,6 @@ Later tests left more:
 | Five nodes had no leader after a growth | [Reproduced](bug-unrecorded-removal-blocks-restart.md) |
 | With two of five nodes lost, the first `remove-node` keeps waiting | Intended: a node leaves only once every remaining one votes. It ends after the second command (`test_node_changes.py`) |
 | `replace-node` fails once every machine of the control group is gone | Intended: that group holds the list of nodes. The manual sent the operator there while a log group had a leader, and now names the restore, as `store recover` does. With six nodes, a restore also succeeded after the three were reinstalled at their addresses |
+| A changed `member_count` is not refused | [Fixed](bug-changed-log-group-count.md) with `log_group_count`, without a trial |
+| With an existing etcd, erasing the data directories does not empty the store for a restore | True by a reading of the code. The manual and the message now name the prefix to delete |
+| `device erase` during a backup returns before the compaction | True by a reading of the code, and left so. That backup has the uploads in any case, and the first compaction after it, within a minute, drops them from the store |

@@ -22,19 +22,22 @@ from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
 
 
-def set_log_group_count(config: NodeConfig, count: int) -> NodeConfig:
-    return replace(config, store=replace(config.store, log_group_count=count))
+def change_store_settings(config: NodeConfig, **settings: int) -> NodeConfig:
+    return replace(config, store=replace(config.store, **settings))
 
 
 @pytest.mark.slow
-async def test_node_and_commands_refuse_another_log_group_count(tmp_path: Path) -> None:
+async def test_node_and_commands_refuse_another_placement(tmp_path: Path) -> None:
     settings = {"store": {"backend": "etcd", "log_group_count": 1}}
     async with LocalCluster.create(tmp_path, settings=settings) as cluster:
         await wait_until((cluster.config.data_directory / "store" / "group-0").exists)
         await (node := cluster.nodes[0]).kill()
-        for count in (0, 2):
-            config = set_log_group_count(node.config, count)
-            message = f"is {count}, but .* with 1; set it back"
+        for settings, message in [
+            ({"log_group_count": 0}, "log_group_count is 0, but it was 1"),
+            ({"log_group_count": 2}, "log_group_count is 2, but it was 1"),
+            ({"member_count": 5}, "member_count is 5, but it was unset"),
+        ]:
+            config = change_store_settings(node.config, **settings)
             with pytest.raises(ConfigError, match=message):
                 await open_stores(config)
             with pytest.raises(ConfigError, match=message):
@@ -45,8 +48,8 @@ async def test_node_and_commands_refuse_another_log_group_count(tmp_path: Path) 
 async def test_empty_node_refuses_more_log_groups_than_its_topology_has(tmp_path: Path) -> None:
     config = LocalCluster.create(tmp_path, node_count=3).config
     save_topology(config, replace(get_topology(config), revision=1))
-    with pytest.raises(ConfigError, match=r"is 1, but .* with 0"):
-        await open_stores(set_log_group_count(config, 1))
+    with pytest.raises(ConfigError, match="is 1, but it was 0"):
+        await open_stores(change_store_settings(config, log_group_count=1))
 
 
 async def test_records_that_a_changed_log_group_count_left_are_ignored(tmp_path: Path) -> None:

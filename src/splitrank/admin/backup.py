@@ -47,8 +47,8 @@ _MERGED_PREFIXES = (ACCESS_PREFIX, CHANGES_PREFIX, CONTROLS_KEY, SETTINGS_KEY)
 _MAX_PUT_BYTES = MAX_COMMIT_BYTES - INCARNATION_BYTES  # The limit also covers compared values.
 _VERSION_HEADROOM = 10_000_000  # 95 years at the default cadence.
 _HAS_VERSIONS_MESSAGE = (
-    "this cluster already has versions; to replace them, stop every node, erase its data directory, "
-    "start the nodes and restore again"
+    "this cluster already has versions; to replace them, stop every node, erase its data directory "
+    "(in an existing etcd, delete the prefix splitrank/), start the nodes and restore again"
 )
 
 

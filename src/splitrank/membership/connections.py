@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from splitrank.config.node import ConfigError, NodeConfig
-from splitrank.membership.group_count import check_log_group_count
+from splitrank.membership.fixed_settings import check_fixed_settings
 from splitrank.membership.placement import get_client_url, get_group_count, get_group_nodes
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.interface import Store
@@ -70,7 +70,7 @@ async def open_stores(config: NodeConfig, *, is_command: bool = False) -> Stores
     # Imported here because gRPC takes a quarter of a second to load.
     from splitrank.store.etcd import EtcdStore
 
-    check_log_group_count(config)
+    check_fixed_settings(config)
     group_indexes = range(get_group_count(config))
     return Stores(
         tuple(EtcdStore(create_group_client(config, index), quota_bytes) for index in group_indexes)
