@@ -13,6 +13,7 @@ from splitrank.environment.virtual.runner import get_current_process
 from splitrank.membership.connections import open_stores
 from splitrank.simulation.virtual.machines import VirtualFaults
 from splitrank.store.interface import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, get_prefix_range
+from splitrank.store.leases import hold_lease
 from splitrank.store.sqlite import SqliteStore
 
 pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.virtual_time(also_real=True)]
@@ -178,3 +179,32 @@ async def test_snapshot_ignores_later_writes_and_compaction(store):
         await store.commit(expected={}, puts={"499": b"new", "999": b"new"}, deleted_ranges=[("300", "400")])
         await store.reclaim_space()
     assert entries == expected_entries
+
+
+@pytest.mark.slow
+async def test_busy_holder_of_a_lease_does_not_starve_other_clients(store, other_client):
+    holders, active_holders = [], set()
+
+    async def acquire_repeatedly(name, client):
+        for _ in range(8):
+            async with hold_lease(client, "lease"):
+                assert not active_holders
+                holders.append(name)
+                active_holders.add(name)
+                await asyncio.sleep(0.1)
+                active_holders.remove(name)
+
+    await asyncio.gather(*map(acquire_repeatedly, "abc", (store, other_client, other_client)))
+    assert min(map(holders[:15].count, "abc")) >= 3, holders
+    assert await store.get_range(*ALL_KEYS, 10) == [("lease", b"")]
+
+
+@pytest.mark.slow
+async def test_cancelled_waiter_does_not_block_a_lease(store, other_client):
+    async with hold_lease(store, "lease"):
+        waiter = asyncio.create_task(hold_lease(other_client, "lease").__aenter__())
+        await wait_until(lambda: store.get_value("lease/queue"))
+        waiter.cancel()
+        await asyncio.wait([waiter])
+    async with asyncio.timeout(8), hold_lease(store, "lease"):
+        assert await store.get_value("lease/queue") is None
