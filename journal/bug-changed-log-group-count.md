@@ -10,6 +10,9 @@ backup failed. If the operator set it back instead, `store status` kept failing.
 **Fix.** A store node records the count in its store directory. The node and its commands refuse another one, and one that exceeds the groups of `topology.json`.
 The same holds for `member_count`, which places the groups too. `store status` and backups ignore the records that such a change has left. `device erase` checks `shard_count`.
 
-**Cost.** Two small files. A node's first start with this release records whatever values it then has.
+**Failed attempt.** At first a node saved the values when it started. An independent model-run review changed the count together with the upgrade, so the wrong value was saved, and
+setting it back was refused. A node now saves them only once a version exists and every log is where they say. Until then, `store status` and `store recover` look for a missing log in the other groups.
+
+**Cost.** Two small files, and a few reads in `store status`. If the count is lowered to 1 or more before a node has saved it, the abandoned group cannot be told from a lost one, so the message only names both causes.
 
 **Test.** `tests/store/test_fixed_settings.py`.

@@ -24,6 +24,7 @@ from splitrank.cluster.children import (
     get_heartbeat_progress_path,
     get_metrics_directory,
 )
+from splitrank.cluster.etcd.recovery import confirm_fixed_settings
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.health import NodeInspector
 from splitrank.config.node import NodeConfig
@@ -112,6 +113,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
                 STORE_USAGE.labels(group_index).set(await store.get_file_size_fraction())
         if versions.latest_record and versions.final_batches:
             await expire_device_digests(stores.control, versions.latest_record)
+        await confirm_fixed_settings(config, stores)
 
     async def report_format_error() -> None:
         try:

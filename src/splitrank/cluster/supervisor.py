@@ -26,7 +26,7 @@ from splitrank.cluster.store_node import run_store_services
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
-from splitrank.membership.fixed_settings import save_fixed_settings
+from splitrank.membership.fixed_settings import check_fixed_settings
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.events import wait_for_event
 from splitrank.runtime.processes import stop_process
@@ -170,7 +170,7 @@ async def run_node(config: NodeConfig, config_path: Path) -> None:
         config.format_error_path.unlink(missing_ok=True)
         is_etcd_node = config.store.backend == "etcd" and not config.is_gateway_node
         if is_etcd_node:
-            save_fixed_settings(config)
+            check_fixed_settings(config)
         check_prerequisites(config)
         logger.info("starting; devices connect to port %d", config.address.gateway_port)
         _renew_certificates(config)

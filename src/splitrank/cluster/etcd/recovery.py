@@ -8,10 +8,11 @@ from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND, MemberReport, Override, get_quorum_size
 from splitrank.cluster.etcd.reports import ReportClient
-from splitrank.config.node import NodeConfig
+from splitrank.config.node import ConfigError, NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import create_group_client, open_stores
+from splitrank.membership.fixed_settings import PLACEMENT_ADVICE, has_saved_settings, save_fixed_settings
 from splitrank.membership.topology import get_topology
 from splitrank.store.etcd import EtcdStore
 from splitrank.store.etcd_client import MemberConnection
@@ -129,12 +130,40 @@ async def has_lost_log(stores: Stores, group: Store | None = None) -> bool:
     return False
 
 
+async def _check_log_placement(stores: Stores) -> None:
+    """Raise if a log only seems lost, because `log_group_count` changed before this node had saved it."""
+    error = ConfigError(
+        f"the upload logs were written with another store.log_group_count; {PLACEMENT_ADVICE}"
+    )
+    if len(stores.groups) == 1 and await has_lost_log(stores):  # A group cannot lose only its logs.
+        raise error
+    if record := await read_latest_record(stores.control):
+        for shard, log_end in enumerate(record.log_ends):
+            own_head = await ShardLog(stores, shard).read_head()
+            for store in stores.groups:
+                if store is not stores.get_shard_store(shard):
+                    head = await ShardLog(Stores((store,)), shard).read_head()
+                    if head.epoch == record.epoch and head.sequence >= max(log_end, own_head.sequence + 1):
+                        raise error
+
+
+async def confirm_fixed_settings(config: NodeConfig, stores: Stores) -> None:
+    """Save the settings that place the groups, once every log is where they say."""
+    if config.store.backend == "etcd" and not has_saved_settings(config):
+        with contextlib.suppress(SplitRankError):
+            await _check_log_placement(stores)
+            if await read_latest_record(stores.control) and not await has_lost_log(stores):
+                await asyncio.to_thread(save_fixed_settings, config)
+
+
 async def _mark_lost_log_group(config: NodeConfig, stores: Stores, group_index: int) -> None:
     """If this log group began with an empty disk, make an epoch start once a majority has joined it."""
     async with EtcdStore(create_group_client(config, group_index), obeys_barrier=False) as store:
         with contextlib.suppress(FencedError):  # It is already marked, or its epoch has started meanwhile.
             fenced_store = await fence_store(store)
             if await has_lost_log(stores, stores.groups[group_index]):
+                with contextlib.suppress(StoreUnavailableError):  # Another log group may have no node left.
+                    await _check_log_placement(stores)
                 await require_recovery(fenced_store)
 
 
@@ -142,8 +171,12 @@ async def check_recovery_finished(config: NodeConfig) -> None:
     async with await open_stores(config) as stores:
         if await is_recovery_pending(stores):
             raise SplitRankError("a recovery is starting its epoch; if that lasts, see the nodes' logs")
+        await _check_log_placement(stores)
         if await has_lost_log(stores):
-            raise SplitRankError(f"a log group has lost acknowledged uploads; run `{OVERRIDE_COMMAND}`")
+            raise SplitRankError(
+                f"a log group has lost acknowledged uploads; run `{OVERRIDE_COMMAND}`, unless "
+                "store.log_group_count was lowered"
+            )
 
 
 async def recover_groups(config: NodeConfig, timeout: float, command_age_seconds: float = 0.0) -> bool:
@@ -163,6 +196,7 @@ async def recover_groups(config: NodeConfig, timeout: float, command_age_seconds
                         control = await fence_store(stores.control)  # Raises if no version has survived.
                         if not await has_lost_log(stores):
                             return True
+                        await _check_log_placement(stores)
                         await require_recovery(control)
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
     except TimeoutError:
