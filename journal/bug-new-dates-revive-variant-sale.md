@@ -7,4 +7,7 @@ An independent model-run test of the connectors sent only a later `sale_end` for
 **Fix.** They apply to the running sales and the displayed one, or else to the next or the last one. The item records the request's digest, because a repetition could otherwise
 find another sale displayed. An import with the sale columns repairs a revived sale.
 
+**Review.** A model-run review showed that the first fix postponed only one of two sales with the same start and different ends, so the other began before its confirmed date.
+Sales that overlap a selected one now count too.
+
 **Test.** `test_new_dates_of_a_product_leave_the_other_sales_of_its_variants`.

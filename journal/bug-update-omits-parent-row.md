@@ -7,7 +7,7 @@ gave its from-price or its quantity of 0 to every variant.
 
 **Cause.** The reader copies a parent's values into its variants, and nothing recorded that the shop's products have rows of their own.
 
-**Fix.** The head records whether most groups of the last import had such a row. A variant's row alone then describes no product, as in a WooCommerce export, so it cannot add one.
+**Fix.** The head records whether most groups of the last import had such a row. A variant's row alone then adds no product, and changes no descriptive field that every group took from its own row.
 A row whose meaning depends on an omitted one is refused with the rows to add.
 
 | Rejected on paper | Why |
@@ -16,6 +16,10 @@ A row whose meaning depends on an omitted one is refused with the rows to add.
 | Keep the stored value for an empty cell | A variant's own sale could then never end |
 | Store the parent's row, and read the update together with it | It would undo the requests that have changed the product since |
 
-**Cost.** Such a shop must send the product's row to end a variant's sale. The check starts with the first import after the upgrade, and an update with an `item_group_id` reads its stored products once more.
+**Cost.** If its products' rows have prices, such a shop must send that row to end a variant's sale. The check starts with the first import after the upgrade, and an update with an `item_group_id` reads its stored products once more.
+
+**Review.** A model-run review found that the first fix silently dropped an image or title that only the variants' rows had, gave a false reason for a skipped product, and refused the end of
+a sale that no parent could have had. The head now records which fields the products' rows supplied. If some groups lack a row, a variant's title replaces its product's, as in 0.3.0.
+A product's price alone stays refused even if all variants have one price, because nothing stored shows that they inherited it.
 
 **Test.** `test_update_with_one_row_of_a_product_equals_an_import_or_is_refused`.

@@ -4,7 +4,8 @@ import msgspec
 
 
 class FileLayout(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    other_price_columns: tuple[
-        str, ...
-    ] = ()  # Normalized synonyms of `price` that were not the selling price.
+    # Normalized names that can stand for `price`, but were not the selling price.
+    other_price_columns: tuple[str, ...] = ()
     has_parent_rows: bool = False  # Whether most values of `item_group_id` named a row of the file.
+    has_parent_prices: bool = False  # Whether any such row had a price or a sale.
+    parent_fields: tuple[str, ...] = ()  # The descriptive fields that every group took from such a row.

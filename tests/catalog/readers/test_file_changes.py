@@ -13,6 +13,8 @@ from fixtures.catalog_files import StoredCatalog
 from splitrank.catalog.item import INTERNAL_FIELDS, CatalogError, CatalogItem, Offer, get_current_price
 from splitrank.catalog.patches import describe_item
 from splitrank.catalog.readers.files import read_catalog
+from splitrank.catalog.readers.options import CatalogOptions
+from splitrank.catalog.readers.partial_files import read_partial_catalog
 from splitrank.catalog.recalls import Recall, Recalls
 from splitrank.catalog.rules import ChangeRules
 from splitrank.catalog.source import SourceEntry
@@ -1062,6 +1064,9 @@ def write_parent_rows(columns, rows):
         ("price,status", ["J,10,active", "S,50,active", "M,60,active"], 0, "J,10,draft", False),
         ("price,sale_price,brand", ["J,,,Acme", "S,60,,", "M,50,45,"], 1, "S,40,,", False),
         ("price,stock", ["J,,", "S,10,0", "M,60,1"], 0, "K,,", False),
+        ("price,sale_price", ["J,,", "S,50,30", "M,60,"], 1, "S,50,", False),
+        ("price,image", ["J,,", "S,50,/a", "M,60,/b"], 1, "S,50,/c", False),
+        ("price,category,status", ["J,,,draft", "S,50,A,", "M,50,A,"], 2, "M,55,A,", False),
     ],
 )
 def test_update_with_one_row_of_a_product_equals_an_import_or_is_refused(
@@ -1069,12 +1074,12 @@ def test_update_with_one_row_of_a_product_equals_an_import_or_is_refused(
 ):
     def list_tiles():
         return [
-            (catalog[key].title, catalog[key].brand, catalog.list_prices(region))
+            (catalog[key].title, catalog[key].brand, catalog[key].image, catalog.list_prices(region))
             for region in ("", "DE")
             for key in catalog.list_prices(region)
         ]
 
-    other_rows = "".join(f"{each},5{',' * columns.count(',')}\n" for each in ("cap,,Cap", "red,cap,Red"))
+    other_rows = "".join(f"{each}{',' * columns.count(',')}\n" for each in ("cap,,Cap,", "red,cap,Red,5"))
     catalog.import_file(write_parent_rows(columns, rows) + other_rows)
     rows = [*rows[:index], row, *rows[index + 1 :]]
     content = write_parent_rows(columns, [each * (each is row) for each in rows])
@@ -1095,6 +1100,9 @@ def test_update_with_one_row_of_a_product_equals_an_import_or_is_refused(
         ([(-5, 5), (30, 40)], {"sale_start": -9, "sale_end": 20}, [40, 40, 20]),
         ([(-5, 5), (-2, 3)], {"sale_end": 20}, [20, 20, 50]),
         ([(-5, 5), (30, 40)], {"sale_start": 8, "sale_end": 12}, [50, 40, 20]),
+        ([(-5, 5), (-9, -1)], {"sale_end": 20}, [40, 40, 50]),
+        ([(-9, -2), (-9, -3)], {"sale_end": 20}, [20, 20, 50]),
+        ([(2, 12), (2, 40)], {"sale_start": 11}, [50, 50, 20]),
         ([(-9, -5), (-45, -40)], {"sale_end": 20}, [40, 40, 50]),
         ([(30, 40), (5, 8)], {"sale_start": -1}, [20, 50, 40]),
     ],
@@ -1125,3 +1133,24 @@ def test_new_dates_of_a_product_leave_the_other_sales_of_its_variants(catalog, r
 )
 def test_column_that_needs_an_absent_one_is_named(read_text, header, row, name):
     assert name in read_text(f"{header}\n{row}\n").ignored_columns
+
+
+def test_update_names_the_variants_of_a_new_product_without_its_row(catalog):
+    header = "id,parent_id,title,price\n"
+    catalog.import_file(header + "j,,J,\njs,j,S,5\nk,,K,\nks,k,S,6\nns,n,N,7\n")
+    catalog.update_file(content := header + "ns,n,Necklace,7\nxs,x,X,8\n")
+    assert catalog["n"].title == "Necklace" and "x" not in catalog.entries
+    catalog.path.write_text(content)
+    file = read_partial_catalog(
+        catalog.path, CatalogOptions(), lambda *_: [catalog["n"]], catalog.file_layout
+    )
+    assert file.list_warnings(is_partial=True) == [
+        "Skipped the variants of x: a new product needs its own row."
+    ]
+
+
+@pytest.mark.parametrize(("name", "columns"), [("list_price", {}), ("price", {"price": "gross"})])
+def test_sale_column_does_not_make_another_price_the_selling_price(catalog, name, columns):
+    catalog.import_file("item_id,title,list_price,price,gross\na,A,100,70,80\n", columns=columns)
+    with pytest.raises(CatalogError, match=f"another column than '{name}'"):
+        catalog.update_file(f"item_id,{name},sale_price\na,110,\n")

@@ -47,9 +47,9 @@ class PatchBuilder:
         columns: Mapping[str, str],
         price_table: PriceTable,
         rows: Mapping[str, ProductRows],
-        expects_parent_rows: bool,
+        parent_fields: Collection[str],
     ) -> None:
-        self._expects_parent_rows = expects_parent_rows
+        self._parent_fields = parent_fields
         self._format = catalog_format
         self._price_table = price_table
         self._rows = rows
@@ -75,13 +75,15 @@ class PatchBuilder:
             fallbacks.pop("skus", None)
         if self._lacks_parent_row(rows):  # A variation's name and image are not those of its product.
             values, fallbacks = {}, {}
-        elif self.omits_parent_row(rows):
-            values = {
-                name: each
-                for name, each in drop_empty_values(values).items()
-                if name not in (*DESCRIPTIVE_FIELDS, "url")
-            }
-            fallbacks = {}
+        elif self._parent_fields and omits_parent_row(rows):
+            values, fallbacks = (
+                {
+                    name: value
+                    for name, value in drop_empty_values(each).items()
+                    if name not in self._parent_fields
+                }
+                for each in (values, fallbacks)
+            )
         patch = ItemPatch(
             item.item_id,
             values,
@@ -171,14 +173,6 @@ class PatchBuilder:
     def get_rows(self, item: CatalogItem) -> ProductRows:
         return self._rows.get(item.item_id) or ProductRows(
             [Variant(Listing(0, CatalogItem(""), is_variant=False), item)], [], []
-        )
-
-    def omits_parent_row(self, rows: ProductRows) -> bool:
-        """Whether an update has only variants of a product that an import describes in a row of its own."""
-        return (
-            self._expects_parent_rows
-            and all(each.region for each in rows.parents)
-            and any(variant.listing.has_parent for variant in rows.variants)
         )
 
     def _find_fields(self, row_fields: frozenset[str]) -> RowFields:
@@ -278,6 +272,13 @@ class PatchBuilder:
         if not (offer.price or offer.sale_price or offer.currency):
             return frozenset()
         return self._price_table.list_currency_candidates(offer, region, compare_at)
+
+
+def omits_parent_row(rows: ProductRows) -> bool:
+    """Whether the rows name their product in `item_group_id`, and none is the product's own."""
+    return all(each.region for each in rows.parents) and any(
+        each.listing.has_parent for each in rows.variants
+    )
 
 
 def _join_row_fields(listings: Iterable[Listing]) -> frozenset[str]:

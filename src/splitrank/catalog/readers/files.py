@@ -2,13 +2,13 @@
 
 import dataclasses
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
-from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch
 from splitrank.catalog.readers import flat, merchant_xml
 from splitrank.catalog.readers.context import ReadContext, list_path_columns, normalize_path
 from splitrank.catalog.readers.file_patches import PatchBuilder
@@ -47,6 +47,7 @@ class CatalogFile:
         None  # The item_id and the text, if the file ends in a price.
     )
     stock_warning: str = ""
+    orphan_ids: tuple[str, ...] = ()  # The new products that an update skips for lack of their own rows.
     missing_parents: frozenset[str] = frozenset()  # Keys for `CatalogOptions.stored_parent_ids`.
 
     @property
@@ -70,17 +71,23 @@ class CatalogFile:
         if self.columns.keys().isdisjoint(("price", "item_group_id")):
             return None
         names = self.ignored_columns + ["regular_price"] * ("compare_at_price" in self.columns)
-        synonyms = set(map(normalize_name, flat.COLUMN_NAMES["price"]))
+        synonyms = set(map(normalize_name, ("price", *flat.COLUMN_NAMES["price"])))
         synonyms.discard(normalize_name(self.columns.get("price", "")))
-        all_rows = map(
-            self.patch_builder.get_rows,
-            self.items + self.unavailable_items if "item_group_id" in self.columns else (),
-        )
-        groups = [rows for rows in all_rows if any(each.listing.has_parent for each in rows.variants)]
+        items = self.items + self.unavailable_items if "item_group_id" in self.columns else []
+        parents = [  # Of each group; None if it has no row of its own.
+            next((each.item for each in rows.parents if not each.region), None)
+            for rows in map(self.patch_builder.get_rows, items)
+            if any(each.listing.has_parent for each in rows.variants)
+        ]
         return FileLayout(
             other_price_columns=tuple(sorted(synonyms.intersection(map(normalize_name, names)))),
-            has_parent_rows=2 * sum(any(not each.region for each in rows.parents) for rows in groups)
-            > len(groups),
+            has_parent_rows=2 * parents.count(None) < len(parents),
+            has_parent_prices=any(each and (each.price.strip() or each.sale_price) for each in parents),
+            parent_fields=tuple(
+                name
+                for name in (*DESCRIPTIVE_FIELDS, "url")
+                if parents and all(each and getattr(each, name) for each in parents)
+            ),
         )
 
     def list_unlisted_ids(self) -> list[str]:
@@ -105,11 +112,14 @@ class CatalogFile:
         if names := [name for name in self.ignored_columns if _MARKET_COLUMN.match(name)]:
             warnings.append(f"Ignored market columns such as {names[0]!r}; see --column offers.REGION.FIELD.")
         if orphans := [name for name, each in self.exclusions.items() if each is Exclusion.PARENT_MISSING]:
-            names_text = ", ".join(orphans[:_MAX_NAME_COUNT]) + " and others" * (
-                len(orphans) > _MAX_NAME_COUNT
-            )
             source = "the file or the catalog" if is_partial else "the file"
-            warnings.append(f"Skipped the {names_text}: Parent names no variable product of {source}.")
+            warnings.append(
+                f"Skipped the {_join_names(orphans)}: Parent names no variable product of {source}."
+            )
+        if self.orphan_ids:
+            warnings.append(
+                f"Skipped the variants of {_join_names(self.orphan_ids)}: a new product needs its own row."
+            )
         if "region" not in self.columns and "region" in map(normalize_name, self.ignored_columns):
             warnings.append(
                 "Ignored the region column, which has no country codes; see --column region=NAME."
@@ -131,6 +141,10 @@ class CatalogFile:
                 f" devices download first, are guessed from {source}."
             )
         return warnings
+
+
+def _join_names(names: Sequence[str]) -> str:
+    return ", ".join(names[:_MAX_NAME_COUNT]) + " and others" * (len(names) > _MAX_NAME_COUNT)
 
 
 def _check_last_price(text: str, stored: CatalogItem) -> None:
@@ -250,7 +264,7 @@ def _create_catalog(
         # An earlier time has passed in every time zone.
         has_assumed_utc=context.times.latest_assumed_time > context.times.current_time - 12 * 3600,
         patch_builder=PatchBuilder(
-            context.format, context.columns, price_table, products.rows, options.expects_parent_rows
+            context.format, context.columns, price_table, products.rows, options.parent_fields
         ),
         missing_parents=frozenset(context.missing_parents),
     )

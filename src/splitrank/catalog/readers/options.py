@@ -33,9 +33,7 @@ class CatalogOptions:
     url_template: str = ""  # Of items without a URL.
     # In an update, the `item_id` by a WooCommerce `Parent` without a row, or a Merchant `id` without a group.
     stored_parent_ids: Mapping[str, str] | None = None
-    expects_parent_rows: bool = (
-        False  # In an update, whether an `item_group_id` names a row that it may omit.
-    )
+    parent_fields: tuple[str, ...] = ()  # In an update, those of the last import's `FileLayout`.
 
     def __post_init__(self) -> None:
         for code in self.currencies.values():

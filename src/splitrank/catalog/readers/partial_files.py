@@ -7,8 +7,9 @@ from pathlib import Path
 from typing import Protocol
 
 from splitrank.catalog.file_layout import FileLayout
-from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.readers.file_patches import omits_parent_row
 from splitrank.catalog.readers.files import CatalogFile, read_catalog
 from splitrank.catalog.readers.options import MERCHANT_FORMATS, CatalogFormat, CatalogOptions
 from splitrank.catalog.rules import has_description
@@ -29,13 +30,13 @@ def read_partial_catalog(
 
     `layout` is that of the last import.
     """
-    expects_parent_rows = layout.has_parent_rows and "item_id" not in options.columns
-    options = dataclasses.replace(options, expects_parent_rows=expects_parent_rows)
+    if "item_id" not in options.columns:
+        options = dataclasses.replace(options, parent_fields=layout.parent_fields)
     catalog = read_catalog(path, dataclasses.replace(options, stored_parent_ids={}))
     if (
         normalize_name(name := catalog.columns.get("price", "")) in layout.other_price_columns
         and "price" not in options.columns
-        and "sale_price" not in catalog.columns
+        and not (normalize_name(name) == "regularprice" and "sale_price" in catalog.columns)
     ):
         raise CatalogError(
             f"{path}: the last import took the selling price from another column than {name!r}; add that"
@@ -62,21 +63,41 @@ def read_partial_catalog(
             for item in find_items({*(item.item_id for item in catalog.items), *catalog.exclusions})
         }
         _check_groups(path, catalog, stored_items, find_items)
-        if expects_parent_rows:
-            _check_omitted_rows(path, catalog, stored_items)
+        if layout.has_parent_rows:
+            _check_omitted_rows(path, catalog, stored_items, layout)
+            return _skip_orphans(catalog, stored_items)
     return catalog
 
 
-def _check_omitted_rows(path: Path, catalog: CatalogFile, stored_items: Mapping[str, CatalogItem]) -> None:
+def _skip_orphans(catalog: CatalogFile, stored_ids: Collection[str]) -> CatalogFile:
+    """Leave out the variants of a product that is neither stored nor in the file. It may be a draft."""
+    orphan_ids = {
+        item.item_id
+        for item in catalog.items + catalog.unavailable_items
+        if item.item_id not in stored_ids and omits_parent_row(catalog.patch_builder.get_rows(item))
+    }
+    return dataclasses.replace(
+        catalog,
+        items=[item for item in catalog.items if item.item_id not in orphan_ids],
+        unavailable_items=[item for item in catalog.unavailable_items if item.item_id not in orphan_ids],
+        orphan_ids=tuple(sorted(orphan_ids)),
+    )
+
+
+def _check_omitted_rows(
+    path: Path, catalog: CatalogFile, stored_items: Mapping[str, CatalogItem], layout: FileLayout
+) -> None:
     """Refuse a row whose meaning depends on a row of its product that the file omits."""
     for item in catalog.items + catalog.unavailable_items:
         if not ((stored := stored_items.get(item.item_id)) and stored.variants):
             continue
         rows = catalog.patch_builder.get_rows(item)
         (listing, _), *others = rows.variants
-        if catalog.patch_builder.omits_parent_row(rows):
+        if omits_parent_row(rows):
             patches = catalog.patch_builder.create_update_patch(item).variants
-            if not (names := [name for each in patches for name in _list_cleared_fields(stored, each)]):
+            if not (
+                names := [name for each in patches for name in _list_cleared_fields(stored, each, layout)]
+            ):
                 continue
             cause = (
                 f"an empty {names[0]} of a variant may stand for that of {item.item_id[:80]!r}; add its row"
@@ -90,7 +111,7 @@ def _check_omitted_rows(path: Path, catalog: CatalogFile, stored_items: Mapping[
         raise CatalogError(f"{path}: {cause}, or pass {_format_id_option(catalog)} to apply it as it is")
 
 
-def _list_cleared_fields(stored: CatalogItem, patch: ItemPatch) -> list[str]:
+def _list_cleared_fields(stored: CatalogItem, patch: ItemPatch, layout: FileLayout) -> list[str]:
     """Return the fields that a variant may have inherited, and that its `patch` leaves empty."""
     variants = [each for each in stored.variants if not {*each.skus}.isdisjoint(patch.values["skus"])]
     return [
@@ -99,6 +120,7 @@ def _list_cleared_fields(stored: CatalogItem, patch: ItemPatch) -> list[str]:
         for name in ("price", "sale_price", "regions", "expiration_date")
         if name in values
         and not values[name]
+        and (region or layout.has_parent_prices or name not in PRICE_FIELDS)
         and all(
             getattr(each.get_offer(region) if region else each, name) for each in variants or stored.variants
         )
