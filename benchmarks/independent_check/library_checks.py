@@ -19,6 +19,7 @@ DEFAULT_VALUES = {
     **dict.fromkeys((*_DETAIL_NAMES, "price", "german_price"), ""),
 }
 MAX_LAGGING_SYNC_COUNT = 36  # Twice the longest wait for a pack in docs/contributor/packs.md.
+_MIN_SLATE_ITEM_COUNT = 300
 _MIN_RESTORED_REVISION = 1_000_000  # A restore raises the revision far above the number of changes in a run.
 
 # The write took effect at a revision from `first` to `last`, or never unless `is_confirmed`.
@@ -258,11 +259,7 @@ def check_libraries(evidence):
             yield f"{install.client}: {error}"
         for item_id in catalog.list_restocked_ids(unavailable_ids, install.region, revision):
             yield f"{install.client} holds {item_id} as unavailable at revision {revision}"
-        min_count = 300
-        if install.response.detail_lag:  # The first blocks may have emptied slots that await their rows.
-            held_count = sum(slot < 4 * wire.BLOCK_SIZE for slot in available)
-            min_count = min_count if held_count >= min_count else max(held_count // 2, 1)
-        if len({item.display.item_id for item in slate}) < min_count:
+        if len({item.display.item_id for item in slate}) < _MIN_SLATE_ITEM_COUNT:
             yield f"{install.client} got a slate of {len(slate)} items at revision {revision}"
     for display in evidence.history.displays:
         for error in catalog.list_differences(
@@ -272,7 +269,7 @@ def check_libraries(evidence):
 
 
 def check_detail_lag(evidence):
-    """Old titles and short slates are allowed only while `detail_lag` is positive, which must end."""
+    """Old titles are allowed only while `detail_lag` is positive, which must end."""
     sync_counts = Counter()
     for client, _, _, response, *_ in evidence.history.installs:
         sync_counts[client] = sync_counts[client] + 1 if response.detail_lag else 0
