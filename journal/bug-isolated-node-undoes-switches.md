@@ -10,6 +10,9 @@
   The age now covers the version, the settings and the switches too, and a late answer counts from the time at which it was due.
 - **Regression**, from a model-run review. If a restored cluster lost its store again, a switch that was set in the empty cluster had too low a revision. Commands now use the node's saved epoch.
   A command may lack `secrets/epoch`, so a gateway also [never lowers its revision](bug-empty-store-resets-settings.md).
+- **A wrong clock outlived a restore**, a lead of an independent model-run test. A switch that was set ten years ahead, and then lost, outranked all switches after a restore to a low version, so
+  devices ignored those. A command in a store with versions now only adds 1 to the revision. The clock counts at the first import, at an epoch's start and in an empty store.
+  `test_restore_outranks_a_lost_switch_that_was_set_under_a_clock_ten_years_ahead` shows it.
 - **Limits.** Apps up to 0.3.0 can still go back. Older switches that arrive with new rules can turn a switch off until the next sync, because the cause may be a new arm.
 - **Cost.** 7 to 10 bytes in each response. A switch that was turned on just before an outage of the store reaches the remaining devices after it.
 - **Shown by** `test_device_never_returns_to_older_switches`, `faults.test.ts`, `test_reported_age_covers_the_version_the_settings_and_the_switches`,

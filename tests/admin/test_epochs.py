@@ -39,7 +39,7 @@ from splitrank.protocol.wire import decode_content
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.compatibility import ProtocolVersion
 from splitrank.store.fencing import require_recovery
-from splitrank.store.interface import get_prefix_range
+from splitrank.store.interface import StoreUnavailableError, get_prefix_range
 from splitrank.versions.erasure import erase_uploads
 from splitrank.versions.follower import VersionFollower
 from splitrank.versions.releases import publish_initial_version
@@ -429,3 +429,29 @@ async def test_switch_in_an_erased_store_is_not_older_than_the_lost_ones(operato
     with override_clock(get_unix_time=lambda: time.time() + 60):
         assert await set_switch(is_training_enabled=False) >= lost_revision + keeps_epoch_file
     assert membership.controls == Controls(is_training_enabled=False, is_reranking_enabled=False)
+
+
+async def test_restore_outranks_a_lost_switch_that_was_set_under_a_clock_ten_years_ahead(operator, tmp_path):
+    membership = MembershipFollower(operator.config, operator.stores.control)
+    await operator.import_catalog(create_items())
+    await create_backup(operator, tmp_path / "backup", ignore_progress)
+    with override_clock(get_unix_time=lambda: time.time() + 3650 * DAY_SECONDS):
+        await operator.set_controls(is_training_enabled=False)
+    await membership.poll_store()
+    lost_revision = membership.controls_revision
+    await erase_machines(operator)
+    await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    await operator.set_controls(is_reranking_enabled=False)
+    await membership.poll_store()
+    assert membership.controls_revision > lost_revision
+
+
+async def test_erased_store_calls_no_version_unpublished_before_the_restore(operator, tmp_path):
+    await operator.import_catalog(create_items())
+    await create_backup(operator, tmp_path / "backup", ignore_progress)
+    await erase_machines(operator)
+    follower = VersionFollower(operator.stores)
+    with pytest.raises(StoreUnavailableError):
+        await follower.get_manifest_frame(1)
+    await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    assert await follower.get_manifest_frame(1) and await follower.get_manifest_frame(2) is None

@@ -20,6 +20,7 @@ from splitrank.protocol.messages import Outcome, OutcomeStatus
 from splitrank.protocol.receipts import LogPosition
 from splitrank.protocol.versions import Manifest
 from splitrank.store.follower import KeyFollower
+from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.stores import Stores
 from splitrank.versions.manifests import require_manifest, require_manifest_and_frame
 
@@ -100,10 +101,14 @@ class VersionFollower(KeyFollower):
         return self.latest
 
     async def get_manifest_frame(self, version: int) -> bytes | None:
-        """Return None only if a linearizable read finds `version` unpublished."""
+        """Return None only if a linearizable read finds `version` unpublished, and another one published."""
         if version == self.latest_version:
             return self._latest_frame or None
-        try:
+        with contextlib.suppress(VersionError):
+            return (await require_manifest_and_frame(self._store, version))[1]
+        if await self._store.get_value(LATEST_KEY) is None:
+            raise StoreUnavailableError("the store has no version, and may await a restore")
+        try:  # A restore may have ended since the first read.
             return (await require_manifest_and_frame(self._store, version))[1]
         except VersionError:
             return None
