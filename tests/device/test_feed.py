@@ -210,6 +210,17 @@ def test_event_outside_the_feed_brings_its_category(phone, method_name, item_num
     assert categories.count(f"Category {item_number // 10 % 15 + 1}") >= 3
 
 
+def test_viewed_item_is_left_out_across_a_restart_until_a_session_ends(phone):
+    phone.device.end_session()
+    phone.device.record_view("item-77")
+    phone.device.allow_background_upload()
+    for is_expected in (False, True):
+        phone.restart()
+        phone.device.start_session()
+        assert any(tile.item_id == "item-77" for tile in phone.device.get_next_tiles(2000)) == is_expected
+        phone.device.end_session()
+
+
 def test_view_of_an_item_that_is_not_held_uses_the_fields_from_the_app(phone):
     phone.device.record_view("unknown", category="Coats > Rain", price="12.50")
     phone.device.get_next_tiles(1)
@@ -387,6 +398,7 @@ def test_largest_behaviour_fits_its_record():
         impressions=(ImpressionCount(number, 50_000, 100_000),) * MAX_RULE_COUNT,
         reservation=Reservation(65535, 3, 12),
         short_session_numbers=(number,) * feed.UNREPEATED_TILE_COUNT,
+        viewed_items=(excluded,) * feed.MAX_VIEWED_COUNT,
     )
     learning = LearningState(bytes(64), TrainingLog(events, np.zeros(len(events), np.uint8)))
     save_behaviour(RecordStore(storage), behaviour, learning, bytes(16), Random(0), must_replace=False)

@@ -469,8 +469,11 @@ async def test_closing_tabs_keep_their_changes_after_an_unread_commit(open_tab):
     assert [key for key in await next_tab.evaluate(LIST_KEYS) if "history" in key] == ["history"]
 
 
-async def test_tab_that_closes_during_a_read_keeps_its_changes(open_tab):
+@pytest.mark.parametrize("method_name", ["endSession", "allowBackgroundUpload", "close"])
+async def test_tab_that_closes_during_a_read_keeps_its_changes(open_tab, method_name):
     tab = await open_tab()
+    if method_name != "endSession":
+        await tab.evaluate("device.endSession()")
     await tab.evaluate("""async () => {
       await device.setConsent(true);
       await new Promise((resolve) => {
@@ -479,8 +482,8 @@ async def test_tab_that_closes_during_a_read_keeps_its_changes(open_tab):
       });
       device.hideItem("lamp");
       device.recordView("lamp");
-      addEventListener("pagehide", () => device.endSession());
     }""")
+    await tab.evaluate(f"addEventListener('pagehide', () => device.{method_name}())")
     await tab.reload()
     next_tab = await open_tab()
     assert await next_tab.evaluate(COUNT_CHANGES) == [1, 1]
@@ -609,6 +612,34 @@ async def test_two_tabs_do_not_train_on_the_same_logged_event(open_tab):
     }""")
     assert [await each.evaluate(RUN_SESSIONS, 1) for each in (tab, other_tab)] == [1, 1]
     assert await other_tab.evaluate("logLengths") == [1, 0]
+
+
+@pytest.mark.parametrize("is_same_tab", [True, False])
+async def test_item_that_another_page_viewed_is_left_out_until_a_session_ends(open_tab, is_same_tab):
+    product_tab = await open_tab()
+    feed_tab = None if is_same_tab else await open_tab()
+    [item_id] = await product_tab.evaluate("device.getNextTiles(1).map((tile) => tile.itemId)")
+    await product_tab.evaluate("(id) => device.endSession().then(() => device.recordView(id))", item_id)
+    await product_tab.evaluate("addEventListener('pagehide', () => device.allowBackgroundUpload())")
+    await product_tab.reload()
+    feed_tab = feed_tab or await open_tab()
+    await feed_tab.wait_for_function(f"storage.onChange(), ({COUNT_CHANGES})()[1] === 1")
+    is_shown = "(id) => device.getNextTiles(1000).some((tile) => tile.itemId === id)"
+    assert not await feed_tab.evaluate(is_shown, item_id)
+    await feed_tab.evaluate("device.close()")
+    assert await (await open_tab()).evaluate(is_shown, item_id)
+
+
+async def test_tabs_that_switch_to_one_identity_at_once_both_sync(open_tab, site):
+    tabs, token = [await open_tab(isNotified=False) for _ in range(2)], site[3].issue_token("next shopper")
+    await tabs[0].evaluate("device.hideItem('lamp'), device.setConsent(true)")
+    for tab, item_id in zip(tabs, ["sofa", "desk"], strict=True):
+        await tab.evaluate("(token) => device.setToken(token)", token)
+        await tab.evaluate("(id) => (device.hideItem(id), device.setConsent(true))", item_id)
+    await tabs[0].evaluate("(token) => device.setToken(token)", token)
+    for tab in tabs:
+        assert not await tab.evaluate("events.includes('tokenRefused') || device.client.isTokenOutdated")
+    assert await (await open_tab(token=token)).evaluate(COUNT_CHANGES) == [2, 0]
 
 
 async def test_older_tab_syncs_with_the_token_of_the_newest(open_tab, site):

@@ -77,7 +77,7 @@ def remove_mask(seed, content):
 
 
 def decrypt_words(seed, content, key):
-    stream = hashlib.shake_128(np.array([*key, *seed], "<u4").tobytes()).digest(len(content))
+    stream = hashlib.shake_128(np.array([*key, *seed[-8:]], "<u4").tobytes()).digest(len(content))
     return np.frombuffer(content, "<u4") ^ np.frombuffer(stream, "<u4")
 
 

@@ -26,6 +26,7 @@ DISPLAY_BITMAP_SIZE = 8192
 
 _NONCE_SIZE = 16
 _MAX_TAG_SIZE = 64
+_MAX_STORED_VIEW_COUNT = 16
 
 _logger = logging.getLogger(__name__)
 
@@ -59,6 +60,7 @@ class Behaviour(NamedTuple):
     reservation: Reservation = Reservation()
     # The latest session's item numbers, if it was so short that `display_bitmap` also has earlier sessions'.
     short_session_numbers: tuple[UInt32, ...] = ()
+    viewed_items: tuple[ExcludedItem, ...] = ()  # Since the end of the previous session, oldest first.
 
 
 class _LearningRecord(Message, frozen=True):
@@ -86,6 +88,7 @@ class _SessionRecord(Message, frozen=True):
 
     reservation: Reservation = Reservation()
     short_session_numbers: tuple[UInt32, ...] = ()
+    viewed_items: tuple[ExcludedItem, ...] = ()
 
 
 def _limit_tag(feature_space: bytes) -> bytes:
@@ -144,6 +147,7 @@ def _decode_behaviour(
         record.impressions,
         session.reservation,
         session.short_session_numbers,
+        session.viewed_items,
     )
     return behaviour, learning
 
@@ -178,8 +182,14 @@ def save_behaviour(
     """
     feature_space, history = _limit_tag(behaviour.feature_space), encode_history(behaviour.history)
     frame = encode_frame(
-        _BehaviourRecord(feature_space, history, device_id, *behaviour[2:-2], _encode_learning(learning))
-    ) + encode_frame(_SessionRecord(behaviour.reservation, behaviour.short_session_numbers))
+        _BehaviourRecord(feature_space, history, device_id, *behaviour[2:-3], _encode_learning(learning))
+    ) + encode_frame(
+        _SessionRecord(
+            behaviour.reservation,
+            behaviour.short_session_numbers,
+            behaviour.viewed_items[-_MAX_STORED_VIEW_COUNT:],
+        )
+    )
     nonce = random_source.randbytes(_NONCE_SIZE)
     padding = bytes(BEHAVIOUR_RECORD_SIZE - _NONCE_SIZE - len(frame))
     is_saved = store.try_commit(BEHAVIOUR_KEY, nonce + _apply_mask(nonce, frame + padding))

@@ -3,7 +3,7 @@
 import math
 import threading
 from array import array
-from collections import OrderedDict, deque
+from collections import OrderedDict
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
@@ -65,7 +65,6 @@ class Feed:
         self.stored_boot_time: BootTime | None = None  # Of an earlier run.
         self._examples = SessionExamples(behaviour.feature_space, behaviour.history)
         self._reset_count = 0
-        self._viewed_items: deque[ExcludedItem] = deque(maxlen=MAX_VIEWED_COUNT)
         self._page = ProductPage()
         self._campaigns = CampaignPlanner()
         self._verified_items: set[ExcludedItem] = set()  # Their numbers are right in the adopted library.
@@ -97,13 +96,12 @@ class Feed:
     def end_session(self) -> SessionExamples:
         """Views from now on count toward the next session."""
         with self._lock:
-            self._viewed_items.clear()
+            self.behaviour = self.behaviour._replace(viewed_items=())
         return self.take_examples()
 
     def reset_behaviour(self) -> None:
         with self._lock:
             self._reset_count += 1
-            self._viewed_items.clear()
             self._page = ProductPage()
             self._adopted.pool.library.clear_caches()
             self._restart_examples(Behaviour(feature_space=self.behaviour.feature_space))
@@ -346,7 +344,9 @@ class Feed:
         return None
 
     def _exclude_viewed(self, item_id: str, item_number: int) -> None:
-        self._viewed_items.append(viewed := ExcludedItem(compute_item_key(item_id), item_number))
+        viewed = ExcludedItem(compute_item_key(item_id), item_number)
+        items = (*(each for each in self.behaviour.viewed_items if each.key != viewed.key), viewed)
+        self.behaviour = self.behaviour._replace(viewed_items=items[-MAX_VIEWED_COUNT:])
         self._excluded_keys.add(viewed.key)
         self._remove_excluded_rows([viewed])
 
@@ -390,7 +390,7 @@ class Feed:
         self._rebuild_masks()
 
     def _rebuild_masks(self) -> None:
-        excluded = (*self.behaviour.hidden_items, *self.behaviour.ordered_items, *self._viewed_items)
+        excluded = (*self.behaviour.hidden_items, *self.behaviour.ordered_items, *self.behaviour.viewed_items)
         self._excluded_keys = {each.key for each in excluded}
         self._recognized_keys: set[bytes] = set()
         self._is_unrepeated: MaskArray | None = None

@@ -20,6 +20,7 @@ import {
   defineRecord,
   encodeFrame,
   formatHex,
+  joinBytes,
   readOrSkip,
   text,
 } from "../protocol/framing.js";
@@ -33,6 +34,7 @@ import {
 
 export const MAX_HIDDEN_COUNT = 256;
 export const MAX_ORDERED_COUNT = 16;
+export const MAX_STORED_VIEW_COUNT = 16;
 export const UNREPEATED_TILE_COUNT = 40; // This many tiles of a session avoid those of the previous one.
 export const TILE_BITMAP_LENGTH = 65536 / 32;
 
@@ -50,6 +52,8 @@ const WORD_COUNT = LOG_OFFSET + MAX_LOG_LENGTH * EVENT_LENGTH;
 // In word 2. With any other value, the words up to HIDDEN_OFFSET are zero or the personal weights of release 0.2.0.
 const FORMAT_3_MARKER = 0xffffffff;
 const NONCE_SIZE = 8;
+// The words of `viewedItems` follow the others. They are stored before the seed, whose start older releases ignore.
+const VIEWED_SIZE = 4 * MAX_STORED_VIEW_COUNT;
 
 const BehaviourRecord = defineRecord({ featureSpace: text, seed: bytes, words: bytes });
 
@@ -61,6 +65,7 @@ export interface Behaviour {
   history: History;
   hiddenItems: ReadonlySet<number>; // Hashes of item identifiers, oldest first.
   orderedItems: ReadonlySet<number>;
+  viewedItems: ReadonlySet<number>; // Since the end of the previous session.
   impressions: ImpressionCount[]; // For the campaigns' daily caps.
   previousTiles: Int32Array; // A bitmap of the previous session's tiles, by item number modulo 65,536.
   shortSessionNumbers: number[]; // That session's tiles, if `previousTiles` also has earlier sessions'.
@@ -75,6 +80,7 @@ export const NO_BEHAVIOUR: Behaviour = {
   history: EMPTY_HISTORY,
   hiddenItems: new Set(),
   orderedItems: new Set(),
+  viewedItems: new Set(),
   impressions: [],
   previousTiles: new Int32Array(TILE_BITMAP_LENGTH),
   shortSessionNumbers: [],
@@ -107,11 +113,12 @@ function applyMask(buffer: ArrayBuffer, seed: Uint8Array, key: number[] = []): A
 
 export function encodeBehaviour(behaviour: Behaviour, key?: number[]): Uint8Array {
   const events = listEvents(behaviour.history);
-  const words = new Uint32Array(WORD_COUNT);
+  const words = new Uint32Array(WORD_COUNT + MAX_STORED_VIEW_COUNT);
   const { historyId, trainingId, log } = behaviour;
   words.set([historyId, trainingId, FORMAT_3_MARKER, events.length, log.length]);
   words.set([...behaviour.hiddenItems], HIDDEN_OFFSET);
   words.set([...behaviour.orderedItems], ORDERED_OFFSET);
+  words.set([...behaviour.viewedItems], WORD_COUNT);
   words.set(behaviour.impressions.flat(), IMPRESSIONS_OFFSET);
   words.set(behaviour.previousTiles, TILES_OFFSET);
   words.set(behaviour.reservation, RESERVATION_OFFSET);
@@ -119,10 +126,11 @@ export function encodeBehaviour(behaviour: Behaviour, key?: number[]): Uint8Arra
   events.forEach((event, index) => words.set(encodeEvent(event), EVENTS_OFFSET + index * EVENT_LENGTH));
   log.forEach((event, index) => words.set(event, LOG_OFFSET + index * EVENT_LENGTH));
   const seed = Uint8Array.from({ length: key ? NONCE_SIZE : 4 }, () => 256 * Math.random());
+  const masked = new Uint8Array(applyMask(words.buffer, seed, key));
   return encodeFrame(BehaviourRecord, {
     ...behaviour,
-    seed,
-    words: new Uint8Array(applyMask(words.buffer, seed, key)),
+    seed: joinBytes([masked.subarray(-VIEWED_SIZE), seed]),
+    words: masked.subarray(0, -VIEWED_SIZE),
   });
 }
 
@@ -148,7 +156,9 @@ export function decodeBehaviour(encoded: Uint8Array, key?: number[]): Behaviour 
       }
     );
   }
-  const words = new Uint32Array(applyMask(new Uint8Array(record.words).buffer, record.seed, key));
+  const viewedSize = record.seed.length > VIEWED_SIZE ? VIEWED_SIZE : 0;
+  const masked = joinBytes([record.words, record.seed.subarray(0, viewedSize)]);
+  const words = new Uint32Array(applyMask(masked.buffer, record.seed.subarray(viewedSize), key));
   if (words[2] !== FORMAT_3_MARKER) words.fill(0, RESERVATION_OFFSET, HIDDEN_OFFSET);
   const [historyId, trainingId, , eventCount, logLength] = words;
   const readEvents = (offset: number, length: number) =>
@@ -167,6 +177,7 @@ export function decodeBehaviour(encoded: Uint8Array, key?: number[]): Behaviour 
     trainingId,
     hiddenItems: new Set(words.subarray(HIDDEN_OFFSET, ORDERED_OFFSET).filter(Boolean)),
     orderedItems: new Set(words.subarray(ORDERED_OFFSET, IMPRESSIONS_OFFSET).filter(Boolean)),
+    viewedItems: new Set(words.subarray(WORD_COUNT).filter(Boolean)),
     impressions: impressions.filter(([, , tileCount]) => tileCount > 0),
     previousTiles: new Int32Array(words.buffer, 4 * TILES_OFFSET, TILE_BITMAP_LENGTH),
     shortSessionNumbers: [

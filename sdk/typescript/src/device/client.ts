@@ -7,7 +7,7 @@ import { getDeviceId, parseToken } from "../protocol/token-format.js";
 import { type DeviceOptions, checkBoolean, checkCount, resolveSettings } from "./options.js";
 import { Runner } from "./runner.js";
 import type { Attempt, Scheduler } from "./scheduler.js";
-import { areBytesEqual } from "../protocol/framing.js";
+import { areBytesEqual, computeCrc32 } from "../protocol/framing.js";
 import { DeviceState, drawIdentifier, loadPool } from "./state.js";
 import { HISTORY_KEY, type Records } from "./storage.js";
 import { RecordStore } from "./records.js";
@@ -111,6 +111,7 @@ export class ProtocolClient {
   }
 
   allowBackgroundUpload(): void {
+    this.state.saveEdit();
     this.runner.resumeInstall?.();
     void this.runner.enqueue(() => (this.runner.requestUploads(), this.runner.saveHistory()));
   }
@@ -176,6 +177,7 @@ export class ProtocolClient {
 
   close(): Promise<void> {
     if (this.runner.isClosed) return this.runner.enqueue(async () => {});
+    this.state.saveEdit();
     this.runner.isClosed = true;
     this.poll();
     this.runner.previewDownloader.abortDownload();
@@ -201,8 +203,10 @@ export class ProtocolClient {
   private adoptIdentity(): void {
     const { state } = this;
     if (state.hasCurrentIdentity && !state.isTokenAfterLogout) return;
+    // Tabs that switch to one identity at once get the same `historyId`, so neither takes the other's commit for a logout.
+    const deviceId = getDeviceId(state.token);
     if (!state.hasCurrentIdentity)
-      state.changeAccount({ deviceId: getDeviceId(state.token), historyId: drawIdentifier() });
+      state.changeAccount({ deviceId, historyId: computeCrc32(deviceId, state.account.historyId) });
     state.removePersonalization({ isLogout: false });
     this.shopperChangeCount++;
     this.scheduler.cancel("sync");

@@ -2,6 +2,7 @@
 
 import {
   type Behaviour,
+  MAX_STORED_VIEW_COUNT,
   NO_BEHAVIOUR,
   TILE_BITMAP_LENGTH,
   UNREPEATED_TILE_COUNT,
@@ -160,6 +161,7 @@ export class Feed {
     this.behaviour = stored;
     this.setFeatureSpace(featureSpace);
     for (const change of this.unsavedChanges.splice(0)) this.changeBehaviour(change);
+    this.behaviour.viewedItems.forEach(this.addViewedHash);
     if (this.displayed.size === 0) this.selector.reservation = this.behaviour.reservation;
   }
 
@@ -226,7 +228,7 @@ export class Feed {
 
   endSession(): Session {
     const tiles = this.mergeTiles();
-    this.changeBehaviour(() => tiles);
+    this.changeBehaviour(() => ({ ...tiles, viewedItems: new Set() }));
     this.selector.clearTiles();
     this.viewedHashes.clear();
     return this.takeSession();
@@ -258,12 +260,16 @@ export class Feed {
   }
 
   /** Add `itemId` to the list `name`, which keeps its latest `maxCount` items, or remove it without `maxCount`. */
-  changeExclusion(name: "hiddenItems" | "orderedItems", itemId: string, maxCount?: number): void {
+  changeExclusion(
+    name: "hiddenItems" | "orderedItems" | "viewedItems",
+    itemId: string,
+    maxCount?: number,
+  ): void {
     const hash = hashText(itemId);
     this.changeBehaviour((behaviour) => {
       const others = [...behaviour[name]].filter((each) => each !== hash);
       return { [name]: new Set(maxCount ? [...others, hash].slice(-maxCount) : others) };
-    });
+    }, name === "viewedItems");
   }
 
   getNextTiles(count: number): Tile[] {
@@ -367,10 +373,14 @@ export class Feed {
   }
 
   private excludeViewed(itemId: string): void {
-    const hash = hashText(itemId);
+    this.addViewedHash(hashText(itemId));
+    this.changeExclusion("viewedItems", itemId, MAX_STORED_VIEW_COUNT);
+  }
+
+  private readonly addViewedHash = (hash: number) => {
     addBounded(this.viewedHashes, hash, MAX_VIEWED_COUNT);
     this.markHash(hash);
-  }
+  };
 
   private readonly markHash = (hash: number) => void (this.mayBeExcluded[hash & HASH_MASK] = 1);
 

@@ -5,6 +5,7 @@ import {
   type ImpressionCount,
   MAX_HIDDEN_COUNT,
   MAX_ORDERED_COUNT,
+  MAX_STORED_VIEW_COUNT,
   NO_BEHAVIOUR,
   decodeBehaviour,
   encodeBehaviour,
@@ -63,6 +64,7 @@ function applyEdit(current: Behaviour, base: Behaviour, edited: Behaviour): Beha
     history: addEvents(EMPTY_HISTORY, mergeLists(listCurrentEvents, encodeEvent)),
     hiddenItems: new Set(mergeLists((each) => each.hiddenItems).slice(-MAX_HIDDEN_COUNT)),
     orderedItems: new Set(mergeLists((each) => each.orderedItems).slice(-MAX_ORDERED_COUNT)),
+    viewedItems: new Set(mergeLists((each) => each.viewedItems).slice(-MAX_STORED_VIEW_COUNT)),
     impressions: mergeImpressions(current.impressions, base.impressions, edited.impressions),
     log: sortByAge(
       mergeLists((each) =>

@@ -313,7 +313,8 @@ export class DeviceState {
   };
 
   private adoptChanges(changes: Records, pool?: Pool): void {
-    const { historyId, trainingId } = this.storedAccount;
+    const { trainingId } = this.storedAccount;
+    const knownIds = [this.storedAccount.historyId, this.account.historyId];
     this.storedAccount = readRecord(changes, "account", Account) ?? this.storedAccount;
     const queue = readRecord(changes, "uploads", UploadQueue);
     const cohortSeed = queue?.cohortSeed ?? changes.cohortSeed ?? this.queue.cohortSeed;
@@ -330,6 +331,6 @@ export class DeviceState {
     if (stored && this.store.shared?.hasOlderWriter)
       this.loadedBehaviour = decodeHistory(changes[HISTORY_KEY], false) ?? stored;
     if (trainingId !== this.storedAccount.trainingId) this.feed.takeSession();
-    this.onChange?.(changes, historyId !== this.storedAccount.historyId);
+    this.onChange?.(changes, !knownIds.includes(this.storedAccount.historyId));
   }
 }
