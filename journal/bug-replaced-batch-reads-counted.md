@@ -14,8 +14,9 @@ From then on, a lost upload read `counted` again, with a probability of n/256 if
 **Second fix.** A receipt ends with an upload tag: 32 bits of a digest of the device and the random `upload_id`. The epoch also records the tags, and keeps them, because
 without the `upload_id` they identify no device. They also tell two uploads of one device apart, and cover a batch with an erased row.
 
-Tags begin at the first version that is published while every node can verify them, and depend on the upload's base version. Switching them on at a moment instead would give a retry
-another receipt than its original.
+Tags depend on the upload's base version, because switching them on at a moment would give a retry another receipt than its original. At first they began as soon as no outdated node
+was registered. An independent model-run review cut a gateway of 0.3.0 off until it had lost its registration, and it called tagged receipts invalid. Tags now begin a day later.
+That review also showed that a new field in the digests' record broke a rolling upgrade from an earlier build of 0.4.0, so the tags have their own record.
 
 | Rejected option | Reason |
 |---|---|
@@ -25,9 +26,10 @@ another receipt than its original.
 | Answer `lost` once the digests are cut | After an ordinary restore, counted uploads would read `lost` |
 
 **Cost.** 4 bytes in each receipt, one digest for each upload, and one read for each version in each process. The epoch stores up to 17 bytes for each upload in those batches.
-A gateway node of 0.3.0 that was stopped during the upgrade [stays unready](bug-stopped-gateway-misses-upgrade.md) from the next version on, instead of from the next catalog change.
+A gateway node of 0.3.0 that was stopped during the upgrade [stays unready](bug-stopped-gateway-misses-upgrade.md) after that day, even if the catalog has not changed.
+One that keeps running without the store for that whole day calls tagged receipts invalid.
 
-**Remaining.** A receipt on a version from before the end of the upgrade has no tag, and relies on the 8 bits. No fix is possible: such a receipt holds nothing secret, so whatever tells
+**Remaining.** A receipt on a version from before the end of that day has no tag, and relies on the 8 bits. No fix is possible: such a receipt holds nothing secret, so whatever tells
 the server that a device was in the batch tells that to any reader of the store.
 
 The recovery also keeps the replaced write. If that is a version, its number had other contents on the lost disks. No rule on the two disks avoids that,

@@ -2,7 +2,7 @@
 
 **Found by** an independent model-run test of the operator's tools. **Still open.**
 
-**Cause.** A gateway node deletes its registration when it stops. Once no old node is registered, the next version and catalog change take formats that 0.3.0 refuses.
+**Cause.** A gateway node deletes its registration when it stops. Once no old node is registered, the catalog may take a format that 0.3.0 refuses, and a day later the latest version does.
 The node then gives no wrong answer, and logs that it cannot read the format.
 
 **Why no fix is possible.** The store is the same whether that node will return or an autoscaler has destroyed it. In the second case the upgrade must finish, and the

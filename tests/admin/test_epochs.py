@@ -303,6 +303,9 @@ async def test_upload_is_lost_if_a_recovery_keeps_the_batch_that_it_replaced(ope
     if is_erased_first:
         return
     await erase_uploads(operator.config, operator.stores, [kept_id])
+    # An earlier build of 0.4.0 refuses a record with another field.
+    ((_, value),) = await control.get_range(*get_prefix_range(f"{LATEST_KEY}/final-batches/"), 2)
+    assert len(msgspec.msgpack.decode(value[9:])) == 3
     batches = await read_device_digests(control, await recover_store(operator))
     assert batches == {(0, 0, 1): {(1, zlib.crc32(kept_id) % 256)}}
     assert await list_statuses() == [OutcomeStatus.COUNTED, OutcomeStatus.LOST]
@@ -399,11 +402,16 @@ async def test_receipts_get_tags_after_the_upgrade_and_a_retry_keeps_its_receipt
         protocol_version == ProtocolVersion.RELEASE_0_3
     )
     receipts = [await fetch_receipt(operator, upload := create_upload(device_id=device_id))]
-    await register_node(control, max(ProtocolVersion))
+    outdated_format = (await control.get_value(LATEST_KEY))[0]
+    await register_node(control, max(ProtocolVersion))  # The outdated node may merely be cut off.
+    await advance_cluster_time(control, DAY_SECONDS - 60)
+    await operator.publish()
+    assert (await control.get_value(LATEST_KEY))[0] == outdated_format
+    await advance_cluster_time(control, 120)
     version = (await operator.publish()).model.version
-    assert (await control.get_value(LATEST_KEY))[0] != 1
+    assert (await control.get_value(LATEST_KEY))[0] not in (1, outdated_format)
     assert await fetch_receipt(operator, upload) == receipts[0]
-    for base_version in (1, version):
+    for base_version in (version - 1, version):
         receipts.append(await fetch_receipt(operator, create_upload(base_version, device_id=device_id)))
     assert [bool(parse_upload_tag(receipt)) for receipt in receipts] == [False, False, True]
     await operator.publish()

@@ -10,17 +10,16 @@ import zlib
 from collections.abc import AsyncIterator, Collection, Container
 from typing import NamedTuple
 
-import msgspec
-
 from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.uploads import ERASED_KIND, ROW_STRUCT, UploadTable
 from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION, VersionRecord
-from splitrank.protocol.framing import Message
+from splitrank.protocol.framing import Message, MessageT
 from splitrank.protocol.receipts import UPLOAD_TAG_SIZE, LogPosition, compute_upload_tag
 from splitrank.store.interface import Store, StoreReader
 
 _PREFIX = f"{LATEST_KEY}/final-batches/"
+_TAGS_PREFIX = f"{LATEST_KEY}/final-tags/"  # Apart, because a node that predates a field refuses its record.
 # An append follows a committed head, so normally only a shard's last batch can be uncommitted.
 _MAX_BATCH_COUNT = 4
 _PAGE_LENGTH = 8
@@ -30,8 +29,9 @@ _ERASED_DIGEST_MASK = 0xFF  # These bits identify no device, and keep the outcom
 class FinalBatch(NamedTuple):
     """A set is empty if it was not recorded."""
 
-    device_digests: frozenset[tuple[int, int]]  # Each upload's base version, and the CRC-32 of its device.
-    upload_tags: frozenset[bytes]
+    # Each upload's base version, and the CRC-32 of its device identifier.
+    device_digests: frozenset[tuple[int, int]] = frozenset()
+    upload_tags: frozenset[bytes] = frozenset()
 
 
 FinalBatches = dict[tuple[int, int, int], FinalBatch]  # By epoch, shard and sequence.
@@ -41,7 +41,12 @@ class _ShardBatches(Message, frozen=True):
     epoch: int
     shard: int
     uploads_by_sequence: dict[int, list[tuple[int, int]]]
-    tags_by_sequence: dict[int, list[bytes]] = msgspec.field(default_factory=dict)
+
+
+class _ShardTags(Message, frozen=True):
+    epoch: int
+    shard: int
+    tags_by_sequence: dict[int, list[bytes]]
 
 
 def is_batch_replaced(
@@ -72,41 +77,46 @@ async def record_final_batches(log: ShardLog, parent: VersionRecord, last_sequen
     A batch that was folded is known to have been committed. One with an erased row gets no device digests.
     """
     after = max(parent.log_ends[log.shard], last_sequence - _MAX_BATCH_COUNT)
-    record = _ShardBatches(parent.epoch, log.shard, {})
+    record, tags = _ShardBatches(parent.epoch, log.shard, {}), _ShardTags(parent.epoch, log.shard, {})
     async for segment in log.read_segments(after, last_sequence):
         for sequence in range(segment.first_sequence, segment.last_sequence + 1):
             uploads = segment.slice_batches(sequence - 1, sequence).uploads
-            record.tags_by_sequence[sequence] = _list_upload_tags(uploads)
+            tags.tags_by_sequence[sequence] = _list_upload_tags(uploads)
             if ERASED_KIND not in uploads.rows["kind"]:
                 record.uploads_by_sequence[sequence] = sorted(
                     (base_version, zlib.crc32(device_id))
                     for device_id, _, base_version, _ in ROW_STRUCT.iter_unpack(uploads.packed_rows)
                 )
-    if record.tags_by_sequence:
-        value = encode_versioned(record)
+    suffix = f"{parent.epoch:010}/{log.shard:04}"
+    puts = {_PREFIX + suffix: encode_versioned(record)} if record.uploads_by_sequence else {}
+    if tags.tags_by_sequence:
         await log.control_store.commit(
-            expected={}, puts={f"{_PREFIX}{parent.epoch:010}/{log.shard:04}": value}
+            expected={}, puts=puts | {_TAGS_PREFIX + suffix: encode_versioned(tags)}
         )
 
 
-async def _read_records(store: StoreReader, end_epoch: int) -> AsyncIterator[tuple[str, _ShardBatches]]:
-    start_key = _PREFIX
-    while entries := await store.get_range(start_key, f"{_PREFIX}{end_epoch:010}", _PAGE_LENGTH):
+async def _read_records(
+    store: StoreReader, prefix: str, record_type: type[MessageT], end_epoch: int
+) -> AsyncIterator[tuple[str, MessageT]]:
+    start_key = prefix
+    while entries := await store.get_range(start_key, f"{prefix}{end_epoch:010}", _PAGE_LENGTH):
         for key, value in entries:
-            yield key, decode_versioned(value, _ShardBatches)
+            yield key, decode_versioned(value, record_type)
         start_key = key + "\0"
 
 
 async def read_final_batches(store: StoreReader, epoch: int) -> FinalBatches:
     """Return the recorded batches of the epochs before `epoch`."""
-    return {
-        (record.epoch, record.shard, sequence): FinalBatch(
-            frozenset(record.uploads_by_sequence.get(sequence, ())),
-            frozenset(record.tags_by_sequence.get(sequence, ())),
-        )
-        async for _, record in _read_records(store, epoch)
-        for sequence in record.uploads_by_sequence.keys() | record.tags_by_sequence.keys()
+    batches = {
+        (record.epoch, record.shard, sequence): FinalBatch(frozenset(uploads))
+        async for _, record in _read_records(store, _PREFIX, _ShardBatches, epoch)
+        for sequence, uploads in record.uploads_by_sequence.items()
     }
+    async for _, tag_record in _read_records(store, _TAGS_PREFIX, _ShardTags, epoch):
+        for sequence, tags in tag_record.tags_by_sequence.items():
+            key = tag_record.epoch, tag_record.shard, sequence
+            batches[key] = batches.get(key, FinalBatch())._replace(upload_tags=frozenset(tags))
+    return batches
 
 
 async def erase_device_digests(store: Store, device_ids: Collection[bytes]) -> None:
@@ -120,7 +130,7 @@ async def expire_device_digests(store: Store, latest: VersionRecord) -> None:
 
 
 async def _truncate_digests(store: Store, end_epoch: int, digests: Container[int]) -> None:
-    async for key, _ in _read_records(store, end_epoch):
+    async for key, _ in _read_records(store, _PREFIX, _ShardBatches, end_epoch):
         while value := await store.get_value(key):
             record = decode_versioned(value, _ShardBatches)
             for uploads in record.uploads_by_sequence.values():

@@ -22,7 +22,7 @@ LATEST_KEY = "versions/latest"  # A copy of the latest record.
 # batches from 1 again. It is absent if a node ran a release before 0.4.0 at that time.
 HISTORY_ID_KEY = f"{LATEST_KEY}/history-id"
 # The receipts of uploads on this base version and later ones have an upload tag, so a retry gets the same
-# receipt. It is the first version that was published while every node could verify such a receipt.
+# receipt. After an upgrade, tags begin a day after the last outdated node was registered.
 FIRST_TAGGED_VERSION_KEY = f"{LATEST_KEY}/first-tagged-version"
 MAX_VERSION = 2**32 - 1
 PAGE_LENGTH = 256

@@ -9,7 +9,13 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from splitrank.aggregation import metrics
-from splitrank.aggregation.encoding import decode_versioned, encode_versioned
+from splitrank.aggregation.encoding import (
+    AGGREGATION_FORMAT,
+    HISTORY_FORMAT,
+    UPLOAD_TAG_FORMAT,
+    decode_versioned,
+    encode_versioned,
+)
 from splitrank.aggregation.heads import check_shard_count
 from splitrank.aggregation.version_records import (
     FIRST_TAGGED_VERSION_KEY,
@@ -42,6 +48,8 @@ from splitrank.versions.quality import ALERT_KEY, get_reports_key, list_expired_
 
 # Returns a commit condition that holds only while the catalog has a feature space; None if it lacks it.
 SpaceConditionReader = Callable[[Store, bytes], Awaitable[Mapping[str, bytes | None] | None]]
+
+_UPGRADE_VERSION_KEY = f"{LATEST_KEY}/upgrade-version"
 
 logger = logging.getLogger(__name__)
 
@@ -202,15 +210,30 @@ async def require_manifest_readers(store: Store) -> None:
 
 
 async def _encode_latest_record(store: Store, record: VersionRecord) -> dict[str, bytes]:
-    """Return the writes that make `record` the latest, and extend receipts as far as every node allows."""
-    puts = {}
-    if not (is_extended := await store.get_value(FIRST_TAGGED_VERSION_KEY) is not None):
+    """Return the writes that make `record` the latest, and extend receipts as far as every node allows.
+
+    A gateway node that is stopped or cut off is not registered, and would call a tagged receipt invalid. So
+    tags wait until the last version that was published during the upgrade has aged.
+    """
+    puts, encoded_version = {}, b"%d" % record.version
+    if not (is_tagged := await store.get_value(FIRST_TAGGED_VERSION_KEY) is not None):
         if record.version == 1 and not await list_outdated_nodes(store, ProtocolVersion.RELEASE_0_4):
             puts[HISTORY_ID_KEY] = get_random().randbytes(HISTORY_ID_SIZE)
-        if not await list_outdated_nodes(store, ProtocolVersion.UPLOAD_TAGS):
-            puts[FIRST_TAGGED_VERSION_KEY] = b"%d" % record.version
-        is_extended = bool(puts) or await store.get_value(HISTORY_ID_KEY) is not None
-    return puts | {LATEST_KEY: encode_versioned(record, has_extended_receipts=is_extended)}
+        upgrade_version = int(await store.get_value(_UPGRADE_VERSION_KEY) or 0)
+        has_outdated_node = bool(await list_outdated_nodes(store, ProtocolVersion.UPLOAD_TAGS))
+        is_tagged = not has_outdated_node and (
+            record.version == 1 or 0 < upgrade_version <= record.aged_version
+        )
+        if is_tagged:
+            puts[FIRST_TAGGED_VERSION_KEY] = encoded_version
+        elif has_outdated_node or not upgrade_version:
+            puts[_UPGRADE_VERSION_KEY] = encoded_version
+    if is_tagged:
+        format_version = UPLOAD_TAG_FORMAT
+    else:
+        has_history_id = HISTORY_ID_KEY in puts or await store.get_value(HISTORY_ID_KEY) is not None
+        format_version = HISTORY_FORMAT if has_history_id else AGGREGATION_FORMAT
+    return puts | {LATEST_KEY: encode_versioned(record, format_version)}
 
 
 async def commit_version(
