@@ -9,9 +9,10 @@
 - **Gaps of the first fix**, from a model-run review. A node that had missed only `add` and `activate` stayed `ready`; it now fails if it lacks the majority's active key. The retired key
   returned while a second store node was stopped; that node's last heartbeat now counts if a live node agrees, so that lost machines cannot outvote a survivor's new keys. And without a majority a gateway node keeps a file that any store node still has.
 - **Rejected.** A generation number in the file: release 0.3.0 refuses unknown fields, also in backends. A stored list of retired keys: one wrongly copied file would retire the current key for good.
-- **The retired key returned 10 s after the node lost the store**, even on a node that had been `failing`, because keys may be rotated in an outage. A model-run audit of the open bugs found
-  this. The last heartbeats now count until the node's own file changes. They do not if that file changed within 10 s before the last poll: the others' heartbeats lag, and all nodes would fail together.
-  A node that alone had a newer file for longer, and then loses the store, stays `failing` until the store returns or its file changes.
+- **The retired key returned 10 s after the node lost the store**, even on a node that had been `failing`, because keys may be rotated in an outage. Reading the code for the next item showed it.
+  Heartbeats now name the active key's identifier, and the last ones keep counting against the keys before it.
+- **Failed attempt.** At first the last heartbeats counted against every key, until the node's own file changed. An independent model-run review showed that a node which had got the new file first
+  then refused every device for the whole outage: digests do not tell a newer file from an older one.
 - **Open: a node that is cut off before the rotation** accepts the retired key until it gets the new file or reaches the store. No fix is possible. Take two runs that are equal until T. In one, every other node loses
   power at T, and this node must serve valid tokens without a time limit, because syncs need only one gateway. In the other, it is cut off at T, and the key is retired. It receives the same bytes in both.
   A token under an unknown key proves nothing, since anyone can make one up. Such a node accepts no upload, because it reaches no log.

@@ -23,7 +23,7 @@ from splitrank.protocol.token_format import parse_token
 from splitrank.protocol.tokens import TokenKeys, issue_token
 from splitrank.protocol.wire import encode_message
 from splitrank.runtime.files import write_atomically
-from splitrank.runtime.secrets import SecretFiles, compute_token_key_digests, load_token_keys
+from splitrank.runtime.secrets import SecretFiles, compute_token_key_digests
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
 
@@ -70,18 +70,25 @@ async def test_stopped_store_node_counts_against_a_key_only_with_a_live_one(tmp_
 class KeyComparison:
     """A worker of the first of three store nodes. It is cut off whenever it does not poll."""
 
-    def __init__(self, directory, store):
+    def __init__(self, directory, store, key_id):
         config = LocalCluster.create(directory, node_count=3).config
         self._store, self._path = store, SecretFiles(config.secrets_directory).token_keys
         self._other_names = [node.name for node in config.nodes[1:]]
-        self.old_keys = load_token_keys(self._path)
+        self.old_keys = TokenKeys(key_id, {key_id: bytes(32)})
+        write_atomically(self._path, msgspec.json.encode(self.old_keys))
         self.new_keys = retire_keys(activate_key(add_key(self.old_keys)))
         self.worker = GatewayWorker(config, Stores((store,)))
 
     async def poll_store(self, other_nodes_keys):
         digests = tuple(compute_token_key_digests(other_nodes_keys).values())
         for name in self._other_names:
-            await send_heartbeat(self._store, name, is_ready=True, token_key_digests=digests)
+            await send_heartbeat(
+                self._store,
+                name,
+                is_ready=True,
+                token_key_digests=digests,
+                active_key_id=other_nodes_keys.active_key_id,
+            )
         await self.worker._membership.poll_store()
 
     def copy_keys(self, token_keys):
@@ -98,18 +105,17 @@ class KeyComparison:
         return False
 
 
-@pytest.fixture
-async def comparison(tmp_path):
+@pytest.fixture(params=[1, 255], ids=["first_key", "last_key"])
+async def comparison(tmp_path, request):
     async with SqliteStore(tmp_path / "store") as store:
-        yield KeyComparison(tmp_path / "cluster", store)
+        yield KeyComparison(tmp_path / "cluster", store, request.param)
 
 
 @pytest.mark.parametrize("has_activated_key", [False, True])
 async def test_retired_key_does_not_return_when_its_node_is_cut_off(comparison, has_activated_key):
     if has_activated_key:
         keys = comparison.new_keys.keys | comparison.old_keys.keys
-        with override_clock(get_monotonic_time=lambda: time.monotonic() - 60):
-            comparison.copy_keys(TokenKeys(comparison.new_keys.active_key_id, keys))
+        comparison.copy_keys(TokenKeys(comparison.new_keys.active_key_id, keys))
     await comparison.poll_store(comparison.new_keys)
     assert not comparison.is_accepted_a_day_later(comparison.old_keys)
     assert comparison.is_accepted_a_day_later(comparison.new_keys) == has_activated_key
@@ -120,8 +126,9 @@ async def test_retired_key_does_not_return_when_its_node_is_cut_off(comparison, 
 @pytest.mark.parametrize("is_copied_before_the_last_poll", [False, True])
 async def test_keys_can_be_rotated_while_the_store_fails(comparison, is_copied_before_the_last_poll):
     await comparison.poll_store(comparison.old_keys)
-    comparison.copy_keys(comparison.new_keys)
-    if is_copied_before_the_last_poll:  # The other nodes' heartbeats lag behind their files.
+    with override_clock(get_monotonic_time=lambda: time.monotonic() - 60 * is_copied_before_the_last_poll):
+        comparison.copy_keys(comparison.new_keys)
+    if is_copied_before_the_last_poll:  # The other nodes get the file only during the outage.
         await comparison.poll_store(comparison.old_keys)
     assert comparison.is_accepted_a_day_later(comparison.new_keys)
 
@@ -181,6 +188,8 @@ async def test_retired_key_is_refused_by_nodes_that_could_not_get_or_save_the_ne
             copy_keys(node, new_keys)
         await wait_until(lambda: has_state(gateway_node, NodeState.DEGRADED, 401, 200))
         await wait_until(lambda: has_state(outdated_node, NodeState.FAILING, 503, 503))
+        await (follower := MembershipFollower(outdated_node.config, operator.stores.control)).poll_store()
+        assert [follower._heartbeats[node.config.name].active_key_id for node in other_nodes] == [2, 2]
         copy_keys(outdated_node, activated_keys)
         full_path.unlink()
         await wait_until(lambda: has_state(outdated_node, NodeState.READY, 401, 200))

@@ -77,6 +77,7 @@ class NodeAnnouncer:
         _IS_READY.set(health.state in (NodeState.READY, NodeState.DRAINING))
         if health.state is NodeState.DRAINING and not self._is_store_node(config.name):
             _IS_LEAVING.set(1)
+        key_digests = self._read_token_key_digests()
         await send_heartbeat(
             self._store,
             config.name,
@@ -84,7 +85,8 @@ class NodeAnnouncer:
             address=address,
             load=self._load,
             health=health,
-            token_key_digests=self._list_token_key_digests(),
+            token_key_digests=tuple(key_digests.values()),
+            active_key_id=next(iter(key_digests), None),
         )
         await self.membership.poll_store()
         other_loads = [load for name, load in self.membership.get_loads().items() if name != config.name]
@@ -93,13 +95,14 @@ class NodeAnnouncer:
             for name in self.membership.list_silent_names(_EXPIRY_MISSED_HEARTBEATS):
                 await self._delete_registration(name)
 
-    def _list_token_key_digests(self) -> tuple[bytes, ...]:
+    def _read_token_key_digests(self) -> dict[int, bytes]:
+        """Return them by key identifier, the active one first."""
         if not self._config.is_gateway_node:
             with contextlib.suppress(SplitRankError, KeyError):
                 token_keys = load_token_keys(SecretFiles(self._config.secrets_directory).token_keys)
                 digests = compute_token_key_digests(token_keys)
-                return digests.pop(token_keys.active_key_id), *digests.values()
-        return ()
+                return {token_keys.active_key_id: digests[token_keys.active_key_id]} | digests
+        return {}
 
     def _is_store_node(self, name: str) -> bool:
         return any(node.name == name for node in get_topology(self._config).nodes)

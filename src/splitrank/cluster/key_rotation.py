@@ -10,13 +10,11 @@ from splitrank.environment import get_random
 from splitrank.errors import SplitRankError
 from splitrank.protocol.tokens import TokenKeys
 from splitrank.runtime.files import write_atomically
-from splitrank.runtime.secrets import SecretFiles, load_token_keys
-
-_KEY_ID_COUNT = 256
+from splitrank.runtime.secrets import KEY_ID_COUNT, SecretFiles, load_token_keys
 
 
 def _get_next_key_id(token_keys: TokenKeys) -> int:
-    return (token_keys.active_key_id + 1) % _KEY_ID_COUNT
+    return (token_keys.active_key_id + 1) % KEY_ID_COUNT
 
 
 def add_key(token_keys: TokenKeys) -> TokenKeys:
@@ -24,7 +22,7 @@ def add_key(token_keys: TokenKeys) -> TokenKeys:
 
     That key has no tokens, and may have leaked together with the active one.
     """
-    if len(token_keys.keys) >= _KEY_ID_COUNT - 1:
+    if len(token_keys.keys) >= KEY_ID_COUNT - 1:
         raise SplitRankError(f"{len(token_keys.keys)} keys are in use; run `splitrank keys retire` first")
     keys = {**token_keys.keys, _get_next_key_id(token_keys): get_random().randbytes(32)}
     return TokenKeys(token_keys.active_key_id, keys)

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import gc
 import logging
-import math
 import signal
 from collections.abc import Callable
 from pathlib import Path
@@ -54,7 +53,7 @@ _EXPORT_INTERVAL_SECONDS = 1.0
 _EXPIRY_EXPORT_INTERVAL_SECONDS = 30.0
 _RELOAD_INTERVAL_SECONDS = 1.0
 _TICKET_KEY_INTERVAL_SECONDS = 60.0
-_KEY_DISTRIBUTION_SECONDS = 10.0  # Until every node has a new key file, and its heartbeat shows it.
+_MAX_KEY_COMPARISON_AGE_SECONDS = 10.0  # Keys may be rotated while the store is down.
 
 logger = logging.getLogger(__name__)
 
@@ -139,7 +138,6 @@ class GatewayWorker:
         self.load_monitor = LoadMonitor()
         self._downloads = DownloadService(self.load_monitor, config.gateway.download_bytes_per_second)
         token_keys = self._token_keys = load_token_keys(self._get_token_keys_path())
-        self._key_change_time = -math.inf
         self.sealer = TicketSealer(
             stores.control, token_keys, validates_port=config.gateway.are_addresses_hidden
         )
@@ -301,8 +299,7 @@ class GatewayWorker:
         token_keys = load_token_keys(self._get_token_keys_path())
         self.service.token_verifier = TokenVerifier(token_keys)  # This validates every key.
         self.sealer.set_token_keys(token_keys)
-        if token_keys != self._token_keys:
-            self._token_keys, self._key_change_time = token_keys, get_monotonic_time()
+        self._token_keys = token_keys
         self._compare_token_keys()
 
     def _get_token_keys_path(self) -> Path:
@@ -312,23 +309,21 @@ class GatewayWorker:
     def _compare_token_keys(self) -> None:
         """Accept no key that most store nodes lack, because this node may have missed its retirement.
 
-        Without the store, the last heartbeats count until this node's file changes: keys may be rotated then.
+        Keys may be rotated while the store is down. So old heartbeats count only against earlier keys.
         """
         token_keys, membership = self._token_keys, self._membership
-        poll_time = membership.controls_confirmed_at
-        is_current = (
-            get_monotonic_time() - poll_time < _KEY_DISTRIBUTION_SECONDS
-            or poll_time - self._key_change_time > _KEY_DISTRIBUTION_SECONDS
-        )
+        is_current = get_monotonic_time() - membership.controls_confirmed_at < _MAX_KEY_COMPARISON_AGE_SECONDS
         digests = compute_token_key_digests(token_keys)
+        compared_ids = {key_id for key_id in digests if is_current or membership.has_later_token_key(key_id)}
         keys = {
             key_id: token_keys.keys[key_id]
             for key_id, digest in digests.items()
-            if not (is_current and membership.is_token_key_rejected(digest))
+            if not (key_id in compared_ids and membership.is_token_key_rejected(digest))
         }
         self.service.token_verifier = TokenVerifier(replace(token_keys, keys=keys))
         is_outdated = token_keys.active_key_id in token_keys.keys.keys() - keys.keys()
-        is_outdated |= is_current and membership.lacks_active_token_key(digests.values())
+        if token_keys.active_key_id in compared_ids:
+            is_outdated |= membership.lacks_active_token_key(digests.values())
         error = "token-keys.json differs from most store nodes'; copy the current file" if is_outdated else ""
         if error and not self.service.key_error:
             logger.error("%s", error)

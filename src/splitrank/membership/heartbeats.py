@@ -14,6 +14,7 @@ from splitrank.membership.clocks import MajorityClock, select_latest_time
 from splitrank.membership.probes import GatewayHealth, NodeState
 from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY
 from splitrank.membership.topology import TOPOLOGY_KEY, get_topology
+from splitrank.runtime.secrets import KEY_ID_COUNT
 from splitrank.store.compatibility import HEARTBEAT_PREFIX, MAX_NODE_COUNT, ProtocolVersion
 from splitrank.store.follower import DECODING_ERRORS
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError, get_prefix_range
@@ -60,6 +61,7 @@ class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
     token_key_digests: tuple[
         bytes, ...
     ] = ()  # Of a store node, since release 0.4.0. The active one is first.
+    active_key_id: int | None = None  # Of the first of them.
 
 
 _HEARTBEAT_DECODER = msgspec.msgpack.Decoder(Heartbeat)
@@ -124,9 +126,19 @@ async def send_heartbeat(
     load: NodeLoad | None = None,
     health: GatewayHealth | None = None,
     token_key_digests: tuple[bytes, ...] = (),
+    active_key_id: int | None = None,
 ) -> None:
     value = msgspec.msgpack.encode(
-        Heartbeat(get_unix_time(), is_ready, address, load, max(ProtocolVersion), health, token_key_digests)
+        Heartbeat(
+            get_unix_time(),
+            is_ready,
+            address,
+            load,
+            max(ProtocolVersion),
+            health,
+            token_key_digests,
+            active_key_id,
+        )
     )
     await store.commit(expected={}, puts={get_heartbeat_key(node_name): value})
 
@@ -197,20 +209,29 @@ class MembershipFollower:
 
     def is_token_key_rejected(self, key_digest: bytes) -> bool:
         """Return whether most store nodes lack the key."""
-        return self._has_key_majority(lambda digests: key_digest not in digests)
+        return self._has_key_majority(lambda each: key_digest not in each.token_key_digests)
 
     def lacks_active_token_key(self, key_digests: Collection[bytes]) -> bool:
         """Return whether most store nodes issue tokens under a key that is not among `key_digests`."""
-        return self._has_key_majority(lambda digests: digests[0] not in key_digests)
+        return self._has_key_majority(lambda each: each.token_key_digests[0] not in key_digests)
 
-    def _has_key_majority(self, condition: Callable[[tuple[bytes, ...]], bool]) -> bool:
+    def has_later_token_key(self, key_id: int) -> bool:
+        """Return whether most store nodes issue under a key after `key_id`. Identifiers wrap around."""
+        return self._has_key_majority(
+            lambda each: (
+                each.active_key_id is not None
+                and 0 < (each.active_key_id - key_id) % KEY_ID_COUNT < KEY_ID_COUNT // 2
+            )
+        )
+
+    def _has_key_majority(self, condition: Callable[[Heartbeat], bool]) -> bool:
         """Stopped nodes count if a live one agrees. This node does not count: its file may be newer."""
         nodes = get_topology(self._config).active_nodes
         names = ({node.name for node in nodes} - {self._config.name}) & self._heartbeats.keys()
         names = {
             name
             for name in names
-            if (digests := self._heartbeats[name].token_key_digests) and condition(digests)
+            if self._heartbeats[name].token_key_digests and condition(self._heartbeats[name])
         }
         return 2 * len(names) > len(nodes) and any(map(self.is_alive, names))
 

@@ -9,6 +9,8 @@ from splitrank.errors import SplitRankError
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.tokens import TokenKeys
 
+KEY_ID_COUNT = 256  # A token names its key in one byte.
+
 
 def read_secret(path: Path) -> bytes:
     try:
