@@ -119,6 +119,25 @@ async def test_reset_in_an_older_tab_leaves_no_readable_history_of_a_closed_tab(
     assert (await count_copies("lamp"), await count_copies("lamp-2")) == (0, 0)
 
 
+async def test_first_newer_page_that_closes_at_once_leaves_no_readable_history(open_tab, site):
+    older_tab = await open_tab("/older.js")
+    tab = await older_tab.context.new_page()
+    await tab.goto(older_tab.url)
+    open_briefly = """async (options) => {
+      const { Device, IndexedDbStorage } = await import("/splitrank.js");
+      const storage = new IndexedDbStorage();
+      const device = await Device.open({ ...options, storage, hasConsent: true });
+      storage.runTransaction = () => new Promise(() => {});  // The browser drops the page's transactions.
+      device.hideItem("lamp");
+      addEventListener("pagehide", () => device.close());
+    }"""
+    await tab.evaluate(open_briefly, site[2])
+    await tab.reload()
+    await older_tab.wait_for_function("localStorage.length > 0")
+    await older_tab.evaluate("device.reset()")
+    assert not any(zlib.crc32(b"lamp") in words[HIDDEN_WORDS] for words in await read_histories(older_tab))
+
+
 async def test_withdrawal_in_an_older_tab_leaves_no_training_events_of_a_closed_tab(open_tab):
     older_tab = await open_tab("/older.js")
     await record_and_close(await open_tab(), "lamp")

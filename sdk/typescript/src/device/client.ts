@@ -72,7 +72,8 @@ export class ProtocolClient {
       return client;
     });
     // Pages that close before that commit would accumulate edits, until the next one has no room.
-    if (store.records[HISTORY_KEY]?.length > MAX_UNMERGED_HISTORY_BYTES)
+    // Beside an older tab, that commit also stores the key without which an edit is not encrypted.
+    if (store.shared?.hasOlderWriter || store.records[HISTORY_KEY]?.length > MAX_UNMERGED_HISTORY_BYTES)
       await client.runner.enqueue(async () => {});
     return client;
   }
