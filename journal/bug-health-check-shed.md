@@ -15,7 +15,7 @@ checked the devices' port, and the original case still failed 18 checks in a row
    A balancer that preserves addresses differs from devices in the first, and a TCP proxy in the second. Workers share signatures through files, because one of many rarely gets a check.
 2. While it knows a signature, a worker keeps the kernel's queue long, empties it, and peeks at each connection. Those that match get their own queue, and a busy round polls them itself.
 3. Devices may share the signature: behind a proxy that encrypts again, and in the original case, whose clients have one address and one TLS context. Only a handshake tells those apart,
-   and the worker has no time for it. So it passes the matching sockets that have waited 0.25 s to a child process, with its own readiness. The child answers checks and refuses the rest.
+   and the worker has no time for it. So it passes the matching sockets that it would reset to a child process, with its own readiness. The child answers checks and refuses the rest.
 
 | Rejected | Reason |
 |---|---|
@@ -24,6 +24,9 @@ checked the devices' port, and the original case still failed 18 checks in a row
 | The child gets every shed connection | A refusal after the handshake costs 85% of an answer, so on busy cores it would halve the goodput behind every kind of balancer |
 | The admin listener | Serving nodes would leave the balancer whenever their control processes restart |
 | Remove the second port | Devices of 0.2.0 may have stored it, and checks there cost no goodput |
+
+**Regressions**, from an independent model-run review with HAProxy. At first, matching sockets always went to the child after 0.25 s, so a proxy that encrypts again had 1% to 3% of its syncs refused
+below capacity. That limit now applies only for 30 s after a socket has waited the usual 1 s. And the dashboard's probe of another node left a signature, with its cost. That probe now marks itself.
 
 **Cost.** These runs had `overload --devices 5100 --rate 440 --seconds 240`, with a capacity of 440 syncs a second. Each pair ran side by side on three cores of a busy machine. Tests shared
 them in the first pair, whose generator lagged by 140 ms at p99, against 10 to 19 ms. The checks came from `curl`, with a timeout of 2 s. No acknowledged upload was lost.

@@ -10,11 +10,13 @@ from http import HTTPStatus
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from fixtures.clocks import override_clock
 from fixtures.http_client import HttpConnection, create_client_hello, format_request
 from fixtures.waiting import wait_until
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
+from splitrank.cluster.deployment import create_node_configs
 from splitrank.config.node import NodeAddress
 from splitrank.gateway.admission import LoadMonitor, ShedLevel
 from splitrank.gateway.https.connection_table import ServerLimits
@@ -24,6 +26,7 @@ from splitrank.gateway.https.messages import Response, format_head
 from splitrank.gateway.https.overflow import OverflowProcess
 from splitrank.gateway.https.server import HttpServer
 from splitrank.gateway.https.tls import TlsTerminator, create_gateway_tls_context
+from splitrank.membership.probes import probe_gateway
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.runtime.secrets import SecretFiles
 
@@ -108,6 +111,30 @@ async def test_check_does_not_wait_behind_established_connections(is_persistent)
             check.sendall(check_request if is_persistent else check_request[12:])
             await wait_until(lambda: len(paths) == 401)
     assert paths.index("/readyz") < 100
+
+
+async def test_devices_with_the_signature_of_checks_overflow_only_after_a_burst_has_expired(tmp_path):
+    signatures, client_hello, overflow = CheckSignatures(), create_client_hello(), []
+    signatures.record_signature(compute_signature("127.0.0.1", client_hello))
+    async with run_server(create_terminator(tmp_path), signatures) as (server, port, _, _):
+        server._send_overflow = overflow.extend
+        for start_time, delay_seconds, expected in [(0, 0.9, 0), (10, 1.1, 1), (20, 0.3, 1), (50, 0.9, 0)]:
+            with contextlib.ExitStack() as stack:
+                for _ in range(40):
+                    send_bytes(stack, port, client_hello)
+                for now in (start_time, *[start_time + delay_seconds] * 3):
+                    with override_clock(get_monotonic_time=now.__float__):
+                        server._serve_round()
+            assert bool(overflow) == expected
+            overflow.clear()
+
+
+async def test_probe_of_another_node_leaves_no_signature():
+    config = create_node_configs([NodeAddress(name, host=name) for name in "abc"], {})[0]
+    config = replace(config, gateway=replace(config.gateway, tls_enabled=False))
+    async with run_server(signatures=(signatures := CheckSignatures())) as (_, port, _, paths):
+        await probe_gateway(config, NodeAddress("b", base_port=port))
+    assert paths == ["/readyz"] and not signatures
 
 
 def test_workers_share_signatures_until_they_expire_and_a_flood_evicts_none(tmp_path):

@@ -16,6 +16,7 @@ from splitrank.protocol.messages import GatewayAddress
 
 DEFAULT_BASE_PORT = 7400
 PORTS_PER_NODE = 20
+NODE_PROBE_QUERY = "source=node"  # Tells a node's health check on `gateway_port` from a load balancer's.
 MIN_WEIGHT, MAX_WEIGHT = 0.001, 1000.0
 
 

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from enum import IntEnum
 
+from splitrank.config.node import NODE_PROBE_QUERY
 from splitrank.gateway import metrics
 from splitrank.gateway.https.connection_table import ConnectionTable, EvictionPool
 from splitrank.gateway.https.health_checks import HEALTH_CHECK_PATHS, CheckSignatures, compute_signature
@@ -196,7 +197,11 @@ class Connection:
             self._is_closing = codec.is_closed
             return codec.interim_response
         head, body = request
-        if self._signature is not None and head.path in HEALTH_CHECK_PATHS:
+        if (
+            self._signature is not None
+            and head.path in HEALTH_CHECK_PATHS
+            and NODE_PROBE_QUERY not in head.query
+        ):
             self._context.check_signatures.record_signature(self._signature)
         self._signature = None
         if head.websocket_key:

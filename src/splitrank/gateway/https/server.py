@@ -38,7 +38,9 @@ _ACCEPTS_PER_ROUND = 64  # Bounds the time spent on connections that are shed. T
 _OVERLOAD_BACKLOG = 4
 # The kernel would drop the SYNs of health checks too, so a port that gets any accepts every connection.
 _CHECKED_ACCEPTS_PER_ROUND = 1024
-_MAX_CHECK_DELAY_SECONDS = 0.25  # A load balancer's timeout may be one second.
+# A load balancer's timeout may be one second. This applies only after a burst has exceeded its own limit.
+_MAX_CHECK_DELAY_SECONDS = 0.25
+_CHECK_OVERLOAD_SECONDS = 30.0
 _MAX_CHECK_CONNECTIONS = 16
 _DEFERRED_STEPS_PER_ROUND = 8
 _READS_PER_SAMPLE = 16
@@ -81,6 +83,7 @@ class HttpServer:
         self._queue = AdmissionQueue()
         self._check_queue = AdmissionQueue()
         self._check_connections: list[TableEntry] = []  # A busy round polls these itself.
+        self._check_overload_end_time = -math.inf
         self._backlog = BACKLOG
         self._reads_until_sample = 1
 
@@ -159,7 +162,11 @@ class HttpServer:
             (self._check_queue if is_check else self._queue).append(queued)
 
     def _shed_late_sockets(self, now: float) -> None:
-        if late_sockets := self._check_queue.take_late_sockets(now - _MAX_CHECK_DELAY_SECONDS):
+        if late_sockets := self._check_queue.take_late_sockets(now - self._limits.max_burst_seconds):
+            self._check_overload_end_time = now + _CHECK_OVERLOAD_SECONDS
+        if now < self._check_overload_end_time:
+            late_sockets += self._check_queue.take_late_sockets(now - _MAX_CHECK_DELAY_SECONDS)
+        if late_sockets:
             self._send_overflow(late_sockets)
         for queued in late_sockets:
             shed_connection(queued)
