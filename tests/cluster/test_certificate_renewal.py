@@ -32,20 +32,23 @@ def cluster(tmp_path, monkeypatch):
     return LocalCluster.create(tmp_path, node_count=3)
 
 
-@pytest.mark.parametrize("offset_days", [-3650, 730])
-async def test_certificates_from_a_start_with_a_wrong_clock_are_replaced_once_it_is_corrected(
-    cluster, offset_days
-):
-    with shift_clock(offset_days):
-        supervisor._renew_certificates(cluster.config)
+def test_clock_that_predates_the_authority_replaces_no_certificate(cluster):
+    with shift_clock(-3650):
+        assert not supervisor._renew_certificates(cluster.config)
+
+
+async def test_certificates_from_a_start_with_a_wrong_clock_are_replaced_once_it_is_corrected(cluster):
+    with shift_clock(730):
+        has_issued = supervisor._renew_certificates(cluster.config)
     assert count_valid_certificates(cluster.secret_files) == 0
     async with asyncio.TaskGroup() as group:
-        renewal = group.create_task(supervisor._keep_certificates_valid(cluster.config))
+        renewal = group.create_task(supervisor._keep_certificates_valid(cluster.config, has_issued))
         await wait_until(lambda: count_valid_certificates(cluster.secret_files) == 2, 20)
         renewal.cancel()
 
 
-async def test_clock_step_within_the_validity_replaces_no_certificate_early(cluster):
-    with shift_clock(730), pytest.raises(TimeoutError):
-        await asyncio.wait_for(supervisor._keep_certificates_valid(cluster.config), 0.2)
+@pytest.mark.parametrize(("offset_days", "has_issued"), [(730, True), (-1460, True), (1460, False)])
+async def test_clock_step_of_a_running_node_replaces_no_certificate_early(cluster, offset_days, has_issued):
+    with shift_clock(offset_days), pytest.raises(TimeoutError):
+        await asyncio.wait_for(supervisor._keep_certificates_valid(cluster.config, has_issued), 0.2)
     assert count_valid_certificates(cluster.secret_files) == 2

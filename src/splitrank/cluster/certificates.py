@@ -134,6 +134,7 @@ class Authority:
             current = x509.load_pem_x509_certificate(request.current_certificate)
             now = datetime.datetime.fromtimestamp(get_unix_time(), datetime.UTC)
             is_kept = current.not_valid_before_utc <= now < current.not_valid_after_utc - _RENEWAL_MARGIN
+            is_kept |= now < self.certificate.not_valid_before_utc  # The clock is wrong.
             if current.issuer != self.certificate.subject:
                 is_kept = is_for_devices or (is_kept and current.public_key() == public_key)
             else:

@@ -111,28 +111,31 @@ async def _supervise_children(config: NodeConfig, config_path: Path, draining: a
         shutil.rmtree(metrics_directory, ignore_errors=True)
 
 
-def _renew_certificates(config: NodeConfig) -> None:
-    files = SecretFiles(config.secrets_directory)
+def _renew_certificates(config: NodeConfig) -> bool:
+    """Return whether any was issued."""
+    files, has_issued = SecretFiles(config.secrets_directory), False
     try:
         for path in renew_certificates(files, config.address) if files.authority.exists() else ():
             logger.info("issued %s", path)
+            has_issued = True
     except (SplitRankError, OSError, ValueError, TypeError) as error:
         logger.error("cannot renew the certificates in %s: %s", files.directory, error)
+    return has_issued
 
 
-async def _keep_certificates_valid(config: NodeConfig) -> None:
+async def _keep_certificates_valid(config: NodeConfig, has_issued: bool) -> None:
     """A deleted node.crt or node.key is replaced at once, because etcd reads them for each connection.
 
-    So is a certificate that is invalid now, because a wrong clock may have dated it.
+    So is one that is invalid now, if this process has issued any: a wrong clock may have dated it.
     """
     files = SecretFiles(config.secrets_directory)
     renewed_at = get_monotonic_time()
     while True:
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         is_due = get_monotonic_time() - renewed_at >= _RENEWAL_INTERVAL_SECONDS
-        is_due |= has_invalid_certificate(files)
+        is_due |= has_issued and has_invalid_certificate(files)
         if is_due or not (files.node_certificate.exists() and files.node_key.exists()):
-            _renew_certificates(config)
+            has_issued |= _renew_certificates(config)
             renewed_at = get_monotonic_time()
 
 
@@ -173,11 +176,13 @@ async def run_node(config: NodeConfig, config_path: Path) -> None:
             check_fixed_settings(config)
         check_prerequisites(config)
         logger.info("starting; devices connect to port %d", config.address.gateway_port)
-        _renew_certificates(config)
+        has_issued = _renew_certificates(config)
         draining = asyncio.Event()
         services = [_supervise_children(config, config_path, draining), _drain_when_stopped(config, draining)]
         services.append(
-            follow_store_nodes(config) if config.is_gateway_node else _keep_certificates_valid(config)
+            follow_store_nodes(config)
+            if config.is_gateway_node
+            else _keep_certificates_valid(config, has_issued)
         )
         if is_etcd_node:
             services.append(run_store_services(config))
