@@ -185,19 +185,20 @@ async def test_backup_after_the_highest_floor_can_be_restored_and_devices_sync(t
         async with open_operator(LocalCluster.create(tmp_path / name).config) as operator:
             with pytest.raises(SplitRankError, match="version_floor must be"):
                 await restore_backup(operator, backup_path, version_floor + 20_000_000, ignore_progress)
+            epoch_start_time = time.time()
             await restore_backup(operator, backup_path, version_floor, ignore_progress)
             backup_path = tmp_path / f"{name}.backup"
             version_floor = (await create_backup(operator, backup_path, ignore_progress)).version + 10_000_000
     async with LocalCluster.create(tmp_path / "new") as cluster, open_operator(cluster.config) as operator:
-        await restore_backup(operator, backup_path, version_floor, ignore_progress)
+        version = (await restore_backup(operator, backup_path, version_floor, ignore_progress)).model.version
+        # This floor is raised by one for each second of the backup's epoch.
+        assert 0 <= version - (version_floor + 1) <= time.time() - epoch_start_time
         await cluster.wait_until_ready()
         device = Device(gateways=cluster.gateways, token=operator.issue_token("a"), storage=MemoryStorage())
         with BackgroundRunner(device):
             device.start_session()
-            await wait_until(lambda: device.model_version == version_floor + 1)
-        async with aiohttp.request(
-            "GET", f"{cluster.gateway_urls[0]}/v1/models/{version_floor + 1}"
-        ) as response:
+            await wait_until(lambda: device.model_version == version)
+        async with aiohttp.request("GET", f"{cluster.gateway_urls[0]}/v1/models/{version}") as response:
             assert response.status == 200
 
 
