@@ -8,6 +8,6 @@ An independent model-run test of the connectors sent only a later `sale_end` for
 find another sale displayed. An import with the sale columns repairs a revived sale.
 
 **Review.** A model-run review showed that the first fix postponed only one of two sales with the same start and different ends, so the other began before its confirmed date.
-Sales that overlap a selected one now count too.
+Sales that overlap the selected one now count too, unless it is running: a second review showed that its unchanged start would begin the others early.
 
 **Test.** `test_new_dates_of_a_product_leave_the_other_sales_of_its_variants`.

@@ -13,6 +13,14 @@ stop getting cached blocks from before such a change. Sending only the slate's r
 **Cost.** One response of 30 to 60 KB over HTTPS for each such device, which then downloads its other blocks again. A larger library pays that only if it lacks nearly all of the
 items in the blocks that its slate uses.
 
+**Regression.** A model-run review found that the first fix made a device download its library for ever, until the gateway refused it. A pack sets the details back to its checkpoint.
+If that had under 300 available items, and the later rows exceeded one response, the slate was short, so the response discarded the library and listed the same packs.
+Only an assignment that the device has not yet seen now starts a new library (`test_fill_ends_although_its_packs_lack_a_slate`).
+
+**Still open.** In that case the slate is short until the rows arrive, as in 0.3.0. With 260 available items and 60 new ones with long URLs, a device had at least 280 tiles, and all after five more syncs.
+The refill was the attempt at it. Withholding such packs was rejected on paper: nothing advances the checkpoint of a quiet shop, so its devices would keep four blocks.
+`test_slate_stays_full_while_a_device_applies_older_packs` is expected to fail.
+
 **Test.** `test_slate_is_full_after_most_best_sellers_have_gone` and `test_new_device_gets_a_full_slate_just_after_most_best_sellers_have_gone`.
 
 ## A title's age

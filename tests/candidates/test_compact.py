@@ -505,3 +505,28 @@ def test_new_device_gets_a_full_slate_just_after_most_best_sellers_have_gone(mon
         catalog.apply_changes([], [f"item-{index}" for index in range(1000)])
         (client := CompactClient()).sync_catalog(catalog, download_count=0)
     assert len(client.get_slate()) >= 300
+
+
+def list_slate_sizes_of_a_fill_from_an_older_checkpoint():
+    """The checkpoint has 260 available items, and the rows of the 60 later ones exceed a response."""
+    rng, client, sizes = random.Random(1), CompactClient(), []
+    catalog = LocalCatalog(create_items(3000))
+    catalog.apply_changes([ItemPatch(f"item-{index}", {"available": False}) for index in range(260, 3000)])
+    catalog.view = CatalogView([compact_segments(catalog.view.segments, [catalog.feature_space])])
+    images = (f"https://images.example/{rng.randbytes(200).hex()}" for _ in range(60))
+    catalog.apply_changes([create_item(3000 + index, image=each) for index, each in enumerate(images)])
+    while len(sizes) < 20 and not (sizes and client.is_current()):
+        client.sync_catalog(catalog)
+        sizes.append(len(client.get_slate()))
+    return sizes
+
+
+def test_fill_ends_although_its_packs_lack_a_slate():
+    assert len(list_slate_sizes_of_a_fill_from_an_older_checkpoint()) < 20
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a pack sets the details back to its checkpoint"
+)
+def test_slate_stays_full_while_a_device_applies_older_packs():
+    assert min(list_slate_sizes_of_a_fill_from_an_older_checkpoint()) >= 300

@@ -296,9 +296,11 @@ class CandidateIndex:
             groups.remove(max(groups[1:], key=len))
         rest = update.encode_rest(lister, step, directory_code, free_bytes - len(slate))
         body = b"".join([create_frame(b"".join([fields, offers, slate, rest])), *update.frames])
+        # A pack sets the details back, so a refill for an assignment that the device has seen could repeat.
+        known_revision = max(update.detail_revision, request.catalog_revision)
         if len(body) >= MAX_RESPONSE_BYTES and request.max_block_count > _FALLBACK_BLOCK_COUNT:
             request, is_personalized = replace(request, max_block_count=_FALLBACK_BLOCK_COUNT), False
-        elif not (update.kept_count and region.compact_slates.is_short(slate_count, update.detail_revision)):
+        elif not (update.kept_count and region.compact_slates.is_short(slate_count, known_revision)):
             return body
         return self.answer_compact_sync(
             replace(request, block_count=0, continuation=b""),

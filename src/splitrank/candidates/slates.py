@@ -329,9 +329,9 @@ class CompactSlateBuilder(SlateBuilder):
         self._assignments: dict[tuple[int, int], list[int]] = {}  # Of each page's available slots, ascending.
         self._supplements: dict[tuple[int, int, int], bytes] = {}
 
-    def is_short(self, block_count: int, detail_revision: int) -> bool:
-        """Return whether the last `build_slate` has too few items, because it names slots that are empty."""
-        return self._library.lacks_slate(self._page_selections[block_count][0], detail_revision)
+    def is_short(self, block_count: int, revision: int) -> bool:
+        """Return whether the last `build_slate` needs items that were assigned after `revision`."""
+        return self._library.lacks_slate(self._page_selections[block_count][0], revision)
 
     def get_supplement(self, step: int, block_count: int, detail_revision: int) -> bytes:
         """Return a group that replaces the slots of the last `build_slate` that may still be empty."""

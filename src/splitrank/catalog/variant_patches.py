@@ -465,8 +465,8 @@ def _has_dates_only(*all_values: Mapping[str, Any] | None) -> bool:
 def _list_other_sales(item: CatalogItem, region: str, unix_time: float) -> set[int]:
     """Return the indexes of the variants with a sale that new dates for the whole product do not mean.
 
-    They mean the running sales and the displayed one, or else the next or the last one, and those that
-    overlap one of these. An ended sale counts only if all have ended.
+    They mean the running sales and the displayed one, or else the next or the last one. If none is running,
+    they also mean those that overlap it. An ended sale counts only if all have ended.
     """
     sources = (each.get_offer(region) if region else each for each in (item, *item.variants))
     periods = {
@@ -477,11 +477,10 @@ def _list_other_sales(item: CatalogItem, region: str, unix_time: float) -> set[i
     later = sorted(each for each in periods.values() if each[1] > unix_time)
     selected = [each for each in later if each[0] <= unix_time or each == periods.get(-1)]
     selected = selected or later[:1] or sorted(periods.values(), key=itemgetter(1))[-1:]
-    return {
-        index
-        for index, (start, end) in periods.items()
-        if (later and end <= unix_time) or not any(start < each[1] and each[0] < end for each in selected)
-    }
+    if selected and not selected[0][0] <= unix_time < selected[0][1]:
+        start, end = selected[0]
+        selected = [each for each in later or periods.values() if start < each[1] and each[0] < end]
+    return {index for index, period in periods.items() if period not in selected}
 
 
 def _copy_prices(item: CatalogItem, previous: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem:

@@ -1101,6 +1101,7 @@ def test_update_with_one_row_of_a_product_equals_an_import_or_is_refused(
         ([(-5, 5), (-2, 3)], {"sale_end": 20}, [20, 20, 50]),
         ([(-5, 5), (30, 40)], {"sale_start": 8, "sale_end": 12}, [50, 40, 20]),
         ([(-5, 5), (-9, -1)], {"sale_end": 20}, [40, 40, 50]),
+        ([(-5, 12), (10, 14)], {"sale_start": -5, "sale_end": 20}, [40, 20, 50]),
         ([(-9, -2), (-9, -3)], {"sale_end": 20}, [20, 20, 50]),
         ([(2, 12), (2, 40)], {"sale_start": 11}, [50, 50, 20]),
         ([(-9, -5), (-45, -40)], {"sale_end": 20}, [40, 40, 50]),
@@ -1154,3 +1155,9 @@ def test_sale_column_does_not_make_another_price_the_selling_price(catalog, name
     catalog.import_file("item_id,title,list_price,price,gross\na,A,100,70,80\n", columns=columns)
     with pytest.raises(CatalogError, match=f"another column than '{name}'"):
         catalog.update_file(f"item_id,{name},sale_price\na,110,\n")
+
+
+def test_feed_adds_a_group_after_an_import_with_parent_rows(catalog):
+    catalog.import_file("id,parent_id,title,price\nj,,J,\njs,j,S,5\n")
+    catalog.update_file(create_feed({"id": "xs", "item_group_id": "x", "title": "X", "price": "8"}))
+    assert catalog.list_prices() == {"j": "5", "x": "8"}

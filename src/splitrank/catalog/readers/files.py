@@ -81,6 +81,7 @@ class CatalogFile:
         ]
         return FileLayout(
             other_price_columns=tuple(sorted(synonyms.intersection(map(normalize_name, names)))),
+            format=self.format.value,
             has_parent_rows=2 * parents.count(None) < len(parents),
             has_parent_prices=any(each and (each.price.strip() or each.sale_price) for each in parents),
             parent_fields=tuple(
@@ -264,7 +265,11 @@ def _create_catalog(
         # An earlier time has passed in every time zone.
         has_assumed_utc=context.times.latest_assumed_time > context.times.current_time - 12 * 3600,
         patch_builder=PatchBuilder(
-            context.format, context.columns, price_table, products.rows, options.parent_fields
+            context.format,
+            context.columns,
+            price_table,
+            products.rows,
+            options.parent_fields.get(context.format, ()),
         ),
         missing_parents=frozenset(context.missing_parents),
     )

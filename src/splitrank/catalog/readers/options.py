@@ -33,7 +33,8 @@ class CatalogOptions:
     url_template: str = ""  # Of items without a URL.
     # In an update, the `item_id` by a WooCommerce `Parent` without a row, or a Merchant `id` without a group.
     stored_parent_ids: Mapping[str, str] | None = None
-    parent_fields: tuple[str, ...] = ()  # In an update, those of the last import's `FileLayout`.
+    # In an update, those of the last import's `FileLayout`, by its format.
+    parent_fields: Mapping[str, tuple[str, ...]] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         for code in self.currencies.values():

@@ -31,7 +31,7 @@ def read_partial_catalog(
     `layout` is that of the last import.
     """
     if "item_id" not in options.columns:
-        options = dataclasses.replace(options, parent_fields=layout.parent_fields)
+        options = dataclasses.replace(options, parent_fields={layout.format: layout.parent_fields})
     catalog = read_catalog(path, dataclasses.replace(options, stored_parent_ids={}))
     if (
         normalize_name(name := catalog.columns.get("price", "")) in layout.other_price_columns
@@ -63,7 +63,7 @@ def read_partial_catalog(
             for item in find_items({*(item.item_id for item in catalog.items), *catalog.exclusions})
         }
         _check_groups(path, catalog, stored_items, find_items)
-        if layout.has_parent_rows:
+        if layout.has_parent_rows and layout.format == catalog.format:
             _check_omitted_rows(path, catalog, stored_items, layout)
             return _skip_orphans(catalog, stored_items)
     return catalog
