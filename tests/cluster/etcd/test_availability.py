@@ -87,8 +87,9 @@ async def test_restart_during_a_growth_that_follows_a_lost_machine(tmp_path: Pat
         await wait_until(is_removed)
         await cluster.kill(1)
         cluster.start(1, *new_indexes)
-        await wait_until(lambda: cluster.list_processes(1))
-        await assert_resumes_unaided(cluster)
+        # A node names the override until the others answer, so only a commit shows that none is needed.
+        await write_value(cluster, "later")
+        assert await cluster.stores.control.get_value("key") == b"acknowledged"
 
 
 async def test_one_empty_node_forms_a_group_that_refuses_writes_until_others_join(tmp_path: Path) -> None:
