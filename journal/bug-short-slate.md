@@ -11,11 +11,12 @@ and 2 after 1,500. It stayed so until the new items' details arrived. Release 0.
 stop getting cached blocks from before such a change. Sending only the slate's rows was rejected on paper: the gateway cannot record that, so it would repeat them in every sync.
 
 **Cost.** One response of 30 to 60 KB over HTTPS for each such device, which then downloads its other blocks again. A larger library pays that only if it lacks nearly all of the
-items in the blocks that its slate uses.
+items in the blocks that its slate uses, or if a region with under 300 available items gets more new ones than a response holds.
 
 **Regression.** A model-run review found that the first fix made a device download its library for ever, until the gateway refused it. A pack sets the details back to its checkpoint.
 If that had under 300 available items, and the later rows exceeded one response, the slate was short, so the response discarded the library and listed the same packs.
-Only an assignment that the device has not yet seen now starts a new library (`test_fill_ends_although_its_packs_lack_a_slate`).
+Only an assignment that the device has not yet seen now starts a new library (`test_fill_ends_although_its_packs_lack_a_slate`). Every response raises the cursor past all
+assignments, so no second refill can follow without another change. `test_device_refills_at_most_once_and_converges_after_any_change_of_stock` checks that with random catalogs.
 
 **Still open.** In that case the slate is short until the rows arrive, as in 0.3.0. With 260 available items and 60 new ones with long URLs, a device had at least 280 tiles, and all after five more syncs.
 The refill was the attempt at it. Withholding such packs was rejected on paper: nothing advances the checkpoint of a quiet shop, so its devices would keep four blocks.

@@ -530,3 +530,24 @@ def test_fill_ends_although_its_packs_lack_a_slate():
 )
 def test_slate_stays_full_while_a_device_applies_older_packs():
     assert min(list_slate_sizes_of_a_fill_from_an_older_checkpoint()) >= 300
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_device_refills_at_most_once_and_converges_after_any_change_of_stock(seed):
+    rng, item_count = random.Random(seed), 2000
+    catalog = LocalCatalog(create_items(item_count))
+    clients = [CompactClient(max_block_count=count) for count in (4, 4, 6, 255)]
+    clients[0].max_pack_bytes = 0  # Without packs, a device holds only its first blocks.
+    for _ in range(3):
+        available_ids = set(rng.sample(sorted(catalog.entries), rng.choice([20, 260, 310, 1200])))
+        catalog.apply_changes(
+            [ItemPatch(key, {"available": key in available_ids}) for key in catalog.entries]
+        )
+        if rng.random() < 0.7:
+            catalog.view = CatalogView([compact_segments(catalog.view.segments, [catalog.feature_space])])
+        indexes = range(item_count, item_count := item_count + rng.choice([10, 60, 290]))
+        catalog.apply_changes([create_item(each, image=f"/{rng.randbytes(150).hex()}") for each in indexes])
+        for client in rng.sample(clients, 3):
+            assert all(response.kept_block_count for response in client.catch_up(catalog)[1:])
+            check_offers(catalog, client, list_displays(catalog))
+            assert len(client.get_slate()) >= min(300, len(client.get_items()))

@@ -1064,6 +1064,8 @@ def write_parent_rows(columns, rows):
         ("price,status", ["J,10,active", "S,50,active", "M,60,active"], 0, "J,10,draft", False),
         ("price,sale_price,brand", ["J,,,Acme", "S,60,,", "M,50,45,"], 1, "S,40,,", False),
         ("price,stock", ["J,,", "S,10,0", "M,60,1"], 0, "K,,", False),
+        ("price,stock", ["J,50,", "S,,3", "M,,2"], 0, "J,60,", False),
+        ("price,stock", ["J,0,", "S,50,3", "M,50,2"], 0, "K,0,", True),
         ("price,sale_price", ["J,,", "S,50,30", "M,60,"], 1, "S,50,", False),
         ("price,image", ["J,,", "S,50,/a", "M,60,/b"], 1, "S,50,/c", False),
         ("price,category,status", ["J,,,draft", "S,50,A,", "M,50,A,"], 2, "M,55,A,", False),

@@ -81,7 +81,7 @@ class CatalogFile:
         ]
         return FileLayout(
             other_price_columns=tuple(sorted(synonyms.intersection(map(normalize_name, names)))),
-            format=self.format.value,
+            format=str(self.format),
             has_parent_rows=2 * parents.count(None) < len(parents),
             has_parent_prices=any(each and (each.price.strip() or each.sale_price) for each in parents),
             parent_fields=tuple(

@@ -104,11 +104,17 @@ def _check_omitted_rows(
             )
         elif others or rows.excluded_variants or listing.has_parent or listing.region:
             continue
-        elif item.price or item.sale_price or listing.has_quantity:
+        elif listing.has_quantity or ((item.price or item.sale_price) and not _can_share_price(stored, item)):
             cause = f"the variants of {item.item_id[:80]!r} may not share its price or stock; add their rows"
         else:
             continue
         raise CatalogError(f"{path}: {cause}, or pass {_format_id_option(catalog)} to apply it as it is")
+
+
+def _can_share_price(stored: CatalogItem, item: CatalogItem) -> bool:
+    """Whether all variants have the same prices, which those of `item` may replace. 0 is no price."""
+    prices = {(each.price, each.sale_price) for each in stored.variants}
+    return len(prices) == 1 and float(item.price or item.sale_price) > 0
 
 
 def _list_cleared_fields(stored: CatalogItem, patch: ItemPatch, layout: FileLayout) -> list[str]:
