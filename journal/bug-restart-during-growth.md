@@ -13,4 +13,5 @@
 **Test.** `test_restart_during_a_growth_that_follows_a_lost_machine` in `tests/cluster/etcd/test_availability.py`.
 
 That test failed on busy cores. It polled the machine's process list, which blocked the event loop of its five supervisors until their requests timed out. It also took the
-message of a node that had started before its peers for a final decision. It now waits for a commit, which needs the restarted voter.
+message of a node that had started before its peers for a final decision. It now waits for a commit, which needs the restarted voter. So does
+`test_graceful_shutdown_of_four_nodes_after_a_lost_fifth`, which had the same race.

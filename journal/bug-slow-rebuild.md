@@ -13,7 +13,7 @@ That test still failed on a loaded machine, and another had seen the leader remo
 | By a reading of the code, a replay of over 300 s counted as a hang, because the database need not grow | Until etcd first answers, any write to its log or database is progress |
 | While a learner existed, each supervisor listed the members ten times a second. Each listing is a commit and a linearizable read, for which the leader sends the learner a heartbeat | That rate ends 10 s after the last change of the members |
 
-Beside three test processes on four cores, the rebuild then took 531 s, of the 555 s that the test allows. The link needs 340 s for the snapshot alone. An idle cluster makes about 110
+Beside three test processes on four cores, the rebuild then took 531 s, of the 555 s that the test allows, and 400 s in another run, whose larger file gave a faster link. The link needs 340 s for the snapshot alone. An idle cluster makes about 110
 linearizable reads a second, and the TCP acknowledgments for their heartbeats take a third of such a link. Serializable reads would avoid them, but an answer's freshness would then rest on one member.
 
 **Cost.** One directory listing a second for each member. The voters record the promotion that ends a slow rebuild up to a second later.

@@ -28,14 +28,19 @@ pytestmark = pytest.mark.slow
 KEEP_ABSENT_MEMBERS = {"store": {"absent_member_timeout_seconds": 3600}}
 
 
+async def assert_commits_resume(cluster: EtcdCluster) -> None:
+    """Use this alone if several nodes start, because each names the override until the others answer."""
+    await write_value(cluster, "later")
+    assert await cluster.stores.control.get_value("key") == b"acknowledged"
+
+
 async def assert_resumes_unaided(cluster: EtcdCluster) -> None:
     async def get_outcome() -> str | None:
         states = [report.state for report in await cluster.fetch_reports() if report]
         return next((state for state in states if state == "leader" or OVERRIDE_COMMAND in state), None)
 
     assert await wait_until(get_outcome) == "leader"
-    await write_value(cluster, "later")
-    assert await cluster.stores.control.get_value("key") == b"acknowledged"
+    await assert_commits_resume(cluster)
 
 
 @pytest.mark.parametrize(("lost_offset", "restarted_offset"), [(0, 1), (1, 0), (1, 2)])
@@ -58,8 +63,7 @@ async def test_graceful_shutdown_of_four_nodes_after_a_lost_fifth(tmp_path: Path
         await cluster.kill(4)
         await cluster.stop(0, 1, 2, 3)
         cluster.start(0, 1, 2, 3)
-        await wait_until(lambda: cluster.list_processes(0))
-        await assert_resumes_unaided(cluster)
+        await assert_commits_resume(cluster)
 
 
 async def test_graceful_shutdown_of_every_node_keeps_every_copy(tmp_path: Path) -> None:
@@ -87,9 +91,7 @@ async def test_restart_during_a_growth_that_follows_a_lost_machine(tmp_path: Pat
         await wait_until(is_removed)
         await cluster.kill(1)
         cluster.start(1, *new_indexes)
-        # A node names the override until the others answer, so only a commit shows that none is needed.
-        await write_value(cluster, "later")
-        assert await cluster.stores.control.get_value("key") == b"acknowledged"
+        await assert_commits_resume(cluster)
 
 
 async def test_one_empty_node_forms_a_group_that_refuses_writes_until_others_join(tmp_path: Path) -> None:
