@@ -252,14 +252,20 @@ def check_libraries(evidence):
 
     A restock needs no new slot, so it must also be complete at its revision.
     """
-    catalog = evidence.catalog
+    catalog, lags_after_pack = evidence.catalog, defaultdict(bool)
     for install, _, available, slate, unavailable_ids in _replay_installs(evidence.history):
         items, revision = [*available.values(), *slate], install.response.catalog_revision
         for error in catalog.list_differences(items, install.region, revision, install.response.detail_lag):
             yield f"{install.client}: {error}"
         for item_id in catalog.list_restocked_ids(unavailable_ids, install.region, revision):
             yield f"{install.client} holds {item_id} as unavailable at revision {revision}"
-        if len({item.display.item_id for item in slate}) < _MIN_SLATE_ITEM_COUNT:
+        min_count, response = _MIN_SLATE_ITEM_COUNT, install.response
+        has_pack = response.applied_pack_count or lags_after_pack[install.client]
+        lags_after_pack[install.client] = bool(response.detail_lag and has_pack)
+        if lags_after_pack[install.client]:  # The exception in packs.md: see journal/bug-short-slate.md.
+            held_count = sum(slot < 4 * wire.BLOCK_SIZE for slot in available)
+            min_count = min_count if held_count >= min_count else max(held_count // 2, 1)
+        if len({item.display.item_id for item in slate}) < min_count:
             yield f"{install.client} got a slate of {len(slate)} items at revision {revision}"
     for display in evidence.history.displays:
         for error in catalog.list_differences(
@@ -269,7 +275,7 @@ def check_libraries(evidence):
 
 
 def check_detail_lag(evidence):
-    """Old titles are allowed only while `detail_lag` is positive, which must end."""
+    """Old titles and short slates are allowed only while `detail_lag` is positive, which must end."""
     sync_counts = Counter()
     for client, _, _, response, *_ in evidence.history.installs:
         sync_counts[client] = sync_counts[client] + 1 if response.detail_lag else 0
