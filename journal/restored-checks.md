@@ -92,3 +92,22 @@ A model that changed no product code read the checks that had changed from 82ffd
 
 With imports too, new saved files failed seed 158, in which version 1 had two contents. That is [the open bug](bug-import-before-restore.md), which now has an
 expected failure on whole nodes, in `tests/simulation/test_virtual_faults.py`. The other 39 seeds that were tried passed.
+
+The check of slates now exempts only a client whose details have lagged since it applied a pack, which is [an open bug](bug-short-slate.md).
+
+These runs had five to seven cores of a virtual machine with a load average of 80 to 350, which lost up to 15% of its time to other guests. The independent check had
+seed 801 and the SDKs of 0.3.0 too. In each of its runs, only `recovery` failed, and no planted violation was tried.
+
+| Run | Commit | Result |
+|---|---|---|
+| Independent check, 5 nodes | 916f42b0 | **Failed** after 7 minutes: [its first fault timed out](bug-checker-operator-in-busy-loop.md). 7,075 acknowledged uploads |
+| The same on seven cores | a7ccd8bb | **Failed** in the same way. 6,932 uploads |
+| 3 nodes | 2987a67e, with the stricter check of slates | **Failed** in the same fault, after a recovery from a lost majority. 10,447 uploads |
+| 5 nodes, beside a whole CI run | 77956950, with that fault's steps as commands | **Failed** in its fourth fault, before the restore began. 13,885 uploads |
+| Hostile server, with five pairs and times | 916f42b0 | **93 of 94**; see below |
+| Seeds 1 to 200 | c3b373f3, with the changes above | Passed |
+| `make test-procedures` with seven workers | 4534b048 | **Two pairs timed out**, and none had passed when it was stopped after 5 minutes. Both passed with two workers |
+
+In "compact changes", the five active TypeScript devices ignored a probe that the idle ones answered. Seeds and two clusters shared the cores then. On one starved core, that
+recurred: an active app browsed for 2 s instead of the scenario's 0.8 s, so it ended its session after the probed request had timed out. With every session ending on time, it passed twice,
+once beside five busy loops. The delay is the app's own, which the threat model lists.

@@ -365,8 +365,9 @@ class Nemesis:
         """Two re-encodings drop the feature space that the commands read. A node then restarts."""
         async with self._operators.suspend_commands("rollback", name):
             for action in ("reencode", "reencode", "publish"):
-                while not await self._operators.perform_action(action):  # A concurrent release may fail it.
-                    await asyncio.sleep(1)
+                # A process, because in this event loop each store request would queue behind all clients.
+                while (await self._operators.run_command(action)).exit_status:
+                    await asyncio.sleep(1)  # A concurrent release may fail it.
         await self._kill_nodes(1)
 
     async def _change_gateway_nodes(self):
