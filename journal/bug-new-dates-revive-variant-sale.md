@@ -10,4 +10,6 @@ find another sale displayed. An import with the sale columns repairs a revived s
 **Review.** A model-run review showed that the first fix postponed only one of two sales with the same start and different ends, so the other began before its confirmed date.
 Sales that overlap the selected one now count too, unless it is running: a second review showed that its unchanged start would begin the others early.
 
+With one ended and one future sale, a lone `sale_end` changes the future one, as the manual says. The review expected it to restart the ended one, but that is the symptom above.
+
 **Test.** `test_new_dates_of_a_product_leave_the_other_sales_of_its_variants`.

@@ -21,6 +21,8 @@ A row whose meaning depends on an omitted one is refused with the rows to add.
 **Review.** A model-run review found that the first fix silently dropped an image or title that only the variants' rows had, gave a false reason for a skipped product, and refused the end of
 a sale that no parent could have had. The head now records which fields the products' rows supplied. If some groups lack a row, a variant's title replaces its product's, as in 0.3.0.
 The rules apply only to files in the import's format, because a Merchant feed has no such rows.
-A product's price alone applies, as in 0.3.0, if all variants have one price. Only published products count as groups, so an import in which all are drafts starts no check.
+A product's price alone applies, as in 0.3.0, if all variants have one price. Drafts count as groups only if no group is published.
+
+**Open.** That replaced title has an expected failure. The first fix kept it, but then dropped the real title changes of the groups without a row. A mark on each stored product is untried.
 
 **Test.** `test_update_with_one_row_of_a_product_equals_an_import_or_is_refused`.

@@ -1138,6 +1138,21 @@ def test_column_that_needs_an_absent_one_is_named(read_text, header, row, name):
     assert name in read_text(f"{header}\n{row}\n").ignored_columns
 
 
+def test_row_of_a_variant_publishes_no_draft_if_every_group_is_one(catalog):
+    header = "id,parent_id,title,price,status\n"
+    catalog.import_file(header + "j,,J,,draft\njs,j,S,50,active\nmug,,Mug,5,active\n")
+    catalog.update_file(header + "js,j,S,55,active\n")
+    assert catalog.list_prices() == {"mug": "5"}
+
+
+@pytest.mark.xfail(strict=True, reason="A product does not store whether its own row supplied its title.")
+def test_row_of_a_variant_keeps_the_title_if_another_group_has_no_row_of_its_own(catalog):
+    header = "id,parent_id,title,price\n"
+    catalog.import_file(header + "j,,Jacket,\njs,j,S,5\nk,,K,\nks,k,S,6\nns,n,N,7\n")
+    catalog.update_file(header + "js,j,S,8\n")
+    assert catalog["j"].title == "Jacket"
+
+
 def test_update_names_the_variants_of_a_new_product_without_its_row(catalog):
     header = "id,parent_id,title,price\n"
     catalog.import_file(header + "j,,J,\njs,j,S,5\nk,,K,\nks,k,S,6\nns,n,N,7\n")

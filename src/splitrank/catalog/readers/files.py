@@ -48,6 +48,7 @@ class CatalogFile:
     )
     stock_warning: str = ""
     orphan_ids: tuple[str, ...] = ()  # The new products that an update skips for lack of their own rows.
+    excluded_parents: Sequence[CatalogItem] = ()
     missing_parents: frozenset[str] = frozenset()  # Keys for `CatalogOptions.stored_parent_ids`.
 
     @property
@@ -79,6 +80,8 @@ class CatalogFile:
             for rows in map(self.patch_builder.get_rows, items)
             if any(each.listing.has_parent for each in rows.variants)
         ]
+        if not parents and "item_group_id" in self.columns:
+            parents += self.excluded_parents
         return FileLayout(
             other_price_columns=tuple(sorted(synonyms.intersection(map(normalize_name, names)))),
             format=str(self.format),
@@ -256,6 +259,7 @@ def _create_catalog(
         items=products.items,
         unavailable_items=products.unavailable_items,
         exclusions=products.exclusions,
+        excluded_parents=products.excluded_parents,
         regional_count=sum(
             bool(rows.variants) and all(each.listing.region for each in rows.variants)
             for rows in products.rows.values()

@@ -34,6 +34,7 @@ class Products:
     exclusions: dict[str, Exclusion] = field(default_factory=dict)
     # Not of a product whose item says all that its one row does, which saves memory.
     rows: dict[str, ProductRows] = field(default_factory=dict)
+    excluded_parents: list[CatalogItem] = field(default_factory=list)  # Own rows that exclude a group.
 
 
 def fold_listings(listings: Iterable[Listing], price_table: PriceTable, unix_time: float) -> Products:
@@ -71,6 +72,8 @@ def fold_listings(listings: Iterable[Listing], price_table: PriceTable, unix_tim
         excluded_variants = [each for each in variants if each.exclusion not in _LISTED]
         if exclusion := next((each.exclusion for each in parents if each.exclusion not in _LISTED), None):
             products.exclusions[item_id] = exclusion
+            if any(each.has_parent for each in variants):
+                products.excluded_parents.append(parents[0].item)
             continue
         listed_variants = (
             [each for each in variants if each.exclusion in _LISTED] if variants else parents[:1]
