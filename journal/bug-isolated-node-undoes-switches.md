@@ -10,9 +10,12 @@
   The age now covers the version, the settings and the switches too, and a late answer counts from the time at which it was due.
 - **Regression**, from a model-run review. If a restored cluster lost its store again, a switch that was set in the empty cluster had too low a revision. Commands now use the node's saved epoch.
   A command may lack `secrets/epoch`, so a gateway also [never lowers its revision](bug-empty-store-resets-settings.md).
-- **A wrong clock outlived a restore**, a lead of an independent model-run test. A switch that was set ten years ahead, and then lost, outranked all switches after a restore to a low version, so
-  devices ignored those. A command in a store with versions now only adds 1 to the revision. The clock counts at the first import, at an epoch's start and in an empty store.
-  `test_restore_outranks_a_lost_switch_that_was_set_under_a_clock_ten_years_ahead` shows it.
+- **Open: a wrong clock can outlive a restore**, a lead of an independent model-run test. A switch that was set ten years ahead, and then lost, outranks all switches after a restore to a low version, so
+  devices ignore those. Each version by which the restore raises the epoch outweighs 12 days, so a floor that is 100,000 higher avoids it. Commands use the majority's time, so most clocks must be wrong.
+  `test_restore_outranks_a_lost_switch_that_was_set_under_a_clock_ten_years_ahead` is an expected failure.
+- **Failed attempt at that.** A command in a store with versions only added 1 to the revision. An independent model-run review set a switch while a node ran without its data volume. Once the volume
+  was back, devices ignored every later switch. That needs no wrong clock, so the change was undone; `test_switch_after_a_volume_returns_outranks_one_that_was_set_without_it` guards it.
+  Not tried: a device could accept a lower revision from a response that the store confirmed after the device got the higher one.
 - **Limits.** Apps up to 0.3.0 can still go back. Older switches that arrive with new rules can turn a switch off until the next sync, because the cause may be a new arm.
 - **Cost.** 7 to 10 bytes in each response. A switch that was turned on just before an outage of the store reaches the remaining devices after it.
 - **Shown by** `test_device_never_returns_to_older_switches`, `faults.test.ts`, `test_reported_age_covers_the_version_the_settings_and_the_switches`,

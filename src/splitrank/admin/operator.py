@@ -41,7 +41,6 @@ from splitrank.protocol.versions import Manifest
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
 from splitrank.runtime.tokens import issue_token
 from splitrank.store.fencing import FencedStore, fence_store
-from splitrank.store.follower import DECODING_ERRORS
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.quota import StoreFullError
 from splitrank.store.stores import Stores
@@ -230,10 +229,7 @@ class Operator:
     async def set_controls(self, **changes: bool) -> Controls:
         detail = ", ".join(f"{name}={value}" for name, value in changes.items())
         async with self.run_command("switch", detail) as (stores, _, _):
-            is_intact = False
-            with contextlib.suppress(SplitRankError, *DECODING_ERRORS):  # A damaged version blocks no switch.
-                is_intact = bool(await self.get_latest_version())
-            return await update_controls(stores.control, load_saved_epoch(self.config), is_intact, **changes)
+            return await update_controls(stores.control, load_saved_epoch(self.config), **changes)
 
     def get_access_records(self, stores: Stores) -> AccessRecords:
         return AccessRecords(

@@ -88,19 +88,15 @@ def merge_controls(*values: bytes | None) -> bytes:
     return msgspec.msgpack.encode({name: switch for record in records for name, switch in record.items()})
 
 
-async def update_controls(
-    store: Store, epoch: int = 0, is_intact: bool = False, /, **changes: bool
-) -> Controls:
+async def update_controls(store: Store, epoch: int = 0, /, **changes: bool) -> Controls:
     """Set the given fields of `Controls`, keeping concurrent changes to the others.
 
     The revision increases. The clock and `epoch` each raise it above those of a lost store.
-    With `is_intact`, the store has lost none, so a stored revision only counts on: the clock may be wrong.
     """
     while True:
         value = await store.get_value(CONTROLS_KEY)
-        revision = _decode_controls_revision(value) + 1
-        if not is_intact or revision == _decode_controls_revision(None) + 1:
-            revision = max(revision, epoch * _REVISIONS_PER_EPOCH + int(get_unix_time()))
+        min_revision = epoch * _REVISIONS_PER_EPOCH + int(get_unix_time())
+        revision = max(_decode_controls_revision(value) + 1, min_revision)
         record = msgspec.msgpack.decode(merge_controls(value, msgspec.msgpack.encode(changes)))
         switches = {name: each for name, each in record.items() if not name.startswith(_REVISION_NAME_PREFIX)}
         merged = msgspec.msgpack.encode(switches | {f"{_REVISION_NAME_PREFIX}{revision}": True})
