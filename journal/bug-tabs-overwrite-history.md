@@ -41,6 +41,9 @@ The edit starts at the history that its tab loaded last, without edits. Includin
 So an older tab that misses that one too, such as the commits of two newer tabs, still
 overwrites the earlier changes. It reads each commit within milliseconds. Covering any number of them needs every earlier history, including erased ones.
 
+A further attempt, on the merge alone, started the second tab's edit at the first tab's base. That kept both hidden items. But if the older tab had missed only the
+second commit, which is the likelier race, it undid that tab's `unhideItem` and counted two impressions as four.
+
 Its `reset()` [left those edits on the disk](bug-older-tab-leaves-edits.md).
 
 Cost: One small entry for each save, until a tab opens alone. A hidden page writes five times as many bytes to IndexedDB, still a fixed number.
