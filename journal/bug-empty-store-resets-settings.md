@@ -6,8 +6,11 @@
 
 **Cause.** The empty store's records hold only the new entries, and a gateway took each for the whole state.
 
-**Fix.** A gateway keeps a switch that the record omits, and never lowers the switches' revision. The start of an epoch writes every switch. While the store has no version, the gateway
+**Fix.** While the store has no version, a gateway keeps a switch that the record omits. It never lowers the switches' revision. The start of an epoch writes every switch. While the store has no version, the gateway
 applies the experiments and campaigns on top of its last ones, by the rule of a restore.
+
+**Regressions.** An independent model-run review mounted the missing volume instead of restoring. The combined settings had a higher revision than the volume's, so every gateway refused
+the devices that held them. They now keep the earlier revision. And a gateway kept the empty store's switch, because at first it kept omitted switches even if the store had a version.
 
 **Rejected.** Deciding only by the absence of a version. A restore writes the settings before its version, so the gateway would have kept the lost entries afterwards.
 

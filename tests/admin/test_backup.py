@@ -339,7 +339,29 @@ async def test_surviving_gateway_applies_changes_on_top_of_its_settings(tmp_path
             ["lost", "new", "saved"],
             ["experiment"],
         )
-        assert settings.revision > lost_revision  # Otherwise devices with the lost rules are refused.
+        assert (
+            settings.revision == lost_revision
+        )  # With a lower or a higher one, some gateway refuses devices.
         await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
         settings = await read_served_settings()
         assert (list(settings.campaigns), settings.experiments) == (["new", "saved"], {})
+
+
+@pytest.mark.parametrize("has_record", [False, True])
+async def test_switch_that_was_set_in_an_empty_store_ends_when_the_volume_returns(tmp_path, has_record):
+    async with open_operator(LocalCluster.create(tmp_path / "cluster").config) as operator:
+        store = operator.stores.control
+        await operator.import_catalog(create_items())
+        if has_record:
+            await operator.set_controls(is_training_enabled=False)
+        await (membership := MembershipFollower(operator.config, store)).poll_store()
+        expected, volume = membership.controls, await store.get_range("", "~", 10_000)
+        await erase_stores(operator.stores)
+        await operator.set_controls(is_reranking_enabled=False)
+        await membership.poll_store()
+        assert not membership.controls.is_reranking_enabled
+        await erase_stores(operator.stores)
+        for key, value in volume:
+            await store.commit(expected={}, puts={key: value})
+        await membership.poll_store()
+    assert membership.controls == expected

@@ -15,9 +15,10 @@ from splitrank.aggregation.encoding import decode_versioned
 from splitrank.errors import SplitRankError
 from splitrank.protocol.framing import Message
 from splitrank.protocol.versions import ModelShape, PrivacyParameters
+from splitrank.store.compatibility import LATEST_VERSION_KEY
 from splitrank.store.interface import StoreReader
 
-LATEST_KEY = "versions/latest"  # A copy of the latest record.
+LATEST_KEY = LATEST_VERSION_KEY  # A copy of the latest record.
 # Random, and committed with version 1. Receipts repeat it, because an erased store numbers its versions and
 # batches from 1 again. It is absent if a node ran a release before 0.4.0 at that time.
 HISTORY_ID_KEY = f"{LATEST_KEY}/history-id"

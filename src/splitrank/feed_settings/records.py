@@ -142,7 +142,8 @@ def overlay_settings(earlier: FeedSettings, changes: FeedSettings) -> FeedSettin
     """An experiment or campaign of `changes` replaces that of `earlier` with the same name."""
     settings = replace(
         earlier,
-        revision=earlier.revision + changes.revision,
+        # A gateway refuses a device with a higher revision, and the store of `earlier` may return.
+        revision=earlier.revision or changes.revision,
         experiments=earlier.experiments | changes.experiments,
         preview_index_url=changes.preview_index_url or earlier.preview_index_url,
     )

@@ -15,7 +15,12 @@ from splitrank.membership.probes import GatewayHealth, NodeState
 from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY
 from splitrank.membership.topology import TOPOLOGY_KEY, get_topology
 from splitrank.runtime.secrets import KEY_ID_COUNT
-from splitrank.store.compatibility import HEARTBEAT_PREFIX, MAX_NODE_COUNT, ProtocolVersion
+from splitrank.store.compatibility import (
+    HEARTBEAT_PREFIX,
+    LATEST_VERSION_KEY,
+    MAX_NODE_COUNT,
+    ProtocolVersion,
+)
 from splitrank.store.follower import DECODING_ERRORS
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError, get_prefix_range
 
@@ -275,11 +280,13 @@ class MembershipFollower:
     async def poll_store(self) -> None:
         poll_time = get_monotonic_time()
         entries = dict(await self._store.get_range(*get_prefix_range(_PREFIX), limit=MAX_NODE_COUNT))
-        self.controls_confirmed_at = poll_time
-        if value := entries.pop(CONTROLS_KEY, None):  # Only the loss of the store removes the record.
-            # An erased store knows neither the other switches nor their revision.
-            self.controls = _decode_controls(merge_controls(msgspec.msgpack.encode(self.controls), value))
-            self.controls_revision = max(self.controls_revision, _decode_controls_revision(value))
+        controls = _decode_controls(value := entries.pop(CONTROLS_KEY, None))
+        # An erased store knows neither the other switches nor their revision.
+        merged = _decode_controls(merge_controls(msgspec.msgpack.encode(self.controls), value))
+        if merged != controls and await self._store.get_value(LATEST_VERSION_KEY) is None:
+            controls = merged
+        self.controls, self.controls_confirmed_at = controls, poll_time
+        self.controls_revision = max(self.controls_revision, _decode_controls_revision(value))
         for name in [name for name in self._heartbeats if get_heartbeat_key(name) not in entries]:
             del self._heartbeats[name], self._missed_counts[name]
             self._loss_times.pop(name, None)

@@ -10,6 +10,7 @@ import msgspec
 from splitrank.store.fencing import RECOVERY_PLAN_KEY
 from splitrank.store.interface import StoreReader, StoreUnavailableError, get_prefix_range
 
+LATEST_VERSION_KEY = "versions/latest"  # Absent until the first import or a restore.
 HEARTBEAT_PREFIX = "membership/heartbeats/"
 MAX_NODE_COUNT = 4096
 
