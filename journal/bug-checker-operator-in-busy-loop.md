@@ -8,6 +8,7 @@
 (p90 0.49 s). A profile showed the time spread over all store requests. A rollback took 15 to 57 s there, and 8 s as a command, with its start.
 
 **Fix.** Those three steps run as commands. The limit, the load and the seed are unchanged. The fault then took 170 s on a busier machine.
+Another model read the change, and found it as strict.
 
 **Remaining.** The background operators still use that loop, and a restore waits for them. That exceeded the same limit once. Which action was slow, and whether it
 had to repeat itself, was not established. So the check still needs an idle machine.

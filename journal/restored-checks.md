@@ -107,6 +107,8 @@ seed 801 and the SDKs of 0.3.0 too. In each of its runs, only `recovery` failed,
 | Hostile server, with five pairs and times | 916f42b0 | **93 of 94**; see below |
 | Seeds 1 to 200 | c3b373f3, with the changes above | Passed |
 | `make test-procedures` with seven workers | 4534b048 | **Two pairs timed out**, and none had passed when it was stopped after 5 minutes. Both passed with two workers |
+| Those with a replacement or recovery, with two workers | 63842cfb | 9 passed and none failed, until the run was stopped after 8 minutes |
+| Seeds 201 to 304 | 77956950 | Passed |
 
 In "compact changes", the five active TypeScript devices ignored a probe that the idle ones answered. Seeds and two clusters shared the cores then. On one starved core, that
 recurred: an active app browsed for 2 s instead of the scenario's 0.8 s, so it ended its session after the probed request had timed out. With every session ending on time, it passed twice,
