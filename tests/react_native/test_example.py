@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import itertools
 import json
 import os
 import shutil
@@ -192,9 +193,14 @@ async def test_shopper_uses_the_app_in_a_browser(tmp_path):
     async def scroll_to(tile_count):
         await page.mouse.move(200, 400)
         async with asyncio.timeout(TIMEOUT_MS / 1000):
-            while await tiles.count() < tile_count:
+            for index in itertools.count(1):
+                if await tiles.count() >= tile_count:
+                    return
                 await page.mouse.wheel(0, 200)
                 await asyncio.sleep(0.1)
+                # FlatList may render its next row in an idle callback, which continuous input postpones.
+                if index % 20 == 0:
+                    await page.evaluate("new Promise((resolve) => requestIdleCallback(() => resolve()))")
 
     settings = {"gateway": {"sync_interval_seconds": 2}}
     async with (
