@@ -36,8 +36,9 @@ them in the first pair, whose generator lagged by 140 ms at p99, against 10 to 1
 | None | 103%, 101%, 96% | 81, 73, 79 s | |
 | One a second | 86%, 87%, 79% | 79, 72, 77 s | 0 of about 800; the slowest took 1.1 s |
 
-Later runs without checks, on a machine with a load average of 160 to 330, did not confirm the recovery. Four runs, three of them by an independent model-run review, had a goodput of 68% to 84%, and no ten
-seconds with a p99 within 100 ms. All four missed the generator's own bound, so the cause is unknown. They lost nothing acknowledged.
+Five later runs without checks, on a machine with a load average of 160 to 330, never became normal, and had a goodput of 68% to 84%. Four missed the generator's own bound, and in the fifth the p99
+was above 100 ms before the surge. So the code before and after the fix then ran side by side on an idle 32-core machine, three runs each, with a capacity of 623 syncs a second and a generator lag of 4 ms.
+Before, service was normal after 88, 83 and 80 s, with a goodput of 86% to 87%. After, it took 80, 85 and 82 s, with 86% to 88%. No run lost anything acknowledged.
 
 The loss of goodput lasts for an hour after any client's check on that port. The child competes with its worker for a core. It takes about 0.4 s to start, which the first check may wait.
 
