@@ -157,6 +157,13 @@ def test_corruption_is_always_detected(message, data):
 
 
 @pytest.mark.parametrize("message", MESSAGES, ids=lambda message: type(message).__name__)
+def test_every_other_format_byte_is_refused(message):
+    for format_version in (0, *range(2, 256)):
+        with pytest.raises(ProtocolError):
+            decode_versioned(encode_versioned(message, format_version), type(message))
+
+
+@pytest.mark.parametrize("message", MESSAGES, ids=lambda message: type(message).__name__)
 @given(st.integers(0, 60), st.integers(0, 3), st.binary(max_size=6))
 @pytest.mark.slow
 def test_mutation_under_a_valid_checksum_is_refused_or_usable(message, offset, removed_count, inserted):

@@ -2,14 +2,17 @@
 
 import msgspec
 
-from splitrank.protocol.framing import MessageT, ProtocolError, decode_frame, encode_frame
+from splitrank.protocol.framing import Message, MessageT, ProtocolError, decode_frame, encode_frame
 
 AGGREGATION_FORMAT = 1
 # These mark the latest version of a cluster whose receipts have a history identifier, or an upload tag. The
 # layout is the same, but a node that predates such receipts refuses it, and so issues none of its own.
 HISTORY_FORMAT = 0x80 | AGGREGATION_FORMAT
 UPLOAD_TAG_FORMAT = 0xC0 | AGGREGATION_FORMAT
-_FORMAT_BYTES = {bytes([each]) for each in (AGGREGATION_FORMAT, HISTORY_FORMAT, UPLOAD_TAG_FORMAT)}
+
+
+class MarkedMessage(Message, frozen=True):
+    """Only these may have the marked formats. No checksum covers that byte, so in others it is corruption."""
 
 
 def encode_versioned(message: msgspec.Struct, format_version: int = AGGREGATION_FORMAT) -> bytes:
@@ -18,7 +21,8 @@ def encode_versioned(message: msgspec.Struct, format_version: int = AGGREGATION_
 
 
 def decode_versioned(encoded: bytes, message_type: type[MessageT]) -> MessageT:
-    if bytes(encoded[:1]) not in _FORMAT_BYTES:
+    marked_formats = (HISTORY_FORMAT, UPLOAD_TAG_FORMAT) if issubclass(message_type, MarkedMessage) else ()
+    if not encoded or encoded[0] not in (AGGREGATION_FORMAT, *marked_formats):
         raise ProtocolError(
             f"{message_type.__name__} has aggregation format 0x{encoded[:1].hex()}, but this release reads "
             f"format {AGGREGATION_FORMAT}; run the same SplitRank release on every node"

@@ -11,9 +11,8 @@ from bisect import bisect_left
 from collections import OrderedDict
 from typing import Protocol
 
-from splitrank.aggregation.encoding import decode_versioned
+from splitrank.aggregation.encoding import MarkedMessage, decode_versioned
 from splitrank.errors import SplitRankError
-from splitrank.protocol.framing import Message
 from splitrank.protocol.versions import ModelShape, PrivacyParameters
 from splitrank.store.compatibility import LATEST_VERSION_KEY
 from splitrank.store.interface import StoreReader
@@ -34,7 +33,7 @@ class VersionError(SplitRankError):
     """A version that does not exist, or cannot be published."""
 
 
-class VersionRecord(Message, frozen=True):
+class VersionRecord(MarkedMessage, frozen=True):
     version: int
     epoch: int
     range_epoch: int  # The epoch of the uploads in its log range: the parent's.
