@@ -37,6 +37,15 @@ function removeUnusedMethods(code) {
   return unusedMethods.length > 0 ? removeUnusedMethods.call(this, code) : code;
 }
 
+const ZLIB_HEADER_CASES = /case HEAD:.*?(?=case TYPE:)/s;
+
+/** The SDK inflates only raw streams, for which pako goes from HEAD to TYPEDO. */
+function removeZlibHeaders(code, path) {
+  if (!path.endsWith("pako.mjs")) return null;
+  if (!ZLIB_HEADER_CASES.test(code)) throw new Error(`${path} does not match ${ZLIB_HEADER_CASES}`);
+  return code.replace(ZLIB_HEADER_CASES, "case HEAD: state.mode = TYPEDO; break;");
+}
+
 await build({
   input: "src/index.ts",
   tsconfig: false,
@@ -45,7 +54,10 @@ await build({
   treeshake: { manualPureFunctions: ["Config", "zero$1"] },
   // The package's own build is ES5, with helpers for classes and generators.
   resolve: { alias: { "@msgpack/msgpack": resolve("node_modules/@msgpack/msgpack/src/index.ts") } },
-  plugins: [{ name: "remove-unused-methods", renderChunk: removeUnusedMethods }],
+  plugins: [
+    { name: "remove-unused-methods", renderChunk: removeUnusedMethods },
+    { name: "remove-zlib-headers", transform: removeZlibHeaders },
+  ],
   output: { file: outfile, minify: true, comments: false, postBanner: banner },
 });
 console.log(`${outfile}: ${gzipSync(readFileSync(outfile)).length} bytes gzipped`);

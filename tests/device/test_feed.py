@@ -15,6 +15,7 @@ from splitrank.device.behaviour import (
     Reservation,
     save_behaviour,
 )
+from splitrank.device.display_bitmap import DISPLAY_BITMAP_SIZE
 from splitrank.device.records import RecordStore
 from splitrank.device.trainers import LearningState
 from splitrank.model.history import EVENT_DTYPE, MAX_INTEREST_COUNT, MAX_SKIP_COUNT, History
@@ -384,6 +385,47 @@ def test_item_that_gets_the_number_of_an_excluded_one_is_shown(phone, method_nam
     replace_slot(phone, 8, item_number=8, identifier_number=7)
     item_ids = {tile.item_id for tile in phone.device.get_next_tiles(1000)}
     assert item_ids & {"item-7", "item-9000"} == {"item-9000"}
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_previous_session_is_avoided_by_identifier(phone, is_restarted):
+    phone.gateway.response_overrides["is_reranking_enabled"] = False
+    phone.sync_again()
+    previous = phone.device.get_next_tiles(40)
+    numbers = [tile.item_number for tile in previous if tile.is_in_library]
+    for number in numbers[:8]:
+        replace_slot(phone, number, item_number=9000 + number, identifier_number=number)
+    replace_slot(phone, numbers[8], item_number=numbers[8], identifier_number=8000)
+    phone.go_offline()  # The slate stays the same.
+    phone.device.end_session()
+    if is_restarted:
+        phone.restart()
+    phone.open_feed()
+    item_ids = {tile.item_id for tile in phone.device.get_next_tiles(40)}
+    assert not item_ids & {tile.item_id for tile in previous}
+    assert "item-8000" in item_ids
+
+
+@pytest.mark.parametrize("previous_count", [30, 250])
+def test_previous_session_is_avoided_after_every_number_has_changed(phone, previous_count):
+    previous_ids = {tile.item_id for tile in phone.device.get_next_tiles(previous_count)}
+    items = create_items(b"A" * 16, 0, LIBRARY_ITEM_COUNT)
+    items.attributes["item_number"] += 9000
+    phone.gateway.overlays.append(replace(items, slots=np.arange(LIBRARY_ITEM_COUNT, dtype=np.uint16)))
+    phone.sync_again()
+    phone.device.end_session()
+    phone.open_feed()
+    tiles = [tile for _ in range(40) for tile in phone.device.get_next_tiles(1)]
+    assert len(tiles) == 40 and not {tile.item_id for tile in tiles} & previous_ids
+
+
+def test_bitmap_of_release_0_3_is_read_by_item_number(phone):
+    bitmap = (b"\xff" * 32).ljust(DISPLAY_BITMAP_SIZE, b"\0")
+    phone.device._feed.behaviour = Behaviour(display_bitmap=bitmap)
+    phone.device.end_session()
+    phone.restart()
+    phone.open_feed()
+    assert min(tile.item_number for tile in phone.device.get_next_tiles(40)) >= 256
 
 
 def test_largest_behaviour_fits_its_record():

@@ -1,4 +1,5 @@
 import { expect, test, vi } from "vitest";
+import { TILE_BITMAP_LENGTH, decodeBehaviour, encodeBehaviour } from "../src/device/behaviour.js";
 import { TileList } from "../src/index.js";
 import { BOOST, CampaignRule, FeedRules, PIN } from "../src/protocol/messages.js";
 import { createItems, createRange, createSlate, encodeLines, encodePlanes, selectSlots } from "./gateway.js";
@@ -58,14 +59,43 @@ test.each([false, true])(
   },
 );
 
+const createItem = (slot: number, itemNumber: number, identifier: number) => ({
+  ...createItems([identifier]),
+  ...selectSlots([slot]),
+  attributes: createItems([itemNumber]).attributes,
+});
+
+test.each([false, true])(
+  "the previous session is avoided by identifier, restart: %s",
+  async (isRestarted) => {
+    phone.slate = createSlate({ isRerankingEnabled: false });
+    await startSession(false);
+    const previousIds = getTiles(40, 40).map((tile) => tile.itemId);
+    const numbers = previousIds.map(Number);
+    const updates = numbers.slice(0, 8).map((number) => createItem(number, 900 + number, number));
+    updates.push(createItem(numbers[8], numbers[8], 800));
+    phone.slate = createSlate({ isRerankingEnabled: false, keptBlockCount: 1, updates });
+    await runFor(100);
+    await startSession(isRestarted);
+    const itemIds = getTiles(40, 4).map((tile) => tile.itemId);
+    expect(itemIds.filter((itemId) => previousIds.includes(itemId))).toEqual([]);
+    expect(itemIds).toContain("800");
+  },
+);
+
+test("a bitmap of release 0.3.0 is read by item number", async () => {
+  await startSession(false);
+  await phone.device.close();
+  const previousTiles = new Int32Array(TILE_BITMAP_LENGTH).fill(-1, 0, 6);
+  const stored = decodeBehaviour((await phone.storage.load()).history)!;
+  await phone.storage.commit({ history: encodeBehaviour({ ...stored, previousTiles }) });
+  await startSession(true);
+  expect(Math.min(...getTiles(40, 4).map((tile) => tile.item.itemNumber))).toBeGreaterThanOrEqual(192);
+});
+
 test("a session recognizes its tiles by identifier, whatever their numbers become", async () => {
   await startSession(false);
   phone.device.getNextTiles(1000);
-  const createItem = (slot: number, itemNumber: number, identifier: number) => ({
-    ...createItems([identifier]),
-    ...selectSlots([slot]),
-    attributes: createItems([itemNumber]).attributes,
-  });
   phone.slate = createSlate({ keptBlockCount: 1, updates: [createItem(7, 900, 7), createItem(8, 8, 901)] });
   await runFor(100);
   expect(phone.device.getNextTiles(10).map((tile) => tile.itemId)).toEqual(["901"]);

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from splitrank.device.display_bitmap import DISPLAY_BITMAP_SIZE
 from splitrank.device.records import RecordStore, read_record
 from splitrank.device.storage import BUDGET_KEY
 from splitrank.device.trainers import LearningState
@@ -22,7 +23,6 @@ from splitrank.protocol.framing import Message, ProtocolError, UInt32, decode_fr
 
 BEHAVIOUR_KEY = "history"
 BEHAVIOUR_RECORD_SIZE = 26624
-DISPLAY_BITMAP_SIZE = 8192
 
 _NONCE_SIZE = 16
 _MAX_TAG_SIZE = 64
@@ -53,14 +53,15 @@ class Reservation(NamedTuple):
 class Behaviour(NamedTuple):
     history: History = History()
     feature_space: bytes = b""  # The tag of the history's vectors.
-    display_bitmap: bytes = bytes(DISPLAY_BITMAP_SIZE)  # The latest session's item numbers, modulo its bits.
+    display_bitmap: bytes = bytes(DISPLAY_BITMAP_SIZE)  # The latest session's tiles.
     hidden_items: tuple[ExcludedItem, ...] = ()  # Oldest first.
     ordered_items: tuple[ExcludedItem, ...] = ()
     impressions: tuple[ImpressionCount, ...] = ()  # For the campaigns' daily caps.
     reservation: Reservation = Reservation()
-    # The latest session's item numbers, if it was so short that `display_bitmap` also has earlier sessions'.
+    # Its shortened keys, if it was so short that `display_bitmap` also has earlier sessions' tiles.
     short_session_numbers: tuple[UInt32, ...] = ()
     viewed_items: tuple[ExcludedItem, ...] = ()  # Since the end of the previous session, oldest first.
+    has_identifiers: bool = False  # Otherwise `display_bitmap` and `short_session_numbers` have item numbers.
 
 
 class _LearningRecord(Message, frozen=True):
@@ -89,6 +90,7 @@ class _SessionRecord(Message, frozen=True):
     reservation: Reservation = Reservation()
     short_session_numbers: tuple[UInt32, ...] = ()
     viewed_items: tuple[ExcludedItem, ...] = ()
+    has_identifiers: bool = False
 
 
 def _limit_tag(feature_space: bytes) -> bytes:
@@ -148,6 +150,7 @@ def _decode_behaviour(
         session.reservation,
         session.short_session_numbers,
         session.viewed_items,
+        session.has_identifiers,
     )
     return behaviour, learning
 
@@ -182,12 +185,13 @@ def save_behaviour(
     """
     feature_space, history = _limit_tag(behaviour.feature_space), encode_history(behaviour.history)
     frame = encode_frame(
-        _BehaviourRecord(feature_space, history, device_id, *behaviour[2:-3], _encode_learning(learning))
+        _BehaviourRecord(feature_space, history, device_id, *behaviour[2:6], _encode_learning(learning))
     ) + encode_frame(
         _SessionRecord(
             behaviour.reservation,
             behaviour.short_session_numbers,
             behaviour.viewed_items[-_MAX_STORED_VIEW_COUNT:],
+            behaviour.has_identifiers,
         )
     )
     nonce = random_source.randbytes(_NONCE_SIZE)

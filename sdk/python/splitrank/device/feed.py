@@ -6,16 +6,26 @@ from array import array
 from collections import OrderedDict
 from collections.abc import Sequence
 from dataclasses import replace
+from itertools import islice
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.device.behaviour import DISPLAY_BITMAP_SIZE, Behaviour, ExcludedItem, Reservation
+from splitrank.device.behaviour import Behaviour, ExcludedItem, Reservation
 from splitrank.device.cache import Cache
 from splitrank.device.campaigns import CampaignPlanner, Placement
 from splitrank.device.candidates import NO_CANDIDATES, CandidateSet, build_candidate_set
 from splitrank.device.clock import BootTime, Clock
+from splitrank.device.display_bitmap import (
+    BITS_PER_TILE,
+    DISPLAY_BITMAP_SIZE,
+    add_tiles,
+    has_identifier,
+    match_codes,
+    match_numbers,
+    shorten_key,
+)
 from splitrank.device.images import ImagePlanner
 from splitrank.device.moved_offers import find_moved_prices
 from splitrank.device.observer import Observer, Ranking
@@ -37,6 +47,7 @@ UNREPEATED_TILE_COUNT = 40  # This many leading tiles of a session avoid those o
 MAX_REPEAT_COUNT = 4  # Among those tiles, for a category of interest that has no others.
 RESERVATION_WINDOW_COUNT = 12  # The reserved tiles are among this many after their event.
 MAX_CARRIED_TILE_COUNT = 400  # Otherwise a series of short sessions would avoid ever more tiles.
+MAX_RENUMBERED_COUNT = 16  # Repeats found by key. Each can cost a ranking, so further ones are found by code.
 MAX_SELECTION_COUNT = 128  # Tiles from one ranking, whose time is quadratic in their number.
 MAX_HIDDEN_COUNT = 256
 MAX_ORDERED_COUNT = 16
@@ -187,6 +198,8 @@ class Feed:
                 selected = self._create_tiles(ranking, len(tiles), rule.label if rule else "")
                 if excluded_rows := self._find_excluded_rows(rows, selected):
                     self._remove_rows(excluded_rows)
+                    continue
+                if self._avoid_renumbered_repeats(rows, selected):
                     continue
                 if rule:
                     impressions = self._campaigns.record_tile(rule, *context)
@@ -383,9 +396,8 @@ class Feed:
         self._displayed_keys: OrderedDict[bytes, None] = OrderedDict()
         self._campaigns.start_session()
         self._display_state = DisplayState((), *self.behaviour.reservation[:2])
-        self._previous_numbers = self.behaviour.short_session_numbers
-        self._repeat_count = 0
-        self._previous_bitmap = self.behaviour.display_bitmap
+        self._previous = self.behaviour  # For the tiles of the previous session.
+        self._repeat_count = self._renumbered_count = 0
         self._repeatable_numbers: list[int] = []
         self._rebuild_masks()
 
@@ -444,27 +456,33 @@ class Feed:
 
     def _record_displayed(self, tiles: Sequence[Tile]) -> None:
         """A session's tiles are added to the previous session's, and replace them once it has enough."""
-        bitmap, previous_count = bytearray(self.behaviour.display_bitmap), len(self._displayed)
-        item_numbers: Sequence[int] = [tile.item_number for tile in tiles]
+        bitmap, previous_count = self.behaviour.display_bitmap, len(self._displayed)
+        item_numbers = [tile.item_number for tile in tiles]
+        codes = [int(tile.item["identifier_code"]) for tile in tiles]
+        keys = [compute_item_key(tile.item_id) for tile in tiles]
         self._displayed.extend(item_numbers)
-        self._displayed_codes.extend(int(tile.item["identifier_code"]) for tile in tiles)
-        self._displayed_keys.update((compute_item_key(tile.item_id), None) for tile in tiles)
+        self._displayed_codes.extend(codes)
+        self._displayed_keys.update(dict.fromkeys(keys))
         del self._displayed[:-MAX_DISPLAYED_COUNT], self._displayed_codes[:-MAX_DISPLAYED_COUNT]
         while len(self._displayed_keys) > MAX_DISPLAYED_COUNT:
             self._displayed_keys.popitem(last=False)
-        is_full = not previous_count and int.from_bytes(bitmap).bit_count() > MAX_CARRIED_TILE_COUNT
+        max_bit_count = BITS_PER_TILE * MAX_CARRIED_TILE_COUNT
+        is_full = not previous_count and int.from_bytes(bitmap).bit_count() > max_bit_count
         if is_full or previous_count < UNREPEATED_TILE_COUNT <= len(self._displayed):
-            bitmap, item_numbers = bytearray(DISPLAY_BITMAP_SIZE), self._displayed
-        for number in item_numbers:
-            bitmap[(number >> 3) % DISPLAY_BITMAP_SIZE] |= 1 << (number & 7)
+            bitmap = add_tiles(
+                bytes(DISPLAY_BITMAP_SIZE), self._displayed, self._displayed_codes, self._displayed_keys
+            )
+        else:
+            bitmap = add_tiles(bitmap, item_numbers, codes, keys)
         state, window_count = (
             self._display_state,
             max(self.behaviour.reservation.window_count - len(tiles), 0),
         )
         self.behaviour = self.behaviour._replace(
-            display_bitmap=bytes(bitmap),
+            display_bitmap=bitmap,
+            has_identifiers=True,
             reservation=Reservation(state.reserved_category, state.reserved_count, window_count),
-            short_session_numbers=tuple(self._displayed)
+            short_session_numbers=tuple(map(shorten_key, self._displayed_keys))
             if len(self._displayed) < UNREPEATED_TILE_COUNT
             else (),
         )
@@ -473,15 +491,52 @@ class Feed:
         """Return the rows to choose from, and for how many of `count` tiles."""
         if (remaining_count := UNREPEATED_TILE_COUNT - len(self._displayed)) > 0:
             if self._is_unrepeated is None:
-                bits = np.unpackbits(~np.frombuffer(self._previous_bitmap, np.uint8), bitorder="little")
-                self._is_unrepeated = bits.view(np.bool_).take(
-                    self._adopted.get_column("item_number") & len(bits) - 1
-                )
+                self._is_unrepeated = ~self._match_previous_rows()
                 self._is_unrepeated[self._adopted.find_rows(self._repeatable_numbers)] = True
             self._allow_reserved_repeats(self._is_unrepeated)
             if has_true_element(is_available := self._is_available & self._is_unrepeated):
                 return is_available, min(count, remaining_count)
         return self._is_available, count
+
+    def _match_previous_rows(self) -> MaskArray:
+        bitmap = self._previous.display_bitmap
+        has_number = match_numbers(bitmap, self._adopted.get_column("item_number"))
+        if not self._previous.has_identifiers:
+            return has_number
+        has_code = match_codes(bitmap, self._adopted.get_column("identifier_code"))
+        # Identifiers that differ only after their last number have one code, which may be that of every row.
+        if self._renumbered_count > MAX_RENUMBERED_COUNT and has_true_element(self._is_available & ~has_code):
+            return has_code
+        return has_code & has_number
+
+    def _avoid_renumbered_repeats(self, rows: Sequence[int], tiles: Sequence[Tile]) -> bool:
+        """Return whether `tiles` has items of the previous session that `_is_unrepeated` did not yet omit."""
+        is_unrepeated, bitmap = self._is_unrepeated, self._previous.display_bitmap
+        is_avoiding = self._previous.has_identifiers and len(self._displayed) < UNREPEATED_TILE_COUNT
+        if is_unrepeated is None or not is_avoiding:
+            return False
+        repeated_rows = [
+            row
+            for row, tile in zip(rows, tiles, strict=True)
+            if is_unrepeated[row]
+            and tile.item_number not in self._repeatable_numbers
+            and has_identifier(bitmap, int(tile.item["identifier_code"]), compute_item_key(tile.item_id))
+        ]
+        is_unrepeated[repeated_rows] = False
+        previous_count = self._renumbered_count
+        self._renumbered_count += len(repeated_rows)
+        if previous_count <= MAX_RENUMBERED_COUNT < self._renumbered_count:
+            self._is_unrepeated = None
+        return bool(repeated_rows)
+
+    def _is_older_tile(self, slot: int) -> bool:
+        """Return whether an avoided `slot` was displayed before the previous session, and not in it."""
+        previous, library = self._previous, self._adopted.pool.library
+        if previous.has_identifiers:
+            number = shorten_key(compute_item_key(self._adopted.get_display(slot).item_id))
+        else:
+            number = int(library.items["item_number"][slot])
+        return number not in previous.short_session_numbers
 
     def _allow_reserved_repeats(self, is_unrepeated: MaskArray) -> None:
         """Let the reserved tiles be repeats if their category has too few other items.
@@ -494,16 +549,15 @@ class Feed:
         slots = library.categories.get_slots(state.reserved_category)
         slots = slots[self._is_available[slots]]
         if (missing_count := state.reserved_count - int(is_unrepeated[slots].sum())) > 0:
-            slots = slots[~is_unrepeated[slots]]
-            numbers = library.items["item_number"]
-            is_older = ~np.isin(numbers[slots], self._previous_numbers) & bool(self._previous_numbers)
-            older = slots[is_older][:missing_count]
-            repeats = slots[~is_older][
+            avoided = slots[~is_unrepeated[slots]].tolist()
+            older_count = missing_count if self._previous.short_session_numbers else 0
+            older = list(islice(filter(self._is_older_tile, avoided), older_count))
+            repeats = [slot for slot in avoided if slot not in older][
                 : min(missing_count - len(older), MAX_REPEAT_COUNT - self._repeat_count)
             ]
             self._repeat_count += len(repeats)
-            is_unrepeated[slots := np.concatenate([older, repeats])] = True
-            self._repeatable_numbers += numbers[slots].tolist()
+            is_unrepeated[older + repeats] = True
+            self._repeatable_numbers += library.items["item_number"][older + repeats].tolist()
 
     def _create_scorer(self) -> Scorer | None:
         """Return None if the tiles must be in server order."""

@@ -40,7 +40,7 @@ export const TILE_BITMAP_LENGTH = 65536 / 32;
 
 // Offsets in the record's 32-bit words. Words 0 and 1 are identifiers, and 3 and 4 are numbers of events.
 const RESERVATION_OFFSET = 5;
-const SHORT_SESSION_OFFSET = RESERVATION_OFFSET + 3; // A count, and fewer than UNREPEATED_TILE_COUNT item numbers.
+const SHORT_SESSION_OFFSET = RESERVATION_OFFSET + 3; // A count, and fewer than UNREPEATED_TILE_COUNT values.
 const HIDDEN_OFFSET = 48;
 const ORDERED_OFFSET = HIDDEN_OFFSET + MAX_HIDDEN_COUNT;
 const IMPRESSIONS_OFFSET = ORDERED_OFFSET + MAX_ORDERED_COUNT;
@@ -49,8 +49,9 @@ const EVENTS_OFFSET = TILES_OFFSET + TILE_BITMAP_LENGTH;
 const MAX_EVENT_COUNT = MAX_INTEREST_COUNT + MAX_SKIP_COUNT;
 const LOG_OFFSET = EVENTS_OFFSET + MAX_EVENT_COUNT * EVENT_LENGTH;
 const WORD_COUNT = LOG_OFFSET + MAX_LOG_LENGTH * EVENT_LENGTH;
-// In word 2. With any other value, the words up to HIDDEN_OFFSET are zero or the personal weights of release 0.2.0.
+// In word 2. With a lower value, the words up to HIDDEN_OFFSET are zero or the personal weights of release 0.2.0.
 const FORMAT_3_MARKER = 0xffffffff;
+const IDENTIFIERS_MARKER = 0xfffffffe; // Replaces FORMAT_3_MARKER with `hasIdentifiers`.
 const NONCE_SIZE = 8;
 // The words of `viewedItems` follow the others. They are stored before the seed, whose start older releases ignore.
 const VIEWED_SIZE = 4 * MAX_STORED_VIEW_COUNT;
@@ -67,8 +68,11 @@ export interface Behaviour {
   orderedItems: ReadonlySet<number>;
   viewedItems: ReadonlySet<number>; // Since the end of the previous session.
   impressions: ImpressionCount[]; // For the campaigns' daily caps.
-  previousTiles: Int32Array; // A bitmap of the previous session's tiles, by item number modulo 65,536.
-  shortSessionNumbers: number[]; // That session's tiles, if `previousTiles` also has earlier sessions'.
+  // A Bloom filter of the previous session's tiles. Each half of an identifier's hash sets a bit, and so does the item
+  // number, for tabs of release 0.3.0.
+  previousTiles: Int32Array;
+  shortSessionNumbers: number[]; // That session's hashes, if `previousTiles` also has earlier sessions' tiles.
+  hasIdentifiers: boolean; // Otherwise both have only item numbers.
   reservation: Reservation;
   log: TrainingLog;
   trainingId: number; // Of the account under which `log` was recorded.
@@ -84,6 +88,7 @@ export const NO_BEHAVIOUR: Behaviour = {
   impressions: [],
   previousTiles: new Int32Array(TILE_BITMAP_LENGTH),
   shortSessionNumbers: [],
+  hasIdentifiers: false,
   reservation: [0, 0, 0],
   log: [],
   trainingId: 0,
@@ -115,7 +120,8 @@ export function encodeBehaviour(behaviour: Behaviour, key?: number[]): Uint8Arra
   const events = listEvents(behaviour.history);
   const words = new Uint32Array(WORD_COUNT + MAX_STORED_VIEW_COUNT);
   const { historyId, trainingId, log } = behaviour;
-  words.set([historyId, trainingId, FORMAT_3_MARKER, events.length, log.length]);
+  const marker = behaviour.hasIdentifiers ? IDENTIFIERS_MARKER : FORMAT_3_MARKER;
+  words.set([historyId, trainingId, marker, events.length, log.length]);
   words.set([...behaviour.hiddenItems], HIDDEN_OFFSET);
   words.set([...behaviour.orderedItems], ORDERED_OFFSET);
   words.set([...behaviour.viewedItems], WORD_COUNT);
@@ -159,7 +165,7 @@ export function decodeBehaviour(encoded: Uint8Array, key?: number[]): Behaviour 
   const viewedSize = record.seed.length > VIEWED_SIZE ? VIEWED_SIZE : 0;
   const masked = joinBytes([record.words, record.seed.subarray(0, viewedSize)]);
   const words = new Uint32Array(applyMask(masked.buffer, record.seed.subarray(viewedSize), key));
-  if (words[2] !== FORMAT_3_MARKER) words.fill(0, RESERVATION_OFFSET, HIDDEN_OFFSET);
+  if (words[2] < IDENTIFIERS_MARKER) words.fill(0, RESERVATION_OFFSET, HIDDEN_OFFSET);
   const [historyId, trainingId, , eventCount, logLength] = words;
   const readEvents = (offset: number, length: number) =>
     Array.from({ length }, (_, index) =>
@@ -183,6 +189,7 @@ export function decodeBehaviour(encoded: Uint8Array, key?: number[]): Behaviour 
     shortSessionNumbers: [
       ...words.subarray(SHORT_SESSION_OFFSET + 1, HIDDEN_OFFSET).subarray(0, words[SHORT_SESSION_OFFSET]),
     ],
+    hasIdentifiers: words[2] === IDENTIFIERS_MARKER,
     reservation: [...words.subarray(RESERVATION_OFFSET, SHORT_SESSION_OFFSET)] as Reservation,
   };
 }

@@ -52,6 +52,7 @@ import { MAX_SESSION_EVENT_COUNT, type Session } from "../model/training.js";
 const MAX_DISPLAYED_COUNT = 20_000; // A longer session may repeat its oldest tiles.
 const MAX_REPEAT_COUNT = 4;
 const MAX_CARRIED_TILE_COUNT = 400; // Short sessions accumulate avoided tiles only up to this many.
+const BITS_PER_TILE = 3; // In `previousTiles`.
 const MAX_TILES_PER_RANKING = 128;
 const MAX_VIEWED_COUNT = 256;
 const HASH_MASK = 16383;
@@ -94,6 +95,8 @@ function parseTile(tile: Tile): Item {
   throw new TypeError("tile must be a result of getNextTiles, or a copy with all of its fields");
 }
 
+const hasBit = (bitmap: Int32Array, index: number) => bitmap[(index & 65535) >> 5] & (1 << index);
+
 function addBounded(values: Set<number>, value: number, maxSize: number): void {
   if (values.add(value).size > maxSize) values.delete(values.keys().next().value!);
 }
@@ -114,11 +117,10 @@ export class Feed {
   readonly withdrawals = new Withdrawals();
   private readonly displayed = new Set<number>(); // Hashes of identifiers, because an item's number can change.
   private readonly mayBeDisplayed = new Uint8Array(HASH_MASK + 1);
-  private leadingNumbers: number[] = []; // Of the session's first UNREPEATED_TILE_COUNT tiles.
   private repeatCount = 0;
   private readonly displayedBitmap = new Int32Array(TILE_BITMAP_LENGTH);
   private readonly viewedHashes = new Set<number>(); // Since the end of the previous session.
-  private readonly repeatableNumbers = new Set<number>();
+  private readonly repeatableHashes = new Set<number>();
   private readonly lastPositions = new Map<number, number>(); // In this session, by campaign.
   // By the low bits of an identifier's hash. It spares most rows the lookups in the sets of excluded items.
   private readonly mayBeExcluded = new Uint8Array(HASH_MASK + 1);
@@ -219,10 +221,10 @@ export class Feed {
   private clearDisplayed(): void {
     this.displayed.clear();
     this.mayBeDisplayed.fill(0);
-    [this.leadingNumbers, this.repeatCount] = [[], 0];
+    this.repeatCount = 0;
     this.selector.reservation = this.behaviour.reservation;
     this.lastPositions.clear();
-    this.repeatableNumbers.clear();
+    this.repeatableHashes.clear();
     this.displayedBitmap.fill(0);
   }
 
@@ -389,8 +391,8 @@ export class Feed {
     const hash = hashText(itemId);
     if (this.displayed.has(hash)) return false;
     this.mayBeDisplayed[hash & HASH_MASK] = 1;
-    if (this.leadingNumbers.length < UNREPEATED_TILE_COUNT) this.leadingNumbers.push(itemNumber);
-    this.displayedBitmap[(itemNumber & 65535) >> 5] |= 1 << itemNumber;
+    for (const index of [itemNumber, hash, hash >>> 16])
+      this.displayedBitmap[(index & 65535) >> 5] |= 1 << index;
     addBounded(this.displayed, hash, MAX_DISPLAYED_COUNT);
     return true;
   }
@@ -426,11 +428,12 @@ export class Feed {
     const { previousTiles } = this.behaviour;
     let previousCount = 0;
     for (let word of previousTiles) for (; word !== 0; word &= word - 1) previousCount++;
-    const maxCount = previousCount > MAX_CARRIED_TILE_COUNT ? 1 : UNREPEATED_TILE_COUNT;
+    const maxCount = previousCount > BITS_PER_TILE * MAX_CARRIED_TILE_COUNT ? 1 : UNREPEATED_TILE_COUNT;
     const mask = this.displayed.size < maxCount ? -1 : 0;
     return {
       previousTiles: this.displayedBitmap.map((word, index) => word | (previousTiles[index] & mask)),
-      shortSessionNumbers: mask ? [...this.leadingNumbers] : [],
+      shortSessionNumbers: mask ? [...this.displayed] : [],
+      hasIdentifiers: true,
     };
   }
 
@@ -456,13 +459,13 @@ export class Feed {
 
   /** Rows are tested only as retrieval reaches them, so no work after an install depends on behaviour. */
   private createFilter(withheld?: WithheldRows, avoidedBitmap?: Int32Array): RowFilter {
-    const { displayed, mayBeDisplayed, repeatableNumbers, viewedHashes, mayBeExcluded } = this;
+    const { displayed, mayBeDisplayed, repeatableHashes, viewedHashes, mayBeExcluded } = this;
     const {
       isListed,
       campaignBits,
       columns: { itemNumber, itemIdHash },
     } = this.pool;
-    const { hiddenItems, orderedItems } = this.behaviour;
+    const { hiddenItems, orderedItems, hasIdentifiers } = this.behaviour;
     for (const hashes of [hiddenItems, orderedItems])
       if (!this.markedSets.has(hashes) && this.markedSets.add(hashes)) hashes.forEach(this.markHash);
     const withheldBits = withheld ? withheld.buriedBits | withheld.pinnedBits : 0;
@@ -474,11 +477,15 @@ export class Feed {
         (campaignBits[row] & withheld!.buriedBits || withheld!.waitingRows.has(row))
       )
         return false;
-      const number = itemNumber[row];
-      const word = (number & 65535) >> 5;
-      if (avoidedBitmap && avoidedBitmap[word] & (1 << number) && !repeatableNumbers.has(number))
-        return false;
       const hash = itemIdHash[row];
+      if (
+        avoidedBitmap &&
+        (hasIdentifiers
+          ? hasBit(avoidedBitmap, hash) && hasBit(avoidedBitmap, hash >>> 16)
+          : hasBit(avoidedBitmap, itemNumber[row])) &&
+        !repeatableHashes.has(hash)
+      )
+        return false;
       if (mayBeDisplayed[hash & HASH_MASK] && displayed.has(hash)) return false;
       return !(
         mayBeExcluded[hash & HASH_MASK] &&
@@ -489,7 +496,7 @@ export class Feed {
 
   /** If the reserved category has too few other items, allow earlier sessions' tiles, and a few of the previous one's. */
   private allowReservedRepeats(): void {
-    const { pool, repeatableNumbers, selector } = this;
+    const { pool, repeatableHashes, selector } = this;
     const [isAvailable, isUnrepeated] = [
       this.createFilter(),
       this.createFilter(undefined, this.behaviour.previousTiles),
@@ -499,17 +506,17 @@ export class Feed {
     for (let index = 0; missingCount > 0 && index < slots.length; index++)
       if (isUnrepeated(slots[index])) missingCount--;
     if (missingCount > 0) {
-      const { shortSessionNumbers } = this.behaviour;
-      const isOlder = (number: number) =>
-        shortSessionNumbers.length > 0 && !shortSessionNumbers.includes(number);
-      const numbers = [...slots]
-        .filter((slot) => isAvailable(slot) && !isUnrepeated(slot))
-        .map((slot) => pool.columns.itemNumber[slot]);
-      const older = numbers.filter(isOlder).slice(0, missingCount);
+      const { shortSessionNumbers, hasIdentifiers } = this.behaviour;
+      const { itemIdHash, itemNumber } = pool.columns;
+      const isOlder = (slot: number) =>
+        shortSessionNumbers.length > 0 &&
+        !shortSessionNumbers.includes((hasIdentifiers ? itemIdHash : itemNumber)[slot]);
+      const avoided = [...slots].filter((slot) => isAvailable(slot) && !isUnrepeated(slot));
+      const older = avoided.filter(isOlder).slice(0, missingCount);
       const allowedCount = Math.min(missingCount - older.length, MAX_REPEAT_COUNT - this.repeatCount);
-      const repeats = numbers.filter((number) => !isOlder(number)).slice(0, allowedCount);
+      const repeats = avoided.filter((slot) => !isOlder(slot)).slice(0, allowedCount);
       this.repeatCount += repeats.length;
-      for (const number of [...older, ...repeats]) repeatableNumbers.add(number);
+      for (const slot of [...older, ...repeats]) repeatableHashes.add(itemIdHash[slot]);
     }
   }
 
