@@ -11,9 +11,12 @@ applies the experiments and campaigns on top of its last ones, by the rule of a 
 
 **Regressions.** An independent model-run review mounted the missing volume instead of restoring. The combined settings had a higher revision than the volume's, so every gateway refused
 the devices that held them. They now keep the earlier revision. And a gateway kept the empty store's switch, because at first it kept omitted switches even if the store had a version.
+A later independent model-run review did the same in a cluster that had never had a campaign. The gateway took the empty store's revision, and kept its campaigns after the volume had returned without
+a record. The revision now always stays, and a gateway adopts the record again once the store has a version, even if the record is unchanged or absent.
+Without that second adoption, a campaign that was set before the first import would have left gateways with different revisions.
 
 **Rejected.** Deciding only by the absence of a version. A restore writes the settings before its version, so the gateway would have kept the lost entries afterwards.
 
-**Cost.** Until its first epoch, a cluster's workers make one more read for each change of the settings. If both sets together exceed a limit, only the new one applies.
+**Cost.** Until its first epoch, a cluster's workers make one more read for each change of the settings, and one every 5 s while the store has no version. If both sets together exceed a limit, only the new one applies.
 
 **Test.** `test_surviving_gateway_applies_changes_on_top_of_its_settings` in `tests/admin/test_backup.py`, and `test_switch_in_an_erased_store_is_not_older_than_the_lost_ones` in `tests/admin/test_epochs.py`.

@@ -365,3 +365,41 @@ async def test_switch_that_was_set_in_an_empty_store_ends_when_the_volume_return
             await store.commit(expected={}, puts={key: value})
         await membership.poll_store()
     assert membership.controls == expected
+
+
+async def test_first_campaigns_in_an_empty_store_end_when_the_volume_returns(tmp_path):
+    async with open_operator(LocalCluster.create(tmp_path / "cluster").config) as operator:
+        store = operator.stores.control
+        await operator.import_catalog(create_items())
+        await (follower := SettingsFollower(store)).refresh()
+        expected, volume = follower.get_settings(0).settings, await store.get_range("", "~", 10_000)
+        await erase_stores(operator.stores)
+        await operator.set_campaign("new", item_ids=["item-1"])
+        await follower.refresh()
+        settings = follower.get_settings(0).settings
+        assert (list(settings.campaigns), settings.revision) == (["new"], expected.revision)
+        await erase_stores(operator.stores)
+        for key, value in volume:
+            await store.commit(expected={}, puts={key: value})
+        await follower.refresh()
+    assert follower.get_settings(0).settings == expected
+
+
+async def test_gateway_serves_the_stored_settings_once_the_store_has_a_version(tmp_path, monkeypatch):
+    """Otherwise gateways that started at different times disagree, and refuse each other's devices."""
+    monkeypatch.setattr("splitrank.store.follower.CONFIRMATION_INTERVAL_SECONDS", 0.1)
+    async with open_operator(LocalCluster.create(tmp_path / "cluster").config) as operator:
+        await operator.import_catalog(create_items())
+        await operator.set_campaign("lost", item_ids=["item-1"])
+        await (follower := SettingsFollower(operator.stores.control)).refresh()
+        await erase_stores(operator.stores)
+        for name in ("first", "second"):
+            await operator.set_campaign(name, item_ids=["item-1"])
+        task = asyncio.create_task(follower.run())
+        try:
+            await wait_until(lambda: len(follower.get_settings(0).settings.campaigns) == 3)
+            await operator.import_catalog(create_items())
+            expected = await operator.feed.read_settings()
+            await wait_until(lambda: follower.get_settings(0).settings == expected)
+        finally:
+            task.cancel()

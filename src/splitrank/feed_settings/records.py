@@ -139,11 +139,12 @@ def _add_campaigns(settings: FeedSettings, campaigns: Mapping[str, Campaign]) ->
 
 
 def overlay_settings(earlier: FeedSettings, changes: FeedSettings) -> FeedSettings:
-    """An experiment or campaign of `changes` replaces that of `earlier` with the same name."""
+    """An experiment or campaign of `changes` replaces that of `earlier` with the same name.
+
+    The revision stays: a gateway refuses a device with a higher one, and the store of `earlier` may return.
+    """
     settings = replace(
         earlier,
-        # A gateway refuses a device with a higher revision, and the store of `earlier` may return.
-        revision=earlier.revision or changes.revision,
         experiments=earlier.experiments | changes.experiments,
         preview_index_url=changes.preview_index_url or earlier.preview_index_url,
     )

@@ -51,6 +51,7 @@ class SettingsFollower(KeyFollower):
         self._served: ServedSettings | None = None
         self._stored = FeedSettings()  # With ended campaigns, because the clock may be set back.
         self._complete = FeedSettings()  # Without the changes in a store that has no version.
+        self._is_complete = False
         self._commit = store.commit
         self._token_arm_tasks: dict[str, asyncio.Task[None]] = {}
 
@@ -62,14 +63,18 @@ class SettingsFollower(KeyFollower):
                 self._served = self._served._replace(settings=settings)
         return self._served
 
+    async def _has_version(self) -> bool:
+        return await self._store.get_value(LATEST_KEY) is not None
+
+    async def _is_adoption_outdated(self) -> bool:
+        return not self._is_complete and await self._has_version()
+
     async def _adopt_value(self, value: bytes | None) -> None:
-        if value is None and self._served:
-            self._complete = self._stored
-            return
         settings, manifests = decode_settings(value), dict[int, Manifest]()
-        is_complete = settings.revision >= MIN_RENEWED_REVISION or bool(
-            await self._store.get_value(LATEST_KEY)
-        )
+        is_complete = settings.revision >= MIN_RENEWED_REVISION or await self._has_version()
+        if value is None and self._served and not is_complete:
+            self._complete, self._is_complete = self._stored, False
+            return
         if self._served and not is_complete:
             with contextlib.suppress(SplitRankError):  # Together, they may exceed a limit.
                 settings = overlay_settings(self._complete, settings)
@@ -78,6 +83,7 @@ class SettingsFollower(KeyFollower):
             manifests[version] = await require_manifest(self._store, version)
         self._stored, self._complete = settings, settings if is_complete else self._complete
         self._served = ServedSettings(settings, manifests, self._record_token_arm)
+        self._is_complete = is_complete
 
     def _record_token_arm(self, experiment_name: str) -> None:
         """The experiment's report must then not derive the arms from the identifiers."""

@@ -48,6 +48,10 @@ class KeyFollower(ABC):
     async def _adopt_value(self, value: bytes | None) -> None:
         """Must be idempotent. After a SplitRankError or a decoding error, the key is read again."""
 
+    async def _is_adoption_outdated(self) -> bool:
+        """Whether the same value must be adopted again. For an adoption that also reads another key."""
+        return False
+
     async def _wait_until_read_due(self) -> None:
         """Called after each confirmation. An override limits the rate of adoptions."""
         return
@@ -74,7 +78,7 @@ class KeyFollower(ABC):
                     value = await self._store.get_value(self._key)
                 # A late answer may have waited in a paused process since `due_time`.
                 read_time, self._read_deadline = min(get_monotonic_time(), due_time), math.inf
-                if not has_adopted or value != adopted_value:
+                if not has_adopted or value != adopted_value or await self._is_adoption_outdated():
                     await self._adopt_value(value)
                 adopted_value, has_adopted, self._is_failing = value, True, False
                 self.confirmed_at = max(self.confirmed_at, read_time)
