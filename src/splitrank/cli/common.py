@@ -6,11 +6,13 @@ ends with an example; it raises SplitRankError for a one-line error; a command t
 
 import asyncio
 import contextlib
+import contextvars
 import datetime
+import functools
 import os
 import re
 import sys
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
@@ -113,6 +115,21 @@ def show_progress() -> Iterator[Callable[[str, float], None]]:
         yield report_progress
 
 
+@functools.cache
+def _get_runner() -> asyncio.Runner:
+    return asyncio.Runner(loop_factory=asyncio.new_event_loop)
+
+
+def close_event_loop() -> None:
+    _get_runner().close()
+    _get_runner.cache_clear()
+
+
+def run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+    """Run one step of a command. All steps share an event loop, which gRPC still uses after a call ends."""
+    return _get_runner().run(coroutine, context=contextvars.copy_context())
+
+
 def run_operator(config_path: Path, action: Callable[["Operator"], Awaitable[ResultT]]) -> ResultT:
     """Connect to the cluster of `config_path`, and return the result of `action`, run on most nodes' time."""
     from splitrank.admin.operator import open_operator
@@ -134,7 +151,7 @@ def run_operator(config_path: Path, action: Callable[["Operator"], Awaitable[Res
             context = create_clock_context(lambda own_time: own_time + offset_seconds)
             return await context.run(lambda: asyncio.ensure_future(action(operator)))
 
-    return asyncio.run(run_action())
+    return run_coroutine(run_action())
 
 
 def lower_priority(config_path: Path) -> None:

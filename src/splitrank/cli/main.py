@@ -21,7 +21,7 @@ from splitrank.cli import (
     tokens,
     versions,
 )
-from splitrank.cli.common import error_console
+from splitrank.cli.common import close_event_loop, error_console
 from splitrank.errors import SplitRankError
 
 app = typer.Typer(
@@ -65,3 +65,5 @@ def main(start_time: float | None = None) -> None:
             raise
         error_console.print(f"error: text arguments must be UTF-8, got {error.object[:100]!a}")
         sys.exit(1)
+    finally:
+        close_event_loop()

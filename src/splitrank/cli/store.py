@@ -1,6 +1,5 @@
 """Commands that show, resize, back up, restore and recover the store."""
 
-import asyncio
 import signal
 from pathlib import Path
 from typing import Annotated
@@ -18,6 +17,7 @@ from splitrank.cli.common import (
     print_json,
     print_table,
     record_change,
+    run_coroutine,
     run_operator,
     show_progress,
 )
@@ -49,7 +49,7 @@ def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONF
     from splitrank.cluster.etcd.status import check_group, fetch_member_statuses
     from splitrank.config.node import load_node_config
 
-    statuses = asyncio.run(fetch_member_statuses(node_config := load_node_config(config)))
+    statuses = run_coroutine(fetch_member_statuses(node_config := load_node_config(config)))
     if as_json:
         print_json(statuses)
     elif statuses:
@@ -63,9 +63,9 @@ def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONF
     if not all(status.is_voting and not status.is_leaving for status in statuses):
         raise typer.Exit(1)
     for group_index in sorted({status.group_index for status in statuses}):
-        asyncio.run(check_group(node_config, group_index))
+        run_coroutine(check_group(node_config, group_index))
     if statuses or node_config.store.external_endpoints:
-        asyncio.run(check_recovery_finished(node_config))
+        run_coroutine(check_recovery_finished(node_config))
 
 
 def _add_node(
@@ -81,7 +81,7 @@ def _add_node(
     data_directory, node_directory = node_config.data_directory, config.resolve().parent
     if data_directory.is_relative_to(node_directory):
         data_directory = data_directory.relative_to(node_directory)
-    path = asyncio.run(
+    path = run_coroutine(
         add_store_node(
             node_config, address, output_directory, data_directory=data_directory, replaced_name=replaced_name
         )
@@ -133,11 +133,11 @@ def remove_node(name: NameArgument, config: ConfigOption = DEFAULT_CONFIG_PATH) 
     from splitrank.cluster.node_changes import remove_store_node, wait_for_departure
     from splitrank.config.node import load_node_config
 
-    asyncio.run(remove_store_node(node_config := load_node_config(config), name))
+    run_coroutine(remove_store_node(node_config := load_node_config(config), name))
     record_change(config, "store remove-node", name)
     with show_progress() as report_progress:
         report_progress("Waiting until every other store node votes", 0)
-        asyncio.run(wait_for_departure(node_config, name))
+        run_coroutine(wait_for_departure(node_config, name))
     console.print(f"{name} has left the store. Erase its files, which hold private keys.")
 
 
@@ -219,7 +219,7 @@ def recover_store(
         raise SplitRankError("recovery can lose acknowledged uploads and versions; pass --accept-data-loss")
     with show_progress() as report_progress:
         report_progress("Waiting for a leader", 0)
-        accepts_writes = asyncio.run(
+        accepts_writes = run_coroutine(
             recover_groups(load_node_config(config), _RECOVERY_TIMEOUT_SECONDS, get_process_age())
         )
     if not accepts_writes:
