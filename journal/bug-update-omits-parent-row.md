@@ -23,6 +23,9 @@ a sale that no parent could have had. The head now records which fields the prod
 The rules apply only to files in the import's format, because a Merchant feed has no such rows.
 A product's price alone applies, as in 0.3.0, if all variants have one price. Drafts count as groups only if no group is published.
 
-**Open.** That replaced title has an expected failure. The first fix kept it, but then dropped the real title changes of the groups without a row. A mark on each stored product is untried.
+**Second fix.** One flag for the whole file either let a variant's title replace its product's, or dropped the real title changes of the groups without a row. Each product now marks
+the fields that its own row supplied, as names such as `parent.title` in `row_fields`. A field of its own would have needed a new catalog format, because items refuse unknown fields.
+Earlier builds of format 6 keep these names and ignore them, and only a product with stored variants has them, which needs that format anyway. The head's list still protects
+products that were stored without marks. A product gains up to 51 bytes in the source blobs, and none on a device.
 
-**Test.** `test_update_with_one_row_of_a_product_equals_an_import_or_is_refused`.
+**Test.** `test_update_with_one_row_of_a_product_equals_an_import_or_is_refused` and `test_row_of_a_variant_changes_only_the_fields_that_its_product_row_lacked`.

@@ -24,10 +24,10 @@ A later model-run test of the connectors saw these once:
 |---|---|
 | An update with only `unit_price` replaces the price | [Fixed](bug-list-price-becomes-price.md) |
 | Long image URLs give a library of under 1,024 items | [Fixed](bug-long-urls-shrink-library.md) |
-| An update with a title and no status column adds a product that the import left out as a draft | As documented: it equals that request to the admin API |
+| An update with a title and no status column adds a product that the import left out as a draft | [Fixed](bug-draft-published.md) for shop exports. In a plain file or a feed it equals that request to the admin API, as documented |
 | A row with a product's own `item_id` and one SKU changes the product's title | Likewise. The row names the product, unlike one with an `item_group_id` |
-| A product with regional rows only stays limited to them after an import without a `region` column | As documented: those columns cannot express regions |
-| A WooCommerce variation that is in stock without a price gives a tile without one | Unchanged. The tile shows what the file states, and no other amount |
+| A product with regional rows only stays limited to them after an import without a `region` column | [Fixed](bug-regional-product-stays-hidden.md) |
+| A WooCommerce variation that is in stock without a price gives a tile without one | [Fixed](bug-unpriced-variation-on-sale.md) |
 
 ## Checks of the readers
 

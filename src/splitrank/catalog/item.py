@@ -77,6 +77,7 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
     variant_period: tuple[int, int] | None = None
     implied_fields: tuple[str, ...] = ()  # Those with a value from a fallback, which another may replace.
     # Reader fields that the last import's rows had without a column. The next import counts them as columns.
+    # It also has the marks of parent_fields.py.
     row_fields: tuple[str, ...] = ()
     shared_prices: tuple[tuple[str, str], ...] = ()  # Field names and regions; see shared_prices.py.
     own_stock: tuple[bool | None] | None = None  # A variant's `available` before it took its product's.

@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from splitrank.catalog.item import PRICE_FIELDS, SALE_DATES, SALE_FIELDS, CatalogError, CatalogItem, Offer
+from splitrank.catalog.parent_fields import drop_parent_fields, mark_parent_fields
 from splitrank.catalog.patches import (
     CURRENCY_CANDIDATES,
     IS_SELLING_PRICE,
@@ -36,10 +37,11 @@ def patch_item(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Catalog
     """Return `item` after `patch`, or None if that removes its last variant."""
     if item.request_digest and item.request_digest == _compute_patch_digest(patch):
         return item
+    patch = drop_parent_fields(item, patch)
     edit = drop_restated_prices(item, patch) if item.variants or item.has_derived_sale else patch
     if (patched := _patch_product(_restore_stock(item, edit, unix_time), edit, unix_time)) is None:
         return None
-    patched = mark_shared_prices(item, edit, patched)
+    patched = mark_parent_fields(mark_shared_prices(item, edit, patched), edit)
     # A repetition could find another variant's sale displayed.
     moves_sale = len(item.variants) > 1 and _has_dates_only(
         edit.values, *(edit.values.get("offers") or {}).values()

@@ -1145,7 +1145,6 @@ def test_row_of_a_variant_publishes_no_draft_if_every_group_is_one(catalog):
     assert catalog.list_prices() == {"mug": "5"}
 
 
-@pytest.mark.xfail(strict=True, reason="A product does not store whether its own row supplied its title.")
 def test_row_of_a_variant_keeps_the_title_if_another_group_has_no_row_of_its_own(catalog):
     header = "id,parent_id,title,price\n"
     catalog.import_file(header + "j,,Jacket,\njs,j,S,5\nk,,K,\nks,k,S,6\nns,n,N,7\n")
@@ -1178,3 +1177,102 @@ def test_feed_adds_a_group_after_an_import_with_parent_rows(catalog):
     catalog.import_file("id,parent_id,title,price\nj,,J,\njs,j,S,5\n")
     catalog.update_file(create_feed({"id": "xs", "item_group_id": "x", "title": "X", "price": "8"}))
     assert catalog.list_prices() == {"j": "5", "x": "8"}
+
+
+SHOPIFY_HEADER = "Handle,Title,Variant Price"
+
+
+def test_shopify_status_applies_without_a_published_column(catalog):
+    catalog.import_file(f"{SHOPIFY_HEADER},Status\na,A,10,active\nb,B,20,active\nd,D,30,draft\n")
+    assert catalog.list_prices() == {"a": "10", "b": "20"}
+    catalog.update_file(f"{SHOPIFY_HEADER},Status\nb,B,20,archived\n")
+    assert catalog.list_prices() == {"a": "10"}
+
+
+@pytest.mark.parametrize(
+    ("header", "prefix", "column", "shown", "hidden"),
+    [
+        ("Published,Handle,Title,Variant Price", "true,", "Status", "active", "draft"),
+        ("Status,Handle,Title,Variant Price", "active,", "Published", "true", "false"),
+        ("fieldType,handleId,name,price", "Product,", "visible", "true", "false"),
+        ("Type,In stock?,ID,Name,Regular price", "simple,1,", "Published", "1", "-1"),
+    ],
+)
+def test_part_of_an_export_without_its_status_publishes_no_draft(
+    catalog, header, prefix, column, shown, hidden
+):
+    catalog.import_file(f"{header},{column}\n{prefix}1,A,10,{shown}\n{prefix}2,Draft,20,{hidden}\n")
+    catalog.update_file(f"{header}\n{prefix}1,A,11\n{prefix}2,Draft,21\n")
+    assert catalog.list_prices() == {"1": "11"}
+    file = read_partial_catalog(catalog.path, CatalogOptions(), catalog._find_items, catalog.file_layout)
+    assert file.list_warnings(is_partial=True) == [
+        f"Skipped 2, which may be unpublished: a new product needs the column {column!r}."
+    ]
+    catalog.update_file(f"{header},{column}\n{prefix}2,B,21,{shown}\n")
+    catalog.update_file("item_id,title,price\n3,C,30\n")
+    assert catalog.list_prices() == {"1": "11", "2": "21", "3": "30"}
+
+
+def test_part_of_an_export_without_drafts_adds_a_product_without_a_status(catalog):
+    catalog.import_file(f"{SHOPIFY_HEADER},Published,Status\na,A,10,true,active\n")
+    catalog.update_file(f"{SHOPIFY_HEADER}\nb,B,20\n")
+    assert catalog.list_prices() == {"a": "10", "b": "20"}
+
+
+@pytest.mark.parametrize("skus", ["S", "SM"])
+@pytest.mark.parametrize("new_skus", ["S", "SM", "L", "SL"])
+def test_import_with_a_default_price_shows_a_regional_product_everywhere(catalog, skus, new_skus):
+    catalog.import_file("id,sku,title,region,price\n" + "".join(f"a,{sku},A,DE,10 EUR\n" for sku in skus))
+    catalog.import_file("id,sku,title,stock\n" + "".join(f"a,{sku},A,1\n" for sku in skus))
+    assert catalog.list_prices("US") == {}
+    content = "id,sku,title,price\n" + "".join(f"a,{sku},A,12 USD\n" for sku in new_skus)
+    catalog.import_file(content)
+    assert catalog.list_prices("US") == catalog.list_prices() == {"a": "12 USD"}
+    assert "a" in catalog.list_prices("DE") and not catalog.import_file(content).change_count
+
+
+def test_import_with_a_default_price_keeps_the_regions_of_a_request(catalog):
+    catalog.import_file("id,title,region,price\na,A,DE,10 EUR\n")
+    catalog.send_upsert("a", regions=["DE"])
+    catalog.import_file("id,title,price\na,A,12 USD\n")
+    assert catalog.list_prices("US") == {} and catalog.list_prices("DE") == {"a": "10 EUR"}
+
+
+def test_variation_without_a_price_does_not_keep_a_sold_out_product_on_sale(catalog):
+    product_row = "7,variable,P,Jacket,1,1,,Coats,\n"
+    rows = "11,variation,S,Jacket - S,1,{},10,,P\n12,variation,M,Jacket - M,1,1,{},,P\n"
+    catalog.import_file(VARIATION_HEADER + product_row + rows.format(0, ""))
+    assert catalog.list_prices() == {}
+    catalog.update_file(VARIATION_HEADER + rows.format(0, "20"))
+    assert catalog.list_prices() == {"7": "20"}
+    catalog.update_file(VARIATION_HEADER + rows.format(1, ""))
+    assert catalog.list_prices() == {"7": "10"}
+    catalog.update_file(VARIATION_HEADER + "11,variation,S,Jacket - S,1,0,10,,P\n")
+    assert catalog.list_prices() == {}
+
+
+def test_product_whose_variations_have_no_prices_is_shown(catalog):
+    catalog.import_file(VARIATION_HEADER + "7,variable,P,Jacket,1,1,,Coats,\n11,variation,S,S,1,1,,,P\n")
+    assert catalog.list_prices() == {"7": ""}
+
+
+MIXED_GROUPS = "j,,Jacket,,\njs,j,S,/s.jpg,5\njm,j,M,/m.jpg,6\nns,n,N,/n.jpg,7\nos,o,O,/o.jpg,8\n"
+
+
+@pytest.mark.parametrize("is_added_by_update", [False, True])
+def test_row_of_a_variant_changes_only_the_fields_that_its_product_row_lacked(catalog, is_added_by_update):
+    header = "id,parent_id,title,image,price\n"
+    catalog.import_file(header + ("ns,n,N,/n.jpg,7\n" if is_added_by_update else MIXED_GROUPS))
+    if is_added_by_update:
+        catalog.update_file(header + MIXED_GROUPS)
+    else:
+        assert not catalog.import_file(header + MIXED_GROUPS).change_count
+    catalog.update_file(header + "js,j,Small,/small.jpg,4\nns,n,Necklace,/n.jpg,7\n")
+    assert (catalog["j"].title, catalog["j"].image, catalog["j"].price) == ("Jacket", "/small.jpg", "4")
+    assert catalog["n"].title == "Necklace"
+    catalog.update_file(header + "j,,Parka,/j.jpg,\n")
+    catalog.update_file(header + "js,j,S,/s.jpg,5\njm,j,M,/m.jpg,6\n")
+    assert (catalog["j"].title, catalog["j"].image) == ("Parka", "/j.jpg")
+    catalog.import_file(header + MIXED_GROUPS.partition("\n")[2])
+    catalog.update_file(header + "js,j,Coat,/s.jpg,5\n")
+    assert catalog["j"].title == "Coat"

@@ -9,6 +9,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from splitrank.catalog.item import PRICE_FIELDS, SALE_DATES, CatalogItem, Offer
+from splitrank.catalog.parent_fields import PARENT_FIELDS
 from splitrank.catalog.patches import (
     CURRENCY_CANDIDATES,
     DESCRIPTIVE_FIELDS,
@@ -18,7 +19,7 @@ from splitrank.catalog.patches import (
 )
 from splitrank.catalog.readers.folding import ProductRows, Variant
 from splitrank.catalog.readers.listings import Listing
-from splitrank.catalog.readers.options import CatalogFormat
+from splitrank.catalog.readers.options import SHOP_FORMATS, CatalogFormat
 from splitrank.catalog.readers.pricing import PriceTable
 from splitrank.catalog.readers.row_fields import FEED_COLUMNS, RowFields, find_row_fields
 from splitrank.catalog.rules import has_description
@@ -27,7 +28,6 @@ from splitrank.catalog.variants import select_values
 from splitrank.tables.currencies import Currencies, find_currencies, get_currency_code
 from splitrank.tables.delimited import normalize_name
 
-_SHOP_FORMATS = (CatalogFormat.SHOPIFY, CatalogFormat.WIX, CatalogFormat.WOOCOMMERCE)
 _NO_OPTIONS = "option:Default Title//"  # Of the only variant of a Shopify product without options.
 _OPTIONAL_FEED_FIELDS = (
     "sales_rank",
@@ -92,12 +92,14 @@ class PatchBuilder:
         )
         (listing, _), *others = rows.variants
         is_parent_row = fields.has_parent and not (
-            listing.has_parent or (listing.is_variant and self._format in _SHOP_FORMATS)
+            listing.has_parent or (listing.is_variant and self._format in SHOP_FORMATS)
         )
         if not (others or rows.excluded_variants) and (is_parent_row or not listing.identifiers):
             product_row = rows.variants[0]._replace(listing=replace(listing, identifiers=()))
             patch = _merge_patches(patch, self._create_variant_patch(product_row, None))
-            return replace(patch, is_parent_row=is_parent_row)
+            is_group_row = is_parent_row and self._format not in SHOP_FORMATS and not listing.region
+            parent_fields = tuple(name for name in PARENT_FIELDS if is_group_row and values.get(name))
+            return replace(patch, is_parent_row=is_parent_row, parent_fields=parent_fields)
         variants = [self._create_variant_patch(variant, None) for variant in rows.variants]
         if any(each.exclusion and not each.has_quantity for each in rows.parents):
             values["available"] = False
@@ -107,6 +109,7 @@ class PatchBuilder:
             variant_mode=self._choose_mode(rows, fields),
             has_other_rows=_has_other_rows(rows, fields),
             has_variant_description=all(each.has_parent for each in listings),
+            parent_fields=_list_parent_fields(rows),
         )
 
     def create_removal_patch(self, item_id: str) -> ItemPatch | None:
@@ -116,7 +119,7 @@ class PatchBuilder:
         fields = self._find_fields(_join_row_fields(rows.excluded_variants))
         has_own_row = (
             fields.has_parent
-            and self._format not in _SHOP_FORMATS
+            and self._format not in SHOP_FORMATS
             and not any(each.has_parent for each in rows.excluded_variants)
         )
         if has_own_row or (mode := self._choose_mode(rows, fields)) is VariantMode.REMOVE:
@@ -158,6 +161,8 @@ class PatchBuilder:
         variants = [self._create_variant_patch(each, fields, is_supplement) for each in rows.variants]
         if stored and fields.has_region and not is_supplement and _has_earlier_regional_form(stored):
             variants = [replace(each, values={"available": True, **each.values}) for each in variants]
+        if stored and not fields.has_region and _has_implied_regions(stored):  # These are default rows.
+            variants = [replace(each, row_regions=("",)) for each in variants]
         names_variants = fields.has_variants and not (
             is_supplement and not rows.variants[0].listing.identifiers
         )
@@ -165,7 +170,13 @@ class PatchBuilder:
         if len(variants) == 1 and not (has_other_rows or (stored and stored.variants and names_variants)):
             return replace(_merge_patches(patch, variants[0]), is_import=True)
         mode = VariantMode.RENAME if is_supplement else VariantMode.REMOVE
-        return replace(patch, variants=tuple(variants), variant_mode=mode, has_other_rows=has_other_rows)
+        return replace(
+            patch,
+            variants=tuple(variants),
+            variant_mode=mode,
+            has_other_rows=has_other_rows,
+            parent_fields=_list_parent_fields(rows),
+        )
 
     def get_invalid_price_lines(self) -> Mapping[str, int]:
         return self._price_table.invalid_lines
@@ -197,7 +208,7 @@ class PatchBuilder:
             return VariantMode.KEEP
         listings = [*(variant.listing for variant in rows.variants), *rows.excluded_variants]
         is_export = (
-            self._format in _SHOP_FORMATS
+            self._format in SHOP_FORMATS
             and "title" in fields.product_names
             and "price" in fields.variant_names
         )
@@ -281,6 +292,14 @@ def omits_parent_row(rows: ProductRows) -> bool:
     )
 
 
+def _list_parent_fields(rows: ProductRows) -> tuple[str, ...]:
+    """Return the fields of the row that the variants name in `item_group_id`."""
+    if not any(each.listing.has_parent for each in rows.variants):
+        return ()
+    parents = [each.item for each in rows.parents if not each.region]
+    return tuple(name for name in PARENT_FIELDS if any(getattr(each, name) for each in parents))
+
+
 def _join_row_fields(listings: Iterable[Listing]) -> frozenset[str]:
     return frozenset[str]().union(*(listing.row_fields for listing in listings))
 
@@ -292,6 +311,11 @@ def _has_other_rows(rows: ProductRows, fields: RowFields) -> bool:
     )
     has_own_row = fields.has_parent and rows.parents and rows.variants[0].listing.is_variant
     return bool(rows.excluded_variants or has_own_row or has_options)
+
+
+def _has_implied_regions(item: CatalogItem) -> bool:
+    """Whether the product, or one of its variants, has had regional rows only."""
+    return any("regions" in each.implied_fields for each in (item, *item.variants))
 
 
 def _has_earlier_regional_form(item: CatalogItem) -> bool:

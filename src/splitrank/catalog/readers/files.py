@@ -8,7 +8,8 @@ from pathlib import Path
 
 from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
-from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch
+from splitrank.catalog.parent_fields import PARENT_FIELDS
+from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers import flat, merchant_xml
 from splitrank.catalog.readers.context import ReadContext, list_path_columns, normalize_path
 from splitrank.catalog.readers.file_patches import PatchBuilder
@@ -20,7 +21,7 @@ from splitrank.catalog.readers.formats import (
     find_catalog_columns,
 )
 from splitrank.catalog.readers.listings import Exclusion, Listing
-from splitrank.catalog.readers.options import CatalogFormat, CatalogOptions
+from splitrank.catalog.readers.options import SHOP_FORMATS, CatalogFormat, CatalogOptions
 from splitrank.catalog.readers.pricing import PriceTable
 from splitrank.catalog.readers.synonym_columns import SynonymColumns
 from splitrank.catalog.readers.woocommerce_columns import check_unknown_columns
@@ -29,6 +30,7 @@ from splitrank.tables.delimited import TableError, normalize_name, open_table
 
 _MAX_UNRANKED_ITEM_COUNT = 20_000  # A device holds all of a smaller catalog within a day.
 _MAX_NAME_COUNT = 10
+_STATUS_FIELDS = ("published", "status", "visible", "visibility")
 _MARKET_COLUMN = re.compile(r"\s*(price|included) / ", re.IGNORECASE)
 
 
@@ -48,6 +50,8 @@ class CatalogFile:
     )
     stock_warning: str = ""
     orphan_ids: tuple[str, ...] = ()  # The new products that an update skips for lack of their own rows.
+    draft_ids: tuple[str, ...] = ()  # Those that it skips for lack of `missing_status_column`.
+    missing_status_column: str = ""
     excluded_parents: Sequence[CatalogItem] = ()
     missing_parents: frozenset[str] = frozenset()  # Keys for `CatalogOptions.stored_parent_ids`.
 
@@ -82,6 +86,7 @@ class CatalogFile:
         ]
         if not parents and "item_group_id" in self.columns:
             parents += self.excluded_parents
+        has_drafts = self.format in SHOP_FORMATS and bool(self.list_unlisted_ids())
         return FileLayout(
             other_price_columns=tuple(sorted(synonyms.intersection(map(normalize_name, names)))),
             format=str(self.format),
@@ -89,8 +94,13 @@ class CatalogFile:
             has_parent_prices=any(each and (each.price.strip() or each.sale_price) for each in parents),
             parent_fields=tuple(
                 name
-                for name in (*DESCRIPTIVE_FIELDS, "url")
+                for name in PARENT_FIELDS
                 if parents and all(each and getattr(each, name) for each in parents)
+            ),
+            status_columns=tuple(
+                (field, name)
+                for field, name in self.columns.items()
+                if has_drafts and field in _STATUS_FIELDS
             ),
         )
 
@@ -123,6 +133,11 @@ class CatalogFile:
         if self.orphan_ids:
             warnings.append(
                 f"Skipped the variants of {_join_names(self.orphan_ids)}: a new product needs its own row."
+            )
+        if self.draft_ids:
+            warnings.append(
+                f"Skipped {_join_names(self.draft_ids)}, which may be unpublished: a new product needs the"
+                f" column {self.missing_status_column!r}."
             )
         if "region" not in self.columns and "region" in map(normalize_name, self.ignored_columns):
             warnings.append(

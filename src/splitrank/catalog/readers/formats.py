@@ -48,7 +48,6 @@ _UNSUPPORTED_EXPORTS = {
 # fmt: on
 # A column of the first field is read only beside a column of the second.
 _REQUIRED_FIELDS = {
-    "status": "published",
     "compare_at_price": "price",
     "on_sale": "sale_price",
     "surcharge": "price",
@@ -119,6 +118,8 @@ def find_catalog_columns(
         cells = (cell for cell in cells if cell not in DATABASE_NULLS)
         if not all(_COUNTRY_CODE.fullmatch(code) for cell in cells for code in split_regions(cell)):
             del indexes["region"]
+    if catalog_format != CatalogFormat.SHOPIFY and "published" not in indexes:
+        indexes.pop("status", None)  # In a flat file, a lone `status` column supplies `published`.
     return {field: index for field, index in indexes.items() if _get_required_field(field) in indexes}
 
 

@@ -19,6 +19,7 @@ class CatalogFormat(StrEnum):
     MERCHANT_XML = "merchant_xml"
 
 
+SHOP_FORMATS = (CatalogFormat.SHOPIFY, CatalogFormat.WIX, CatalogFormat.WOOCOMMERCE)
 MERCHANT_FORMATS = (CatalogFormat.MERCHANT_TSV, CatalogFormat.MERCHANT_XML)
 
 

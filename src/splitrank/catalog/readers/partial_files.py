@@ -66,7 +66,20 @@ def read_partial_catalog(
         if layout.has_parent_rows and layout.format == catalog.format:
             _check_omitted_rows(path, catalog, stored_items, layout)
             return _skip_orphans(catalog, stored_items)
+    missing_names = [name for field, name in layout.status_columns if field not in catalog.columns]
+    if missing_names and layout.format == catalog.format:
+        return _skip_drafts(catalog, find_items, missing_names[0])
     return catalog
+
+
+def _skip_drafts(catalog: CatalogFile, find_items: FindItems, column_name: str) -> CatalogFile:
+    """Leave out the products that are not stored. A shop's export lists its drafts too."""
+    items = {item.item_id: item for item in catalog.items + catalog.unavailable_items}
+    stored_ids = {item.item_id for item in find_items(items)}
+    draft_ids = {key for key, item in items.items() if key not in stored_ids and has_description(item)}
+    return dataclasses.replace(
+        _drop_items(catalog, draft_ids), draft_ids=tuple(sorted(draft_ids)), missing_status_column=column_name
+    )
 
 
 def _skip_orphans(catalog: CatalogFile, stored_ids: Collection[str]) -> CatalogFile:
@@ -76,11 +89,14 @@ def _skip_orphans(catalog: CatalogFile, stored_ids: Collection[str]) -> CatalogF
         for item in catalog.items + catalog.unavailable_items
         if item.item_id not in stored_ids and omits_parent_row(catalog.patch_builder.get_rows(item))
     }
+    return dataclasses.replace(_drop_items(catalog, orphan_ids), orphan_ids=tuple(sorted(orphan_ids)))
+
+
+def _drop_items(catalog: CatalogFile, item_ids: Collection[str]) -> CatalogFile:
     return dataclasses.replace(
         catalog,
-        items=[item for item in catalog.items if item.item_id not in orphan_ids],
-        unavailable_items=[item for item in catalog.unavailable_items if item.item_id not in orphan_ids],
-        orphan_ids=tuple(sorted(orphan_ids)),
+        items=[item for item in catalog.items if item.item_id not in item_ids],
+        unavailable_items=[item for item in catalog.unavailable_items if item.item_id not in item_ids],
     )
 
 

@@ -53,8 +53,11 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             yield listing
     # A product's own row replaces all of its variants, so a partial match of them would remove the others.
     listed_ids = set(item_ids.values())
+    priced_references = {each.item.item_id for each in variations if each.item.price}
     for variation in variations:
         reference = variation.item.item_id
+        if reference in priced_references and not (variation.item.price or variation.item.sale_price):
+            variation.exclusion = Exclusion.HIDDEN  # WooCommerce does not sell it.
         if not (item_id := item_ids.get(reference)) and variation.identifiers:
             stored_id = context.find_stored_parent(reference)
             item_id = None if stored_id in listed_ids else stored_id
