@@ -26,6 +26,11 @@ A product's price alone applies, as in 0.3.0, if all variants have one price. Dr
 **Second fix.** One flag for the whole file either let a variant's title replace its product's, or dropped the real title changes of the groups without a row. Each product now marks
 the fields that its own row supplied, as names such as `parent.title` in `row_fields`. A field of its own would have needed a new catalog format, because items refuse unknown fields.
 Earlier builds of format 6 keep these names and ignore them, and only a product with stored variants has them, which needs that format anyway. The head's list still protects
-products that were stored without marks. A product gains up to 51 bytes in the source blobs, and none on a device.
+products that were stored without marks. A product gains about 70 bytes in the source blobs, and none on a device.
+
+**Regressions.** An independent model-run test of the clients found two in the review's fixes. A product's row alone replaced prices that its variants merely had in common: it ended their sale,
+or showed a from-price that no variant cost. It now applies only with the mark `parent.price`, which a product has while every variant has that row's prices
+(`test_row_of_a_product_does_not_replace_the_equal_prices_of_its_variants`). And an update that omitted the import's `link` column was detected as another format, which turned all of these rules off.
+A table with the same name for its group column now follows them too (`test_rules_for_parent_rows_apply_if_another_column_changes_the_format`).
 
 **Test.** `test_update_with_one_row_of_a_product_equals_an_import_or_is_refused` and `test_row_of_a_variant_changes_only_the_fields_that_its_product_row_lacked`.

@@ -7,6 +7,7 @@ class FileLayout(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Normalized names that can stand for `price`, but were not the selling price.
     other_price_columns: tuple[str, ...] = ()
     format: str = ""  # The later fields say nothing about files of another one.
+    group_column: str | None = None  # A table that has this normalized name counts as one of `format`.
     has_parent_rows: bool = False  # Whether most values of `item_group_id` named a row of the file.
     has_parent_prices: bool = False  # Whether any such row had a price or a sale.
     parent_fields: tuple[str, ...] = ()  # The descriptive fields that every group took from such a row.

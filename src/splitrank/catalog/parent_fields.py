@@ -9,7 +9,8 @@ from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch
 
 PARENT_FIELDS = (*DESCRIPTIVE_FIELDS, "url")
-_MARKS = {f"parent.{name}": name for name in PARENT_FIELDS}
+PARENT_PRICE_MARK = "parent.price"  # Every variant has the price and the sale of that row.
+_MARKS = {f"parent.{name}": name for name in PARENT_FIELDS} | {PARENT_PRICE_MARK: "price"}
 
 
 def drop_parent_fields(item: CatalogItem, patch: ItemPatch) -> ItemPatch:
@@ -28,7 +29,9 @@ def mark_parent_fields(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
     """`item` is the result of `patch`. A request changes no mark, unless it clears the field."""
     if not (patch.parent_fields or item.row_fields):
         return item
-    replaced_names = patch.values.keys() if patch.variants else ()
+    replaced_names = set(patch.values if patch.variants else ())
+    if any("price" in each.values or "sale_price" in each.values for each in patch.variants):
+        replaced_names.add("price")
     marks = {
         mark
         for mark, name in _MARKS.items()

@@ -58,7 +58,7 @@ class ItemPatch(msgspec.Struct, frozen=True, omit_defaults=True):
     is_removal: bool = False  # Of a variant.
     is_parent_row: bool = False  # If true, an empty `price` says nothing about the prices of variants.
     has_variant_description: bool = False  # Whether `title`, `image` and `url` are from a variant's row.
-    parent_fields: tuple[str, ...] = ()  # Those of PARENT_FIELDS that the product's own row supplies.
+    parent_fields: tuple[str, ...] = ()  # Those that the product's own row supplies. See parent_fields.py.
     is_import: bool = False  # If true, `values` without `variants` are those of the only variant.
 
     @property

@@ -1276,3 +1276,29 @@ def test_row_of_a_variant_changes_only_the_fields_that_its_product_row_lacked(ca
     catalog.import_file(header + MIXED_GROUPS.partition("\n")[2])
     catalog.update_file(header + "js,j,Coat,/s.jpg,5\n")
     assert catalog["j"].title == "Coat"
+
+
+@pytest.mark.parametrize(
+    ("prices", "later_rows"),
+    [("100,70", ""), ("89,", ""), (",", "js,j,S,89,\njm,j,M,89,\n")],
+    ids=["sale", "price", "later price"],
+)
+def test_row_of_a_product_does_not_replace_the_equal_prices_of_its_variants(catalog, prices, later_rows):
+    header = "id,parent_id,title,price,sale_price\n"
+    catalog.import_file(f"{header}j,,Jacket,100,\njs,j,S,{prices}\njm,j,M,{prices}\n")
+    if later_rows:
+        catalog.update_file(header + later_rows)
+    with pytest.raises(CatalogError, match="may not share its price"):
+        catalog.update_file(header + "j,,Parka,100,\n")
+
+
+@pytest.mark.parametrize(("import_suffix", "update_suffix"), [(",link", ""), ("", ",link")])
+def test_rules_for_parent_rows_apply_if_another_column_changes_the_format(
+    catalog, import_suffix, update_suffix
+):
+    header, cells = "id,parent_id,name,price,status", "," * bool(import_suffix)
+    rows = ["j,,Jacket,,active", "js,j,S,5,active", "d,,Draft,,draft", "ds,d,S,6,active"]
+    catalog.import_file(f"{header}{import_suffix}\n" + "".join(f"{row}{cells}\n" for row in rows))
+    cells = "," * bool(update_suffix)
+    catalog.update_file(f"{header}{update_suffix}\njs,j,S,7,active{cells}\nds,d,S,8,active{cells}\n")
+    assert catalog.list_prices() == {"j": "7"} and catalog["j"].title == "Jacket"

@@ -296,8 +296,13 @@ def _list_parent_fields(rows: ProductRows) -> tuple[str, ...]:
     """Return the fields of the row that the variants name in `item_group_id`."""
     if not any(each.listing.has_parent for each in rows.variants):
         return ()
-    parents = [each.item for each in rows.parents if not each.region]
-    return tuple(name for name in PARENT_FIELDS if any(getattr(each, name) for each in parents))
+    parents = [each for each in rows.parents if not each.region]
+    names = tuple(name for name in PARENT_FIELDS if any(getattr(each.item, name) for each in parents))
+    prices = {
+        (each.item.price.strip(), each.item.sale_price, each.compare_at_price)
+        for each in (*parents, *(variant.listing for variant in rows.variants))
+    }
+    return (*names, "price") if parents and len(prices) == 1 else names
 
 
 def _join_row_fields(listings: Iterable[Listing]) -> frozenset[str]:

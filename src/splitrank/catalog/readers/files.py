@@ -71,6 +71,11 @@ class CatalogFile:
         removals = map(self.patch_builder.create_removal_patch, self.list_unlisted_ids())
         return [*patches, *filter(None, removals)]
 
+    def get_group_column(self) -> str:
+        """Return the normalized name of a table's `item_group_id`, which a subset of its columns keeps."""
+        is_table = self.format != CatalogFormat.MERCHANT_XML
+        return normalize_name(self.columns.get("item_group_id", "")) if is_table else ""
+
     def find_layout(self) -> FileLayout | None:
         """Return None for a file without prices and groups, such as a stock feed."""
         if self.columns.keys().isdisjoint(("price", "item_group_id")):
@@ -90,6 +95,7 @@ class CatalogFile:
         return FileLayout(
             other_price_columns=tuple(sorted(synonyms.intersection(map(normalize_name, names)))),
             format=str(self.format),
+            group_column=self.get_group_column() or None,
             has_parent_rows=2 * parents.count(None) < len(parents),
             has_parent_prices=any(each and (each.price.strip() or each.sale_price) for each in parents),
             parent_fields=tuple(

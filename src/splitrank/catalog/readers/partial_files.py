@@ -8,6 +8,7 @@ from typing import Protocol
 
 from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem
+from splitrank.catalog.parent_fields import PARENT_PRICE_MARK
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers.file_patches import omits_parent_row
 from splitrank.catalog.readers.files import CatalogFile, read_catalog
@@ -63,7 +64,9 @@ def read_partial_catalog(
             for item in find_items({*(item.item_id for item in catalog.items), *catalog.exclusions})
         }
         _check_groups(path, catalog, stored_items, find_items)
-        if layout.has_parent_rows and layout.format == catalog.format:
+        if layout.has_parent_rows and (
+            layout.format == catalog.format or layout.group_column == catalog.get_group_column()
+        ):
             _check_omitted_rows(path, catalog, stored_items, layout)
             return _skip_orphans(catalog, stored_items)
     missing_names = [name for field, name in layout.status_columns if field not in catalog.columns]
@@ -128,9 +131,13 @@ def _check_omitted_rows(
 
 
 def _can_share_price(stored: CatalogItem, item: CatalogItem) -> bool:
-    """Whether all variants have the same prices, which those of `item` may replace. 0 is no price."""
+    """Whether all variants have the prices of their product's row, which `item` replaces. 0 is no price."""
     prices = {(each.price, each.sale_price) for each in stored.variants}
-    return len(prices) == 1 and float(item.price or item.sale_price) > 0
+    return (
+        PARENT_PRICE_MARK in stored.row_fields
+        and len(prices) == 1
+        and float(item.price or item.sale_price) > 0
+    )
 
 
 def _list_cleared_fields(stored: CatalogItem, patch: ItemPatch, layout: FileLayout) -> list[str]:
