@@ -10,8 +10,6 @@ releases reject another length. The list is therefore stored at the start of the
 
 Cost: 64 bytes in TypeScript. After a kill during a session, its viewed items stay omitted for one more session.
 
-Still open: The same test saw that the next page lacks the items of `setRelatedItems`. They are not stored, because the record must have a fixed size and their texts and
-URLs have none. A copy in `localStorage` was not built: a logout in an older tab would leave it there. The app has that list, and passes it on the page that has the feed.
+The same test saw that the next page [lacked the items of `setRelatedItems`](bug-related-items-not-stored.md).
 
 Tests: `test_viewed_item_is_left_out_across_a_restart_until_a_session_ends` and `test_item_that_another_page_viewed_is_left_out_until_a_session_ends`.
-"a related item leads the next session" in `feed.test.ts` is expected to fail with a restart.

@@ -12,6 +12,7 @@ from splitrank.device.behaviour import (
     Behaviour,
     ExcludedItem,
     ImpressionCount,
+    PageState,
     Reservation,
     save_behaviour,
 )
@@ -441,6 +442,7 @@ def test_largest_behaviour_fits_its_record():
         reservation=Reservation(65535, 3, 12),
         short_session_numbers=(number,) * feed.UNREPEATED_TILE_COUNT,
         viewed_items=(excluded,) * feed.MAX_VIEWED_COUNT,
+        page=PageState(2e9, number, 32, 4, bytes(100_000)),
     )
     learning = LearningState(bytes(64), TrainingLog(events, np.zeros(len(events), np.uint8)))
     save_behaviour(RecordStore(storage), behaviour, learning, bytes(16), Random(0), must_replace=False)

@@ -53,17 +53,53 @@ def test_four_related_items_lead_the_feed_without_a_request(phone):
     assert others[3].item_id != "item-10" and "item-7" not in list_next_ids(phone)
 
 
+def restart_app(phone):
+    phone.device.end_session()
+    phone.restart()
+    phone.open_feed()
+
+
+@pytest.mark.parametrize("url_size", [20, 600])  # The longer list exceeds the record.
+def test_related_items_continue_after_each_restart(phone, url_size):
+    generator = random.Random(0)
+    phone.device.set_related_items(
+        [
+            LAMP | {"item_id": f"lamp-{index}", "item_number": 900_000 + index, "image": image}
+            for index in range(32)
+            for image in [f"https://i.test/{generator.randbytes(url_size).hex()}"]
+        ]
+    )
+    assert phone.device.get_next_tiles(1)[0].can_show_image
+    restart_app(phone)
+    (tile,) = phone.device.get_next_tiles(1)
+    assert (tile.item_id, tile.price, tile.can_show_image) == ("lamp-1", "25", False)
+    restart_app(phone)
+    assert [each for each in list_next_ids(phone, 10) if "lamp" in each] == ["lamp-2", "lamp-3"]
+
+
+def change_region(phone):
+    phone.gateway.response_overrides["library_id"] = b"other"
+    phone.sync_again()
+    phone.device.allow_background_upload()
+    phone.restart()  # No call of the feed has seen the new library.
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize(
     "withdraw",
     [
+        change_region,
+        lambda phone: phone.device.set_related_items([]),
         lambda phone: phone.run_for(301),
         lambda phone: phone.device.reset(),
         lambda phone: phone.device.hide_item("lamp"),
     ],
 )
-def test_a_related_item_is_dropped_after_a_timeout_a_reset_or_hiding(phone, withdraw):
+def test_a_related_item_is_dropped_after_a_timeout_a_reset_or_hiding(phone, withdraw, is_restarted):
     phone.device.set_related_items([LAMP])
     withdraw(phone)
+    if is_restarted:
+        restart_app(phone)
     assert "lamp" not in list_next_ids(phone, 10)
 
 

@@ -163,13 +163,9 @@ test.each([false, true])("a reset ends the re-ranking switch if it is an arm's: 
   expect(phone.device.getNextTiles(1)[0].isReranked).toBe(isByArm);
 });
 
-for (const isRestarted of [false, true])
-  (isRestarted ? test.fails : test)(
-    `a related item leads the next session, restart: ${isRestarted}`,
-    async () => {
-      await startSession(false);
-      phone.device.setRelatedItems(["215"]);
-      await startSession(isRestarted);
-      expect(phone.device.getNextTiles(1)[0].itemId).toBe("215");
-    },
-  );
+test.each([false, true])("a related item leads the next session, restart: %s", async (isRestarted) => {
+  await startSession(false);
+  phone.device.setRelatedItems(["215"]);
+  await startSession(isRestarted);
+  expect(phone.device.getNextTiles(1)[0].itemId).toBe("215");
+});

@@ -2,7 +2,7 @@
 
 import { expect, test, vi } from "vitest";
 import { createSlate } from "./gateway.js";
-import { phone, runFor } from "./phone.js";
+import { Phone, phone, runFor } from "./phone.js";
 
 const LAMP = { item_id: "lamp", item_number: 900_000, title: "Lamp", regular_price: "30", sale_price: "25" };
 
@@ -134,4 +134,61 @@ test("the related items of the previous region are dropped", async () => {
   await runFor(76);
   expect([tile.itemId, phone.device.refreshTile(tile)]).toEqual([LAMP.item_id, undefined]);
   expect(listNextIds(4)).not.toContain("other");
+});
+
+const createLamps = (count: number) =>
+  Array.from({ length: count }, (_, index) => ({
+    ...LAMP,
+    item_id: `lamp-${index}`,
+    item_number: 900_000 + index,
+    image: `https://i.test/${"photo/".repeat(30)}${index}`,
+    attributes: { colour: "grün" },
+  }));
+
+test("related items continue after each restart, and no image reveals their tiles", async () => {
+  await phone.listOrder();
+  phone.device.setRelatedItems(createLamps(32));
+  expect(phone.device.getNextTiles(1)[0]).toMatchObject({ itemId: "lamp-0", canShowImage: true });
+  await phone.restart();
+  const expected = { itemId: "lamp-1", price: "25", attributes: { colour: "grün" }, canShowImage: false };
+  expect(phone.device.getNextTiles(1)[0]).toMatchObject(expected);
+  await phone.restart();
+  expect(listNextIds(3)).toEqual(["lamp-2", "lamp-3", expect.not.stringContaining("lamp")]);
+});
+
+test.each<[string, () => unknown]>([
+  ["nothing", () => {}],
+  ["a timeout", () => runFor(301)],
+  ["a reset", () => phone.device.reset()],
+  ["an empty list", () => phone.device.setRelatedItems([])],
+  ["a change of region", () => ((phone.slate = createSlate({ libraryId: Uint8Array.of(2) })), runFor(100))],
+])("stored related items end with %s", async (cause, endPage) => {
+  phone.slate = createSlate({ libraryId: Uint8Array.of(1) });
+  phone.device.setRelatedItems([LAMP]);
+  phone.device.startSession();
+  await runFor(100);
+  await endPage();
+  await phone.restart();
+  expect(listNextIds(10).includes("lamp")).toBe(cause === "nothing");
+});
+
+test("an open feed adopts another page's later related items, despite unsaved use of its own", async () => {
+  await phone.listOrder();
+  phone.device.setRelatedItems(createLamps(4));
+  listNextIds(1);
+  await runFor(1);
+  const other = await Object.assign(new Phone(), { storage: phone.storage }).restart();
+  other.device.setRelatedItems([LAMP]);
+  await other.device.close();
+  expect(listNextIds(1)).toEqual(["lamp"]);
+});
+
+test("the size of the stored history does not depend on the related items", async () => {
+  const sizes = new Set();
+  for (const count of [0, 1, 32]) {
+    phone.device.setRelatedItems(createLamps(count));
+    await phone.restart();
+    sizes.add((await phone.storage.load()).history.length);
+  }
+  expect(sizes.size).toBe(1);
 });

@@ -50,6 +50,18 @@ class Reservation(NamedTuple):
     window_count: int = 0
 
 
+class PageState(NamedTuple):
+    """The state of a `ProductPage`."""
+
+    unix_time: float = 0.0
+    library_code: UInt32 = (
+        0  # It identifies the region of the prices. It is 0 until the device has a library.
+    )
+    taken_count: UInt32 = 0
+    tile_count: UInt32 = 0
+    compressed_items: bytes = b""  # Any prefix of it holds a prefix of the items.
+
+
 class Behaviour(NamedTuple):
     history: History = History()
     feature_space: bytes = b""  # The tag of the history's vectors.
@@ -62,6 +74,7 @@ class Behaviour(NamedTuple):
     short_session_numbers: tuple[UInt32, ...] = ()
     viewed_items: tuple[ExcludedItem, ...] = ()  # Since the end of the previous session, oldest first.
     has_identifiers: bool = False  # Otherwise `display_bitmap` and `short_session_numbers` have item numbers.
+    page: PageState = PageState()
 
 
 class _LearningRecord(Message, frozen=True):
@@ -91,6 +104,7 @@ class _SessionRecord(Message, frozen=True):
     short_session_numbers: tuple[UInt32, ...] = ()
     viewed_items: tuple[ExcludedItem, ...] = ()
     has_identifiers: bool = False
+    page: PageState = PageState()
 
 
 def _limit_tag(feature_space: bytes) -> bytes:
@@ -109,6 +123,23 @@ def _decode_learning(record: _LearningRecord) -> LearningState:
         record.feature_space,
         TrainingLog(np.frombuffer(record.events, EVENT_DTYPE), np.frombuffer(record.ages, np.uint8)),
     )
+
+
+def _encode_session(behaviour: Behaviour, max_size: int) -> bytes:
+    """Truncate the related items so that the frame has at most `max_size` bytes."""
+
+    def encode_record(compressed_items: bytes) -> bytes:
+        record = _SessionRecord(
+            behaviour.reservation,
+            behaviour.short_session_numbers,
+            behaviour.viewed_items[-_MAX_STORED_VIEW_COUNT:],
+            behaviour.has_identifiers,
+            behaviour.page._replace(compressed_items=compressed_items),
+        )
+        return encode_frame(record)
+
+    free_size = max_size - len(encode_record(b"\0" * 256)) + 256  # From 256 bytes on, the length has 2 bytes.
+    return encode_record(behaviour.page.compressed_items[:free_size])
 
 
 def _apply_mask(nonce: bytes, content: bytes) -> bytes:
@@ -151,6 +182,7 @@ def _decode_behaviour(
         session.short_session_numbers,
         session.viewed_items,
         session.has_identifiers,
+        session.page,
     )
     return behaviour, learning
 
@@ -186,14 +218,8 @@ def save_behaviour(
     feature_space, history = _limit_tag(behaviour.feature_space), encode_history(behaviour.history)
     frame = encode_frame(
         _BehaviourRecord(feature_space, history, device_id, *behaviour[2:6], _encode_learning(learning))
-    ) + encode_frame(
-        _SessionRecord(
-            behaviour.reservation,
-            behaviour.short_session_numbers,
-            behaviour.viewed_items[-_MAX_STORED_VIEW_COUNT:],
-            behaviour.has_identifiers,
-        )
     )
+    frame += _encode_session(behaviour, BEHAVIOUR_RECORD_SIZE - _NONCE_SIZE - len(frame))
     nonce = random_source.randbytes(_NONCE_SIZE)
     padding = bytes(BEHAVIOUR_RECORD_SIZE - _NONCE_SIZE - len(frame))
     is_saved = store.try_commit(BEHAVIOUR_KEY, nonce + _apply_mask(nonce, frame + padding))

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.device.behaviour import Behaviour, ExcludedItem, Reservation
+from splitrank.device.behaviour import Behaviour, ExcludedItem, PageState, Reservation
 from splitrank.device.cache import Cache
 from splitrank.device.campaigns import CampaignPlanner, Placement
 from splitrank.device.candidates import NO_CANDIDATES, CandidateSet, build_candidate_set
@@ -29,7 +29,7 @@ from splitrank.device.display_bitmap import (
 from splitrank.device.images import ImagePlanner
 from splitrank.device.moved_offers import find_moved_prices
 from splitrank.device.observer import Observer, Ranking
-from splitrank.device.product_page import ProductPage, is_withheld
+from splitrank.device.product_page import ProductPage, create_page, is_withheld
 from splitrank.device.tiles import Tile, create_price_fields, read_catalog_fields
 from splitrank.device.trainers import SessionExamples
 from splitrank.model.arrays import MaskArray, has_true_element
@@ -76,7 +76,7 @@ class Feed:
         self.stored_boot_time: BootTime | None = None  # Of an earlier run.
         self._examples = SessionExamples(behaviour.feature_space, behaviour.history)
         self._reset_count = 0
-        self._page = ProductPage()
+        self._page = ProductPage(behaviour.page)
         self._campaigns = CampaignPlanner()
         self._verified_items: set[ExcludedItem] = set()  # Their numbers are right in the adopted library.
         self._clear_displayed()
@@ -113,7 +113,7 @@ class Feed:
     def reset_behaviour(self) -> None:
         with self._lock:
             self._reset_count += 1
-            self._page = ProductPage()
+            self._page = ProductPage(PageState())
             self._adopted.pool.library.clear_caches()
             self._restart_examples(Behaviour(feature_space=self.behaviour.feature_space))
             self._clear_displayed()
@@ -152,8 +152,10 @@ class Feed:
 
     def set_related_items(self, items: Sequence[RelatedItem]) -> None:
         with self._lock:
-            self._adopt_candidates()
-            self._page = ProductPage(items, self._clock.get_unix_time())
+            library_id = self._adopt_candidates().cache.state.library_id
+            self._page = create_page(items, self._clock.get_unix_time())
+            self._page.set_library(library_id)
+            self._copy_page_state()
 
     def exclude_item(self, item_id: str, *, is_order: bool) -> None:
         with self._lock:
@@ -209,6 +211,7 @@ class Feed:
                 self._record_displayed(selected)
                 tiles += selected
                 rankings.append(ranking)
+            self._copy_page_state()
         for ranking in rankings:
             self._observer.on_rank(ranking)
         return tiles
@@ -283,10 +286,12 @@ class Feed:
         min_time = self._clock_origin + self._clock.get_monotonic_time() / self._clock.time_scale
         return min_time if min_time > unix_time + MAX_CLOCK_DRIFT_SECONDS else unix_time
 
+    def _read_picture_fields(self, url: str) -> dict[str, Any]:
+        return {"can_show_image": self._images.can_show_image(url), "preview": self._images.get_preview(url)}
+
     def _read_current_fields(self, row: int) -> dict[str, Any]:
         fields = read_catalog_fields(self._adopted, row, self._get_sale_time())
-        fields["can_show_image"] = self._images.can_show_image(fields["image"])
-        fields["preview"] = self._images.get_preview(fields["image"])
+        fields.update(self._read_picture_fields(fields["image"]))
         fields["catalog_revision"] = self._adopted.cache.state.catalog_revision
         fields["library_id"] = self._adopted.cache.state.library_id
         fields["is_in_library"] = row < self._adopted.cache.library.slot_count
@@ -344,17 +349,23 @@ class Feed:
                 fields = self._page.read_fields(item, self._get_sale_time(), cache.state.clock_offset_seconds)
                 revision = item.catalog_revision or withdrawals.start_revision
                 fields.update(catalog_revision=revision, library_id=cache.state.library_id)
+                if self._page.is_restored:  # Loading its image in this run would reveal the tile.
+                    fields.update(self._read_picture_fields(item.image))
                 tile = self._complete_tile(fields, position)
                 is_allowed = not (
                     is_withheld(item, cache) or withdrawals.may_be_withdrawn(item.item_number, revision)
                 )
             if is_allowed and not self._is_excluded(compute_item_key(item.item_id)):
-                self._page.tile_count += 1
+                self._page.record_tile()
                 self._remove_rows(self._find_item_rows([tile.item_number], [tile.item["identifier_code"]]))
                 self._display_state = self._display_state.add_tile(int(tile.item["category"]))
                 self._record_displayed([tile])
                 return tile
         return None
+
+    def _copy_page_state(self) -> None:
+        if self.behaviour.page is not self._page.state:
+            self.behaviour = self.behaviour._replace(page=self._page.state)
 
     def _exclude_viewed(self, item_id: str, item_number: int) -> None:
         viewed = ExcludedItem(compute_item_key(item_id), item_number)
@@ -383,8 +394,8 @@ class Feed:
                 self._restart_examples(self.behaviour._replace(history=history, feature_space=feature_space))
             if candidates.cache.state.library_id != self._adopted.cache.state.library_id:
                 self._verified_items.clear()
-                if self._adopted.cache.state.library_id:
-                    self._page = ProductPage()  # It may have the previous region's prices.
+                self._page.set_library(candidates.cache.state.library_id)
+                self._copy_page_state()
             self._adopted = candidates
             self._campaigns.set_candidates(candidates)
             self._rebuild_masks()

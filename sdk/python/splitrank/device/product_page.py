@@ -1,11 +1,14 @@
 """The related items of the latest product page, which lead the next tiles even if the library lacks them."""
 
+import json
+import zlib
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import msgspec
 import numpy as np
 
+from splitrank.device.behaviour import PageState
 from splitrank.device.cache import Cache
 from splitrank.protocol.items import NO_ITEM_NUMBER, create_external_item
 from splitrank.protocol.related_item import RelatedItem
@@ -25,16 +28,41 @@ def parse_related_items(values: Sequence[str | Mapping[str, Any]]) -> list[Relat
     return [RelatedItem(item_id=item) if isinstance(item, str) else item for item in items]
 
 
+def _decompress_items(content: bytes) -> list[RelatedItem]:
+    """Return the complete lines of `content`, which may be truncated."""
+    try:
+        lines = zlib.decompressobj().decompress(content).split(b"\n")[:-1]
+        return [msgspec.convert(json.loads(line), RelatedItem) for line in lines]
+    except (zlib.error, ValueError):
+        return []
+
+
 class ProductPage:
-    def __init__(self, items: Sequence[RelatedItem] = (), unix_time: float = 0.0) -> None:
-        self._items = iter(items)
-        self._unix_time = unix_time
-        self.tile_count = 0
+    """Without `items`, it continues the `state` that an earlier run has stored."""
+
+    def __init__(self, state: PageState, items: Sequence[RelatedItem] | None = None) -> None:
+        self.state = state
+        self.is_restored = items is None
+        self._items = _decompress_items(state.compressed_items) if items is None else items
+
+    def set_library(self, library_id: bytes) -> None:
+        """Discard the items if they may have another region's prices."""
+        code = zlib.crc32(library_id)
+        if self.state.library_code in (0, code):
+            self.state = self.state._replace(library_code=code)
+        else:
+            self.state, self._items = PageState(), ()
 
     def take_items(self, unix_time: float) -> Iterator[RelatedItem]:
         """Yield each item at most once, over all calls."""
-        is_current = abs(unix_time - self._unix_time) < _PAGE_TIMEOUT_SECONDS
-        return self._items if is_current and self.tile_count < MAX_RELATED_TILE_COUNT else iter(())
+        is_current = abs(unix_time - self.state.unix_time) < _PAGE_TIMEOUT_SECONDS
+        if is_current and self.state.tile_count < MAX_RELATED_TILE_COUNT:
+            for item in self._items[self.state.taken_count :]:
+                self.state = self.state._replace(taken_count=self.state.taken_count + 1)
+                yield item
+
+    def record_tile(self) -> None:
+        self.state = self.state._replace(tile_count=self.state.tile_count + 1)
 
     def read_fields(self, item: RelatedItem, unix_time: float, clock_offset_seconds: float) -> dict[str, Any]:
         """Return the fields of a Tile that describe an item outside the library."""
@@ -48,13 +76,19 @@ class ProductPage:
             "price": price,
             "sale_price": sale_price,
             "sale_end_time": sale_end_time if sale_price and item.sale_end else None,
-            "price_time": self._unix_time,
+            "price_time": self.state.unix_time,
             "can_show_image": bool(item.image),
             "preview": "",
             "is_in_library": False,
             "item": record,
             "server_score": int(record["popularity"]),
         }
+
+
+def create_page(items: Sequence[RelatedItem], unix_time: float) -> ProductPage:
+    # Unlike msgspec, the module json accepts text with unpaired surrogates.
+    lines = "".join(json.dumps(msgspec.structs.asdict(item)) + "\n" for item in items)
+    return ProductPage(PageState(float(unix_time), compressed_items=zlib.compress(lines.encode())), items)
 
 
 def is_withheld(item: RelatedItem, cache: Cache) -> bool:

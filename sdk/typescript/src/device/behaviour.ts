@@ -14,6 +14,7 @@ import { Item } from "../protocol/items.js";
 import { MAX_RULE_COUNT } from "../protocol/messages.js";
 import { decodeFormat1History } from "./migration.js";
 import {
+  NO_BYTES,
   bytes,
   computeDigest,
   decodeFrame,
@@ -35,6 +36,7 @@ import {
 export const MAX_HIDDEN_COUNT = 256;
 export const MAX_ORDERED_COUNT = 16;
 export const MAX_STORED_VIEW_COUNT = 16;
+export const STORED_PAGE_SIZE = 4096;
 export const UNREPEATED_TILE_COUNT = 40; // This many tiles of a session avoid those of the previous one.
 export const TILE_BITMAP_LENGTH = 65536 / 32;
 
@@ -53,8 +55,8 @@ const WORD_COUNT = LOG_OFFSET + MAX_LOG_LENGTH * EVENT_LENGTH;
 const FORMAT_3_MARKER = 0xffffffff;
 const IDENTIFIERS_MARKER = 0xfffffffe; // Replaces FORMAT_3_MARKER with `hasIdentifiers`.
 const NONCE_SIZE = 8;
-// The words of `viewedItems` follow the others. They are stored before the seed, whose start older releases ignore.
-const VIEWED_SIZE = 4 * MAX_STORED_VIEW_COUNT;
+// The words of `viewedItems` and `page` follow the others. They are stored before the seed, whose start older releases ignore.
+const PAGE_OFFSET = WORD_COUNT + MAX_STORED_VIEW_COUNT;
 
 const BehaviourRecord = defineRecord({ featureSpace: text, seed: bytes, words: bytes });
 
@@ -67,6 +69,7 @@ export interface Behaviour {
   hiddenItems: ReadonlySet<number>; // Hashes of item identifiers, oldest first.
   orderedItems: ReadonlySet<number>;
   viewedItems: ReadonlySet<number>; // Since the end of the previous session.
+  page: Uint8Array; // From `ProductPage.encode`, with or without padding.
   impressions: ImpressionCount[]; // For the campaigns' daily caps.
   // A Bloom filter of the previous session's tiles. Each half of an identifier's hash sets a bit, and so does the item
   // number, for tabs of release 0.3.0.
@@ -85,6 +88,7 @@ export const NO_BEHAVIOUR: Behaviour = {
   hiddenItems: new Set(),
   orderedItems: new Set(),
   viewedItems: new Set(),
+  page: NO_BYTES,
   impressions: [],
   previousTiles: new Int32Array(TILE_BITMAP_LENGTH),
   shortSessionNumbers: [],
@@ -118,13 +122,14 @@ function applyMask(buffer: ArrayBuffer, seed: Uint8Array, key: number[] = []): A
 
 export function encodeBehaviour(behaviour: Behaviour, key?: number[]): Uint8Array {
   const events = listEvents(behaviour.history);
-  const words = new Uint32Array(WORD_COUNT + MAX_STORED_VIEW_COUNT);
+  const words = new Uint32Array(PAGE_OFFSET + STORED_PAGE_SIZE / 4);
   const { historyId, trainingId, log } = behaviour;
   const marker = behaviour.hasIdentifiers ? IDENTIFIERS_MARKER : FORMAT_3_MARKER;
   words.set([historyId, trainingId, marker, events.length, log.length]);
   words.set([...behaviour.hiddenItems], HIDDEN_OFFSET);
   words.set([...behaviour.orderedItems], ORDERED_OFFSET);
   words.set([...behaviour.viewedItems], WORD_COUNT);
+  new Uint8Array(words.buffer).set(behaviour.page, 4 * PAGE_OFFSET);
   words.set(behaviour.impressions.flat(), IMPRESSIONS_OFFSET);
   words.set(behaviour.previousTiles, TILES_OFFSET);
   words.set(behaviour.reservation, RESERVATION_OFFSET);
@@ -135,8 +140,8 @@ export function encodeBehaviour(behaviour: Behaviour, key?: number[]): Uint8Arra
   const masked = new Uint8Array(applyMask(words.buffer, seed, key));
   return encodeFrame(BehaviourRecord, {
     ...behaviour,
-    seed: joinBytes([masked.subarray(-VIEWED_SIZE), seed]),
-    words: masked.subarray(0, -VIEWED_SIZE),
+    seed: joinBytes([masked.subarray(4 * WORD_COUNT), seed]),
+    words: masked.subarray(0, 4 * WORD_COUNT),
   });
 }
 
@@ -162,9 +167,9 @@ export function decodeBehaviour(encoded: Uint8Array, key?: number[]): Behaviour 
       }
     );
   }
-  const viewedSize = record.seed.length > VIEWED_SIZE ? VIEWED_SIZE : 0;
-  const masked = joinBytes([record.words, record.seed.subarray(0, viewedSize)]);
-  const words = new Uint32Array(applyMask(masked.buffer, record.seed.subarray(viewedSize), key));
+  const extensionSize = record.seed.length & ~15; // The seed itself has under 16 bytes.
+  const masked = joinBytes([record.words, record.seed.subarray(0, extensionSize)]);
+  const words = new Uint32Array(applyMask(masked.buffer, record.seed.subarray(extensionSize), key));
   if (words[2] < IDENTIFIERS_MARKER) words.fill(0, RESERVATION_OFFSET, HIDDEN_OFFSET);
   const [historyId, trainingId, , eventCount, logLength] = words;
   const readEvents = (offset: number, length: number) =>
@@ -183,7 +188,8 @@ export function decodeBehaviour(encoded: Uint8Array, key?: number[]): Behaviour 
     trainingId,
     hiddenItems: new Set(words.subarray(HIDDEN_OFFSET, ORDERED_OFFSET).filter(Boolean)),
     orderedItems: new Set(words.subarray(ORDERED_OFFSET, IMPRESSIONS_OFFSET).filter(Boolean)),
-    viewedItems: new Set(words.subarray(WORD_COUNT).filter(Boolean)),
+    viewedItems: new Set(words.subarray(WORD_COUNT, PAGE_OFFSET).filter(Boolean)),
+    page: new Uint8Array(words.buffer).subarray(4 * PAGE_OFFSET),
     impressions: impressions.filter(([, , tileCount]) => tileCount > 0),
     previousTiles: new Int32Array(words.buffer, 4 * TILES_OFFSET, TILE_BITMAP_LENGTH),
     shortSessionNumbers: [

@@ -16,7 +16,7 @@ import { getMonotonicTime, runInLongSlices, startTimer, yieldThread } from "./cl
 import { type UploadBlocker, Uploader } from "./uploader.js";
 
 const MAX_SYNC_WAIT_SECONDS = 1; // For a device that has stored items.
-const MAX_UNMERGED_HISTORY_BYTES = 200_000; // A history with three edits.
+const MAX_UNMERGED_HISTORY_BYTES = 230_000; // A history with three edits.
 
 export interface DeviceStatus {
   isSyncFailing: boolean; // The latest round of attempts installed nothing.

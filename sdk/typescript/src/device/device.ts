@@ -188,7 +188,7 @@ export class Device {
    * item of the library. An element from the admin API need not be in it.
    */
   setRelatedItems(items: readonly (string | RelatedItem)[]): void {
-    this.client.feed.page = new ProductPage(items);
+    this.client.feed.setPage(new ProductPage(items));
   }
 
   /** Leave the item out of the feed, until 16 other items have been ordered. */

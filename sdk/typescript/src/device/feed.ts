@@ -104,7 +104,7 @@ function addBounded(values: Set<number>, value: number, maxSize: number): void {
 export class Feed {
   pool = runSteps(createPool(EMPTY_CACHE, 0));
   behaviour = NO_BEHAVIOUR; // Its feature space is that of the pool and of the session's events.
-  page = new ProductPage();
+  private page = new ProductPage([], 0);
   resetCount = 0; // Erasures of the history or of a slate. A tile with a lower value is an earlier shopper's.
   getUptime?: () => number;
   storedBootTime?: { unixTime: number; priceTime: number }; // Of an earlier run's last sync.
@@ -164,6 +164,8 @@ export class Feed {
     this.setFeatureSpace(featureSpace);
     for (const change of this.unsavedChanges.splice(0)) this.changeBehaviour(change);
     this.behaviour.viewedItems.forEach(this.addViewedHash);
+    this.page = this.page.decodeLaterPage(this.behaviour.page) ?? this.page;
+    this.page.libraryCode ||= this.libraryCode;
     if (this.displayed.size === 0) this.selector.reservation = this.behaviour.reservation;
   }
 
@@ -188,7 +190,7 @@ export class Feed {
     this.pool.relatives.clear();
     this.mayBeExcluded.fill(0);
     this.viewedHashes.clear();
-    this.page = new ProductPage();
+    this.page = new ProductPage([], 0);
     this.invalidateTiles();
     this.takeSession();
   }
@@ -206,9 +208,8 @@ export class Feed {
       this.clockOrigin = unixTime - getMonotonicTime();
       this.bootTime = this.getUptime && unixTime - this.getUptime();
     }
-    const libraryCode = computeCrc32(pool.cache.cursor.libraryId);
-    if (this.libraryCode && this.libraryCode !== libraryCode) this.page = new ProductPage();
-    [this.pool, this.libraryCode] = [pool, libraryCode];
+    [this.pool, this.libraryCode] = [pool, computeCrc32(pool.cache.cursor.libraryId)];
+    if (!this.page.libraryCode && this.page.items.length > 0) this.setPage(this.page);
     this.withdrawals.followCursor(pool.cache.cursor);
     if (this.setFeatureSpace(hashFeatureSpace(pool.cache.featureSpace))) this.takeSession();
   }
@@ -261,6 +262,17 @@ export class Feed {
     this.addEvent(createEvent(item, "view", 1), this.behaviour.featureSpace);
   }
 
+  /** Call it again after a change of `page`. Another tab's later page stays stored. */
+  setPage(page: ProductPage): void {
+    page.libraryCode ||= this.libraryCode;
+    const encoded = page.encode();
+    this.page = page;
+    this.changeBehaviour(
+      (behaviour) => (page.decodeLaterPage(behaviour.page) ? {} : { page: encoded }),
+      true,
+    );
+  }
+
   /** Add `itemId` to the list `name`, which keeps its latest `maxCount` items, or remove it without `maxCount`. */
   changeExclusion(
     name: "hiddenItems" | "orderedItems" | "viewedItems",
@@ -277,6 +289,7 @@ export class Feed {
   getNextTiles(count: number): Tile[] {
     const contents: TileContent[] = [];
     const scorer = this.createScorer();
+    const relatedCount = this.page.items.length;
     try {
       while (contents.length < count) {
         const nextContents = this.selectNextTiles(count - contents.length, scorer);
@@ -287,6 +300,7 @@ export class Feed {
       scorer?.release();
     }
     this.copyReservation();
+    if (this.page.items.length < relatedCount) this.setPage(this.page);
     const { pool } = this;
     const { featureSpace, historyId } = this.behaviour;
     const shared = {
@@ -347,7 +361,7 @@ export class Feed {
   /** Return the product page's next item, unless the device has a reason to leave it out. */
   private takePageTile(isAvailable: RowFilter): TileContent | undefined {
     const { page, pool } = this;
-    for (let related; (related = page.takeItem());) {
+    for (let related; (related = page.takeItem(this.libraryCode));) {
       related.catalog_revision ||= this.withdrawals.startRevision;
       const [row, hash] = [findRow(pool, related.item_id), hashText(related.item_id)];
       const [anchor] = findAnchors(this.behaviour.history.interests);
@@ -366,7 +380,9 @@ export class Feed {
           : isAvailable(row);
       if (!isAllowed) continue;
       const content =
-        row === undefined ? { ...page.readFields(related, this.serverTime), label: "" } : this.readRow(row);
+        row === undefined
+          ? { ...page.readFields(related, this.serverTime, this.images), label: "" }
+          : this.readRow(row);
       page.tileCount++;
       this.selector.addTile(content.item.category);
       return content;

@@ -53,7 +53,7 @@ function applyEdit(current: Behaviour, base: Behaviour, edited: Behaviour): Beha
   const { featureSpace } = current;
   const listCurrentEvents = (each: Behaviour) =>
     listEvents(each.history).map((event) => (each.featureSpace === featureSpace ? event : dropVector(event)));
-  const chooseLatest = (name: "previousTiles" | "reservation" | "trainingId") =>
+  const chooseLatest = (name: "previousTiles" | "reservation" | "trainingId" | "page") =>
     `${edited[name]}` === `${base[name]}` ? current : edited;
   const { trainingId } = chooseLatest("trainingId");
   return {
@@ -61,6 +61,7 @@ function applyEdit(current: Behaviour, base: Behaviour, edited: Behaviour): Beha
     featureSpace,
     trainingId,
     reservation: chooseLatest("reservation").reservation,
+    page: chooseLatest("page").page,
     history: addEvents(EMPTY_HISTORY, mergeLists(listCurrentEvents, encodeEvent)),
     hiddenItems: new Set(mergeLists((each) => each.hiddenItems).slice(-MAX_HIDDEN_COUNT)),
     orderedItems: new Set(mergeLists((each) => each.orderedItems).slice(-MAX_ORDERED_COUNT)),

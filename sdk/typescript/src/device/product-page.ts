@@ -1,9 +1,21 @@
 /** The related items of the latest product page, which lead the next tiles even if the library lacks them. */
 
+import { STORED_PAGE_SIZE } from "./behaviour.js";
 import type { Cache } from "./cache.js";
 import { NO_ITEM_NUMBER, createExternalItem } from "../protocol/items.js";
-import { readOrSkip, text, uint32 } from "../protocol/framing.js";
+import {
+  defineList,
+  defineRecord,
+  encodeFrame,
+  float,
+  readOrSkip,
+  splitFrame,
+  text,
+  uint32,
+  uint53,
+} from "../protocol/framing.js";
 import { getUnixTime } from "./clock.js";
+import type { ImagePlanner } from "./images.js";
 import { isWithinPeriod } from "./candidates.js";
 
 const MAX_RELATED_TILE_COUNT = 4;
@@ -29,15 +41,36 @@ const EMPTY_FIELDS = {
 export type RelatedItem = { item_id: string } & Partial<typeof EMPTY_FIELDS>;
 type CompleteItem = Required<RelatedItem>;
 
+const StoredItem = defineRecord<CompleteItem>({
+  item_id: text,
+  item_number: uint32,
+  title: text,
+  category: text,
+  brand: text,
+  image: text,
+  url: text,
+  attributes: {
+    parse: (entries) => Object.fromEntries(defineList(defineList(text)).parse(entries)),
+    format: (attributes) => Object.entries(attributes ?? {}).map((entry) => entry.map(String)),
+  },
+  regular_price: text,
+  sale_price: text,
+  currency: text,
+  sale_end: uint32,
+  catalog_revision: uint53,
+});
+const StoredPage = defineRecord({
+  unixTime: float,
+  libraryCode: uint32,
+  tileCount: uint32,
+  items: defineList(StoredItem),
+});
+
 function parseRelatedItem(value: string | RelatedItem): CompleteItem {
   const item = { ...EMPTY_FIELDS, ...(typeof value === "string" ? { item_id: value } : value) };
   const isValid = readOrSkip(() => {
-    [item.item_number, item.sale_end].forEach(uint32.parse);
-    if (!Number.isSafeInteger(item.catalog_revision) || item.catalog_revision < 0) return false;
-    [item.item_id, item.title, item.category, item.brand, item.image, item.url, item.currency].forEach(
-      text.parse,
-    );
-    return [item.regular_price, item.sale_price].every((price) => PRICE_PATTERN.test(text.parse(price)));
+    StoredItem.parse(StoredItem.format(item));
+    return [item.regular_price, item.sale_price].every((price) => PRICE_PATTERN.test(price));
   });
   if (isValid) return item;
   throw new TypeError("items must be item identifiers or related items of the admin API");
@@ -45,20 +78,40 @@ function parseRelatedItem(value: string | RelatedItem): CompleteItem {
 
 export class ProductPage {
   tileCount = 0;
-  private readonly items: CompleteItem[];
-  private readonly unixTime = getUnixTime();
+  libraryCode = 0; // It identifies the region of the prices. It is 0 until the device has a library.
+  isRestored = false; // Another page or run loaded the images, so loading one now would reveal its tile.
+  readonly items: CompleteItem[]; // Those not yet taken.
 
-  constructor(items: readonly (string | RelatedItem)[] = []) {
+  constructor(
+    items: readonly (string | RelatedItem)[],
+    readonly unixTime = getUnixTime(),
+  ) {
     this.items = items.slice(0, MAX_RELATED_ITEM_COUNT).map(parseRelatedItem);
   }
 
-  takeItem(): CompleteItem | undefined {
-    const isCurrent = Math.abs(getUnixTime() - this.unixTime) < PAGE_TIMEOUT_SECONDS;
+  /** Return the page in `encoded` if it was set after this one. A page from before a step of the clock counts as old. */
+  decodeLaterPage(encoded: Uint8Array): ProductPage | undefined {
+    const stored = readOrSkip(() => splitFrame(StoredPage, encoded)[0]);
+    const unixTime = getUnixTime();
+    return stored && Math.abs(unixTime - stored.unixTime) < Math.abs(unixTime - this.unixTime)
+      ? Object.assign(new ProductPage([]), stored, { isRestored: true })
+      : undefined;
+  }
+
+  /** Omit the last items if they exceed STORED_PAGE_SIZE. */
+  encode(items = this.items): Uint8Array {
+    const encoded = encodeFrame(StoredPage, { ...this, items });
+    return encoded.length > STORED_PAGE_SIZE ? this.encode(items.slice(0, -1)) : encoded;
+  }
+
+  takeItem(libraryCode: number): CompleteItem | undefined {
+    const isCurrent =
+      libraryCode === this.libraryCode && Math.abs(getUnixTime() - this.unixTime) < PAGE_TIMEOUT_SECONDS;
     return isCurrent && this.tileCount < MAX_RELATED_TILE_COUNT ? this.items.shift() : undefined;
   }
 
   /** Return the fields of a tile that describe an item outside the library. */
-  readFields(related: CompleteItem, serverTime: number) {
+  readFields(related: CompleteItem, serverTime: number, images: ImagePlanner) {
     const { item_id: itemId, regular_price: regularPrice, sale_end: saleEnd } = related;
     const salePrice = isWithinPeriod(serverTime, 0, saleEnd) ? related.sale_price : "";
     const { title, category, brand, image, url, attributes, currency } = related;
@@ -71,6 +124,7 @@ export class ProductPage {
       priceTime: this.unixTime,
       canShowImage: image !== "",
       preview: "",
+      ...(this.isRestored && images.getPictureFields(image)),
       isInLibrary: false,
       item: { ...item, itemNumber: related.item_number, serverScore: item.popularity },
     };

@@ -42,7 +42,7 @@ import {
 import { UploadQueue } from "./uploads.js";
 
 const STORAGE_FORMAT = 3; // Its block checksums differ, so an open tab of an older release trusts no such block.
-const MAX_EDITED_HISTORY_BYTES = 1_000_000; // About 17 edits. They accumulate while commits fail.
+const MAX_EDITED_HISTORY_BYTES = 1_000_000; // About 15 edits. They accumulate while commits fail.
 
 const Account = defineRecord({
   deviceId: bytes,
