@@ -10,7 +10,9 @@ it multiplies the pauses by 2, 4 or 8. They are then equal up to 6,000 ns on a v
 
 Cost: One such run for each upload, or three on a slow phone, which also blocks its thread for up to 1.6 s instead of 0.2 s.
 
-Still open: The factor has a limit, because a phone that is throttled during those runs must not freeze the app without a bound. A slower phone leaks as before.
-Near a threshold, the factor may also follow the processor's clock rate, which recent scrolling can raise. No real phone was measured.
+The factor has a limit, because a phone that is throttled during those runs must not freeze the app without a bound. A slower phone still leaked, at 12,000 ns on a visible page.
+It now trains on no events, as after an empty session. That choice follows from the same runs, and so from no behaviour. Its upload then contributes only noise.
 
-Tests: "a device that is 4 times slower has the same pauses after an empty and a full session", and the expected failure after it.
+Limits: Near a threshold, the factor may also follow the processor's clock rate, which recent scrolling can raise. No real phone was measured.
+
+Tests: "a device that is 4 times slower has the same pauses after an empty and a full session", and the same test for 20 and 50 times, of which the first was an expected failure.

@@ -3,7 +3,7 @@
 const TRAINING_DURATION_MS = 200;
 const TRAINING_SLICE_MS = 40; // No step starts in its second half.
 const TRAINING_GAP_MS = 5; // Between slices. It exceeds the least delay of the page's nested timers.
-const MAX_SLOWDOWN = 8;
+export const MAX_SLOWDOWN = 8;
 const MAX_REFERENCE_RUN_COUNT = 3; // The fastest counts, because other work can interrupt a run.
 const MAX_POLLING_MS = 2500;
 const SLICE_MS = 3;
@@ -91,9 +91,12 @@ function padDuration(startTime: number, periodMs: number): void {
   }
 }
 
-/** Return the power of two by which this device needs longer pauses, given that `runReference` may take `maxMs`. */
+/**
+ * Return the power of two by which this device needs longer pauses, given that `runReference` may take `maxMs`.
+ * It is twice MAX_SLOWDOWN for every device that needs more than that.
+ */
 export function measureSlowdown(runReference: () => unknown, maxMs: number): number {
-  let slowdown = MAX_SLOWDOWN;
+  let slowdown = 2 * MAX_SLOWDOWN;
   for (let index = 0; index < MAX_REFERENCE_RUN_COUNT && slowdown > 1; index++) {
     const startTime = performance.now();
     runReference();

@@ -19,7 +19,7 @@ import {
   readOrSkip,
   uint32,
 } from "../protocol/framing.js";
-import { measureSlowdown, runInFixedTime, runInSlices, runSteps, sleep } from "./clock.js";
+import { MAX_SLOWDOWN, measureSlowdown, runInFixedTime, runInSlices, runSteps, sleep } from "./clock.js";
 import { EMPTY_HISTORY } from "../model/history.js";
 import { type TrainingLog, extendSession } from "../model/training-log.js";
 import { type Session, compareModels, trainSession } from "../model/training.js";
@@ -70,10 +70,6 @@ export async function createUpload(
   const isTrial = isTrialDue(cache, queue);
   if (!model?.privacy || !weights) return undefined;
   const { privacy, version } = model;
-  const getExamples = () =>
-    areBytesEqual(session.pool.cache.featureSpace, model.featureSpace)
-      ? extendSession(log, session, isTrial)
-      : { ...session, events: [] };
   const isComparison = isTrial || (model.referenceVersion > 0 && Math.random() < model.comparisonFraction);
   const hasTrainingWeights = model.trainingWeights.length > 0;
   const selectedWeights = readOrSkip(() => {
@@ -88,6 +84,11 @@ export async function createUpload(
     () => runSteps(trainSession(weights, { history: EMPTY_HISTORY, events: [] } as unknown as Session)),
     isInteractive() ? MAX_EMPTY_TRAINING_MS : 2 * MAX_EMPTY_TRAINING_MS,
   );
+  // On a slower device, a step with events could overrun the longest pause.
+  const getExamples = () =>
+    areBytesEqual(session.pool.cache.featureSpace, model.featureSpace) && slowdown <= MAX_SLOWDOWN
+      ? extendSession(log, session, isTrial)
+      : { ...session, history: EMPTY_HISTORY, events: [] };
   return {
     uploadId: new Uint8Array(random(new Uint32Array(UPLOAD_ID_SIZE / 4)).buffer),
     baseVersion: version,
@@ -104,7 +105,7 @@ export async function createUpload(
         return yield* randomizeDelta(delta, privacy, codebook, random);
       },
       isInteractive,
-      slowdown,
+      Math.min(slowdown, MAX_SLOWDOWN),
     ),
   };
 }
