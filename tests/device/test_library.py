@@ -8,7 +8,8 @@ import pytest
 
 from fixtures.scripted_gateway import QuotaStorage, VirtualPhone, create_items, create_overlay
 from splitrank.device import DeviceOptions, MemoryStorage
-from splitrank.protocol.messages import BLOCK_SIZE, SYNC_PATH, SyncRequest
+from splitrank.device.storage import ERASURE_KEYS
+from splitrank.protocol.messages import BLOCK_SIZE, MIN_BLOCK_COUNT, SYNC_PATH, SyncRequest
 from splitrank.protocol.wire import decode_request
 
 
@@ -48,6 +49,30 @@ def test_byte_limit_holds_even_if_the_server_ignores_max_block_count():
     phone.sync_again()
     assert phone.device.client.cache.state.slate_counter == last_request.slate_counter + 2
     assert 230_000 < count_stored_bytes(phone) - len(phone.storage.records["history"]) < 253_000
+
+
+def test_smallest_library_is_kept_even_if_it_exceeds_the_byte_limit():
+    phone, generator = VirtualPhone(max_library_bytes=250_000), Random(0)
+    phone.gateway.total_block_count = phone.gateway.blocks_per_sync = MIN_BLOCK_COUNT
+    slots = np.arange(MIN_BLOCK_COUNT * BLOCK_SIZE, dtype=np.uint16)
+    displays = [f"\0item-{slot}\t{generator.randbytes(200).hex()}".encode() for slot in slots]
+    items = replace(create_items(b"A" * 16, 0, len(slots)), slots=slots, displays=displays)
+    phone.open_feed()
+    phone.gateway.overlays.append(items)
+    phone.sync_again()
+    phone.restart()
+    assert phone.device.client.cache.state.block_count == MIN_BLOCK_COUNT
+    assert count_stored_bytes(phone) > 400_000
+
+
+def test_disk_without_room_for_the_smallest_library_causes_no_repeated_download():
+    phone = create_filled_phone(QuotaStorage(60_000))
+    assert get_sync_requests(phone)[-1].block_count == MIN_BLOCK_COUNT
+    phone.device.reset()
+    phone.run_for(1)
+    assert not phone.storage.records.keys() & {*ERASURE_KEYS}
+    phone.restart()
+    assert 0 < phone.device.client.cache.state.block_count < MIN_BLOCK_COUNT
 
 
 @pytest.mark.parametrize("fields", [{"max_library_item_count": 100}, {"max_library_bytes": "5 MB"}])

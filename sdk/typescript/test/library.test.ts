@@ -182,6 +182,27 @@ test.each([
   expect(await syncLibrary()).toMatchObject({ blockCount, maxBlockCount: blockCount });
 });
 
+test("the smallest library is kept even if it exceeds maxLibraryBytes", async () => {
+  await phone.restart(true, { maxLibraryBytes: 250_000 });
+  const display = new TextEncoder().encode(`\0lamp\t${"x".repeat(400)}`);
+  const updates = createRange(0, 4).map((index) =>
+    createItems(createRange(256 * index, 256 * (index + 1)), display),
+  );
+  await syncLibrary();
+  await syncLibrary({ updates });
+  expect(await syncLibrary()).toMatchObject({ blockCount: 4, maxBlockCount: 4 });
+});
+
+test("a storage without room for the smallest library causes no repeated download", async () => {
+  const storage = (phone.storage = new QuotaStorage());
+  storage.quotaBytes = 110_000;
+  await phone.restart();
+  await fillLibrary();
+  expect(await syncLibrary()).toMatchObject({ blockCount: 4 });
+  await phone.device.reset(); // It rejects unless it is stored.
+  expect([256, 512, 768]).toContain((await listTiles()).size);
+});
+
 test("on a full storage the library stops growing, and still takes overlays and models", async () => {
   const storage = (phone.storage = new QuotaStorage());
   await phone.restart();

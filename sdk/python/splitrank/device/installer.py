@@ -21,12 +21,20 @@ _logger = logging.getLogger(__name__)
 
 
 class Installer:
-    __slots__ = ("_options", "_remaining_pause_count", "_stored", "_stored_cache", "cache")
+    __slots__ = (
+        "_max_stored_block_count",
+        "_options",
+        "_remaining_pause_count",
+        "_stored",
+        "_stored_cache",
+        "cache",
+    )
 
     def __init__(self, records: Mapping[str, bytes], options: DeviceOptions) -> None:
         self._options = options
         self._stored = load_state_record(records)
         self._remaining_pause_count = 0
+        self._max_stored_block_count = MAX_BLOCK_COUNT  # Lower while `cache` has blocks that did not fit.
         self.cache = options.initial_cache or load_cache(records, self._stored, options)
         is_stored = options.initial_cache is None or self._stored.state == self.cache.state
         self._stored_cache = self.cache if is_stored else Cache()
@@ -51,13 +59,17 @@ class Installer:
             block_counts |= {held_count * 7 // 8, held_count // 2, 0}
         for block_count in sorted(block_counts, reverse=True):
             try:
-                return (yield from self._commit_cache(cache.limit_blocks(block_count), commit))
+                yield from self._commit_cache(cache.limit_blocks(block_count), commit)
+                break
             except StorageError as error:
                 self._remaining_pause_count = GROWTH_PAUSE_INSTALL_COUNT + 1
                 if block_count == min(block_counts):
                     raise
                 _logger.warning("cannot store a library of %d blocks: %s", block_count, error)
-        return None
+        self._max_stored_block_count = MAX_BLOCK_COUNT
+        if block_count < min(MIN_BLOCK_COUNT, cache.state.block_count):
+            # Every response restores these blocks, so without a copy in memory each sync would download them.
+            self.cache, self._max_stored_block_count = cache.limit_blocks(MIN_BLOCK_COUNT), block_count
 
     def activate_unsaved_cache(self, cache: Cache) -> None:
         """Show the removals and prices of `cache`. Its version must be stored before it ranks."""
@@ -66,7 +78,7 @@ class Installer:
 
     def save_cache(self, commit: Callable[[Changes], None]) -> None:
         if self.cache.model_version:
-            run_steps(self._commit_cache(self.cache, commit))
+            run_steps(self._commit_cache(self.cache.limit_blocks(self._max_stored_block_count), commit))
         else:
             commit({})
 
@@ -81,9 +93,8 @@ class Installer:
     def _commit_cache(self, cache: Cache, commit: Callable[[Changes], None]) -> Steps[None]:
         stored_cache = cache if self._options.stores_items else cache.remove_items()
         changes, stored = yield from encode_cache_changes(self._stored_cache, self._stored, stored_cache)
-        if (fitting_count := stored.count_fitting_blocks(self._options.max_library_bytes)) < len(
-            stored.blocks
-        ):
+        fitting_count = max(stored.count_fitting_blocks(self._options.max_library_bytes), MIN_BLOCK_COUNT)
+        if fitting_count < len(stored.blocks):
             cache = cache.limit_blocks(fitting_count)
             changes, stored = yield from encode_cache_changes(self._stored_cache, self._stored, cache)
         # The commit precedes activation: a version that has ranked once must survive a crash.

@@ -45,6 +45,7 @@ class DeviceOptions:
     privacy_limits: PrivacyLimits = DEFAULT_LIMITS
     image_policy: ImagePolicy = ImagePolicy()  # noqa: RUF009
     max_library_item_count: int = MAX_SLOT_COUNT
+    # The first 1,024 items are stored even if they exceed it, because every sync needs them.
     max_library_bytes: int = 4_200_000  # Of records. With SQLite's overhead, the file stays under 5 MB.
     uses_datagrams: bool = True  # False sends every request over HTTPS.
     # Compact syncs need a transport that handles `Request.download`. By default, only the runners use them.

@@ -31,6 +31,7 @@ export interface Slate {
 
 /** Immutable, so that one assignment switches the feed from one complete state to the next. */
 export interface Cache {
+  storedBlockCount?: number; // Set if the storage had no room for its other blocks.
   /** The last response, with the installed rules and without its bulk. Its version is the highest ever installed. */
   cursor: SyncResponse;
   featureSpace: Uint8Array; // The tag of `model`, and of every vector.

@@ -31,7 +31,10 @@ export class Installer {
    * One failure may be transient, so the `heldCount` blocks that are already held are given up only after a second.
    */
   async installCache<T>(cache: Cache, heldCount: number, commit: (cache: Cache) => Promise<T>): Promise<T> {
-    const fullCount = Math.min(cache.cursor.blockCount, this.countFittingBlocks(cache));
+    const fullCount = Math.min(
+      cache.cursor.blockCount,
+      Math.max(this.countFittingBlocks(cache), MIN_BLOCK_COUNT),
+    );
     const keptCount = Math.min(Math.max(heldCount, MIN_BLOCK_COUNT), fullCount);
     const fractions = this.remainingPauseCount > 0 ? [1, 7 / 8, 1 / 2, 0] : [1];
     const counts = [...new Set([fullCount, ...fractions.map((each) => Math.floor(each * keptCount))])];

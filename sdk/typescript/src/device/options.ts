@@ -34,6 +34,7 @@ export interface DeviceOptions {
   privacyLimits?: Partial<PrivacyLimits>;
   imagePolicy?: Partial<ImagePolicy>;
   maxLibraryItemCount?: number;
+  /** The first 1,024 items are stored even if they exceed it, because every sync needs them. */
   maxLibraryBytes?: number;
   meteredDailyPackBytes?: number;
   /** Replaces `crypto.getRandomValues`, which React Native lacks. Only training needs it. */

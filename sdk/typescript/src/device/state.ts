@@ -3,7 +3,7 @@
 import { NO_BEHAVIOUR, encodeBehaviour } from "./behaviour.js";
 import { decodeHistory, encodeEdit, encodeRecoverableHistory, findKey } from "./history-edits.js";
 import { encodeCacheChanges, loadCache } from "./cache-records.js";
-import { type Cache, removePersonalization } from "./cache.js";
+import { type Cache, limitBlocks, removePersonalization } from "./cache.js";
 import { Feed } from "./feed.js";
 import { PreviewCache } from "./previews.js";
 import { ImagePlanner, ImageSpending } from "./images.js";
@@ -180,7 +180,13 @@ export class DeviceState {
       const { queue = this.queue } = update;
       const isCacheUnsaved = unsavedLogout && !update.pool && this.cache.slate;
       const changes = {
-        ...(isCacheUnsaved && runSteps(encodeCacheChanges(this.store.records, this.cache))),
+        ...(isCacheUnsaved &&
+          runSteps(
+            encodeCacheChanges(
+              this.store.records,
+              limitBlocks(this.cache, this.cache.storedBlockCount ?? Infinity),
+            ),
+          )),
         ...(unsavedLogout && { logout: unsavedLogout.tokenDigest }),
         ...(unsavedToken && { token: unsavedToken }),
         ...update.changes,

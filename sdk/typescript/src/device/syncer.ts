@@ -1,7 +1,13 @@
 /** One sync: its request, and installing its response. A version is committed before it takes effect. */
 
 import { encodeCacheChanges } from "./cache-records.js";
-import { type Cache, applySyncResponse, getReportedFeatureSpace, keepPreviousModel } from "./cache.js";
+import {
+  type Cache,
+  applySyncResponse,
+  getReportedFeatureSpace,
+  keepPreviousModel,
+  limitBlocks,
+} from "./cache.js";
 import { Installer } from "./installer.js";
 import {
   MAX_RECEIPTS_PER_SYNC,
@@ -17,7 +23,7 @@ import { encodeMessage } from "../protocol/wire.js";
 import { PackDownloader } from "./packs.js";
 import type { Runner } from "./runner.js";
 import type { Attempt } from "./scheduler.js";
-import { areBytesEqual, check } from "../protocol/framing.js";
+import { NO_BYTES, areBytesEqual, check } from "../protocol/framing.js";
 import type { DeviceState } from "./state.js";
 import type { Records } from "./storage.js";
 import { decodeSyncBody } from "../protocol/sync-body.js";
@@ -166,16 +172,22 @@ export class Syncer {
         version,
       }))
       .filter(({ status }) => status !== "pending");
-    const commit = async (cache: Cache) => {
-      const pool = await run(createPool(cache, getUnixTime(), this.state.feed.pool));
+    const commit = async (stored: Cache) => {
+      // Every response restores the first blocks, so without a copy in memory each sync would download them.
+      const storedBlockCount = stored.cursor.blockCount;
+      const isPartial = storedBlockCount < Math.min(MIN_BLOCK_COUNT, cache.cursor.blockCount);
+      const active = isPartial ? { ...limitBlocks(cache, MIN_BLOCK_COUNT), storedBlockCount } : stored;
+      const pool = await run(createPool(active, getUnixTime(), this.state.feed.pool));
       const changes: Records = {
-        ...(await run(encodeCacheChanges(state.store.records, cache))),
+        ...(await run(encodeCacheChanges(state.store.records, stored))),
         ...this.packs.encodeSpending(),
         ...state.feed.withdrawals.encodeRecords(),
         ...gatewayChanges,
         ...(this.mustReplaceLibrary && { libraryReplaced: Uint8Array.of(1) }),
       };
-      if (pool.orders !== state.feed.pool.orders) changes.orders = encodeOrders(pool.orders, cache.blocks);
+      if (isPartial) changes.orders = NO_BYTES;
+      else if (pool.orders !== state.feed.pool.orders)
+        changes.orders = encodeOrders(pool.orders, stored.blocks);
       return state.update(() => {
         const receipts = state.queue.receipts.filter(({ uploadId }) => !hasUploadId(outcomes, uploadId));
         const budget = expireDebits(state.budget, getUnixTime(), response.serverTime);
