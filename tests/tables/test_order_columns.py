@@ -361,3 +361,18 @@ def test_partly_returned_order_without_a_refund_is_refused(write_file, column, s
         sum_orders(write_file(text))
     if statuses[0] == "delivered":
         assert sum_orders(write_file(text.replace("delivered,", "delivered,30"))) == {"a": 70}
+
+
+@pytest.mark.parametrize(
+    ("rows", "expected"),
+    [
+        ("2,a,x,-1,-50\n2,a,z,1,12\n", 12),
+        ("2,a,z,1,80\n2,a,x,-1,-50\n", 80),
+        ("2,a,x,-1,-50\n2,a,x,1,12\n", 12),
+        ("2,a,z,1,12\n2,a,discount,1,-20\n", 50),
+        ("2,a,z,1,12\n2,a,z,-1,-17\n", 50),
+    ],
+)
+def test_exchange_refunds_the_earlier_order_of_its_item(write_file, rows, expected):
+    path = write_file(f"order_id,customer_id,item_id,quantity,revenue\n1,a,x,1,50\n{rows}")
+    assert sum_orders(path) == {"a": expected}

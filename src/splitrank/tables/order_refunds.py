@@ -53,15 +53,24 @@ def match_refunds(
     def list_sales(refund: OrderRow) -> list[OrderRow]:
         order_id, prefix = refund.order_id, _get_prefix(refund.order_id)
         names_order = order_id in by_order or is_analytics or prefix in matched_prefixes
+        refund_time = times.get(refund.timestamp, math.inf)
+        sales = [row for row in by_buyer[refund.buyer] if times.get(row.timestamp, 0) <= refund_time]
         if refund.has_parent or (order_id and names_order):
-            return by_order.get(order_id, [])
+            own_sales = by_order.get(order_id, [])
+            is_exchange = own_sales and refund.is_negative and refund.item_id and not refund.has_parent
+            # An exchange returns an item of an earlier order in the order that replaces it.
+            returned_sales = [
+                row
+                for row in sales
+                if is_exchange and row.item_id == refund.item_id and row.order_id != order_id
+            ]
+            has_item = any(row.item_id in ("", refund.item_id) for row in own_sales)
+            return own_sales + returned_sales if has_item else returned_sales + own_sales
         amounts = recorded_amounts[refund.buyer]
         for amount in amounts:
             if is_same_amount(amount, refund.refund or refund.revenue):
                 amounts.remove(amount)
                 return []
-        refund_time = times.get(refund.timestamp, math.inf)
-        sales = [row for row in by_buyer[refund.buyer] if times.get(row.timestamp, 0) <= refund_time]
         is_credit_note = refund.is_negative and (len(order_id), order_id) > first_key
         if sales and order_id and prefix in order_prefixes and not is_credit_note:
             raise TableError(
