@@ -6,8 +6,11 @@ import pytest
 from aetcd import rpc
 from grpc import RpcError
 
+from fixtures.aggregation import FEATURE_SPACE, create_device_id
 from fixtures.etcd import EtcdCluster
 from splitrank.store.etcd_client import DivergedCopyError
+from splitrank.versions.erasure import HeldHistoryError, erase_uploads
+from splitrank.versions.releases import publish_initial_version
 
 pytestmark = pytest.mark.slow
 
@@ -35,3 +38,14 @@ async def test_compaction_removes_an_overwritten_value_or_raises(tmp_path, monke
         with contextlib.suppress(RpcError):
             old_records = (await read_range(rpc.RangeRequest(key=b"splitrank/target", revision=revision))).kvs
         assert not old_records
+
+
+async def test_erasure_fails_while_a_backup_keeps_the_old_values(tmp_path):
+    async with EtcdCluster(tmp_path, node_count=1) as cluster:
+        config, stores = cluster.configs[0], cluster.stores
+        await publish_initial_version(config, stores, FEATURE_SPACE)
+        async with contextlib.aclosing(stores.control.read_snapshot()) as pages:
+            await anext(pages)
+            with pytest.raises(HeldHistoryError, match="repeat the erasure"):
+                await erase_uploads(config, stores, [create_device_id(1)])
+        assert await erase_uploads(config, stores, [create_device_id(1)]) == 0

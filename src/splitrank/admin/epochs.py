@@ -38,7 +38,7 @@ from splitrank.store.fencing import (
 from splitrank.store.interface import StoreUnavailableError, get_prefix_range
 from splitrank.store.leases import hold_lease
 from splitrank.store.stores import Stores
-from splitrank.versions.erasure import erase_uploads
+from splitrank.versions.erasure import HeldHistoryError, erase_uploads
 from splitrank.versions.lineage import Version
 from splitrank.versions.manifests import require_manifest
 from splitrank.versions.releases import publish_restore
@@ -80,7 +80,8 @@ async def start_epoch(
     access_records = operator.get_access_records(stores)
     await access_records.reconcile_copies()
     if erased_ids := await list_erased_devices(access_records):
-        await erase_uploads(config, stores, erased_ids)
+        with contextlib.suppress(HeldHistoryError):  # A backup that the failure ended must not delay this.
+            await erase_uploads(config, stores, erased_ids)
     await operator.change_log.record_result(stores.control, action, f"version {parent.record.version}")
     manifest = await publish_restore(config, stores, parent, heads)
     await asyncio.to_thread(save_epoch, config, epoch)

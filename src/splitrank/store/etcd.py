@@ -434,7 +434,7 @@ class EtcdStore(Store):
             await self.request_integrity_check(source)
         return len(record_counts) <= 1
 
-    async def reclaim_space(self) -> None:
+    async def reclaim_space(self) -> bool:
         holds = rpc.RangeRequest(
             key=_COMPACTION_HOLD_PREFIX, range_end=increment_key(_COMPACTION_HOLD_PREFIX), count_only=True
         )
@@ -458,7 +458,7 @@ class EtcdStore(Store):
             lambda member: member.kv.Range(holds, metadata=REQUIRE_LEADER)
         )
         if response.count and not is_urgent:
-            return
+            return False
         await asyncio.sleep(_COMPACTION_DELAY_SECONDS)
         # Only the history shows whether one copy has lost a record, or the other has lost its deletion.
         if usage_fraction < UPLOAD_QUOTA_SHARE and not await self._confirm_record_count(
@@ -468,6 +468,7 @@ class EtcdStore(Store):
                 "the store keeps overwritten values while its copies differ; repeat the command in a minute"
             )
         await self.client.call_any_member(compact_history)
+        return True
 
     async def close(self) -> None:
         await self.client.close()

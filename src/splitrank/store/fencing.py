@@ -79,8 +79,8 @@ class FencedStore(Store):
     async def get_file_size_fraction(self) -> float:
         return await self._store.get_file_size_fraction()
 
-    async def reclaim_space(self) -> None:
-        await self._store.reclaim_space()
+    async def reclaim_space(self) -> bool:
+        return await self._store.reclaim_space()
 
     async def close(self) -> None:
         """The owner of the underlying store closes it."""

@@ -69,8 +69,8 @@ class Store(StoreReader):
         return await self.get_usage_fraction()
 
     @abstractmethod
-    async def reclaim_space(self) -> None:
-        """Make the space of deleted and overwritten values reusable."""
+    async def reclaim_space(self) -> bool:
+        """Make the space of deleted and overwritten values reusable. Return False if a snapshot holds them."""
 
     @abstractmethod
     async def close(self) -> None: ...

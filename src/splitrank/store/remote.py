@@ -38,5 +38,5 @@ class RemoteStore(Store):
     async def get_usage_fraction(self) -> float:
         return float(await self._forward_call("get_usage_fraction"))
 
-    async def reclaim_space(self) -> None:
-        await self._forward_call("reclaim_space")
+    async def reclaim_space(self) -> bool:
+        return bool(await self._forward_call("reclaim_space"))

@@ -275,9 +275,10 @@ class SqliteStore(Store):
 
         return await self._reader.run_query(read_used_bytes) / self.quota_bytes
 
-    async def reclaim_space(self) -> None:
+    async def reclaim_space(self) -> bool:
         """Freed pages are reusable at once; only the write-ahead log needs to be emptied."""
         await self._writer.run_query(_checkpoint_log)
+        return True
 
     @contextlib.asynccontextmanager
     async def release_files(self) -> AsyncIterator[None]:

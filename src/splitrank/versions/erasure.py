@@ -11,9 +11,14 @@ from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.version_records import RecordCache, read_latest_record
 from splitrank.config.node import NodeConfig
 from splitrank.protocol.token_format import compute_shard
+from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.stores import Stores
 from splitrank.versions.quality import anonymize_reports
 from splitrank.versions.releases import publish_now
+
+
+class HeldHistoryError(StoreUnavailableError):
+    """The uploads are erased, but their old values remain until the next compaction."""
 
 
 async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collection[bytes]) -> int:
@@ -38,6 +43,10 @@ async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collecti
         await publish_now(config, stores)  # A publisher that read the report earlier can no longer list it.
     await anonymize_reports(stores.control, device_ids)
     await erase_device_digests(stores.control, device_ids)
-    for store in stores.groups:
-        await store.reclaim_space()  # etcd keeps overwritten values readable until it compacts its history.
+    # etcd keeps overwritten values readable until it compacts its history.
+    if not all([await store.reclaim_space() for store in stores.groups]):
+        raise HeldHistoryError(
+            "a backup keeps the old values readable; repeat the erasure once it has ended, "
+            "or two minutes after it was killed"
+        )
     return sum(eraser.upload_count for eraser in erasers.values())
