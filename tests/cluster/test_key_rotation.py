@@ -10,7 +10,7 @@ from fixtures.clocks import override_clock
 from fixtures.cluster import run_cluster
 from fixtures.waiting import wait_until
 from splitrank.cluster.deployment import create_node_configs
-from splitrank.cluster.joining import _select_key_file
+from splitrank.cluster.joining import _JoinResponse, _select_key_file, _select_response
 from splitrank.cluster.key_rotation import activate_key, add_key, retire_keys
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import NodeAddress
@@ -51,6 +51,22 @@ def test_rotation_leaves_no_key_that_leaked_during_an_earlier_one(step_count):
 )
 def test_one_of_three_store_nodes_brings_no_key_file_back(candidates, history, expected):
     assert _select_key_file(candidates, 3, history) == expected
+
+
+@pytest.mark.parametrize("name", ["receipt.key", "node.crt", "gateway.crt"])
+@pytest.mark.parametrize("faulty_index", range(3))
+def test_gateway_node_takes_no_file_from_one_store_node_that_differs(name, faulty_index):
+    expected = dict.fromkeys(["ca.crt", "receipt.key", "node.crt", "gateway.crt"], b"valid")
+    responses = [
+        _JoinResponse(
+            settings={},
+            weight_per_core=1,
+            topology=None,
+            secret_files=expected | {name: b"invalid"} if index == faulty_index else expected,
+        )
+        for index in range(3)
+    ]
+    assert _select_response(responses).secret_files == expected
 
 
 async def test_stopped_store_node_counts_against_a_key_only_with_a_live_one(tmp_path):

@@ -22,7 +22,12 @@ from splitrank.membership.heartbeats import (
 from splitrank.membership.probes import GatewayHealth, NodeState, probe_gateway
 from splitrank.membership.topology import get_topology
 from splitrank.membership.weights import RAMP_SECONDS, WeightController
-from splitrank.runtime.secrets import SecretFiles, compute_token_key_digests, load_token_keys
+from splitrank.runtime.secrets import (
+    SecretFiles,
+    compute_receipt_key_digest,
+    compute_token_key_digests,
+    load_token_keys,
+)
 from splitrank.store.interface import Store, StoreUnavailableError
 
 _EXPIRY_MISSED_HEARTBEATS = 60
@@ -46,6 +51,8 @@ class NodeAnnouncer:
         self.membership = MembershipFollower(config, store)
         self._start_deadline = get_monotonic_time() + _START_TIMEOUT_SECONDS
         self._inspector = inspector
+        files = SecretFiles(config.secrets_directory)
+        self._receipt_key_digest = "" if config.is_gateway_node else compute_receipt_key_digest(files)
         self._answer: GatewayHealth | None = None
         self._load = NodeLoad(config.address.weight, is_gateway_node=config.is_gateway_node)
         self._controller = WeightController(self._load, RAMP_SECONDS / config.time_scale)
@@ -87,6 +94,7 @@ class NodeAnnouncer:
             health=health,
             token_key_digests=tuple(key_digests.values()),
             active_key_id=next(iter(key_digests), None),
+            receipt_key_digest=self._receipt_key_digest,
         )
         await self.membership.poll_store()
         other_loads = [load for name, load in self.membership.get_loads().items() if name != config.name]

@@ -185,7 +185,7 @@ async def _fetch_secrets(
     authorization: str,
     key_history: Sequence[bytes] = (),
 ) -> _JoinResponse:
-    """Return the response of the first of `endpoints` that admits this node, with the token keys of most.
+    """Return the response of one of `endpoints` that admits this node, with the token keys of most.
 
     A store node may have missed a rotation. `key_history` has this node's key files, the current one last.
     """
@@ -222,10 +222,17 @@ async def _fetch_secrets(
             SplitRankError(refusal) if refusal else StoreUnavailableError(f"no store node answered ({cause})")
         )
     candidates = [each.secret_files[files.token_keys.name] for each in responses]
-    responses[0].secret_files[files.token_keys.name] = _select_key_file(
-        candidates, len(endpoints), key_history
+    response = _select_response(responses)
+    response.secret_files[files.token_keys.name] = _select_key_file(candidates, len(endpoints), key_history)
+    return response
+
+
+def _select_response(responses: Sequence[_JoinResponse]) -> _JoinResponse:
+    """Return the first with the most common files: one store node may have a corrupt key or a wrong clock."""
+    counts = Counter(file for response in responses for file in response.secret_files.items())
+    return max(
+        responses, key=lambda response: sum(counts[file] - 1 for file in response.secret_files.items())
     )
-    return responses[0]
 
 
 def _select_key_file(candidates: Sequence[bytes], node_count: int, history: Sequence[bytes]) -> bytes:

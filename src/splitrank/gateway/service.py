@@ -97,7 +97,7 @@ class DeviceService:
         revocations: RevocationFollower,
     ) -> None:
         self.token_verifier = token_verifier  # Replaced when the key file changes.
-        self.key_error = ""  # If set, this node cannot judge tokens.
+        self.key_error = ""  # If set, this node cannot judge tokens or receipts.
         self._sync_service = sync_service
         self._upload_client = upload_client
         self._load_monitor = load_monitor

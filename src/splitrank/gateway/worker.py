@@ -40,7 +40,13 @@ from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Membersh
 from splitrank.protocol.refusals import RefusalError
 from splitrank.protocol.tokens import TokenVerifier
 from splitrank.runtime.resources import get_available_cores, get_worker_count
-from splitrank.runtime.secrets import SecretFiles, compute_token_key_digests, load_token_keys, read_secret
+from splitrank.runtime.secrets import (
+    SecretFiles,
+    compute_receipt_key_digest,
+    compute_token_key_digests,
+    load_token_keys,
+    read_secret,
+)
 from splitrank.store.stores import Stores
 from splitrank.versions.follower import VersionFollower
 
@@ -125,6 +131,7 @@ class GatewayWorker:
             int(config.gateway.device_byte_limit * max(config.time_scale, 1)),
         )
         receipt_key = read_secret(self._secret_files.receipt_key)
+        self._receipt_key_digest = compute_receipt_key_digest(self._secret_files)
         self._sync_service = SyncService(
             config, receipt_key, self._versions, self._catalog.packs, self._membership.clock.get_unix_time
         )
@@ -325,6 +332,8 @@ class GatewayWorker:
         if token_keys.active_key_id in compared_ids:
             is_outdated |= membership.lacks_active_token_key(digests.values())
         error = "token-keys.json differs from most store nodes'; copy the current file" if is_outdated else ""
+        if membership.is_receipt_key_rejected(self._receipt_key_digest):
+            error = "receipt.key differs from most store nodes'; copy theirs, and restart this node"
         if error and not self.service.key_error:
             logger.error("%s", error)
         self.service.key_error = error

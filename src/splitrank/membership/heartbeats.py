@@ -67,6 +67,7 @@ class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
         bytes, ...
     ] = ()  # Of a store node, since release 0.4.0. The active one is first.
     active_key_id: int | None = None  # Of the first of them.
+    receipt_key_digest: str = ""  # Of a store node, since release 0.4.0.
 
 
 _HEARTBEAT_DECODER = msgspec.msgpack.Decoder(Heartbeat)
@@ -128,6 +129,7 @@ async def send_heartbeat(
     health: GatewayHealth | None = None,
     token_key_digests: tuple[bytes, ...] = (),
     active_key_id: int | None = None,
+    receipt_key_digest: str = "",
 ) -> None:
     value = msgspec.msgpack.encode(
         Heartbeat(
@@ -139,6 +141,7 @@ async def send_heartbeat(
             health,
             token_key_digests,
             active_key_id,
+            receipt_key_digest,
         )
     )
     await store.commit(expected={}, puts={get_heartbeat_key(node_name): value})
@@ -224,6 +227,10 @@ class MembershipFollower:
                 and 0 < (each.active_key_id - key_id) % KEY_ID_COUNT < KEY_ID_COUNT // 2
             )
         )
+
+    def is_receipt_key_rejected(self, key_digest: str) -> bool:
+        """Return whether most store nodes have another receipt key."""
+        return self._has_key_majority(lambda each: each.receipt_key_digest not in ("", key_digest))
 
     def _has_key_majority(self, condition: Callable[[Heartbeat], bool]) -> bool:
         """Stopped nodes count if a live one agrees. This node does not count: its file may be newer."""
