@@ -43,5 +43,6 @@ Before, service was normal after 88, 83 and 80 s, with a goodput of 86% to 87%. 
 The loss of goodput lasts for an hour after any client's check on that port. The child competes with its worker for a core. It takes about 0.4 s to start, which the first check may wait.
 
 **Limits.** A balancer is unknown until one check from its address has been answered. Checks still fail if accepting alone saturates a worker, or if handshakes with their signature saturate the child.
+In a sustained overload, an independent model-run review saw 4 of 340 checks take 1.1 to 1.35 s, about every 30 s, and all succeed. The manual therefore asks for a timeout of 2 s on that port.
 
 **Tests.** `tests/gateway/test_health_checks.py`, and the last two tests of `tests/cluster/test_readiness.py`. The original case passes 20 of 20 checks, also at 900 connections a second instead of 400.

@@ -70,7 +70,7 @@ class Store(StoreReader):
 
     @abstractmethod
     async def reclaim_space(self) -> bool:
-        """Make the space of deleted and overwritten values reusable. Return False if a snapshot holds them."""
+        """Free the space of deleted and overwritten values. Return False if a snapshot holds them."""
 
     @abstractmethod
     async def close(self) -> None: ...
