@@ -22,6 +22,6 @@ get no feed meanwhile. If the store fails during the download, the worker refuse
 
 **Under load.** Three nodes, an import that rewrote 150,000 items, and 1,200 devices with 400 syncs a second over HTTP all shared two cores. Three removals followed each of two imports.
 The gateway needed 16 and 20 s to load them. It delayed no sync for over 5.0 s, refused 10,485 of 115,360, dropped no connection, and refused none once it had loaded them. After five of the removals,
-no sync that began a second later had the item. After the other, 226 did, up to 1.9 s. The cause was not traced; a worker learns of a removal only by reading the store, which was starved too.
+no sync that began a second later had the item. After the other, 226 did, up to 1.9 s. That has [its own entry](bug-paused-gateway-serves-removal.md).
 
 **Test.** `tests/candidates/test_replica.py`, and `test_urgent_reader_ends_the_pacing_of_a_shared_download`.

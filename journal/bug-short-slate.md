@@ -18,9 +18,19 @@ If that had under 300 available items, and the later rows exceeded one response,
 Only an assignment that the device has not yet seen now starts a new library (`test_fill_ends_although_its_packs_lack_a_slate`). Every response raises the cursor past all
 assignments, so no second refill can follow without another change. `test_device_refills_at_most_once_and_converges_after_any_change_of_stock` checks that with random catalogs.
 
-**Still open.** In that case the slate is short until the rows arrive, as in 0.3.0. With 260 available items and 60 new ones with long URLs, a device had at least 280 tiles, and all after five more syncs.
-The refill was the attempt at it. Withholding such packs was rejected on paper: nothing advances the checkpoint of a quiet shop, so its devices would keep four blocks.
-`test_slate_stays_full_while_a_device_applies_older_packs` is expected to fail.
+**Second fix.** In that case the slate stayed short until the rows arrived: 280 tiles for five syncs, with 260 available items and 60 new ones with long URLs. An independent model-run test of the clients found a worse case
+without packs. An import replaced 600 of 1,000 items, a device synced once, and the other 400 sold out. Both SDKs then had 147, 220 and 294 tiles, because that sync had passed the assignments without their rows.
+If a slate is short and no refill is due, the response now has up to 256 KB of rows. Rows only advance the cursor, so this cannot loop. That run now has 600 tiles at once.
+It costs one HTTPS response in place of several datagram exchanges with the same rows. The tests are `test_slate_stays_full_while_a_device_applies_older_packs` and
+`test_slate_stays_full_if_the_held_items_sell_out_before_the_new_ones_arrive`.
+
+| Rejected on paper | Why |
+|---|---|
+| Withhold such packs | Nothing advances the checkpoint of a quiet shop, so its devices would keep four blocks |
+| Also refill after each new offer that shortens the slate | In a busy shop every sync has new offers, so the loop with the packs would return |
+
+**Still open.** This attempt does not fill a slate whose missing rows exceed 256 KB, such as 600 items with 1,800 random characters in their URLs, or on an overloaded gateway. The rows
+follow in later syncs. A larger response would delay the recalls in it on a slow link. `test_slate_stays_full_if_the_missing_items_have_very_long_urls` is expected to fail.
 
 **Test.** `test_slate_is_full_after_most_best_sellers_have_gone` and `test_new_device_gets_a_full_slate_just_after_most_best_sellers_have_gone`.
 

@@ -525,11 +525,32 @@ def test_fill_ends_although_its_packs_lack_a_slate():
     assert len(list_slate_sizes_of_a_fill_from_an_older_checkpoint()) < 20
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a pack sets the details back to its checkpoint"
-)
 def test_slate_stays_full_while_a_device_applies_older_packs():
     assert min(list_slate_sizes_of_a_fill_from_an_older_checkpoint()) >= 300
+
+
+def sync_after_a_changeover_in_two_steps(new_count, image_bytes):
+    """New items replace 600 of 1,000, a device syncs once, and the other 400 sell out."""
+    rng, client, catalog = random.Random(1), CompactClient(), LocalCatalog(create_items(1000))
+    client.catch_up(catalog)
+    client.max_pack_bytes = 0
+    items = [
+        create_item(1000 + each, image=f"/{rng.randbytes(image_bytes).hex()}") for each in range(new_count)
+    ]
+    catalog.apply_changes(items, [f"item-{index}" for index in range(400, 1000)])
+    client.sync_catalog(catalog)
+    catalog.apply_changes([ItemPatch(f"item-{index}", {"available": False}) for index in range(400)])
+    client.sync_catalog(catalog)
+    return client
+
+
+def test_slate_stays_full_if_the_held_items_sell_out_before_the_new_ones_arrive():
+    assert len(sync_after_a_changeover_in_two_steps(600, 64).get_slate()) >= 300
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the missing rows exceed MAX_SLATE_ROW_BYTES")
+def test_slate_stays_full_if_the_missing_items_have_very_long_urls():
+    assert len(sync_after_a_changeover_in_two_steps(600, 900).get_slate()) >= 300
 
 
 @pytest.mark.parametrize("seed", range(8))

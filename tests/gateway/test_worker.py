@@ -5,6 +5,7 @@ import itertools
 import os
 import ssl
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import pytest
@@ -15,6 +16,7 @@ from fixtures.http_client import HttpConnection
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.aggregation.version_records import LATEST_KEY
+from splitrank.catalog.head import read_head
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.feed_settings.records import SETTINGS_KEY
@@ -393,6 +395,33 @@ async def test_token_key_of_a_wrong_length_leaves_the_previous_keys_in_use(gatew
         assert (await gateway.send(SYNC_PATH, encode_message(SyncRequest(token=token)))).status == 200
     finally:
         write_atomically(path, content)
+
+
+async def test_worker_that_was_paused_during_a_recall_serves_it_in_its_first_answer(gateway, monkeypatch):
+    monkeypatch.setattr("splitrank.gateway.pauses.READ_TIMEOUT_SECONDS", 1e6)
+    monkeypatch.setattr("splitrank.candidates.pending_withdrawal.STORE_TIMEOUT_SECONDS", 1e6)
+    monkeypatch.setattr("splitrank.candidates.pending_withdrawal.TIMEOUT_SECONDS", 1e6)
+
+    async def recall_item():
+        async with open_operator(gateway.cluster.config) as operator:
+            await operator.set_recalls([ITEMS[1].item_id], is_recalled=True)
+            return (await read_head(operator.stores.control)).withdrawal_revision
+
+    worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)
+    services = asyncio.create_task(worker.run_services())
+    try:
+        await wait_until(lambda: not worker.get_unready_reason())
+        worker._pause_guard.record_activity()
+        request = encode_message(SyncRequest(token=gateway.issue_token()))
+        with ThreadPoolExecutor(1) as executor:  # The worker's event loop is blocked from here on.
+            revision = executor.submit(asyncio.run, recall_item()).result()
+            executor.submit(time.sleep, 1).result()
+        reply = worker.service.handle_message(SyncRequest, request, 0.0, 1 << 20)
+        content = (reply if isinstance(reply, Reply) else await reply).content
+        assert decode_sync_body(content).response.catalog_revision >= revision
+    finally:
+        services.cancel()
+        await asyncio.wait([services])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node cannot tell a partition from an outage")

@@ -25,6 +25,9 @@ from splitrank.protocol.refusals import RefusalError
 from splitrank.protocol.wire import encode_fields
 
 MAX_COMPACT_BYTES = 64_000  # Over HTTPS. A slow link completes a response in seconds.
+MAX_SLATE_ROW_BYTES = (
+    256_000  # For the details, if a slate is short without them. It exceeds any `max_bytes`.
+)
 CURSOR_BYTES = 100  # The most that the frame, the cursor's fields and the prefix of the rows take.
 _MAX_BACKLOG_BYTES = 128_000  # Details that cost a gateway less in syncs than on a connection of their own.
 # Up to this rate, a worker lists a pack at once, or shortens the interval of a device with a backlog.
@@ -242,7 +245,9 @@ class LibraryUpdate:
             for start, end in pairwise(boundaries)
         ]
 
-    def encode_rest(self, lister: "PackLister", step: int, directory_code: int, max_bytes: int) -> bytes:
+    def encode_rest(
+        self, lister: "PackLister", step: int, directory_code: int, max_bytes: int, is_slate_short: bool
+    ) -> bytes:
         """Return the packs, the details that fit and the cursor. `step` grows by 1 with each sync."""
         library = self._library
         revision, checkpoint_revision = library.encoder.revision, lister.packs.revision
@@ -271,7 +276,7 @@ class LibraryUpdate:
                         lister, pack_kind, is_urgent, max_bytes
                     )
                     awaits_pack = continuation is not None and not self._has_missed_pack
-                else:
+                elif not is_slate_short:
                     awaits_pack = self._estimate_backlog(checkpoint_revision) <= self._request.max_pack_bytes
             if self._position >> INDEX_BITS > library.detail_counts.revisions[-1]:
                 self._position = revision + 1 << INDEX_BITS
@@ -280,6 +285,8 @@ class LibraryUpdate:
                 row_bytes = max_bytes - len(fields)
                 if lister.is_overloaded:
                     row_bytes = min(row_bytes, _OVERLOAD_ROW_BYTES)
+                elif is_slate_short:
+                    row_bytes = MAX_SLATE_ROW_BYTES
                 elif log.count_bytes(self._position) > row_bytes:
                     row_bytes -= len(library.get_moved_offers(self.detail_revision, row_bytes // 2))
                 row_fields, position, remaining_bytes = log.read_rows(self._position, row_bytes)

@@ -259,7 +259,7 @@ class CandidateIndex:
         is_personalized: bool = True,
         variant: FeedVariant | None = None,
     ) -> bytes:
-        """Return a body that exceeds `max_bytes` only if the model, the rules and the first blocks do."""
+        """Return a body that exceeds `max_bytes` only for the model, the rules and a slate's items."""
         if self.pending_withdrawal:
             self.pending_withdrawal.admit_sync(request)
         region = self._current_regions.get(claims.region) or self._follow_region(claims.region)
@@ -294,13 +294,18 @@ class CandidateIndex:
         free_bytes -= len(offers) + CURSOR_BYTES
         while len(slate := b"".join(groups)) > free_bytes - _PACK_REFERENCE_BYTES and len(groups) > 1:
             groups.remove(max(groups[1:], key=len))
-        rest = update.encode_rest(lister, step, directory_code, free_bytes - len(slate))
+        # Without a refill, which needs an assignment that the device has not seen, only rows fill the slate.
+        is_short = region.compact_slates.is_short
+        needs_rows = is_short(slate_count, update.detail_revision) and not is_short(
+            slate_count, request.catalog_revision
+        )
+        rest = update.encode_rest(lister, step, directory_code, free_bytes - len(slate), needs_rows)
         body = b"".join([create_frame(b"".join([fields, offers, slate, rest])), *update.frames])
         # A pack sets the details back, so a refill for an assignment that the device has seen could repeat.
         known_revision = max(update.detail_revision, request.catalog_revision)
         if len(body) >= MAX_RESPONSE_BYTES and request.max_block_count > _FALLBACK_BLOCK_COUNT:
             request, is_personalized = replace(request, max_block_count=_FALLBACK_BLOCK_COUNT), False
-        elif not (update.kept_count and region.compact_slates.is_short(slate_count, known_revision)):
+        elif not (update.kept_count and is_short(slate_count, known_revision)):
             return body
         return self.answer_compact_sync(
             replace(request, block_count=0, continuation=b""),

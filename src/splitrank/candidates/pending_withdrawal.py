@@ -17,10 +17,15 @@ _RETRY_AFTER_MS = 1000
 _MESSAGE = "this gateway is loading a removal or recall"
 
 
+def create_overload_refusal() -> RefusalError:
+    return RefusalError(RefusalCode.OVERLOADED, _MESSAGE, _RETRY_AFTER_MS)
+
+
 class PendingWithdrawal:
     """The values of `withdrawal_revision` that a worker has read, but does not serve yet."""
 
     def __init__(self) -> None:
+        self.grace_seconds = GRACE_SECONDS
         self._read_times: dict[int, float] = {}  # The first one of each revision.
         self._last_read_time = 0.0
         # A sync waits only for earlier withdrawals, so that a stream of them cannot starve it.
@@ -46,12 +51,15 @@ class PendingWithdrawal:
         now = get_monotonic_time()
         read_time = next(iter(self._read_times.values()))
         arrival_time = self._arrival_times.get(request, now)
-        if arrival_time < read_time + GRACE_SECONDS or now > self._last_read_time + STORE_TIMEOUT_SECONDS:
+        if (
+            arrival_time < read_time + self.grace_seconds
+            or now > self._last_read_time + STORE_TIMEOUT_SECONDS
+        ):
             return
         if (remaining_seconds := read_time + TIMEOUT_SECONDS - now) <= 0:
             raise RefusalError(RefusalCode.RETRY_ELSEWHERE, _MESSAGE)
         if len(self._delayed_requests) >= MAX_DELAYED_SYNC_COUNT and request not in self._delayed_requests:
-            raise RefusalError(RefusalCode.OVERLOADED, _MESSAGE, _RETRY_AFTER_MS)
+            raise create_overload_refusal()
         self._delayed_requests.add(request)
         self._arrival_times[request] = arrival_time
         if self._release is None:

@@ -61,6 +61,13 @@ class CatalogReplica(KeyFollower):
         _REPLICAS.set(1)
         await super().run()
 
+    async def check_withdrawals(self) -> None:
+        """Make the next syncs wait for any committed withdrawal, without a grace period: it may be old."""
+        if head := await read_head(self._store):
+            self._record_withdrawal(head)
+        if self._pending_withdrawal:
+            self._pending_withdrawal.grace_seconds = 0
+
     async def _adopt_value(self, value: bytes | None) -> None:
         self._has_head = value is not None
         if value and (head := decode_head(value)).index:  # A head without an index awaits its migration.

@@ -13,6 +13,7 @@ from splitrank.candidates.encoding_budget import EncodingPendingError
 from splitrank.environment import get_environment
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import DeviceRateLimiter, LoadMonitor, ShedLevel
+from splitrank.gateway.pauses import PauseGuard
 from splitrank.gateway.sync import SyncService
 from splitrank.protocol.framing import ProtocolError, create_frame
 from splitrank.protocol.messages import SyncRequest, UploadRequest, UploadResponse
@@ -95,6 +96,7 @@ class DeviceService:
         load_monitor: LoadMonitor,
         rate_limiter: DeviceRateLimiter,
         revocations: RevocationFollower,
+        pause_guard: PauseGuard,
     ) -> None:
         self.token_verifier = token_verifier  # Replaced when the key file changes.
         self.key_error = ""  # If set, this node cannot judge tokens or receipts.
@@ -103,6 +105,7 @@ class DeviceService:
         self._load_monitor = load_monitor
         self._rate_limiter = rate_limiter
         self._revocations = revocations
+        self._pause_guard = pause_guard
         self._loop = asyncio.get_running_loop()
         self._get_unix_time = get_environment().clock.get_unix_time
 
@@ -152,6 +155,8 @@ class DeviceService:
             return claims
         try:
             if isinstance(request, SyncRequest):
+                if head_read := self._pause_guard.admit_sync():
+                    return self._loop.create_task(self._finish_sync(request, claims, max_bytes, head_read))
                 try:
                     return self._answer_sync(request, claims, max_bytes)
                 except EncodingPendingError:
@@ -166,7 +171,15 @@ class DeviceService:
         self._rate_limiter.admit_response(claims.device_id, len(body))
         return Reply(body, True)
 
-    async def _finish_sync(self, request: SyncRequest, claims: TokenClaims, max_bytes: int) -> Reply:
+    async def _finish_sync(
+        self,
+        request: SyncRequest,
+        claims: TokenClaims,
+        max_bytes: int,
+        head_read: asyncio.Task[None] | None = None,
+    ) -> Reply:
+        if head_read:
+            await asyncio.wait([head_read])
         while True:
             try:
                 return self._answer_sync(request, claims, max_bytes)

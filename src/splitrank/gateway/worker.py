@@ -28,6 +28,7 @@ from splitrank.gateway.certificate import GatewayCertificate, export_expiry_time
 from splitrank.gateway.datagram.tickets import TicketSealer
 from splitrank.gateway.https.downloads import DownloadService
 from splitrank.gateway.https.routes import HttpRoutes
+from splitrank.gateway.pauses import ACTIVITY_INTERVAL_SECONDS, PauseGuard
 from splitrank.gateway.readiness import READINESS_INTERVAL_SECONDS, AdminReadiness, SharedReadiness
 from splitrank.gateway.service import DeviceService
 from splitrank.gateway.staleness import StalenessDetector
@@ -148,6 +149,7 @@ class GatewayWorker:
         self.sealer = TicketSealer(
             stores.control, token_keys, validates_port=config.gateway.are_addresses_hidden
         )
+        self._pause_guard = PauseGuard(self._catalog.check_withdrawals)
         self.service = DeviceService(
             token_verifier=TokenVerifier(token_keys),
             sync_service=self._sync_service,
@@ -155,6 +157,7 @@ class GatewayWorker:
             load_monitor=self.load_monitor,
             rate_limiter=self._rate_limiter,
             revocations=self._revocations,
+            pause_guard=self._pause_guard,
         )
         self.routes = HttpRoutes(
             handle_message=self.service.handle_message,
@@ -177,6 +180,7 @@ class GatewayWorker:
                 self._membership.run(),
                 self._settings.run(),
                 _call_periodically(self._update_release, release_poll_seconds),
+                _call_periodically(self._pause_guard.record_activity, ACTIVITY_INTERVAL_SECONDS),
                 _call_periodically(self.load_monitor.end_window, LOAD_WINDOW_SECONDS),
                 _call_periodically(self._rate_limiter.end_window, RATE_WINDOW_SECONDS),
                 _call_periodically(self._update_staleness, HEARTBEAT_INTERVAL_SECONDS),
