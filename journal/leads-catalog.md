@@ -28,6 +28,7 @@ A later model-run test of the connectors saw these once:
 | A row with a product's own `item_id` and one SKU changes the product's title | Likewise. The row names the product, unlike one with an `item_group_id` |
 | A product with regional rows only stays limited to them after an import without a `region` column | [Fixed](bug-regional-product-stays-hidden.md) |
 | A WooCommerce variation that is in stock without a price gives a tile without one | [Fixed](bug-unpriced-variation-on-sale.md) |
+| An update with only `sku` and `price` skips a variant's row, and is not refused | It changes nothing, and names the row. The manual now says so |
 
 ## Checks of the readers
 
