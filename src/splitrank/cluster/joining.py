@@ -9,7 +9,7 @@ import random
 import shutil
 import ssl
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -33,6 +33,7 @@ from splitrank.cluster.deployment import (
     convert_settings,
     merge_settings,
 )
+from splitrank.cluster.key_summaries import KEY_SUMMARY_HEADER, KeySummary, encode_key_summary
 from splitrank.cluster.peers import GATEWAY_PATH_PREFIX, PEER_TIMEOUT_SECONDS
 from splitrank.cluster.prerequisites import lock_data_directory
 from splitrank.config.node import (
@@ -49,7 +50,7 @@ from splitrank.gateway.certificate import find_identity_error, read_certificates
 from splitrank.membership.topology import Topology, get_topology, save_topology
 from splitrank.runtime.files import write_atomically
 from splitrank.runtime.resources import get_available_cores
-from splitrank.runtime.secrets import SecretFiles, read_secret
+from splitrank.runtime.secrets import SecretFiles, get_missed_rotation_path, load_token_keys, read_secret
 from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.store.interface import StoreUnavailableError
 
@@ -143,13 +144,17 @@ def _admit_node(config: NodeConfig, request: _JoinRequest, node_credential: byte
     )
 
 
+class _UnreadRevocationsError(SplitRankError):
+    """A revoked node would get the keys that have replaced its own."""
+
+
 def create_join_route(config: NodeConfig, authenticator: GatewayAuthenticator) -> web.RouteDef:
     """A node joins with the join secret, and later refreshes its files with its own credential."""
 
     async def get_node_credential(presented: bytes, address: NodeAddress) -> bytes:
         if presented.startswith(b"Node "):
-            if not authenticator.has_polled:  # A revoked node would get the keys that have replaced its own.
-                raise SplitRankError("this store node has not read the revocations from the store yet")
+            if not authenticator.has_polled:
+                raise _UnreadRevocationsError("this store node has not read the revocations yet")
             identity = authenticator.verify_credential(credential := presented.removeprefix(b"Node "))
             if (identity.name, *identity.hosts) != (address.name, address.host, address.public_host):
                 raise SplitRankError(
@@ -170,6 +175,9 @@ def create_join_route(config: NodeConfig, authenticator: GatewayAuthenticator) -
             join_request = msgspec.json.decode(await request.read(), type=_JoinRequest)
             node_credential = await get_node_credential(presented, join_request.address)
             response = _admit_node(config, join_request, node_credential)
+        except _UnreadRevocationsError as error:
+            summary = encode_key_summary(load_token_keys(SecretFiles(config.secrets_directory).token_keys))
+            raise web.HTTPForbidden(text=str(error), headers={KEY_SUMMARY_HEADER: summary}) from error
         except (SplitRankError, msgspec.DecodeError, ValueError, TypeError, UnsupportedAlgorithm) as error:
             raise web.HTTPForbidden(text=str(error)) from error
         return web.Response(body=msgspec.json.encode(response))
@@ -184,6 +192,7 @@ async def _fetch_secrets(
     context: ssl.SSLContext,
     authorization: str,
     key_history: Sequence[bytes] = (),
+    record_summary: Callable[[str, KeySummary], None] = lambda endpoint, summary: None,
 ) -> _JoinResponse:
     """Return the response of one of `endpoints` that admits this node, with the token keys of most.
 
@@ -212,6 +221,8 @@ async def _fetch_secrets(
         else:
             if http_response.ok:
                 return msgspec.json.decode(body, type=_JoinResponse)
+            if summary := http_response.headers.get(KEY_SUMMARY_HEADER):
+                record_summary(endpoint, msgspec.json.decode(summary, type=KeySummary))
             refusal = f"{endpoint} refused this node: {body.decode(errors='replace')}"
         return None
 
@@ -259,6 +270,14 @@ def _refresh_secrets(config: NodeConfig, files: SecretFiles, response: _JoinResp
         write_atomically(get_unsaved_keys_path(config), response.secret_files[files.token_keys.name])
         raise
     get_unsaved_keys_path(config).unlink(missing_ok=True)
+
+
+def _mark_missed_rotation(config: NodeConfig, files: SecretFiles, summaries: Iterable[KeySummary]) -> None:
+    path = get_missed_rotation_path(get_unsaved_keys_path(config))
+    if any(summary.supersedes_keys(load_token_keys(files.token_keys)) for summary in summaries):
+        path.touch()
+    else:
+        path.unlink(missing_ok=True)
 
 
 async def join_cluster(
@@ -325,6 +344,7 @@ async def follow_store_nodes(config: NodeConfig) -> NoReturn:
     context = create_mutual_tls_context(files, is_server=False)
     authorization = f"Node {read_secret(files.node_credential).decode()}"
     key_history, refresh_time = [read_secret(files.token_keys)], get_monotonic_time()
+    summaries: dict[str, KeySummary] = {}  # By endpoint, since the last refresh.
     while True:
         await asyncio.sleep(refresh_time + _REFRESH_INTERVAL_SECONDS - get_monotonic_time())
         refresh_time = get_monotonic_time()
@@ -332,8 +352,9 @@ async def follow_store_nodes(config: NodeConfig) -> NoReturn:
         random.Random(config.name).shuffle(endpoints)  # One source, so that certificates do not alternate.
         try:
             response = await _fetch_secrets(
-                files, config.address, endpoints, context, authorization, key_history
+                files, config.address, endpoints, context, authorization, key_history, summaries.__setitem__
             )
+            summaries.clear()
             if (key_file := response.secret_files[files.token_keys.name]) != key_history[-1]:
                 key_history.append(key_file)
             _refresh_secrets(config, files, response)
@@ -343,3 +364,5 @@ async def follow_store_nodes(config: NodeConfig) -> NoReturn:
             if str(error) != last_error:
                 logger.warning("cannot refresh this node's keys and certificates: %s", error)
             last_error = str(error)
+        with contextlib.suppress(SplitRankError, OSError):
+            _mark_missed_rotation(config, files, summaries.values())

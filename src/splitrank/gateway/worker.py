@@ -45,6 +45,7 @@ from splitrank.runtime.secrets import (
     SecretFiles,
     compute_receipt_key_digest,
     compute_token_key_digests,
+    get_missed_rotation_path,
     load_token_keys,
     read_secret,
 )
@@ -335,6 +336,8 @@ class GatewayWorker:
         is_outdated = token_keys.active_key_id in token_keys.keys.keys() - keys.keys()
         if token_keys.active_key_id in compared_ids:
             is_outdated |= membership.lacks_active_token_key(digests.values())
+        if self._unsaved_keys_path:
+            is_outdated |= get_missed_rotation_path(self._unsaved_keys_path).exists()
         error = "token-keys.json differs from most store nodes'; copy the current file" if is_outdated else ""
         if membership.is_receipt_key_rejected(self._receipt_key_digest):
             error = "receipt.key differs from most store nodes'; copy theirs, and restart this node"

@@ -14,7 +14,7 @@ from splitrank.membership.clocks import MajorityClock, select_latest_time
 from splitrank.membership.probes import GatewayHealth, NodeState
 from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY
 from splitrank.membership.topology import TOPOLOGY_KEY, get_topology
-from splitrank.runtime.secrets import KEY_ID_COUNT
+from splitrank.runtime.secrets import is_later_key_id
 from splitrank.store.compatibility import (
     HEARTBEAT_PREFIX,
     LATEST_VERSION_KEY,
@@ -220,12 +220,9 @@ class MembershipFollower:
         return self._has_key_majority(lambda each: each.token_key_digests[0] not in key_digests)
 
     def has_later_token_key(self, key_id: int) -> bool:
-        """Return whether most store nodes issue under a key after `key_id`. Identifiers wrap around."""
+        """Return whether most store nodes issue under a key after `key_id`."""
         return self._has_key_majority(
-            lambda each: (
-                each.active_key_id is not None
-                and 0 < (each.active_key_id - key_id) % KEY_ID_COUNT < KEY_ID_COUNT // 2
-            )
+            lambda each: each.active_key_id is not None and is_later_key_id(each.active_key_id, key_id)
         )
 
     def is_receipt_key_rejected(self, key_digest: str) -> bool:

@@ -28,6 +28,16 @@ def load_token_keys(path: Path | str) -> TokenKeys:
         raise SplitRankError(f"{path} is not a token key file: {error}") from error
 
 
+def is_later_key_id(key_id: int, other_key_id: int) -> bool:
+    """Identifiers wrap around."""
+    return 0 < (key_id - other_key_id) % KEY_ID_COUNT < KEY_ID_COUNT // 2
+
+
+def get_missed_rotation_path(unsaved_keys_path: Path) -> Path:
+    """The file exists while a gateway node knows of later token keys, which it cannot get."""
+    return unsaved_keys_path.with_name("missed-key-rotation")
+
+
 def compute_token_key_digests(token_keys: TokenKeys) -> dict[int, bytes]:
     """Return a digest for each key identifier. Nodes compare their keys by it."""
     return {key_id: compute_digest(b"token key " + key)[:4] for key_id, key in token_keys.keys.items()}
