@@ -9,6 +9,7 @@ backup failed. If the operator set it back instead, `store status` kept failing.
 
 **Fix.** A store node records the count in its store directory. The node and its commands refuse another one, and one that exceeds the groups of `topology.json`.
 The same holds for `member_count`, which places the groups too. `store status` and backups ignore the records that such a change has left. `device erase` checks `shard_count`.
+So does `store status`: an independent model-run test had completed a rolling restart with another count, after which every upload was refused.
 
 **Failed attempt.** At first a node saved the values when it started. An independent model-run review changed the count together with the upgrade, so the wrong value was saved, and
 setting it back was refused. A node now saves them only once a version exists and every log is where they say. Until then, `store status` and `store recover` look for a missing log in the other groups.

@@ -114,3 +114,13 @@ async def test_count_that_changed_before_it_was_saved_is_neither_saved_nor_recov
             await confirm_fixed_settings(created, stores)
         with pytest.raises(ConfigError, match="this node has run with"):
             await open_stores(changed)
+
+
+async def test_store_status_refuses_another_shard_count(tmp_path: Path) -> None:
+    """A rolling restart then stops at its first node."""
+    config = LocalCluster.create(tmp_path).config
+    async with await open_stores(config) as stores:
+        await publish_initial_version(config, stores, FEATURE_SPACE)
+    await check_recovery_finished(config)
+    with pytest.raises(SplitRankError, match="shard_count is 1"):
+        await check_recovery_finished(replace(config, aggregation=replace(config.aggregation, shard_count=1)))

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Mapping
 
+from splitrank.aggregation.heads import check_shard_count
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND, MemberReport, Override, get_quorum_size
@@ -171,6 +172,8 @@ async def check_recovery_finished(config: NodeConfig) -> None:
     async with await open_stores(config) as stores:
         if await is_recovery_pending(stores):
             raise SplitRankError("a recovery is starting its epoch; if that lasts, see the nodes' logs")
+        if record := await read_latest_record(stores.control):
+            check_shard_count(config.aggregation, record)
         await _check_log_placement(stores)
         if await has_lost_log(stores):
             raise SplitRankError(
