@@ -5,8 +5,9 @@ a full session had longer pauses than an empty one. Hermes takes 140 to 210 ns o
 
 Cause: The pauses had one length on every phone, and a step cannot be interrupted.
 
-Fix: The SDK first times training on no events, which depends on no behaviour. If the fastest of three runs exceeds 36 ms, or 72 ms in the background,
-it multiplies the pauses by 2, 4 or 8. They are then equal up to 6,000 ns on a visible page, and 11,000 ns in the background.
+Fix: The SDK first times training on no events, which depends on no behaviour. If the fastest of three runs exceeds 36 ms, or 56 ms in the background,
+it multiplies the pauses by 2, 4 or 8. The first threshold for the background was 72 ms. A scan of speeds showed that the largest
+codebook overran the pause in the last 8% below it (2.6 times slower in the test).
 
 Cost: One such run for each upload, or three on a slow phone, which also blocks its thread for up to 1.6 s instead of 0.2 s.
 

@@ -108,7 +108,7 @@ async function compareSlowPauses(slowdown: number, isInteractive: boolean) {
   }
 }
 
-test.each([1.25, 2, 2.5, 4, 5, 10, 20, 50])(
+test.each([1.25, 2, 2.5, 2.6, 4, 5, 10, 20, 50])(
   "a device that is %f times slower has the same pauses after an empty and a full session",
   async (slowdown) => {
     for (const isInteractive of [true, false]) await compareSlowPauses(slowdown, isInteractive);

@@ -30,7 +30,8 @@ import { WEIGHT_COUNT, decodeWeights } from "../model/weights.js";
 export const MAX_UNRESOLVED_COUNT = 64;
 
 const UPLOAD_ID_SIZE = 16;
-const MAX_EMPTY_TRAINING_MS = 36; // On a slower device, a step can overrun its slice. One pause has twice that margin.
+const MAX_EMPTY_TRAINING_MS = 36; // On a slower device, a step can overrun its slice.
+const MAX_HIDDEN_EMPTY_TRAINING_MS = 56; // Likewise for the single pause, whose second half must hold the randomizer.
 
 /** Oldest entries first. Payloads and receipts have a meaning only under `deviceId`. */
 const QueueEntries = defineRecord({
@@ -82,7 +83,7 @@ export async function createUpload(
   const codebook = isComparison ? [] : await runInSlices(steps, () => isInteractive() && sleep());
   const slowdown = measureSlowdown(
     () => runSteps(trainSession(weights, { history: EMPTY_HISTORY, events: [] } as unknown as Session)),
-    isInteractive() ? MAX_EMPTY_TRAINING_MS : 2 * MAX_EMPTY_TRAINING_MS,
+    isInteractive() ? MAX_EMPTY_TRAINING_MS : MAX_HIDDEN_EMPTY_TRAINING_MS,
   );
   // On a slower device, a step with events could overrun the longest pause.
   const getExamples = () =>
