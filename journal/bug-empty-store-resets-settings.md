@@ -17,6 +17,11 @@ Without that second adoption, a campaign that was set before the first import wo
 
 **Rejected.** Deciding only by the absence of a version. A restore writes the settings before its version, so the gateway would have kept the lost entries afterwards.
 
+**Still open.** The same review switched re-ranking off without the volume, and then restarted every node with it. A device kept that switch, because only it still knew the higher revision.
+As an attempt, a gateway took no revision from a store without a version. That fixed this case, but a gateway that is cut off could then undo the new switch, and
+`test_switch_in_an_erased_store_is_not_older_than_the_lost_ones` failed. A device that obeys the operator's last command is the smaller fault.
+`test_returned_volume_outranks_a_switch_that_was_set_without_it` is expected to fail.
+
 **Cost.** Until its first epoch, a cluster's workers make one more read for each change of the settings, and one every 5 s while the store has no version. If both sets together exceed a limit, only the new one applies.
 
 **Test.** `test_surviving_gateway_applies_changes_on_top_of_its_settings` in `tests/admin/test_backup.py`, and `test_switch_in_an_erased_store_is_not_older_than_the_lost_ones` in `tests/admin/test_epochs.py`.

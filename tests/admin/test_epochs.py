@@ -439,6 +439,25 @@ async def test_switch_in_an_erased_store_is_not_older_than_the_lost_ones(operato
     assert membership.controls == Controls(is_training_enabled=False, is_reranking_enabled=False)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only devices remember the empty store's switch"
+)
+async def test_returned_volume_outranks_a_switch_that_was_set_without_it(operator):
+    store = operator.stores.control
+    await operator.import_catalog(create_items())
+    await (membership := MembershipFollower(operator.config, store)).poll_store()
+    volume = await store.get_range("", "~", 10_000)
+    await erase_stores(operator.stores)
+    with override_clock(get_unix_time=lambda: time.time() + 60):
+        await operator.set_controls(is_reranking_enabled=False)
+    await membership.poll_store()
+    await erase_stores(operator.stores)
+    for key, value in volume:
+        await store.commit(expected={}, puts={key: value})
+    await (restarted := MembershipFollower(operator.config, store)).poll_store()
+    assert restarted.controls_revision >= membership.controls_revision
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the clock outweighs a low version floor")
 async def test_restore_outranks_a_lost_switch_that_was_set_under_a_clock_ten_years_ahead(operator, tmp_path):
     membership = MembershipFollower(operator.config, operator.stores.control)
