@@ -68,8 +68,8 @@ Each fault begins right after an acknowledgment or the first sight of a version:
 - Gateway nodes that join, drain and die. `store add-node`, `replace-node` and `remove-node`, each suspended and repeated,
   with every node killed during the change.
 
-Sensitivity is tested twice. Every passing run plants 58 violations in its own history, one at a time, and the named
-check must fail. And three defects were planted once in the product:
+Sensitivity is tested twice. Every passing run plants 60 violations in its own history, one at a time, and the named
+check must fail. The recording [ensures the records that they need](bug-checker-uncertain-history.md). And three defects were planted once in the product:
 
 | Planted defect | Checks that failed |
 |---|---|

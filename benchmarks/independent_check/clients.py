@@ -202,12 +202,13 @@ class LibraryClient:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(is_stopping.wait(), min(0.7 / (1 - random.random()), 60))
 
-    async def fill_library(self):
+    async def fill_library(self, min_revision=0):
         self._request = self._request._replace(max_block_count=255)
         while (
             not (response := await self._sync())
             or response.vector_block_count < response.total_block_count
             or response.detail_lag
+            or response.catalog_revision < min_revision
         ):
             await asyncio.sleep(0.1)
 

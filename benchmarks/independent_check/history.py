@@ -7,6 +7,8 @@ TIME_SCALE = 7200
 DAY_SECONDS = 86400 / TIME_SCALE  # The staleness limit and the budget's window, in wall time.
 MAX_UPLOADS_PER_VERSION = 4
 REGIONS = ("", "US", "DE", "FR")
+# Every import has these items, and only probes.py changes them. The first is never out of stock.
+PROBE_ITEM_IDS = [f"probe-{index}" for index in range(9)]
 
 # `code` is "ok", a refusal code or "no_response". `response` is the first message of an "ok".
 Exchange = namedtuple("Exchange", "client start end request code response")

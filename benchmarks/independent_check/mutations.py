@@ -13,7 +13,13 @@ from benchmarks.independent_check import (
     wire,
 )
 from benchmarks.independent_check.evidence import Evidence
-from benchmarks.independent_check.history import CatalogWrite, DatagramExchange, Erasure, SettingsWrite
+from benchmarks.independent_check.history import (
+    PROBE_ITEM_IDS,
+    CatalogWrite,
+    DatagramExchange,
+    Erasure,
+    SettingsWrite,
+)
 
 _MIN_OVERLAY_ROW_COUNT = 100  # One row may repeat a value, or be that of an unavailable item.
 
@@ -30,12 +36,29 @@ def _has_candidate(sync):
     return sync.response and sync.response.model and sync.response.model.candidate_weights
 
 
+def _has_vectors_of_new_tag(install):
+    request, response = install.request, install.response
+    row_count = sum(len(table.rows) for table in install.updates if _is_overlay(table, "vector"))
+    has_new_tag = response.kept_block_count and not wire.may_keep_rules(request, response)
+    return has_new_tag and row_count >= _MIN_OVERLAY_ROW_COUNT
+
+
+def _find_counted_upload(evidence):
+    """Return the last counted delta that was sent once, after any restore, or None."""
+    restore = evidence.history.restore
+    for upload, outcomes in reversed(evidence.outcomes.items()):
+        attempt, *retries = evidence.attempts[upload]
+        is_counted = any(status == wire.COUNTED for status, _ in outcomes)
+        if is_counted and not (upload.kind or retries or (restore and attempt.start < restore.loss_time)):
+            return upload
+    return None
+
+
 def list_missing_events(history):
     """Return the kinds of record that a planted violation needs, and that `history` lacks."""
     tables = [table for install in history.installs for table in install.updates]
-    outcomes = (outcome for each in history.syncs if each.response for outcome in each.response.outcomes)
     events = {
-        "counted uploads": any(status == wire.COUNTED for status, _ in outcomes),
+        "counted uploads": _find_counted_upload(Evidence(history)),
         "frozen weights": any(map(_has_frozen_model, history.syncs)),
         "trainings": history.trainings,
         "rankings": history.displays,
@@ -43,15 +66,12 @@ def list_missing_events(history):
         "candidates": any(map(_has_candidate, history.syncs)),
         "applied packs": any(each.response.applied_pack_count for each in history.installs),
         "compact offers": sum(bool(each.response.offers) for each in history.installs) >= 10,
+        "vector overlays": any(map(_has_vectors_of_new_tag, history.installs)),
         **{f"{name} responses": history.response_counts[name] for name in ("datagram", "WebSocket")},
     }
-    for column in ("price", "is_available", "vector"):
+    for column in ("price", "is_available"):
         row_count = sum(len(table.rows) for table in tables if _is_overlay(table, column))
         events[f"{column} overlays"] = row_count >= _MIN_OVERLAY_ROW_COUNT
-    events["vector overlays"] &= any(
-        each.response.kept_block_count and not wire.may_keep_rules(each.request, each.response)
-        for each in history.installs
-    )
     return [name for name, is_present in events.items() if not is_present]
 
 
@@ -75,15 +95,35 @@ def _flip_bit(value):
     return bytes([value[0] ^ 1]) + value[1:]
 
 
+def _change_installs(history, path, change):
+    return _change_records(history, "installs", path, change, only_last=False)
+
+
+def _drop_overlays(history, column):
+    return _change_installs(
+        history, "updates", lambda tables: [each for each in tables if not _is_overlay(each, column)]
+    )
+
+
+def _drop_compact_offers(install):
+    updates = [
+        each
+        for each in install.updates
+        if not (_is_overlay(each, "price") or _is_overlay(each, "is_available"))
+    ]
+    return install._replace(updates=updates) if install.response.continuation else install
+
+
+def list_offer_mutations(history):
+    """Each of these shows only on an item whose offer is certain, so probes.py records such changes."""
+    check = library_checks.check_libraries
+    yield check, "no price overlays", _drop_overlays(history, "price")
+    yield check, "no availability overlays", _drop_overlays(history, "is_available")
+    yield check, "no compact offers", _change_installs(history, "", _drop_compact_offers)
+    yield check, "another region's offers", _change_installs(history, "region", lambda _: "DE")
+
+
 def _list_library_mutations(history):
-    def change_installs(path, change):
-        return _change_records(history, "installs", path, change, only_last=False)
-
-    def drop_overlays(column):
-        return change_installs(
-            "updates", lambda tables: [each for each in tables if not _is_overlay(each, column)]
-        )
-
     def add_write(item_ids, values):
         """Add a write that a further sync lacks. The empty one before it ends every unconfirmed import."""
         revision, block_count = last.response.catalog_revision + 2, last.response.block_count
@@ -95,19 +135,11 @@ def _list_library_mutations(history):
         installs = [*last_installs, last._replace(response=response, updates=[])]
         return replace(history, catalog_writes=history.catalog_writes + writes, installs=installs)
 
-    def drop_compact_offers(install):
-        updates = [
-            each
-            for each in install.updates
-            if not (_is_overlay(each, "price") or _is_overlay(each, "is_available"))
-        ]
-        return install._replace(updates=updates) if install.response.continuation else install
-
     compact_clients = {each.client for each in history.installs if each.request.accepts_compact}
     *_, last = (each for each in history.installs if each.client not in compact_clients)
     last_installs = [each for each in history.installs if each.client == last.client]
     first = last_installs[0]
-    held_ids = [row["display"].item_id for row in first.updates[0].rows[:20]]
+    held_ids = PROBE_ITEM_IDS[:1]
     retagged = _change_field(first._replace(client="other"), "response.model.feature_space", _flip_bit)
     tag = retagged.response.model.feature_space
     relabelled = retagged._replace(
@@ -116,10 +148,7 @@ def _list_library_mutations(history):
     check_libraries, check_vectors = library_checks.check_libraries, library_checks.check_vectors
     yield check_libraries, "lost removal", add_write(held_ids, {"is_present": False})
     yield check_libraries, "lost title change", add_write(held_ids, {"title": "Other"})
-    yield check_libraries, "no price overlays", drop_overlays("price")
-    yield check_libraries, "no availability overlays", drop_overlays("is_available")
-    yield check_libraries, "no compact offers", change_installs("", drop_compact_offers)
-    yield check_libraries, "another region's offers", change_installs("region", lambda _: "DE")
+    yield from list_offer_mutations(history)
     lagging = _change_field(first, "response.detail_lag", lambda _: 1)
     yield (
         library_checks.check_detail_lag,
@@ -134,18 +163,14 @@ def _list_library_mutations(history):
         "missing block",
         replace(history, installs=[first, first._replace(client="other", updates=first.updates[1:])]),
     )
-    yield check_vectors, "no vectors after a new tag", drop_overlays("vector")
+    yield check_vectors, "no vectors after a new tag", _drop_overlays(history, "vector")
     yield check_vectors, "table of another tag", replace(history, installs=[retagged], displays=[])
     yield check_vectors, "old vectors under a new tag", replace(history, installs=[first, relabelled])
 
 
 def _list_mutations(history):
     evidence = Evidence(history)
-    upload, [(_, version)] = next(
-        (upload, outcomes)
-        for upload, outcomes in reversed(evidence.outcomes.items())
-        if not upload.kind and len(evidence.attempts[upload]) == 1 and min(outcomes)[0] == wire.COUNTED
-    )
+    [(_, version)] = evidence.outcomes[upload := _find_counted_upload(evidence)]
     [attempt], manifest = evidence.attempts[upload], evidence.manifests[version]
     key = (upload.token, attempt.response[1])
     sync = history.final_syncs[-1]
@@ -180,7 +205,9 @@ def _list_mutations(history):
     early_refusal = attempt._replace(
         request=upload._replace(upload_id=bytes(16)), code="stale", response=None
     )
-    old_read = next(each for each in history.manifest_reads if each.response)
+    old_read = next(
+        each for each in history.manifest_reads if each.response and each.response.model.version < version
+    )
     training = history.trainings[-1]
     yield upload_checks.check_outcomes, "pending forever", change_outcome([wire.PENDING, 0])
     yield upload_checks.check_outcomes, "falsely stale", change_outcome([wire.STALE, version])

@@ -15,8 +15,9 @@ import aiohttp
 import psutil
 
 from benchmarks.independent_check import wire
-from benchmarks.independent_check.history import CatalogWrite, Erasure, SettingsWrite
+from benchmarks.independent_check.history import PROBE_ITEM_IDS, CatalogWrite, Erasure, SettingsWrite
 from benchmarks.independent_check.library_checks import DEFAULT_VALUES
+from benchmarks.independent_check.transports import TIMEOUT_SECONDS
 from splitrank.admin.operator import open_operator
 from splitrank.errors import SplitRankError
 
@@ -95,6 +96,7 @@ class Operators:
         self._active_seconds = {}  # By command name, of its last uninterrupted run.
         self._import_count = 0
         self.slots = asyncio.Semaphore(2)
+        self.have_faults_ended = False
 
     def _choose_node(self):
         return self._random.choice(self._cluster.store_nodes)
@@ -130,7 +132,7 @@ class Operators:
             ]
         )
 
-    async def _call_api(self, method, path, body):
+    async def _call_api(self, method, path, body, timeout=TIMEOUT_SECONDS):
         """Return None unless the request is confirmed."""
         config = self._choose_node().config
         headers = {
@@ -138,7 +140,11 @@ class Operators:
         }
         with contextlib.suppress(aiohttp.ClientError, OSError):
             async with self._recorder.session.request(
-                method, config.admin_url + path, json=body, headers=headers
+                method,
+                config.admin_url + path,
+                json=body,
+                headers=headers,
+                timeout=aiohttp.ClientTimeout(timeout),
             ) as response:
                 return await response.json() if response.status == 200 else None
 
@@ -200,10 +206,30 @@ class Operators:
                 values[item_id] = DEFAULT_VALUES
                 continue
             body["upserts"].append({"item_id": item_id, **fields})
+        await self._send_changes(body, values)
+
+    async def _send_changes(self, body, values, timeout=TIMEOUT_SECONDS):
         start = time.time()
-        result = await self._call_api("POST", "/v1/catalog/changes", body)
+        result = await self._call_api("POST", "/v1/catalog/changes", body, timeout)
         revision = result and result["revision"]
         self._history.catalog_writes.append(CatalogWrite(start, time.time(), False, revision, values))
+        return revision
+
+    async def change_probe_items(self, index):
+        """Reprice probe item 0, and sell out probe item `index`. Return the revision that confirms both."""
+        repriced_id, sold_out_id = PROBE_ITEM_IDS[0], PROBE_ITEM_IDS[index]
+        price, german_price = f"{index}.00", f"{index}.50"
+        upserts = [
+            {"item_id": repriced_id, "price": price, "offers": {"DE": {"price": german_price}}},
+            {"item_id": sold_out_id, "available": False},
+        ]
+        values = {
+            repriced_id: {"price": price, "german_price": german_price},
+            sold_out_id: {"available": False},
+        }
+        while not (revision := await self._send_changes({"upserts": upserts}, values, timeout=None)):
+            await asyncio.sleep(1)
+        return revision
 
     async def run_catalog_writer(self, writer_index, is_stopping):
         while not is_stopping.is_set():
@@ -226,6 +252,9 @@ class Operators:
                 )
             else:
                 values[item_id] = DEFAULT_VALUES
+        for number, item_id in enumerate(PROBE_ITEM_IDS, ITEM_COUNT):
+            values[item_id] = {"is_present": True, **(fields := self._describe_item(number, 0))}
+            rows.append({"item_id": item_id, "sales_rank": number + 1, **fields})
         self._import_count += 1
         with (path := self._directory / f"catalog-{self._import_count}.csv").open("w", newline="") as file:
             csv.writer(file).writerows([rows[0].keys(), *(row.values() for row in rows)])
@@ -359,7 +388,8 @@ class Operators:
                     return await operator.reinstate_devices(names)
 
     async def run_operator(self, is_stopping):
-        while not is_stopping.is_set():
+        """It ends with the faults, because each release restarts the round that yields a candidate."""
+        while not (is_stopping.is_set() or self.have_faults_ended):
             name = self._random.choice(["publish", "rollback", "reencode", "orders", "import"])
             async with self.slots:
                 await (self.run_command if name == "import" else self.perform_action)(name)

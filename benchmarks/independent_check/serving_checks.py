@@ -164,8 +164,8 @@ def check_recovery(evidence):
     history = evidence.history
     yield from history.stalls
     version = evidence.get_highest_version(history.drain_time)
-    revision = max(each.revision or 0 for each in history.catalog_writes)
     for sync in history.final_syncs:
+        revision = max(each.revision or 0 for each in history.catalog_writes if each.start < sync.start)
         if (
             not sync.response
             or sync.response.model_version < version

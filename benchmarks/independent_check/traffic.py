@@ -23,6 +23,7 @@ from benchmarks.independent_check.history import REGIONS, TIME_SCALE, History
 from benchmarks.independent_check.library_checks import has_missing_items
 from benchmarks.independent_check.mutations import list_missing_events
 from benchmarks.independent_check.operators import WRITER_COUNT, Operators
+from benchmarks.independent_check.probes import record_probes
 from splitrank.protocol.tokens import issue_token
 from splitrank.runtime.secrets import load_token_keys
 
@@ -61,10 +62,10 @@ async def _collect_outcomes(recorder, token):
 
 async def _wait_for_required_events(history, operators):
     """Keep the traffic going until each planted violation has a record to change."""
-    deadline = time.time() + 2 * RECOVERY_TIMEOUT_SECONDS
+    deadline, operators.have_faults_ended = time.time() + 2 * RECOVERY_TIMEOUT_SECONDS, True
     while (missing_events := list_missing_events(history)) and time.time() < deadline:
         if "vector overlays" in missing_events:
-            await operators.perform_action("reencode")
+            await operators.run_command("reencode")
         await asyncio.sleep(3)
 
 
@@ -102,11 +103,15 @@ async def _read_final_state(recorder, token, library_clients):
     for url in recorder.urls:
         exchange, _, _ = await recorder.send_sync(url, create_first_request(token), url)
         history.final_syncs.append(exchange)
+    await _read_manifests(recorder)
+
+
+async def _read_manifests(recorder):
     name = "latest"
     while name:
         if manifest := await recorder.read_manifest(name):
             name = manifest.parent_version
-        elif history.manifest_reads[-1].code == "not_found":
+        elif recorder.history.manifest_reads[-1].code == "not_found":
             break
 
 
@@ -140,6 +145,10 @@ class Traffic:
         name = f"library-{index}"
         tokens = {each: self._issue_token(name, region=each, recent_orders=["sku-3999"]) for each in REGIONS}
         return LibraryClient(self.recorder, name, tokens, region, index % 3 > 0)
+
+    def _create_probe_clients(self):
+        tokens = {name: {"": self._issue_token(name)} for name in ("compact-probe", "plain-probe")}
+        return [LibraryClient(self.recorder, name, tokens[name], "", "compact" in name) for name in tokens]
 
     def _list_actors(self, tasks):
         """Yield functions that run until an event, and whether each is allowed during an upgrade."""
@@ -196,6 +205,9 @@ class Traffic:
                     await _wait_for_tasks(actors)
                 token = wire.decode_token(self._issue_token("auditor"))
                 await _read_final_state(self.recorder, token, self._library_clients)
+                drain_timeout.reschedule(asyncio.get_running_loop().time() + 2 * RECOVERY_TIMEOUT_SECONDS)
+                await record_probes(history, self.operators, self._create_probe_clients())
+                await _read_manifests(self.recorder)  # The probes may have seen a later version.
         except TimeoutError:
             history.stalls.append("uploads were still unanswered or pending at the end of the drain")
         (self._directory / "history.pickle").write_bytes(pickle.dumps(history))
