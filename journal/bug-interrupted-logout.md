@@ -8,3 +8,15 @@ erasure. It costs two more commits. Corrupt files are deleted.
 
 Test: `test_logout.py`, and the seeded `test_interruptions.py`. The latter showed that a first version of the fix lost the logout if
 only the marker's commit failed, so every commit now carries an unsaved marker. A start without consent is a withdrawal too.
+
+## TypeScript and React Native
+
+A later independent model-run test found the same in Chromium. A page called `reset()` and navigated while the quota was full, or while training delayed the commit. The next
+shopper's page sent the previous one's upload, and with a full quota it also kept the hidden items. The unsaved logout was only in memory.
+
+Fix: `reset()` first writes a marker synchronously, to `localStorage` or as an empty file, and `Device.open` repeats the logout if it finds it. The marker names the history
+that it erases, so one that outlives its commit erases nothing of the next shopper's. A withdrawal needs none, because the app passes its consent at each start.
+
+Limits: A page without a usable `localStorage` has no marker. A tab that opens during another's logout repeats it, so the first receives `tokenRefused`. Expo's `File` was type-checked, and ran only as a stand-in in Node.
+
+Tests: `test_next_page_completes_a_reset_that_was_not_committed` and `test_next_start_completes_a_logout_that_a_kill_interrupted`.

@@ -417,6 +417,21 @@ async def test_reset_that_timed_out_is_stored_once_the_storage_answers(open_tab)
     assert await (await open_tab()).evaluate(COUNT_CHANGES) == [0, 0]
 
 
+async def test_next_page_completes_a_reset_that_was_not_committed(open_tab):
+    tab = await open_tab()
+    await tab.evaluate(GO_OFFLINE)
+    await tab.evaluate("device.hideItem('lamp')")
+    assert await tab.evaluate("device.endSession().then(() => device.getStatus().queuedUploadCount)") == 1
+    await tab.evaluate(HOLD_TRANSACTION)
+    await tab.evaluate("void device.reset()")
+    await tab.reload()
+    next_tab = await open_tab(GO_OFFLINE)
+    assert await next_tab.evaluate(COUNT_CHANGES) == [0, 0]
+    assert await next_tab.evaluate("device.getStatus().queuedUploadCount") == 0
+    await next_tab.evaluate("device.hideItem('sofa'), device.close()")
+    assert await (await open_tab(GO_OFFLINE)).evaluate(COUNT_CHANGES) == [1, 0]
+
+
 async def test_older_tab_that_missed_a_commit_does_not_overwrite_it(open_tab):
     older_tab = await open_older_tab(open_tab)
     tab = await open_tab()

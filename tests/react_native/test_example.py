@@ -174,6 +174,15 @@ async def test_damaged_records_file_is_replaced_and_does_not_refill_the_budget(t
     assert second_result == {"createdUploadCount": 0, "offlineTileCount": 8}
 
 
+async def test_next_start_completes_a_logout_that_a_kill_interrupted(tmp_path):
+    await bundle_script("killed-logout.mjs", tmp_path)
+    async with run_cluster(tmp_path / "cluster", create_items(40)) as (cluster, operator):
+        arguments = ["node", tmp_path / "phone.cjs", operator.issue_token("phone"), *cluster.gateway_urls]
+        assert int(await run_program(*arguments, PHONE_DIRECTORY=tmp_path, IS_KILLED="1")) == 1
+        assert int(await run_program(*arguments, PHONE_DIRECTORY=tmp_path)) == 0
+    assert not list(tmp_path.glob("splitrank-logout-*"))
+
+
 async def test_records_file_that_is_deleted_while_the_app_runs_is_written_again(tmp_path):
     await bundle_script("two-sessions.mjs", tmp_path)
     path = tmp_path / "cache" / "splitrank-records-1.db"

@@ -1,6 +1,7 @@
 /** Records and photos in SQLite, whose work runs off the JavaScript thread. */
 
 import type { DeviceStorage, Photo, PhotoStore, Records } from "@splitrank/device";
+import { File, Paths } from "expo-file-system";
 import { type SQLiteDatabase, deleteDatabaseAsync, openDatabaseAsync } from "expo-sqlite";
 
 const FORMAT_VERSION = 1;
@@ -104,6 +105,9 @@ class RecordDatabase extends Database implements DeviceStorage {
   }
 }
 
+/** An empty file needs no free block. Unlike the cache directory, the operating system does not empty this one. */
+const getMarkerFile = (historyId: number) => new File(Paths.document, `splitrank-logout-${historyId}`);
+
 /**
  * Storage without any record is a new installation, with a full privacy budget. A marker in a second file therefore
  * outlives a records file that is replaced, truncated or deleted, and the missing budget counts as spent.
@@ -121,6 +125,18 @@ export class SqliteStorage extends RecordDatabase {
 
   getPreviewStorage(): DeviceStorage {
     return this.previews;
+  }
+
+  setLogoutMarker(historyId: number, isSet: boolean): void {
+    try {
+      const file = getMarkerFile(historyId);
+      if (isSet && !file.exists) file.create();
+      else if (!isSet && file.exists) file.delete();
+    } catch {} // The logout's commit reports a failure of the disk.
+  }
+
+  hasLogoutMarker(historyId: number): boolean {
+    return getMarkerFile(historyId).exists;
   }
 
   override async load(): Promise<Records> {

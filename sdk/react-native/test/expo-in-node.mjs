@@ -1,7 +1,7 @@
 // Replaces Expo and React Native in Node. SQLite is real, and so is the Kotlin code if BRIDGE_JAR is set.
 import { spawn } from "node:child_process";
 import { EventEmitter } from "node:events";
-import { existsSync } from "node:fs";
+import { existsSync, rmSync, writeFileSync } from "node:fs";
 import { rm } from "node:fs/promises";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -46,7 +46,17 @@ const runInForeground = (callback) =>
   AppState.currentState === "background" ? emitter.once("change", callback) : callback();
 if (jvm) globalThis.setTimeout = (callback, delayMs) => setTimer(runInForeground, delayMs, callback);
 export const setAppState = (state) => emitter.emit("change", (AppState.currentState = state));
-export const Paths = { cache: { uri: `${PHONE_DIRECTORY}/cache` } };
+export const Paths = { cache: { uri: `${PHONE_DIRECTORY}/cache` }, document: PHONE_DIRECTORY };
+export class File {
+  constructor(directory, name) {
+    this.path = `${directory}/${name}`;
+  }
+  get exists() {
+    return existsSync(this.path);
+  }
+  create = () => writeFileSync(this.path, "", { flag: "wx" });
+  delete = () => rmSync(this.path);
+}
 export const getRandomValues = (array) => crypto.getRandomValues(array);
 export const NetworkStateType = { WIFI: "WIFI" };
 export const getNetworkStateAsync = async () => ({ type: "WIFI", isConnected: true });

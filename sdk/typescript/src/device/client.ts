@@ -8,7 +8,7 @@ import { type DeviceOptions, checkBoolean, checkCount, resolveSettings } from ".
 import { Runner } from "./runner.js";
 import type { Attempt, Scheduler } from "./scheduler.js";
 import { areBytesEqual, computeCrc32 } from "../protocol/framing.js";
-import { DeviceState, drawIdentifier, loadPool } from "./state.js";
+import { DeviceState, loadPool } from "./state.js";
 import { HISTORY_KEY, type Records } from "./storage.js";
 import { RecordStore } from "./records.js";
 import { Syncer } from "./syncer.js";
@@ -166,8 +166,7 @@ export class ProtocolClient {
 
   async reset(): Promise<void> {
     const { state } = this;
-    state.changeAccount({ historyId: drawIdentifier() });
-    state.removePersonalization({ isLogout: true });
+    state.logOut();
     this.scheduler.cancel("sync");
     let erasing: Promise<void> | undefined;
     void this.saveAccount();

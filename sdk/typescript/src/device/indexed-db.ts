@@ -2,7 +2,7 @@
 
 import { NO_BYTES, areBytesEqual, joinBytes } from "../protocol/framing.js";
 import { isPageClosing } from "./clock.js";
-import { PendingEdits } from "./pending-edits.js";
+import { PendingEdits, useLocalStorage } from "./pending-edits.js";
 import { HISTORY_KEY, type Records, type SharedStorage } from "./storage.js";
 
 // Raising it would stop the syncs of tabs with an older SDK, and a frozen one would block every newer tab.
@@ -128,6 +128,15 @@ export class IndexedDbStorage implements SharedStorage {
     this.pendingEdits.deleteEdit(key);
   }
 
+  setLogoutMarker(historyId: number, isSet: boolean): void {
+    const key = this.getMarkerKey(historyId);
+    useLocalStorage((storage) => (isSet ? storage.setItem(key, "1") : storage.removeItem(key)));
+  }
+
+  hasLogoutMarker(historyId: number): boolean {
+    return !!useLocalStorage((storage) => storage.getItem(this.getMarkerKey(historyId)));
+  }
+
   getPreviewStorage(): IndexedDbStorage {
     (this.previews ??= new IndexedDbStorage(`${this.name}/previews`)).holdsPreviews = true;
     return this.previews;
@@ -171,6 +180,10 @@ export class IndexedDbStorage implements SharedStorage {
   }
 
   /** A pending edit with another prefix belongs to a database that was deleted. */
+  private getMarkerKey(historyId: number): string {
+    return `splitrank/logout/${historyId}/${this.name}`;
+  }
+
   private getEditPrefix(): string {
     return `${EDIT_PREFIX}${getDatabaseId(this.getDatabase())}/`;
   }

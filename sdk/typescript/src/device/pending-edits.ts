@@ -6,7 +6,7 @@ import type { Records } from "./storage.js";
 const MAX_STORED_COUNT = 8; // Each has about 65,000 characters, and the site needs its own share of the quota.
 
 /** Return undefined if `localStorage` is disabled, full or missing, as in a worker. */
-function useLocalStorage<T>(task: (storage: Storage) => T): T | undefined {
+export function useLocalStorage<T>(task: (storage: Storage) => T): T | undefined {
   try {
     return task(localStorage);
   } catch {

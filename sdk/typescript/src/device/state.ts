@@ -124,6 +124,7 @@ export class DeviceState {
     else this.bootTime = readRecord(records, "bootTime", BootTime) ?? null; // Another phone has another uptime.
     if (this.bootTime?.priceTime === this.cache.priceTime) this.feed.storedBootTime = this.bootTime;
     store.subscribers.add(this.adoptCommit);
+    if (store.storage.hasLogoutMarker?.(this.storedAccount.historyId)) this.logOut();
     this.shareToken(token);
     if (store.shared) store.shared.onLostCommits = () => void store.publishChanges(this.encodeErasure());
   }
@@ -153,6 +154,13 @@ export class DeviceState {
 
   shareToken(token: Uint8Array): void {
     if (this.store.shared) [this.unsavedToken, this.sharedToken] = [token, undefined];
+  }
+
+  /** Its commit may wait or fail, so a marker lets the next start repeat it. */
+  logOut(): void {
+    this.store.storage.setLogoutMarker?.(this.storedAccount.historyId, true);
+    this.changeAccount({ historyId: drawIdentifier() });
+    this.removePersonalization({ isLogout: true });
   }
 
   /** Like `changeAccount`, for the cache. After a logout, `token` may bring the personalization back until it is replaced. */
@@ -203,6 +211,13 @@ export class DeviceState {
     });
     if (!result) return undefined;
     const { pool, queue = this.queue, budget = this.budget } = result.update;
+    const { historyId } = this.storedAccount;
+    if (historyId !== result.account.historyId) {
+      // Another logout may have begun during the commit.
+      const isErased = this.account.historyId !== result.account.historyId;
+      if (isErased) this.store.storage.setLogoutMarker?.(result.account.historyId, true);
+      this.store.storage.setLogoutMarker?.(historyId, false);
+    }
     [this.queue, this.budget, this.storedAccount] = [queue, budget, result.account];
     if (this.unsavedAccount === result.unsavedAccount) this.unsavedAccount = undefined;
     if (this.unsavedLogout === result.unsavedLogout) this.unsavedLogout = undefined;

@@ -14,6 +14,9 @@ export interface DeviceStorage {
   commit(changes: Records): Promise<void>;
   /** Return a second storage, for previews. Without one they are kept only in memory. */
   getPreviewStorage?(): DeviceStorage;
+  /** Note at once, even on a full disk, that the history `historyId` must be erased, or delete that note. It must not throw. */
+  setLogoutMarker?(historyId: number, isSet: boolean): void;
+  hasLogoutMarker?(historyId: number): boolean;
   /** Set by the SDK. It returns the committed records, for a storage that has lost them while it was open. */
   getRecords?: () => Records;
 }
