@@ -376,3 +376,12 @@ def test_partly_returned_order_without_a_refund_is_refused(write_file, column, s
 def test_exchange_refunds_the_earlier_order_of_its_item(write_file, rows, expected):
     path = write_file(f"order_id,customer_id,item_id,quantity,revenue\n1,a,x,1,50\n{rows}")
     assert sum_orders(path) == {"a": expected}
+
+
+@pytest.mark.parametrize(
+    "placeholder", ["undefined", "Unknown", "-1", "00000000-0000-0000-0000-000000000000"]
+)
+def test_placeholder_session_joins_no_events(write_file, placeholder):
+    path = write_file(f"session_id,item_id\n0,a\n{placeholder},x\n0,b\n{placeholder},y\n")
+    sessions = read_events(path, EventOptions()).sessions.tolist()
+    assert len(sessions) == 2 and sessions[0] == sessions[1]

@@ -26,7 +26,14 @@ from splitrank.tables.event_columns import (
 )
 from splitrank.tables.event_columns import VIEW_EVENTS as VIEW_EVENTS
 from splitrank.tables.order_columns import ITEM_ID_NAMES
-from splitrank.tables.rows import TableOptions, clean_cell, open_fields, parse_identifier, parse_user_id
+from splitrank.tables.rows import (
+    TableOptions,
+    clean_cell,
+    open_fields,
+    parse_identifier,
+    parse_session_id,
+    parse_user_id,
+)
 from splitrank.tables.stored_table import StoredTable
 from splitrank.tables.time_columns import is_time_column, select_time_column
 from splitrank.tables.timestamps import TimeParser
@@ -98,7 +105,7 @@ def read_events(path: Path, options: EventOptions, option_name: str = "--column"
         kind = classify_event(event) if "event" in fields.indexes else EventKind.TAP
         user_id = user_id and parse_user_id("user_id", user_id)
         visitor_id = (visitor_id and parse_user_id("visitor_id", visitor_id)) or user_id
-        session_id = parse_identifier("session_id", session_id) if has_sessions else visitor_id
+        session_id = parse_session_id(session_id) if has_sessions else visitor_id
         if kind is EventKind.OTHER or not (session_id or kind is EventKind.PURCHASE):
             ignored_counts["other_event" if kind is EventKind.OTHER else "no_session_id"] += 1
             return None

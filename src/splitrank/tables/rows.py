@@ -114,6 +114,12 @@ def strip_zero_fraction(identifier: str) -> str:
     return identifier[:-2] if identifier.endswith(".0") and identifier[:-2].isdecimal() else identifier
 
 
+def parse_session_id(text: str) -> str:
+    """Return "" for a placeholder, which unrelated visitors share. Sessions may be numbered from 0."""
+    session_id = parse_identifier("session_id", text)
+    return "" if session_id != "0" and session_id.lower() in _GUEST_NAMES else session_id
+
+
 def parse_user_id(field_name: str, text: str) -> str:
     """Return "" for a guest."""
     user_id = strip_zero_fraction(parse_identifier(field_name, text))
