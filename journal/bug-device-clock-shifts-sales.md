@@ -27,6 +27,10 @@ Still open, because two histories give the device the same readings:
 | The clock is changed, and the phone reboots | A phone that was off for that much longer or shorter |
 | Between runs and outside Linux, the clock is set forward by more than the uptime at the last sync | A reboot. Only this case could be resolved, by each platform's identifier of the boot |
 
+An attempt at the last case trusted the stored time whenever the uptime had not fallen. That case passed, but a sale was wrong after a real reboot with a longer uptime, and after
+a clock's correction (`test_sale_follows_the_calendar_after_a_reboot_or_a_restore[early]` and `test_sale_follows_a_clock_that_is_corrected_after_an_offline_start`). Reading the
+boot's identifier needs native code for Android and Apple's systems, which could not be run, so it was not written.
+
 Ignoring the calendar in these cases would prolong every sale by each sleep or shutdown, which are far more frequent.
 
 Neither native `getUptime` was built, because neither Swift nor the Android SDK was available. `kotlinc` compiled the Kotlin line against

@@ -15,7 +15,11 @@
   `test_restore_outranks_a_lost_switch_that_was_set_under_a_clock_ten_years_ahead` is an expected failure.
 - **Failed attempt at that.** A command in a store with versions only added 1 to the revision. An independent model-run review set a switch while a node ran without its data volume. Once the volume
   was back, devices ignored every later switch. That needs no wrong clock, so the change was undone; `test_switch_after_a_volume_returns_outranks_one_that_was_set_without_it` guards it.
-  Not tried: a device could accept a lower revision from a response that the store confirmed after the device got the higher one.
+- **Failed attempt on the device.** A Python prototype accepted a lower revision from a response that was at most 10 s old, and that the store had confirmed over 30 s after the device's previous one.
+  It followed the switch after the restore. A real gateway with an erased store did not mislead it, because that one's age kept growing. But once the device's clock was set forward between two syncs,
+  a response with older switches and an age of 3 s turned training on again. That needs one wrong clock, where the bug needs most of a cluster's and a restore, so the prototype was discarded.
+  The monotonic clock would close that case, but not another, which was not run: a node that [runs alone on an old disk](bug-old-quorum-after-growth.md) also reports a fresh age with a lower revision.
+  Telling it from a restored cluster needs the epoch, which responses lack, or a stored version for each revision in both SDKs.
 - **Limits.** Apps up to 0.3.0 can still go back. Older switches that arrive with new rules can turn a switch off until the next sync, because the cause may be a new arm.
 - **Cost.** 7 to 10 bytes in each response. A switch that was turned on just before an outage of the store reaches the remaining devices after it.
 - **Shown by** `test_device_never_returns_to_older_switches`, `faults.test.ts`, `test_reported_age_covers_the_version_the_settings_and_the_switches`,

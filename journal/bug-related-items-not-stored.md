@@ -6,8 +6,10 @@ the feed is usually on another page, which showed none of them. Another tab and 
 Cause: The list was only in memory. The history's record must have a fixed size, and the items' texts have none.
 
 Fix: Both SDKs store as many of the list's first items as fit in that record, with the time, the library and how many were used. A logout therefore erases them with the history, even in a tab of 0.3.0.
-TypeScript adds 4 KB before the mask's seed, where older releases ignore it. Of two tabs' lists, the later one wins. Python's record is preallocated, and might not grow on a full disk,
+TypeScript adds 4 KB before the mask's seed, where older releases ignore it. Of two tabs' lists, the later one is stored. Python's record is preallocated, and might not grow on a full disk,
 so it truncates a compressed stream to the padding.
+
+Regression, from a model-run review: of two open product pages, the first adopted the second's list and showed none of its own. A tab now keeps its own list while that can give tiles.
 
 A restored item's image does not count as loaded. The product page loaded all images, but a later request for one would tell the image host which became a tile.
 

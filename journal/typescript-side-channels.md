@@ -46,14 +46,19 @@ Python does the same from 0.25 s on, where a fill shares the GIL with the app.
 
 What remains is the app's own thread: a request can start a few milliseconds late while it ranks or draws tiles.
 
-## Why three timing signals remain
+## Why two timing signals remain
 
-A model-run review asked for another attempt at them. [The training pause](bug-training-pause-on-slow-phones.md) now follows the phone's speed, up to a limit.
-The rest is an argument.
+A model-run review asked for another attempt at them. [The training pause](bug-training-pause-on-slow-phones.md) is fixed, because a slow phone can leave out its events.
+These attempts at the other two failed:
 
-Padding hides work only if its fixed duration exceeds that work on every phone. JavaScript cannot interrupt a step, and no duration of a step is a bound for
-all phones, so any fixed pause can be overrun. Dropping the upload after an overrun does not shorten the pause that the server has already seen. The same
-holds for an install, whose size the server chooses and between whose slices the app runs. Rounding up limits each of them to a few values.
+| Attempt | Result |
+|---|---|
+| Hold requests for 8 s after every install, instead of 0.5 s | Commits of 20 and 600 ms gave equal times, but those of 20 ms and 9 s did not. Two tests of `packs.test.ts` failed, because each step of a fill waited 8 s |
+| Start due requests at the beginning of `getNextTiles` | The sync still did not reach the server during ranking, because `fetch` needs the event loop |
+| Also hand the request to a worker | The handover was 1 to 2 ms late on an idle thread, and 4 to 10 ms late between rankings of 128 tiles, in three runs each on a shared core. React Native has no workers |
+
+Padding hides work only if its fixed duration exceeds that work. The server chooses an install's size, and the app runs between its slices, so the server can move its duration
+next to any limit. An install cannot be left out, because it carries recalls. Rounding up limits the signal to a few values.
 
 Ranking could be padded, but the pause itself shows when the shopper scrolled, and the app's drawing follows on the same thread. Hiding that needs either
 pauses at all times, or the network on a processor that the app does not use. The SDK controls neither the app's drawing nor the scheduler.

@@ -172,16 +172,22 @@ test.each<[string, () => unknown]>([
   expect(listNextIds(10).includes("lamp")).toBe(cause === "nothing");
 });
 
-test("an open feed adopts another page's later related items, despite unsaved use of its own", async () => {
-  await phone.listOrder();
-  phone.device.setRelatedItems(createLamps(4));
-  listNextIds(1);
-  await runFor(1);
-  const other = await Object.assign(new Phone(), { storage: phone.storage }).restart();
-  other.device.setRelatedItems([LAMP]);
-  await other.device.close();
-  expect(listNextIds(1)).toEqual(["lamp"]);
-});
+test.each([
+  [1, "lamp-1"],
+  [4, "lamp"],
+])(
+  "after %i tiles of its own list and another page's later list, a feed shows %s",
+  async (count, expected) => {
+    await phone.listOrder();
+    phone.device.setRelatedItems(createLamps(8));
+    listNextIds(count);
+    await runFor(1);
+    const other = await Object.assign(new Phone(), { storage: phone.storage }).restart();
+    other.device.setRelatedItems([LAMP]);
+    await other.device.close();
+    expect(listNextIds(1)).toEqual([expected]);
+  },
+);
 
 test("the size of the stored history does not depend on the related items", async () => {
   const sizes = new Set();

@@ -164,7 +164,9 @@ export class Feed {
     this.setFeatureSpace(featureSpace);
     for (const change of this.unsavedChanges.splice(0)) this.changeBehaviour(change);
     this.behaviour.viewedItems.forEach(this.addViewedHash);
-    this.page = this.page.decodeLaterPage(this.behaviour.page) ?? this.page;
+    // The list that the app passed to this tab comes before another tab's.
+    if (this.page.isRestored || !this.page.canTakeItem(this.libraryCode))
+      this.page = this.page.decodeLaterPage(this.behaviour.page) ?? this.page;
     this.page.libraryCode ||= this.libraryCode;
     if (this.displayed.size === 0) this.selector.reservation = this.behaviour.reservation;
   }
@@ -361,7 +363,8 @@ export class Feed {
   /** Return the product page's next item, unless the device has a reason to leave it out. */
   private takePageTile(isAvailable: RowFilter): TileContent | undefined {
     const { page, pool } = this;
-    for (let related; (related = page.takeItem(this.libraryCode));) {
+    while (page.canTakeItem(this.libraryCode)) {
+      const related = page.items.shift()!;
       related.catalog_revision ||= this.withdrawals.startRevision;
       const [row, hash] = [findRow(pool, related.item_id), hashText(related.item_id)];
       const [anchor] = findAnchors(this.behaviour.history.interests);

@@ -104,10 +104,10 @@ export class ProductPage {
     return encoded.length > STORED_PAGE_SIZE ? this.encode(items.slice(0, -1)) : encoded;
   }
 
-  takeItem(libraryCode: number): CompleteItem | undefined {
+  canTakeItem(libraryCode: number): boolean {
     const isCurrent =
       libraryCode === this.libraryCode && Math.abs(getUnixTime() - this.unixTime) < PAGE_TIMEOUT_SECONDS;
-    return isCurrent && this.tileCount < MAX_RELATED_TILE_COUNT ? this.items.shift() : undefined;
+    return isCurrent && this.tileCount < MAX_RELATED_TILE_COUNT && this.items.length > 0;
   }
 
   /** Return the fields of a tile that describe an item outside the library. */
