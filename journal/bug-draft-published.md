@@ -8,7 +8,7 @@ And after a correct import, an update with only `Handle`, `Title` and `Variant P
 **Cause.** `status` was read only beside `published`. That rule is meant for flat files, where a lone `status` column supplies `published`.
 Drafts are not stored, so an update took their rows for new products.
 
-**Fix.** Shopify's `Status` is always read. If an import of a Shopify, Wix or WooCommerce export leaves out an unpublished or hidden product, the head records its status columns.
+**Fix.** Shopify's `Status` is always read. An import of a Shopify, Wix or WooCommerce export records its status columns in the head.
 An update in that format that lacks one of them adds no product, and names the skipped ones and the column.
 
 | Rejected on paper | Why |
@@ -17,6 +17,9 @@ An update in that format that lacks one of them adds no product, and names the s
 | The same rule for plain files and feeds | A backend's delta file may list new products without a status, and must equal the same request to the admin API. A shop's export lists all drafts |
 
 **Cost.** Such an update needs those columns to add a product. The rule starts with the first import after the upgrade, which also removes the published drafts.
-A product that was unpublished by an update, after an import without drafts, is a removed item, and returns with the next file that lists it. So does an unpublished variation.
+An unpublished variation of a stored product still returns with an update that gives it a price and no status.
+
+**Review.** The first fix recorded the columns only if the import had drafts. A model-run review archived a product by a later update, and a price export restored it
+(`test_part_of_an_export_does_not_restore_a_product_that_an_update_archived`).
 
 **Test.** `test_shopify_status_applies_without_a_published_column` and `test_part_of_an_export_without_its_status_publishes_no_draft`.

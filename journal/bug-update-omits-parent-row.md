@@ -32,5 +32,7 @@ products that were stored without marks. A product gains about 70 bytes in the s
 or showed a from-price that no variant cost. It now applies only with the mark `parent.price`, which a product has while every variant has that row's prices
 (`test_row_of_a_product_does_not_replace_the_equal_prices_of_its_variants`). And an update that omitted the import's `link` column was detected as another format, which turned all of these rules off.
 A table with the same name for its group column now follows them too (`test_rules_for_parent_rows_apply_if_another_column_changes_the_format`).
+A model-run review then found that a stock file set the price mark, because its rows all had the same empty price. Only an import with a price in the product's row sets it now, and an update can only keep or clear it
+(`test_update_does_not_make_the_prices_of_variants_inherited`).
 
 **Test.** `test_update_with_one_row_of_a_product_equals_an_import_or_is_refused` and `test_row_of_a_variant_changes_only_the_fields_that_its_product_row_lacked`.

@@ -11,5 +11,5 @@ class FileLayout(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     has_parent_rows: bool = False  # Whether most values of `item_group_id` named a row of the file.
     has_parent_prices: bool = False  # Whether any such row had a price or a sale.
     parent_fields: tuple[str, ...] = ()  # The descriptive fields that every group took from such a row.
-    # The fields and names of a shop export's columns that can unpublish a product, if they did for any.
+    # The fields and names of a shop export's columns that can unpublish a product.
     status_columns: tuple[tuple[str, str], ...] = ()

@@ -6,7 +6,7 @@ Each is marked in `CatalogItem.row_fields`, whose other readers keep and ignore 
 from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogItem
-from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch
+from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, VariantMode
 
 PARENT_FIELDS = (*DESCRIPTIVE_FIELDS, "url")
 PARENT_PRICE_MARK = "parent.price"  # Every variant has the price and the sale of that row.
@@ -39,4 +39,6 @@ def mark_parent_fields(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
         and item.variants
         and getattr(item, name)
     }
+    if patch.variant_mode is not VariantMode.REMOVE and PARENT_PRICE_MARK not in item.row_fields:
+        marks.discard(PARENT_PRICE_MARK)  # The patch may omit variants with prices of their own.
     return replace(item, row_fields=tuple(sorted({*item.row_fields}.difference(_MARKS) | marks)))

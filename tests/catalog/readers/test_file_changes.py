@@ -1,6 +1,7 @@
 """What a sequence of files and requests leaves on the tiles."""
 
 import copy
+from contextlib import nullcontext
 from datetime import datetime
 from itertools import combinations, product
 from random import Random
@@ -1213,8 +1214,15 @@ def test_part_of_an_export_without_its_status_publishes_no_draft(
     assert catalog.list_prices() == {"1": "11", "2": "21", "3": "30"}
 
 
-def test_part_of_an_export_without_drafts_adds_a_product_without_a_status(catalog):
-    catalog.import_file(f"{SHOPIFY_HEADER},Published,Status\na,A,10,true,active\n")
+def test_part_of_an_export_does_not_restore_a_product_that_an_update_archived(catalog):
+    catalog.import_file(f"{SHOPIFY_HEADER},Status\na,A,10,active\nb,B,20,active\n")
+    catalog.update_file(f"{SHOPIFY_HEADER},Status\nb,B,20,archived\n")
+    catalog.update_file(f"{SHOPIFY_HEADER}\na,A,11\nb,B,21\n")
+    assert catalog.list_prices() == {"a": "11"}
+
+
+def test_update_needs_no_status_column_that_the_import_lacked(catalog):
+    catalog.import_file(f"{SHOPIFY_HEADER}\na,A,10\n")
     catalog.update_file(f"{SHOPIFY_HEADER}\nb,B,20\n")
     assert catalog.list_prices() == {"a": "10", "b": "20"}
 
@@ -1302,3 +1310,21 @@ def test_rules_for_parent_rows_apply_if_another_column_changes_the_format(
     cells = "," * bool(update_suffix)
     catalog.update_file(f"{header}{update_suffix}\njs,j,S,7,active{cells}\nds,d,S,8,active{cells}\n")
     assert catalog.list_prices() == {"j": "7"} and catalog["j"].title == "Jacket"
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "id,parent_id,availability\nj,,in stock\njs,j,in stock\njm,j,in stock\n",
+        "id,parent_id,price\nj,,89\njs,j,\n",
+    ],
+    ids=["no prices", "one variant"],
+)
+@pytest.mark.parametrize("is_inherited", [False, True])
+def test_update_does_not_make_the_prices_of_variants_inherited(catalog, content, is_inherited):
+    header, price = "id,parent_id,title,price\n", "" if is_inherited else "89"
+    catalog.import_file(f"{header}j,,Jacket,{89 if is_inherited else 49}\njs,j,S,{price}\njm,j,M,{price}\n")
+    catalog.update_file(content)
+    with nullcontext() if is_inherited else pytest.raises(CatalogError, match="may not share its price"):
+        catalog.update_file(header + "j,,Jacket,49\n")
+    assert catalog.list_prices() == {"j": "49" if is_inherited else "89"}

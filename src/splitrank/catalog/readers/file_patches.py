@@ -302,7 +302,7 @@ def _list_parent_fields(rows: ProductRows) -> tuple[str, ...]:
         (each.item.price.strip(), each.item.sale_price, each.compare_at_price)
         for each in (*parents, *(variant.listing for variant in rows.variants))
     }
-    return (*names, "price") if parents and len(prices) == 1 else names
+    return (*names, "price") if parents and parents[0].item.price.strip() and len(prices) == 1 else names
 
 
 def _join_row_fields(listings: Iterable[Listing]) -> frozenset[str]:

@@ -91,7 +91,6 @@ class CatalogFile:
         ]
         if not parents and "item_group_id" in self.columns:
             parents += self.excluded_parents
-        has_drafts = self.format in SHOP_FORMATS and bool(self.list_unlisted_ids())
         return FileLayout(
             other_price_columns=tuple(sorted(synonyms.intersection(map(normalize_name, names)))),
             format=str(self.format),
@@ -106,7 +105,7 @@ class CatalogFile:
             status_columns=tuple(
                 (field, name)
                 for field, name in self.columns.items()
-                if has_drafts and field in _STATUS_FIELDS
+                if self.format in SHOP_FORMATS and field in _STATUS_FIELDS
             ),
         )
 
