@@ -371,6 +371,7 @@ def test_partly_returned_order_without_a_refund_is_refused(write_file, column, s
         ("2,a,x,-1,-50\n2,a,x,1,12\n", 12),
         ("2,a,z,1,12\n2,a,discount,1,-20\n", 50),
         ("2,a,z,1,12\n2,a,z,-1,-17\n", 50),
+        ("1,a,y,1,\n2,a,y,-1,-30\n2,a,z,1,12\n", 32),
     ],
 )
 def test_exchange_refunds_the_earlier_order_of_its_item(write_file, rows, expected):
@@ -385,3 +386,10 @@ def test_placeholder_session_joins_no_events(write_file, placeholder):
     path = write_file(f"session_id,item_id\n0,a\n{placeholder},x\n0,b\n{placeholder},y\n")
     sessions = read_events(path, EventOptions()).sessions.tolist()
     assert len(sessions) == 2 and sessions[0] == sessions[1]
+
+
+def test_refund_of_an_item_without_an_amount_reduces_its_own_order(write_file):
+    before, during = START_TIME - 100, START_TIME + 100
+    rows = f"1,a,x,1,100,{before}\n1,a,y,1,,{before}\n2,a,y,1,30,{during}\n1,a,y,-1,-30,{during}\n"
+    path = write_file(f"order_id,customer_id,item_id,quantity,revenue,timestamp\n{rows}")
+    assert sum_orders(path) == {"a": 30}

@@ -43,6 +43,8 @@ def match_refunds(
     for row in (*rows.sales, *rows.void_sales):
         if amount := row.revenue if row.void_statuses - FAILURE_STATUSES else row.refund:
             recorded_amounts[row.buyer].append(amount)
+    # An order's total may stand in its first row, and its other items in rows without an amount.
+    order_items = {(row.order_id, row.item_id) for row in (*rows.sales, *rows.void_sales) if row.order_id}
     order_prefixes = set(map(_get_prefix, by_order))
     matched_prefixes = {
         _get_prefix(row.order_id) for row in rows.refunds if row.order_id in by_order and not row.has_parent
@@ -62,9 +64,9 @@ def match_refunds(
             returned_sales = [
                 row
                 for row in sales
-                if is_exchange and row.item_id == refund.item_id and row.order_id != order_id
+                if is_exchange and row.order_id != order_id and (row.order_id, refund.item_id) in order_items
             ]
-            has_item = any(row.item_id in ("", refund.item_id) for row in own_sales)
+            has_item = (order_id, refund.item_id) in order_items or not all(row.item_id for row in own_sales)
             return own_sales + returned_sales if has_item else returned_sales + own_sales
         amounts = recorded_amounts[refund.buyer]
         for amount in amounts:
