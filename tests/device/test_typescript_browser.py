@@ -141,6 +141,12 @@ async def open_tab(site):
         yield open_tab
 
 
+@pytest.fixture
+def uploader_token(site, request):
+    """The server accepts four uploads of a device a day, and other tests may have sent those of "browser"."""
+    return site[3].issue_token(request.node.name)
+
+
 @pytest.mark.parametrize("is_notified", [True, False])
 async def test_tabs_each_get_a_feed_and_share_one_budget(open_tab, is_notified):
     tabs = await asyncio.gather(*(open_tab(isNotified=is_notified) for _ in range(3)))
@@ -199,8 +205,8 @@ async def test_storage_is_erased_and_written_after_the_browser_closed_its_connec
         ("WebSocket = class extends WebSocket { constructor(url) { super(url + '-missing') } }", "http"),
     ],
 )
-async def test_session_uses_one_websocket_or_else_post(open_tab, script, expected_scheme):
-    tab = await open_tab(script)
+async def test_session_uses_one_websocket_or_else_post(open_tab, uploader_token, script, expected_scheme):
+    tab = await open_tab(script, token=uploader_token)
     tab.sent_urls.clear()
     for _ in range(2):
         await tab.evaluate("events.length = 0, device.requestSync()")
@@ -212,12 +218,12 @@ async def test_session_uses_one_websocket_or_else_post(open_tab, script, expecte
     await wait_until(socket.is_closed)
 
 
-async def test_closing_a_tab_stores_the_upload_of_its_session(open_tab):
-    tab = await open_tab()
+async def test_closing_a_tab_stores_the_upload_of_its_session(open_tab, uploader_token):
+    tab = await open_tab(token=uploader_token)
     await tab.evaluate("device.setConsent(true)")  # It resolves after the commits of the install.
     await tab.evaluate("addEventListener('pagehide', () => device.endSession())")
     await tab.reload()
-    tab = await open_tab()
+    tab = await open_tab(token=uploader_token)
     await tab.wait_for_function("events.includes('acknowledged')")
 
 
