@@ -8,6 +8,7 @@ import pytest
 from fixtures.clocks import override_clock
 from fixtures.waiting import wait_until
 from splitrank.cluster import supervisor
+from splitrank.cluster.joining import _JoinResponse, _select_response
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.gateway.certificate import read_certificates
 
@@ -52,3 +53,15 @@ async def test_clock_step_of_a_running_node_replaces_no_certificate_early(cluste
     with shift_clock(offset_days), pytest.raises(TimeoutError):
         await asyncio.wait_for(supervisor._keep_certificates_valid(cluster.config, has_issued), 0.2)
     assert count_valid_certificates(cluster.secret_files) == 2
+
+
+def test_gateway_node_prefers_the_valid_one_of_two_certificates(cluster):
+    path = cluster.secret_files.node_certificate
+    expected = path.read_bytes()
+    with shift_clock(730):
+        assert supervisor._renew_certificates(cluster.config)
+    responses = [
+        _JoinResponse(settings={}, weight_per_core=1, topology=None, secret_files={path.name: content})
+        for content in (path.read_bytes(), expected)
+    ]
+    assert _select_response(responses).secret_files == {path.name: expected}

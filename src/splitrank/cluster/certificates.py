@@ -182,13 +182,20 @@ def write_authority(authority: Authority, join_secret: bytes, files: SecretFiles
     write_atomically(files.authority, authority.content)
 
 
+def is_outside_validity(content: bytes) -> bool:
+    """Return whether `content` is a certificate that has expired or is not yet valid."""
+    now = datetime.datetime.fromtimestamp(get_unix_time(), datetime.UTC)
+    with contextlib.suppress(ValueError, x509.InvalidVersion):
+        certificate = x509.load_pem_x509_certificate(content)
+        return not certificate.not_valid_before_utc <= now <= certificate.not_valid_after_utc
+    return False
+
+
 def has_invalid_certificate(files: SecretFiles) -> bool:
     """Return whether the current time is outside the validity of a readable certificate of this node."""
-    now = datetime.datetime.fromtimestamp(get_unix_time(), datetime.UTC)
     for path in (files.node_certificate, files.gateway_certificate):
-        with contextlib.suppress(OSError, ValueError, x509.InvalidVersion):
-            certificate = x509.load_pem_x509_certificate(path.read_bytes())
-            if not certificate.not_valid_before_utc <= now <= certificate.not_valid_after_utc:
+        with contextlib.suppress(OSError):
+            if is_outside_validity(path.read_bytes()):
                 return True
     return False
 

@@ -24,6 +24,7 @@ from splitrank.access.gateway_nodes import GatewayAuthenticator
 from splitrank.cluster.certificates import (
     CertificateRequest,
     create_certificate_request,
+    is_outside_validity,
     load_cluster_secrets,
 )
 from splitrank.cluster.children import get_unsaved_keys_path
@@ -241,9 +242,15 @@ async def _fetch_secrets(
 def _select_response(responses: Sequence[_JoinResponse]) -> _JoinResponse:
     """Return the first with the most common files: one store node may have a corrupt key or a wrong clock."""
     counts = Counter(file for response in responses for file in response.secret_files.items())
-    return max(
-        responses, key=lambda response: sum(counts[file] - 1 for file in response.secret_files.items())
-    )
+
+    def compute_rank(response: _JoinResponse) -> tuple[int, bool]:
+        """Newly issued certificates all differ, so this node's clock breaks a tie."""
+        contents = response.secret_files
+        certificates = [content for name, content in contents.items() if name.endswith(".crt")]
+        is_valid = not any(map(is_outside_validity, certificates))
+        return sum(counts[file] - 1 for file in contents.items()), is_valid
+
+    return max(responses, key=compute_rank)
 
 
 def _select_key_file(candidates: Sequence[bytes], node_count: int, history: Sequence[bytes]) -> bytes:
