@@ -113,3 +113,20 @@ seed 801 and the SDKs of 0.3.0 too. In each of its runs, only `recovery` failed,
 In "compact changes", the five active TypeScript devices ignored a probe that the idle ones answered. Seeds and two clusters shared the cores then. On one starved core, that
 recurred: an active app browsed for 2 s instead of the scenario's 0.8 s, so it ended its session after the probed request had timed out. With every session ending on time, it passed twice,
 once beside five busy loops. The delay is the app's own, which the threat model lists.
+
+## Fourth review
+
+Another model that changed no product code read these changes, none of which it had written. It undid none.
+
+| Change | Weaker? |
+|---|---|
+| Restocks, plain syncs and saved files (a7ccd8bb) | No. Its one new justification of `store recover` applies only to the outdated topology that it adds |
+| A full slate while details lag (4534b048), and the exception after a pack (0ec26b27) | Stricter than 916f42b0, which exempted every lag. The exception stays while [its bug](bug-short-slate.md) is open |
+| Two restarts wait for a commit (aa12bc43, eb425257) | Slightly. They still fail if the store needs the override, but no longer if a node names it until its peers answer. The product does that |
+| FlatList's idle callback (74d963d3) | No. The count and the timeout are the same |
+| A switch in an erased store (eba638f5) | No. With the epoch's file, the stored revision must still rise. Without it, the stored revision is still too low, but only a worker that remembers the higher one has a model to serve |
+| An upload to an old port is repeated after a 503 (16a4bba4) | Slightly. The protocol allows that answer on a busy node. A port that never acknowledges still fails |
+
+The tests of clusters that were added since 916f42b0 then ran with 10 ms more for each `fsync`, and those of health checks and browsers beside busy loops.
+One cause of failures showed. The browser tests shared one device's quota of four uploads a day, and `test_closing_a_tab_stores_the_upload_of_its_session` failed once
+repetitions had spent it. In a single run, that takes two uploads that earlier tests have queued. The two tests that await an acknowledgment now have their own devices.
