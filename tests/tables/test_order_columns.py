@@ -371,6 +371,7 @@ def test_partly_returned_order_without_a_refund_is_refused(write_file, column, s
         ("2,a,x,-1,-50\n2,a,x,1,12\n", 12),
         ("2,a,z,1,12\n2,a,discount,1,-20\n", 50),
         ("2,a,z,1,12\n2,a,z,-1,-17\n", 50),
+        (",a,y,1,30\n2,a,y,-1,-30\n2,a,z,1,12\n", 62),
         ("1,a,y,1,\n2,a,y,-1,-30\n2,a,z,1,12\n", 32),
     ],
 )

@@ -64,7 +64,8 @@ def match_refunds(
             returned_sales = [
                 row
                 for row in sales
-                if is_exchange and row.order_id != order_id and (row.order_id, refund.item_id) in order_items
+                if is_exchange and row.order_id != order_id
+                if row.item_id == refund.item_id or (row.order_id, refund.item_id) in order_items
             ]
             has_item = (order_id, refund.item_id) in order_items or not all(row.item_id for row in own_sales)
             return own_sales + returned_sales if has_item else returned_sales + own_sales
