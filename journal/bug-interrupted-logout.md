@@ -17,6 +17,9 @@ shopper's page sent the previous one's upload, and with a full quota it also kep
 Fix: `reset()` first writes a marker synchronously, to `localStorage` or as an empty file, and `Device.open` repeats the logout if it finds it. The marker names the history
 that it erases, so one that outlives its commit erases nothing of the next shopper's. A withdrawal needs none, because the app passes its consent at each start.
 
+A model-run review showed that a tab which was already open still sent the upload. Such a tab now reads the marker before each request, reports `tokenRefused`, and completes the logout at its `setToken`
+(`test_open_tab_completes_a_reset_that_was_not_committed`).
+
 Limits: A page without a usable `localStorage` has no marker. A tab that opens during another's logout repeats it, so the first receives `tokenRefused`. Expo's `File` was type-checked, and ran only as a stand-in in Node.
 
 Tests: `test_next_page_completes_a_reset_that_was_not_committed` and `test_next_start_completes_a_logout_that_a_kill_interrupted`.

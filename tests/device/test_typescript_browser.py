@@ -438,6 +438,17 @@ async def test_next_page_completes_a_reset_that_was_not_committed(open_tab):
     assert await (await open_tab(GO_OFFLINE)).evaluate(COUNT_CHANGES) == [1, 0]
 
 
+async def test_open_tab_completes_a_reset_that_was_not_committed(open_tab, site):
+    tab, other_tab = await open_tab(), await open_tab(GO_OFFLINE)
+    await other_tab.evaluate("device.hideItem('lamp'), device.setConsent(true)")
+    await tab.evaluate(HOLD_TRANSACTION)
+    await tab.evaluate("void device.reset()")
+    await tab.reload()
+    await other_tab.wait_for_function("device.requestSync(), events.includes('tokenRefused')")
+    await other_tab.evaluate("(token) => device.setToken(token)", site[2]["token"])
+    assert await other_tab.evaluate(COUNT_CHANGES) == [0, 0]
+
+
 async def test_older_tab_that_missed_a_commit_does_not_overwrite_it(open_tab):
     older_tab = await open_older_tab(open_tab)
     tab = await open_tab()

@@ -156,6 +156,7 @@ export class ProtocolClient {
 
   setToken(tokenText: string): Promise<void> {
     const [previousToken, token] = [this.state.token, parseToken(tokenText)];
+    if (this.state.hasPendingLogout) this.state.logOut();
     this.state.token = token;
     this.state.shareToken(token);
     this.isTokenOutdated = false;
@@ -247,6 +248,10 @@ export class ProtocolClient {
 
   private poll(): void {
     const { runner, scheduler, state } = this;
+    if (state.store.shared && !this.isTokenOutdated && state.hasPendingLogout) {
+      this.isTokenOutdated = true;
+      runner.emit({ type: "tokenRefused" });
+    }
     this.cancelTimer?.();
     this.slateCounter = state.cache.slateCounter;
     runner.abortClosedRequests();

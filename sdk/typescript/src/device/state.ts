@@ -124,7 +124,7 @@ export class DeviceState {
     else this.bootTime = readRecord(records, "bootTime", BootTime) ?? null; // Another phone has another uptime.
     if (this.bootTime?.priceTime === this.cache.priceTime) this.feed.storedBootTime = this.bootTime;
     store.subscribers.add(this.adoptCommit);
-    if (store.storage.hasLogoutMarker?.(this.storedAccount.historyId)) this.logOut();
+    if (this.hasPendingLogout) this.logOut();
     this.shareToken(token);
     if (store.shared) store.shared.onLostCommits = () => void store.publishChanges(this.encodeErasure());
   }
@@ -140,6 +140,11 @@ export class DeviceState {
   /** False while another tab has switched the storage to another identity. This device then sends nothing. */
   get hasCurrentIdentity(): boolean {
     return areBytesEqual(getDeviceId(this.token), this.account.deviceId);
+  }
+
+  /** Whether another tab or an earlier run has begun a logout, which it may never commit. */
+  get hasPendingLogout(): boolean | undefined {
+    return this.store.storage.hasLogoutMarker?.(this.account.historyId);
   }
 
   get isAccountSaved(): boolean {
