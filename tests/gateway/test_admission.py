@@ -70,3 +70,12 @@ def test_drops_and_a_queue_of_connections_raise_the_level_although_served_reques
     for _ in range(10):
         monitor.record_accept_delay(0.5)
     assert record_window(monitor, [0.0] * 10) is ShedLevel.SLATE_REFRESHES
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="a full bucket refuses responses of any size")
+def test_device_gets_a_small_response_after_two_downloads_of_very_large_items():
+    limiter = DeviceRateLimiter(request_limit=100, byte_limit=8 << 20)
+    for byte_count in [3_060_000, 1_520_000] * 2:  # The first blocks, and a campaign's items.
+        limiter.admit_response(b"device", byte_count)
+    limiter.end_window()
+    limiter.admit_response(b"device", 5000)

@@ -244,6 +244,23 @@ async def test_one_token_cannot_pull_unlimited_bytes(gateway):
     await gateway.sync()
 
 
+async def test_response_that_exceeds_its_datagrams_does_not_use_up_the_byte_limit(gateway):
+    """The endpoint discards such a response, and the device repeats its request over HTTPS."""
+    worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)
+    services = asyncio.create_task(worker.run_services())
+    try:
+        await wait_until(lambda: not worker.get_unready_reason())
+        request, byte_count = encode_message(SyncRequest(token=gateway.issue_token())), 0
+        while byte_count < 1.5 * BYTE_LIMIT:
+            reply = worker.service.handle_message(SyncRequest, request, 0.0, 10_000)
+            content = (reply if isinstance(reply, Reply) else await reply).content
+            assert isinstance(content, bytes), content
+            byte_count += len(content)
+    finally:
+        services.cancel()
+        await asyncio.wait([services])
+
+
 async def test_refused_uploads_with_valid_tokens_count_as_authenticated(gateway):
     """Only connections without a token are served last, so a carrier's NAT keeps its priority."""
     worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)

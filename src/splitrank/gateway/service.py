@@ -168,7 +168,8 @@ class DeviceService:
 
     def _answer_sync(self, request: SyncRequest, claims: TokenClaims, max_bytes: int) -> Reply:
         body = self._sync_service.answer_sync(request, claims, self._load_monitor.shed_level, max_bytes)
-        self._rate_limiter.admit_response(claims.device_id, len(body))
+        # Datagrams do not carry a larger body. It counts when the device repeats its request over HTTPS.
+        self._rate_limiter.admit_response(claims.device_id, min(len(body), max_bytes))
         return Reply(body, True)
 
     async def _finish_sync(
