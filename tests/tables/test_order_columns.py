@@ -381,7 +381,7 @@ def test_exchange_refunds_the_earlier_order_of_its_item(write_file, rows, expect
 
 
 @pytest.mark.parametrize(
-    "placeholder", ["undefined", "Unknown", "-1", "00000000-0000-0000-0000-000000000000"]
+    "placeholder", ["undefined", "Unknown", "-1", "-1.0", "00000000-0000-0000-0000-000000000000"]
 )
 def test_placeholder_session_joins_no_events(write_file, placeholder):
     path = write_file(f"session_id,item_id\n0,a\n{placeholder},x\n0,b\n{placeholder},y\n")

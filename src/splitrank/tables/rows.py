@@ -16,7 +16,7 @@ MAX_LINE_COUNT = 50_000_000
 IGNORED_FIELD = "ignore"  # In `TableOptions.columns`, it lists the columns that a reader must not ask about.
 _MISSING_VALUES = frozenset({"", "null", "none", "nan", "na", "n/a", "#n/a", "\\n", "-", "(not set)"})
 _NIL_UUID = "00000000-0000-0000-0000-000000000000"
-_GUEST_NAMES = frozenset({"0", "-1", "guest", "gast", "anonymous", "undefined", "unknown", _NIL_UUID})
+_GUEST_NAMES = frozenset({"0", "-1", "-1.0", "guest", "gast", "anonymous", "undefined", "unknown", _NIL_UUID})
 _SCIENTIFIC_NOTATION = re.compile(r"[0-9][.,][0-9]+E\+[0-9]+")
 
 _Value = TypeVar("_Value")
