@@ -16,6 +16,8 @@ That test still failed on a loaded machine, and another had seen the leader remo
 Beside three test processes on four cores, the rebuild then took 531 s, of the 555 s that the test allows, and 400 s in another run, whose larger file gave a faster link. The link needs 340 s for the snapshot alone. An idle cluster makes about 110
 linearizable reads a second, and the TCP acknowledgments for their heartbeats take a third of such a link. Serializable reads would avoid them, but an answer's freshness would then rest on one member.
 
+The margin is small. On 842b2aa4, the test failed once beside six other scenarios: nothing was killed, but the rebuild was unfinished after 560 s. It then passed twice on cores of its own.
+
 **Cost.** One directory listing a second for each member. The voters record the promotion that ends a slow rebuild up to a second later.
 
 **Test.** `test_silent_etcd_is_killed_only_once_its_database_stops_growing`, `test_learner_that_replays_a_long_log_is_neither_removed_nor_killed` and

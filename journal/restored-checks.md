@@ -130,3 +130,19 @@ Another model that changed no product code read these changes, none of which it 
 The tests of clusters that were added since 916f42b0 then ran with 10 ms more for each `fsync`, and those of health checks and browsers beside busy loops.
 One cause of failures showed. The browser tests shared one device's quota of four uploads a day, and `test_closing_a_tab_stores_the_upload_of_its_session` failed once
 repetitions had spent it. In a single run, that takes two uploads that earlier tests have queued. The two tests that await an acknowledgment now have their own devices.
+
+A fifth model checked the changes to the checks since 546aa611, and found none weaker. The exception for a short slate after a pack is now wider than [its bug](bug-short-slate.md).
+
+## Runs for the release
+
+| Run | Commit | Result |
+|---|---|---|
+| Independent check, 5 nodes, seed 801, with the SDKs of 0.3.0 too, on 12 cores | 546aa611 | **Failed**: [a command printed a traceback](bug-command-prints-closed-loop.md). No other violation in 39,815 acknowledged uploads |
+| The same | 842b2aa4 | Passed with 41,624 uploads, and detected 60 of 60 planted violations |
+| Hostile server | 68211a58 | 94 of 94 |
+| `make test-procedures` | 5e8cfacb | 101 of 101 |
+| Seeds 1 to 200, and 201 to 600 | 1359b769, a9a9cb8b | Passed |
+| Seven independent histories of clients' requests | 546aa611 | Three **failed**: [a missed key rotation](bug-new-store-node-shares-keys.md), a race in that harness, and a wrong date in its checker together with a recall that a stalled node applied late |
+| Three such histories with 30 faults, a recovery, a restore and membership changes | 842b2aa4 | Passed with 17,567 upload attempts and 2,830 installed syncs |
+| The scripts that first showed the bugs | 842b2aa4 | 120 of 123. [One](bug-slow-rebuild.md) **failed** on shared cores. Two cannot reach their trigger: a recovery during an upgrade, and a full store |
+| Overload, three runs | 842b2aa4 | **Two missed** [the criterion](../docs/results.md#recovery-from-an-overload). The capacity was 437 to 457 syncs a second, and 466 on 546aa611 |
