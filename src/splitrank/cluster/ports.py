@@ -6,7 +6,8 @@ from splitrank.config.node import PORTS_PER_NODE
 from splitrank.environment import get_random
 from splitrank.errors import SplitRankError
 
-_RESERVABLE_BASE_PORTS = range(10000, 32000, PORTS_PER_NODE)  # Below Linux's ephemeral range.
+# Above 10080, the highest port that `fetch` refuses, and below Linux's ephemeral range.
+_RESERVABLE_BASE_PORTS = range(10100, 32100, PORTS_PER_NODE)
 
 
 def reserve_port_block() -> tuple[int, socket.socket]:

@@ -68,12 +68,12 @@ async def test_graceful_shutdown_of_four_nodes_after_a_lost_fifth(tmp_path: Path
 
 async def test_graceful_shutdown_of_every_node_keeps_every_copy(tmp_path: Path) -> None:
     async with EtcdCluster(tmp_path, settings=KEEP_ABSENT_MEMBERS) as cluster:
-        members = (await cluster.fetch_reports())[0].members
+        members = (await cluster.wait_for_report(0)).members
         for index in range(3):
             await cluster.stop(index)
         cluster.start(0, 1, 2)
         await cluster.wait_until_healthy()
-        assert (await cluster.fetch_reports())[0].members == members
+        assert (await cluster.wait_for_report(0)).members == members
 
 
 async def test_restart_during_a_growth_that_follows_a_lost_machine(tmp_path: Path) -> None:

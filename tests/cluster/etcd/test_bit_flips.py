@@ -51,7 +51,7 @@ async def flip_bit(cluster, index, field, rng):
 async def test_flipped_bit_changes_no_answer_and_its_member_is_rebuilt(tmp_path, field, is_leader):
     async with EtcdCluster(tmp_path) as cluster:
         index = (await cluster.find_leader() + (not is_leader)) % 3
-        old_members = set((await cluster.fetch_reports())[index].members)
+        old_members = set((await cluster.wait_for_report(index)).members)
         async with await open_stores(cluster.configs[index]) as stores:
             assert await stores.control.commit(expected={}, puts={KEY: VALUE})
             await flip_bit(cluster, index, field, Random(f"{field} {is_leader}"))
@@ -62,7 +62,7 @@ async def test_flipped_bit_changes_no_answer_and_its_member_is_rebuilt(tmp_path,
                 assert await stores.control.get_range("a", "z", 9) == [("a", b"applied"), (KEY, VALUE)]
 
         async def list_new_voters():
-            members = set((await cluster.fetch_reports())[index].members) - old_members
+            members = set((await cluster.wait_for_report(index)).members) - old_members
             return [member.name for member in members if member.is_voter]
 
         assert await wait_until(list_new_voters) == [cluster.configs[index].name]
@@ -71,7 +71,7 @@ async def test_flipped_bit_changes_no_answer_and_its_member_is_rebuilt(tmp_path,
 @pytest.mark.parametrize("field", ["value", "revision", "version"])
 async def test_rebuild_does_not_copy_a_corrupt_leader(tmp_path, field):
     async def is_follower_removed():
-        return len((await cluster.fetch_reports())[leader].members) == 2
+        return len((await cluster.wait_for_report(leader)).members) == 2
 
     async with EtcdCluster(tmp_path, settings={"store": {"absent_member_timeout_seconds": 2}}) as cluster:
         await write_value(cluster, KEY, VALUE)
@@ -133,7 +133,7 @@ async def test_two_copies_of_one_corrupt_database_are_rebuilt_from_the_intact_on
 ):
     """A voter that is far behind gets the leader's database."""
     async with EtcdCluster(tmp_path) as cluster:
-        old_members = set((await cluster.fetch_reports())[0].members)
+        old_members = set((await cluster.wait_for_report(0)).members)
         await write_value(cluster, KEY, VALUE)
         for index in range(20):
             await write_value(cluster, f"later/{index}", bytes(1000))
@@ -149,7 +149,7 @@ async def test_two_copies_of_one_corrupt_database_are_rebuilt_from_the_intact_on
         cluster.start(0, 1, 2)
 
         async def are_rebuilt():
-            members = set((await cluster.fetch_reports())[2].members) - old_members
+            members = set((await cluster.wait_for_report(2)).members) - old_members
             return {member.name for member in members if member.is_voter} >= {"node-1", "node-2"}
 
         await cluster.wait_until_healthy()
@@ -162,7 +162,7 @@ async def test_rebuild_does_not_copy_a_tree_whose_searches_miss_a_record(tmp_pat
     """The hash of such a database equals that of an intact one."""
 
     async def is_follower_removed():
-        return len((await cluster.fetch_reports())[leader].members) == 2
+        return len((await cluster.wait_for_report(leader)).members) == 2
 
     async with EtcdCluster(tmp_path, settings={"store": {"absent_member_timeout_seconds": 2}}) as cluster:
         for index in range(40):
@@ -170,7 +170,7 @@ async def test_rebuild_does_not_copy_a_tree_whose_searches_miss_a_record(tmp_pat
         leader = await cluster.find_leader()
         member_id = next(
             each.member_id
-            for each in (await cluster.fetch_reports())[leader].members
+            for each in (await cluster.wait_for_report(leader)).members
             if each.name == cluster.configs[leader].name
         )
         await asyncio.sleep(12)  # Past the check that follows a start.
@@ -203,11 +203,11 @@ async def test_copy_with_an_additional_record_is_outvoted(tmp_path, monkeypatch,
     """A flipped bit in the key of a deletion brings the record back, with a valid checksum."""
 
     async def list_new_voters():
-        members = set((await cluster.fetch_reports())[0].members) - old_members
+        members = set((await cluster.wait_for_report(0)).members) - old_members
         return [member.name for member in members if member.is_voter]
 
     async with EtcdCluster(tmp_path) as cluster:
-        old_members = set((await cluster.fetch_reports())[0].members)
+        old_members = set((await cluster.wait_for_report(0)).members)
         await wait_for_verified_copies(cluster)
         await write_value(cluster, KEY, VALUE)
         await cluster.stores.control.commit(expected={}, puts={}, deleted_ranges=[(KEY, KEY + "\0")])

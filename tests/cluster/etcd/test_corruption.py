@@ -73,11 +73,11 @@ async def test_member_with_a_corrupt_copy_is_rebuilt(tmp_path):
     settings = {"store": {"integrity_check_interval_seconds": 1}}
     async with EtcdCluster(tmp_path, settings=settings) as cluster:
         await cluster.stores.control.commit(expected={}, puts={"key": VALUE})
-        old_members = set((await cluster.fetch_reports())[1].members)
+        old_members = set((await cluster.wait_for_report(1)).members)
         await corrupt_first_member(cluster)
 
         async def list_new_voters():
-            members = set((await cluster.fetch_reports())[1].members) - old_members
+            members = set((await cluster.wait_for_report(1)).members) - old_members
             return [member.name for member in members if member.is_voter]
 
         assert await wait_until(list_new_voters) == ["node-1"]
