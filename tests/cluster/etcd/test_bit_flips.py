@@ -190,7 +190,7 @@ async def test_rebuild_does_not_copy_a_tree_whose_searches_miss_a_record(tmp_pat
         cluster.start(follower)
 
         async def is_leader_rebuilt():
-            report = (await cluster.fetch_reports())[leader]
+            report = await cluster.wait_for_report(leader)
             return report.has_leader and all(each.member_id != member_id for each in report.members)
 
         await wait_until(is_leader_rebuilt)

@@ -132,7 +132,7 @@ async def test_old_disk_that_lists_a_replaced_node_does_not_make_the_store_wait_
 
 async def test_survivor_restarts_during_the_replacement_of_a_lost_node(tmp_path):
     async def has_two_members():
-        return all(len(report.members) == 2 for report in (await cluster.fetch_reports())[:2])
+        return all(report and len(report.members) == 2 for report in (await cluster.fetch_reports())[:2])
 
     async with EtcdCluster(tmp_path) as cluster:
         await write_value(cluster, "key")

@@ -127,7 +127,7 @@ def prepare_disk_loss(cluster, index, disk):
 
 
 async def get_member_id(cluster, index):
-    report = (await cluster.fetch_reports())[index]
+    report = await cluster.wait_for_report(index)
     return next(member.member_id for member in report.members if member.name == cluster.configs[index].name)
 
 
