@@ -16,6 +16,7 @@ from fixtures.admin import create_headers, serve_api
 from fixtures.aggregation import DAY_SECONDS, Harness, create_upload, erase_stores
 from fixtures.clocks import override_clock
 from fixtures.cluster import create_items
+from fixtures.seeds import list_seeds
 from splitrank.access import revocations
 from splitrank.access.credentials import CredentialVerifier, Scope
 from splitrank.access.formats import decode_listed_devices
@@ -232,7 +233,7 @@ async def test_records_of_format_1_are_migrated_and_their_earlier_revisions_revi
     assert await operator.stores.control.get_value("access/devices-0") == puts["access/devices-0"]
 
 
-@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("seed", list_seeds(5))
 async def test_merge_with_earlier_states_in_any_order_gives_the_latest(tmp_path, seed):
     rng, device_ids, states = Random(seed), [bytes([index] + 15 * [0]) for index in range(4)], []
     async with SqliteStore(tmp_path / "store") as store:

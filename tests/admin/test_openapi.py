@@ -15,6 +15,7 @@ from yarl import URL
 
 from fixtures.admin import create_headers, serve_api
 from fixtures.cluster import create_items
+from fixtures.seeds import get_seed_count
 from splitrank.access.credentials import Scope
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
@@ -68,7 +69,12 @@ def generate_requests(description, operation):
     components = {"components": {"schemas": description["components"]["schemas"]}}
     requests = []
 
-    @settings(max_examples=15, derandomize=True, deadline=None, suppress_health_check=list(HealthCheck))
+    @settings(
+        max_examples=get_seed_count(15),
+        derandomize=True,
+        deadline=None,
+        suppress_health_check=list(HealthCheck),
+    )
     @given(st.fixed_dictionaries({name: from_schema(each | components) for name, each in schemas.items()}))
     def collect_request(request):
         requests.append(request)

@@ -16,6 +16,7 @@ from fixtures.aggregation import (
     is_writing,
     start_scripted_aggregator,
 )
+from fixtures.seeds import list_seeds
 from fixtures.waiting import wait_until
 from splitrank.aggregation import log as log_module
 from splitrank.aggregation import shard as shard_module
@@ -53,7 +54,7 @@ def create_unreliable_network(random, late_calls):
     return intercept
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", list_seeds(12))
 async def test_every_acknowledged_upload_has_one_position_and_one_outcome(start_harness, monkeypatch, seed):
     for module in (log_module, shard_module):  # Seals would otherwise take a thousand batches.
         monkeypatch.setattr(module, "MAX_SEGMENT_BATCH_COUNT", 5)

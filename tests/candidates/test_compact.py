@@ -19,6 +19,7 @@ from fixtures.catalog import (
 )
 from fixtures.clocks import override_clock
 from fixtures.libraries import REGIONS, check_client, draw_values
+from fixtures.seeds import list_seeds
 from splitrank.candidates import offers
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.local import LocalCatalog
@@ -553,7 +554,7 @@ def test_slate_stays_full_if_the_missing_items_have_very_long_urls():
     assert len(sync_after_a_changeover_in_two_steps(600, 900).get_slate()) >= 300
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", list_seeds(8))
 def test_device_refills_at_most_once_and_converges_after_any_change_of_stock(seed):
     rng, item_count = random.Random(seed), 2000
     catalog = LocalCatalog(create_items(item_count))

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from fixtures.catalog import CompactClient, IndexClient, create_item, create_items, create_model, start_epoch
 from fixtures.libraries import REGIONS, draw_changes
+from fixtures.seeds import list_seeds
 from splitrank.candidates.compact import PackLister
 from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
 from splitrank.candidates.index import CandidateIndex
@@ -184,7 +185,7 @@ def disturb_client(rng, client, backups):
 
 @pytest.mark.slow
 @pytest.mark.virtual_time
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", list_seeds(6))
 async def test_offers_are_always_current_and_the_library_converges(seed, tmp_path, monkeypatch):
     rng = random.Random(seed)
     monkeypatch.setattr(EncodingBudget, "is_exhausted", property(lambda _: rng.random() < 0.2))

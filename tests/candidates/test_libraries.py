@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from fixtures.catalog import CompactClient, IndexClient, create_item, create_items
 from fixtures.libraries import REGIONS, change_catalog_and_client, check_client
+from fixtures.seeds import list_seeds
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.frames import FrameEncoder
 from splitrank.candidates.library import DEFAULT_FILL_BYTES
@@ -17,7 +18,7 @@ from splitrank.protocol.tables import NO_SLOT
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", list_seeds(4))
 def test_device_of_any_age_ends_each_sync_with_exactly_the_current_items(seed, monkeypatch):
     rng = random.Random(seed)
     monkeypatch.setattr(EncodingBudget, "is_exhausted", property(lambda _: rng.random() < 0.2))

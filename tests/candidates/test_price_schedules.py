@@ -11,6 +11,7 @@ import pytest
 from fixtures.catalog import CompactClient, IndexClient, create_claims, create_items
 from fixtures.catalog_phone import CatalogPhone
 from fixtures.clocks import override_clock
+from fixtures.seeds import list_seeds
 from fixtures.shop_model import CURRENCIES, DAY, START_TIME, draw_shop, list_tiles, write_file
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.item import CatalogItem
@@ -50,7 +51,7 @@ def open_phone(catalog, region=""):
     return phone, int(phone.clock.get_unix_time())
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", list_seeds(6))
 def test_offline_prices_are_those_of_the_shop_model(tmp_path, seed):
     random, catalog, shop = Random(seed), LocalCatalog(create_items(3)), {}
     clients = [kind(region=region) for kind in (IndexClient, CompactClient) for region in CURRENCIES]
@@ -174,7 +175,7 @@ def test_library_of_an_earlier_sdk_gets_its_schedules_after_the_upgrade(
     assert client.create_request().catalog_revision == catalog.revision
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", list_seeds(6))
 def test_schedule_that_is_cut_anywhere_gives_only_a_price_that_applies(tmp_path, monkeypatch, seed):
     random = Random(seed)
     for max_length in (0, 45, 90):

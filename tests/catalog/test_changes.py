@@ -12,6 +12,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fixtures.catalog import IndexClient, create_item, create_items, open_catalog, pause_build, start_epoch
+from fixtures.seeds import get_seed_count
 from splitrank.catalog.indexing import get_display_fields
 from splitrank.catalog.item import CatalogBusyError, CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch
@@ -286,7 +287,7 @@ OPERATIONS = st.tuples(
 
 
 @pytest.mark.slow
-@settings(max_examples=15)
+@settings(max_examples=get_seed_count(15))
 @given(st.lists(OPERATIONS, min_size=3, max_size=6))
 def test_any_sequence_of_operations_serves_exactly_the_listed_items(operations):
     with tempfile.TemporaryDirectory() as directory:

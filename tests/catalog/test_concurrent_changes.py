@@ -10,6 +10,7 @@ from random import Random
 import pytest
 
 from fixtures.catalog import IndexClient, create_item, create_items, open_catalog, pause_build
+from fixtures.seeds import list_seeds
 from fixtures.waiting import wait_until
 from splitrank.catalog.change_times import ChangeObserver, read_observations
 from splitrank.catalog.head import read_head
@@ -67,7 +68,7 @@ async def compare_catalogs(directory, items):
             assert await describe_catalog(*actual) == await describe_catalog(*expected)
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", list_seeds(6))
 async def test_changes_during_an_import_apply_as_if_they_followed_it(tmp_path, seed):
     changes = draw_changes(Random(seed), range(16))
     offers = (Offer("DE", "9.00", available=True),)
@@ -183,7 +184,7 @@ async def test_import_fails_if_its_journal_was_discarded(tmp_path, monkeypatch):
         assert (await catalog.get_served_items()).keys() == {"item-2"}
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", list_seeds(4))
 async def test_single_changes_commit_while_a_large_one_is_prepared(tmp_path, monkeypatch, seed):
     has_started, may_continue = threading.Event(), threading.Event()
 

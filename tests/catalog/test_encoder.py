@@ -4,6 +4,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fixtures.catalog import create_item, create_items
+from fixtures.seeds import get_seed_count
 from splitrank.catalog.encoder import deserialize_encoder, encode_catalog, fit_encoder, serialize_encoder
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.protocol.items import PRICE_BUCKETS_PER_DOUBLING, unpack_vectors
@@ -72,7 +73,7 @@ def test_items_are_numbered_in_natural_order():
     assert records["item_number"].tolist() == [1, 2, 0]
 
 
-@settings(max_examples=40)
+@settings(max_examples=get_seed_count(40))
 @pytest.mark.filterwarnings("error")
 @given(
     st.lists(

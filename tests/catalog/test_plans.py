@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from fixtures.catalog import IndexClient, create_item, create_items, open_catalog
+from fixtures.seeds import list_seeds
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.plans import plan_libraries
@@ -41,7 +42,7 @@ def fetch_indexes(catalog, client):
 
 
 @pytest.mark.parametrize("region", ["", "CH"])
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", list_seeds(2))
 def test_library_follows_random_changes_of_stock(seed, region):
     rng, catalog, available = random.Random(seed), create_catalog(), set(range(ITEM_COUNT))
     client, small_client = IndexClient(region=region), IndexClient(4, region=region)

@@ -6,6 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fixtures.seeds import get_seed_count
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.item import CatalogItem, Offer
 from splitrank.catalog.item_pairs import MAX_DISTANCE, compare_titles, count_pairs
@@ -24,7 +25,7 @@ def list_related_ids(view, item_id, region=""):
     return [item.item_id for item in describe_related_items(view, item_id, region)]
 
 
-@settings(max_examples=50)
+@settings(max_examples=get_seed_count(50))
 @given(st.lists(st.tuples(st.integers(0, 3), st.integers(0, 14)), min_size=1, max_size=50, unique=True))
 def test_pair_weights_match_a_direct_computation(rows):
     expected = Counter()

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from fixtures.catalog import IndexClient, create_item, create_items, open_catalog, pause_build
 from fixtures.clocks import override_clock
 from fixtures.cluster import run_cluster
+from fixtures.seeds import list_seeds
 from fixtures.waiting import wait_until
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.changes import ChangeWriter
@@ -62,7 +63,7 @@ async def test_recall_of_a_sku_hides_its_product_until_all_of_its_recalls_are_li
             assert (await catalog.get_served_items()).keys() == expected_ids
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", list_seeds(6))
 async def test_recalls_match_a_model_through_random_writes(tmp_path, seed):
     rng, item_ids, skus = random.Random(seed), ["item-1", "item-2", "item-3"], ["sku-1", "sku-2", "sku-3"]
     stored_skus, products_by_name = {}, {}

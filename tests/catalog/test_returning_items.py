@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from fixtures.catalog import IndexClient, create_item, open_catalog
+from fixtures.seeds import list_seeds
 from splitrank.catalog.product_pages import describe_related_items
 from splitrank.catalog.view import IMPORTED_RELATIONS, PRIORS, REMOVALS
 
@@ -37,7 +38,7 @@ async def read_relations(catalog):
     return relations
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", list_seeds(6))
 async def test_relations_survive_removals_imports_and_compactions(tmp_path, seed):
     random = Random(seed)
     async with open_catalog(tmp_path, [*ITEMS.values()]) as catalog:

@@ -15,6 +15,7 @@ import pytest
 
 from fixtures.admin import fetch_status_code
 from fixtures.cluster import run_cluster
+from fixtures.seeds import list_seeds
 from fixtures.waiting import wait_until
 from splitrank.access.change_log import read_entries
 from splitrank.access.credentials import Scope
@@ -177,7 +178,7 @@ async def check_every_record(cluster, stores, backup_path):
     await create_backup(operator, backup_path, lambda *_: None)  # With a trial restore.
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", list_seeds(3))
 async def test_every_command_is_refused_or_stores_readable_records(tmp_path, seed):
     rng, applied_count = Random(seed), 0
     async with run_cluster(tmp_path / "cluster") as (cluster, operator):

@@ -8,6 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fixtures.scripted_gateway import VirtualPhone, create_refusal, create_token
+from fixtures.seeds import get_seed_count, list_seeds
 from fixtures.waiting import wait_until
 from splitrank.device.runner import ClientRunner
 from splitrank.device.transport import Transport, TransportError
@@ -183,7 +184,7 @@ def test_refusals_in_datagrams_have_their_usual_effect():
     assert set(take_routes(phone)) == {"datagram"}
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", list_seeds(4))
 def test_lost_reordered_replayed_and_corrupt_datagrams_install_only_what_was_sent(seed):
     phone, random, history = create_phone(), Random(seed), []
 
@@ -204,7 +205,7 @@ def test_lost_reordered_replayed_and_corrupt_datagrams_install_only_what_was_sen
         assert "invalid" not in phone.device.client.last_error
 
 
-@settings(max_examples=60, deadline=None, derandomize=True)
+@settings(max_examples=get_seed_count(60), deadline=None, derandomize=True)
 @given(
     st.lists(
         st.tuples(*[st.integers(0, limit) for limit in (1, 2, 5, 5)], st.sampled_from([0, 1, 75, 400, 1300]))

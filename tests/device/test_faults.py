@@ -11,6 +11,7 @@ from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
 
 from fixtures.scripted_gateway import QuotaStorage, VirtualPhone, create_vectors
+from fixtures.seeds import get_seed_count
 from splitrank.device import MemoryStorage, SqliteStorage
 from splitrank.device.records import FORMAT_KEY, _FormatRecord
 from splitrank.device.storage import BUDGET_KEY, StorageError
@@ -350,7 +351,7 @@ class DeviceUnderFaults(RuleBasedStateMachine):
 
 
 TestDeviceUnderFaults = DeviceUnderFaults.TestCase
-TestDeviceUnderFaults.settings = settings(max_examples=60, stateful_step_count=40)
+TestDeviceUnderFaults.settings = settings(max_examples=get_seed_count(60), stateful_step_count=40)
 
 
 def test_stale_gateway_is_avoided_after_a_restart():

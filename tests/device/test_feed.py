@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from fixtures.scripted_gateway import FIRST_INLINE_NUMBER, START_TIME, VirtualPhone, create_items
+from fixtures.seeds import list_seeds
 from splitrank.device import MemoryStorage, feed
 from splitrank.device.behaviour import (
     BEHAVIOUR_RECORD_SIZE,
@@ -321,7 +322,7 @@ def create_rule(campaign_id, action, numbers, **fields):
     )
 
 
-@pytest.mark.parametrize("seed", range(30))
+@pytest.mark.parametrize("seed", list_seeds(30))
 def test_three_of_12_tiles_follow_a_dwell_with_campaigns_product_pages_and_restarts(seed):
     random, phone = Random(seed), VirtualPhone()
     promoted_numbers = [number for number in range(LIBRARY_ITEM_COUNT) if number // 10 % 15 >= 10]

@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from fixtures.scripted_gateway import VirtualPhone
+from fixtures.seeds import list_seeds
 from splitrank.device import MemoryStorage, SqliteStorage, StorageError
 from splitrank.protocol.messages import UPLOADS_PATH, UploadRequest
 from splitrank.protocol.wire import decode_request
@@ -79,7 +80,7 @@ class FaultyApp:
         self.phone.device.set_consent(True)
 
 
-@pytest.mark.parametrize("seed", range(60))
+@pytest.mark.parametrize("seed", list_seeds(60))
 def test_consent_budget_and_queue_hold_and_the_device_converges(seed, tmp_path):
     app = FaultyApp(SqliteStorage(tmp_path / "feed.db") if seed % 3 == 0 else MemoryStorage(), seed)
     phone = app.phone

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from fixtures.scripted_gateway import QuotaStorage, VirtualPhone, create_items, create_overlay
+from fixtures.seeds import list_seeds
 from splitrank.device import DeviceOptions, MemoryStorage
 from splitrank.device.storage import ERASURE_KEYS
 from splitrank.protocol.messages import BLOCK_SIZE, MIN_BLOCK_COUNT, SYNC_PATH, SyncRequest
@@ -154,7 +155,7 @@ def test_devices_that_share_a_cache_change_it_independently():
         ) == b"7.50" != cache.library.get_text("price", 6)
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", list_seeds(4))
 @pytest.mark.slow
 def test_random_updates_and_restarts_give_the_tiles_of_a_plain_dictionary(seed):
     random, phone = Random(seed), VirtualPhone()

@@ -13,6 +13,7 @@ import pytest
 from fixtures.catalog import create_items
 from fixtures.catalog_phone import CatalogPhone
 from fixtures.scripted_gateway import QuotaStorage, VirtualPhone, create_refusal
+from fixtures.seeds import list_seeds
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.patches import ItemPatch
 from splitrank.device import PrivacyLimits, trainers
@@ -118,7 +119,7 @@ def get_traffic(phone):
 
 
 @pytest.mark.parametrize("mechanism", Mechanism)
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", list_seeds(4))
 @pytest.mark.slow
 @pytest.mark.parametrize("uses_datagrams", [False, True])
 def test_traffic_is_identical_in_bytes_size_and_time(seed, mechanism, uses_datagrams):
@@ -198,7 +199,7 @@ def record_hostile_run(behave, seed, quota_bytes):
     return get_traffic(phone), phone.storage.attempted_sizes, phone.device.get_prefetch_urls()
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", list_seeds(6))
 @pytest.mark.slow
 def test_hostile_responses_and_a_nearly_full_disk_reveal_nothing(seed):
     sizes = sorted(record_hostile_run(record_no_events, seed, 1 << 30)[1])

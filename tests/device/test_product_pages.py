@@ -8,6 +8,7 @@ import pytest
 from fixtures.catalog import create_claims, create_items, create_model
 from fixtures.catalog_phone import CatalogPhone
 from fixtures.scripted_gateway import START_TIME, VirtualPhone
+from fixtures.seeds import list_seeds
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.product_pages import describe_related_items
@@ -121,7 +122,7 @@ def test_sale_of_a_related_item_ends_on_the_servers_clock(phone):
     assert (phone.device.refresh_tile(tile), later_tile.item_id, later_tile.price) == (None, "other", "30")
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", list_seeds(4))
 def test_sync_withdraws_exactly_the_unavailable_tiles_outside_the_library(seed):
     rng, region = random.Random(seed), ["", "DE"][seed % 2]
     outside_ids = [f"item-{index}" for index in range(1500, 1508)]

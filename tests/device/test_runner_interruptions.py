@@ -22,6 +22,7 @@ from fixtures.scripted_gateway import (
     VirtualClock,
     create_token,
 )
+from fixtures.seeds import list_seeds
 from splitrank.device import BackgroundRunner, Device, DeviceOptions, SqliteStorage, StorageError, runner
 from splitrank.protocol.datagrams import TICKETS_HEADER, format_tickets
 from splitrank.protocol.messages import UPLOADS_PATH, GatewayAddress, UploadRequest
@@ -218,7 +219,7 @@ def app(seed, tmp_path, monkeypatch):
 
 
 # The last three seeds erase an upload between its connection and its first write.
-@pytest.mark.parametrize("seed", [*range(48), 70, 165, 176])
+@pytest.mark.parametrize("seed", list_seeds(48, regression_seeds=(70, 165, 176)))
 def test_consent_budget_and_queue_hold_and_the_device_converges(app, caplog):
     for _ in range(4):
         app.run_session()

@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 from typer.testing import CliRunner
 
 from fixtures.datasets import get_dataset_path
+from fixtures.seeds import get_seed_count
 from splitrank.catalog.item import CatalogItem, Offer
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.cli.main import app
@@ -114,7 +115,7 @@ def test_best_sellers_count_buyers_and_leave_out_tapped_items():
     assert list(rank_best_sellers(dataset, dataset.sample_targets(1, seed=0))) == [range(1)]
 
 
-@settings(max_examples=25)
+@settings(max_examples=get_seed_count(25))
 @given(st.integers(0, 2**32))
 @pytest.mark.slow
 def test_item_knn_matches_a_direct_computation(seed):

@@ -6,6 +6,7 @@ from hypothesis import strategies as st
 from websockets.frames import Frame, Opcode
 
 from fixtures.http_client import format_request
+from fixtures.seeds import get_seed_count
 from splitrank.gateway.https.messages import MAX_HEAD_BYTES, HttpCodec, RequestHead
 from splitrank.gateway.https.websocket import WebSocketCodec
 from splitrank.protocol.messages import MAX_REQUEST_BYTES
@@ -61,7 +62,7 @@ def test_request_is_returned_exactly_when_complete(body, remainder, data):
     assert split_request(request + remainder) == (expected_head, body, remainder)
 
 
-@settings(max_examples=2000)
+@settings(max_examples=get_seed_count(2000))
 @given(
     prefix=st.sampled_from(
         [b"", CHUNKED_HEAD, b"POST /v1/sync HTTP/1.1\r\n", b"POST / HTTP/1.1\r\nContent-Length: "]

@@ -3,6 +3,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fixtures.items import create_events, create_items, create_pool
+from fixtures.seeds import get_seed_count
 from splitrank.model.features import compute_features, prepare_candidates
 from splitrank.model.history import EventKind, History, create_event, join_events
 from splitrank.model.library_index import LibraryIndex
@@ -35,7 +36,7 @@ def test_tiles_are_available_and_distinct_until_the_pool_is_exhausted(
     assert pool.get_items(rows).tobytes() == items[rows].tobytes()
 
 
-@settings(max_examples=60)
+@settings(max_examples=get_seed_count(60))
 @given(generators, st.sampled_from([1, 4, 12]), st.sampled_from([0, 10]))
 def test_a_dwell_brings_3_of_its_category_in_12_tiles_on_any_version(generator, viewport_size, inline_count):
     items = create_items(generator, 5000)
@@ -95,7 +96,7 @@ def test_a_cached_image_wins_between_equal_items():
 
 
 @given(generators, st.sampled_from(["price_bucket", "popularity", "category", "brand", "identifier_code"]))
-@settings(deadline=None, max_examples=30)
+@settings(deadline=None, max_examples=get_seed_count(30))
 def test_index_that_reuses_a_previous_one_finds_the_same_neighbours(generator, changed_field):
     items = create_items(generator, 1500)
     related_slots, record = np.zeros((len(items), 0), np.uint16), items[0].tobytes()

@@ -5,6 +5,7 @@ from hypothesis import strategies as st
 from scipy.special import log_softmax
 
 from fixtures.items import create_bounded_weights, create_events, create_items, create_pool
+from fixtures.seeds import get_seed_count
 from splitrank.model.examples import Session, build_examples
 from splitrank.model.features import compute_features, compute_scores, prepare_candidates
 from splitrank.model.history import EventKind, History, create_event, join_events
@@ -42,7 +43,7 @@ def create_impression_session(generator, is_tapped):
     return Session(history=History(), events=join_events(*events), pool=EMPTY_POOL)
 
 
-@settings(max_examples=30)
+@settings(max_examples=get_seed_count(30))
 @given(generators, event_kinds)
 def test_gradient_is_that_of_the_log_likelihood(generator, kinds):
     examples = build_examples(create_session(generator, kinds, 30))[0]
@@ -56,7 +57,7 @@ def test_gradient_is_that_of_the_log_likelihood(generator, kinds):
     assert compute_derivatives(weights, examples).gradient @ direction == pytest.approx(expected, abs=1e-2)
 
 
-@settings(max_examples=30)
+@settings(max_examples=get_seed_count(30))
 @given(generators, st.integers(0, 100))
 def test_an_impression_list_has_the_features_that_ranking_saw_before_its_first_tile(generator, history_count):
     session = create_session(generator, (EventKind.SKIP, EventKind.DWELL), 120, history_count)
@@ -69,7 +70,7 @@ def test_an_impression_list_has_the_features_that_ranking_saw_before_its_first_t
     np.testing.assert_allclose(features, expected, atol=1e-5)
 
 
-@settings(max_examples=30)
+@settings(max_examples=get_seed_count(30))
 @given(generators, st.integers(0, 300), st.integers(0, 300), st.integers(0, 300))
 def test_session_is_extended_only_by_events_that_no_upload_has_used(
     generator, uploaded_count, pending_count, count
@@ -81,7 +82,7 @@ def test_session_is_extended_only_by_events_that_no_upload_has_used(
     assert len(session.events) == min(pending_count, 192) + count
 
 
-@settings(max_examples=50)
+@settings(max_examples=get_seed_count(50))
 @given(generators, event_kinds, st.integers(0, 40), st.sampled_from([1, 64]))
 def test_delta_is_finite_for_any_session_and_extreme_weights(generator, kinds, event_count, magnitude):
     weights = np.float32(magnitude * generator.uniform(-1, 1, WEIGHT_COUNT))

@@ -7,6 +7,7 @@ import pytest
 import pytest_asyncio
 
 from fixtures.etcd import EtcdCluster
+from fixtures.seeds import list_seeds
 from fixtures.waiting import wait_until
 from splitrank.environment import get_environment
 from splitrank.environment.virtual.runner import get_current_process
@@ -95,7 +96,7 @@ async def test_concurrent_increments_are_all_counted(store, other_client):
     assert await store.get_value("counter") == b"20"
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", list_seeds(3))
 @pytest.mark.slow
 async def test_random_operations_match_a_dictionary(store, other_client, seed):
     rng, model = random.Random(seed), {}

@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from fixtures.etcd import EtcdCluster
+from fixtures.seeds import list_seeds
 from splitrank.cluster.etcd.integrity import have_equal_records
 from splitrank.store.etcd import has_corrupt_record
 from splitrank.store.interface import MAX_COMMIT_OPERATIONS
@@ -13,7 +14,7 @@ from splitrank.store.paging import RangeScan
 from splitrank.store.records import SNAPSHOT_PAGE_SIZE
 
 
-@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("seed", list_seeds(10))
 def test_scan_returns_each_key_once(seed):
     rng = Random(seed)
     keys = {b"a" + bytes(rng.choices(b"\0\1ab\xfe\xff", k=rng.randrange(9))) for _ in range(10_000)}

@@ -6,6 +6,7 @@ from zoneinfo import ZoneInfo
 import pytest
 from hypothesis import given, settings, strategies
 
+from fixtures.seeds import get_seed_count
 from splitrank.tables.delimited import TableError
 from splitrank.tables.devices import read_devices
 from splitrank.tables.events import EventOptions, read_events
@@ -30,7 +31,7 @@ def sum_orders(path, **options):
     return read_revenues(path, START_TIME, math.inf, OrderOptions(**options)).by_device
 
 
-@settings(max_examples=60, derandomize=True)
+@settings(max_examples=get_seed_count(60), derandomize=True)
 @given(
     row_count=strategies.integers(1, 1100),
     case=strategies.sampled_from(

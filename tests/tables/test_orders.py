@@ -4,6 +4,7 @@ from zoneinfo import ZoneInfo
 import pytest
 from hypothesis import given, settings, strategies
 
+from fixtures.seeds import get_seed_count
 from splitrank.tables.delimited import TableError
 from splitrank.tables.orders import OrderOptions, read_purchases, read_revenues
 from splitrank.tables.related_items import read_related_items
@@ -53,7 +54,7 @@ def test_history_without_a_purchase_or_a_buyer_is_refused(tmp_path, text, cause)
         read_text(read_purchases, tmp_path, text)
 
 
-@settings(max_examples=20)
+@settings(max_examples=get_seed_count(20))
 @given(rows=strategies.permutations(SHOPIFY_ROWS))
 def test_one_row_gives_its_order_a_status_and_a_buyer_in_any_row_order(tmp_path_factory, rows):
     directory, text = tmp_path_factory.mktemp("orders"), SHOPIFY_HEADER + "".join(rows)

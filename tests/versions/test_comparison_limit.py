@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from fixtures.aggregation import DAY_SECONDS, create_comparison, erase_stores
+from fixtures.seeds import list_seeds
 from fixtures.validation import ITEMS, NEXT_ITEM_DELTA, create_directed_uploads
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.operator import Operator
@@ -21,7 +22,7 @@ DEVICE_NAMES = [f"phone-{index}" for index in range(24)]
 
 
 @pytest.mark.parametrize("round_days", [1, 5])
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", list_seeds(2))
 async def test_second_comparison_in_a_round_is_never_acknowledged(start_harness, tmp_path, seed, round_days):
     harness = await start_harness(
         with_aggregator=False,

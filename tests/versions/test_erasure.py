@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from fixtures.aggregation import create_table, create_upload, erase_stores, intercept_stores
 from fixtures.cluster import create_items
+from fixtures.seeds import list_seeds
 from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.operator import Operator
@@ -49,7 +50,7 @@ async def assert_erased(stores, uploads):
             assert not any(identifier[:length] in value for identifier in identifiers), key
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", list_seeds(6))
 async def test_erasure_under_traffic_changes_no_version_receipt_or_count(start_harness, monkeypatch, seed):
     monkeypatch.setattr("splitrank.aggregation.shard.MAX_SEGMENT_BATCH_COUNT", 2 + seed)
     monkeypatch.setattr("splitrank.aggregation.shard._ERASURE_INTERVAL_SECONDS", 600 * (seed % 2))

@@ -16,6 +16,7 @@ from fixtures.aggregation import (
     create_upload,
     erase_stores,
 )
+from fixtures.seeds import get_seed_count, list_seeds
 from fixtures.validation import ITEMS, NEXT_ITEM_DELTA, create_directed_uploads, create_validation_set
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.operator import Operator
@@ -56,7 +57,7 @@ def finish_round(gate, weights, validator=None, report_count=0, win_count=0):
 
 
 @given(st.integers(0, 2**32), st.integers(0, 3000))
-@settings(max_examples=20)
+@settings(max_examples=get_seed_count(20))
 def test_held_out_sequences_are_whole_and_have_two_items(seed, row_count):
     sequence_indexes, item_numbers = np.random.default_rng(seed).integers([[800], [9]], size=(2, row_count))
     _, is_kept = hold_out_sequences("orders", sequence_indexes, item_numbers)
@@ -65,7 +66,7 @@ def test_held_out_sequences_are_whole_and_have_two_items(seed, row_count):
     assert all(len(set(item_numbers[sequence_indexes == each])) > 1 for each in held_out)
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", list_seeds(3))
 def test_repeated_attempts_never_follow_held_out_noise_or_move_unobserved_weights(seed):
     validator, generator, gate = create_validator(), np.random.default_rng(seed), open_gate(1, FIRST_WEIGHTS)
     for version in range(2, 22):

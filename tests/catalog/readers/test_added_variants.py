@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from fixtures.catalog_files import StoredCatalog
+from fixtures.seeds import list_seeds
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.catalog.rules import ChangeRules
@@ -28,7 +29,7 @@ def draw_request(random, unix_time):
 
 @pytest.mark.parametrize("method_name", ["import_file", "update_file"])
 def test_requests_give_the_same_tiles_before_and_after_a_variant_is_added(tmp_path, method_name):
-    for seed in range(60):
+    for seed in list_seeds(60):
         random, early = Random(seed), StoredCatalog(tmp_path)
         content = (
             HEADER + "a,S,A,70 USD,{0}\n" + random.choice(["", "a,M,A,70 USD,{0}\n", "a,M,A,80 USD,{0}\n"])

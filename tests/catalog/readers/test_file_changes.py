@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from fixtures.catalog_files import StoredCatalog
+from fixtures.seeds import list_seeds
 from splitrank.catalog.item import INTERNAL_FIELDS, CatalogError, CatalogItem, Offer, get_current_price
 from splitrank.catalog.patches import describe_item
 from splitrank.catalog.readers.files import read_catalog
@@ -498,7 +499,7 @@ def test_repeated_upsert_changes_nothing(catalog):
         "sale_end": [None, catalog.unix_time - DAY, catalog.unix_time + DAY],
         "available": [False, True],
     }
-    for seed in range(150):
+    for seed in list_seeds(150):
         random = Random(seed)
         catalog.entries.clear()
         rows = "a,S,A,88 USD,100 USD,95 EUR\n" + random.choice(["", "a,M,A,89 USD,,94 EUR\n"])

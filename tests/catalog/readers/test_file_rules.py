@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from fixtures.catalog_files import StoredCatalog
+from fixtures.seeds import list_seeds
 from fixtures.shop_model import (
     CURRENCIES,
     DAY,
@@ -18,7 +19,7 @@ from fixtures.shop_model import (
     write_file,
 )
 
-SEEDS = range(25)
+SEEDS = list_seeds(25)
 # Parts of the names of the columns that state each group of an offer's fields.
 COLUMN_WORDS = {
     "description": ("title", "name", "brand", "vendor"),
@@ -138,7 +139,7 @@ def test_update_equals_the_same_upsert(tmp_path, has_region_rows):
         "sale_end": [None, START_TIME + DAY, START_TIME + 2 * DAY],
         "available": [False, True],
     }
-    for seed in range(60):
+    for seed in list_seeds(60):
         random, by_file = Random(seed), StoredCatalog(tmp_path, START_TIME - DAY)
         by_file.import_file("id,title,price,compare_at_price,offers.DE.price\na,A,88 USD,100 USD,95 EUR\n")
         by_request = copy.deepcopy(by_file)

@@ -6,6 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from fixtures.seeds import get_seed_count
 from splitrank.cluster.etcd.decision_table import (
     OVERRIDE_COMMAND,
     Action,
@@ -235,7 +236,7 @@ def test_no_reseed_while_the_other_voters_could_form_a_quorum():
     assert decide_without_quorum("A", {**reports, "D": EMPTY, "E": None}).action is RESEED
 
 
-@settings(max_examples=300)
+@settings(max_examples=get_seed_count(300))
 @given(st.sampled_from(["ABC", "ABCDE"]), st.data())
 @pytest.mark.slow
 def test_no_order_of_starts_can_elect_a_leader_without_an_acknowledged_write(names, data):
@@ -297,7 +298,7 @@ def test_one_absent_node_is_tolerated_only_in_a_group_of_four_with_no_other_faul
     assert decide_without_quorum("A", reports, has_timed_out=True).action is expected
 
 
-@settings(max_examples=200)
+@settings(max_examples=get_seed_count(200))
 @given(st.sampled_from(["ABCD", "ABCDE"]), st.integers().map(random.Random))
 @pytest.mark.slow
 def test_no_sequence_of_silences_and_crashes_lets_old_disks_complete_a_quorum(names, rng):

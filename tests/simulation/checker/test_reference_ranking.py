@@ -2,6 +2,7 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fixtures.seeds import get_seed_count
 from splitrank.model.history import EventKind, History, create_event
 from splitrank.model.library_index import LibraryIndex
 from splitrank.model.ranking import DisplayState, rank_pool, score_candidates
@@ -16,7 +17,7 @@ SLOT_COUNT = 1500
 ROW_COUNT = 1520
 
 
-@settings(max_examples=25)
+@settings(max_examples=get_seed_count(25))
 @given(seed=st.integers(0, 2**32), event_count=st.integers(0, 100), category_count=st.sampled_from([3, 40]))
 def test_reference_retrieval_and_scores_equal_those_of_the_device(seed, event_count, category_count):
     generator = np.random.default_rng(seed)

@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
+from fixtures.seeds import get_seed_count
 from splitrank.cli.main import app
 from splitrank.simulation.checker.histogram import Histogram
 from splitrank.simulation.checker.history_file import HistoryWriter
@@ -23,7 +24,7 @@ def write_history(path, run):
     writer.finish(run.manifests)
 
 
-@settings(max_examples=4, deadline=None)
+@settings(max_examples=get_seed_count(4), deadline=None)
 @given(part_indexes=st.lists(st.integers(0, 2), min_size=6, max_size=6))
 @pytest.mark.slow
 def test_verdict_does_not_depend_on_how_devices_are_split_into_parts(correct_run, part_indexes):
