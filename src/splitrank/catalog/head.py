@@ -9,7 +9,7 @@ from splitrank.catalog.blobs import COMMITTED, PENDING, BlobReference
 from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.item import CatalogError
 from splitrank.environment import get_random
-from splitrank.store.compatibility import ProtocolVersion, require_upgraded_nodes
+from splitrank.store.compatibility import ProtocolVersion, list_outdated_nodes, require_upgraded_nodes
 from splitrank.store.interface import Store, StoreReader
 from splitrank.versions.manifests import require_manifest
 
@@ -17,13 +17,18 @@ HEAD_KEY = "catalog/head"
 SPACES_KEY = "catalog/spaces"  # Changes with the head's list of feature spaces; absent until then.
 COMMIT_LEASE_KEY = "catalog/leases/commit"
 REBUILD_LEASE_KEY = "catalog/leases/snapshot"  # Taken before the commit lease, and held much longer.
-FORMAT_VERSION = 6  # Covers the head and every blob that it refers to.
+FORMAT_VERSION = 7  # Covers the head and every blob that it refers to.
 # Subsets of FORMAT_VERSION. A head keeps one until it needs more, so that changes reach the nodes of the
 # previous release during a rolling upgrade.
+RELEASE_0_4_FORMAT_VERSION = 6
 RELEASE_0_3_FORMAT_VERSION = 5
 _COMPATIBLE_FORMAT_VERSION = 4
 # The first release that reads each later format.
-_PROTOCOL_VERSION_BY_FORMAT = {5: ProtocolVersion.RELEASE_0_3, 6: ProtocolVersion.RELEASE_0_4}
+_PROTOCOL_VERSION_BY_FORMAT = {
+    5: ProtocolVersion.RELEASE_0_3,
+    6: ProtocolVersion.RELEASE_0_4,
+    7: ProtocolVersion.RELEASE_0_5,
+}
 EPOCH_SHIFT = 21  # An epoch is at most 2**31, and a revision must fit the protocol's 53 bits.
 _MIGRATED_FORMAT_VERSION = 3  # Its head decodes as one without an index, which the next writer builds.
 
@@ -89,6 +94,13 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
 
 def raise_format(head: CatalogHead, format_version: int) -> CatalogHead:
     return msgspec.structs.replace(head, format_version=max(head.format_version, format_version))
+
+
+async def can_raise_format(store: StoreReader, head: CatalogHead, format_version: int) -> bool:
+    """Whether `head` has `format_version` already, or every registered node reads it."""
+    return head.format_version >= format_version or not await list_outdated_nodes(
+        store, _PROTOCOL_VERSION_BY_FORMAT[format_version]
+    )
 
 
 def encode_head(head: CatalogHead) -> bytes:

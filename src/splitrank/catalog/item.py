@@ -94,6 +94,10 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
         has_marked_offer = any(offer.has_derived_sale or offer.is_sold_out for offer in self.offers)
         return bool(has_marks or has_marked_offer or self.variants or self.variant_period)
 
+    @property
+    def needs_format_7(self) -> bool:
+        return False
+
     def is_offer_available(self, offer: Offer = DEFAULT_OFFER) -> bool:
         has_expired = self.passed_expiration_date and any(
             date and date <= self.passed_expiration_date

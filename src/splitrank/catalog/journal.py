@@ -23,6 +23,7 @@ from splitrank.catalog.differences import Change
 from splitrank.catalog.head import (
     FORMAT_VERSION,
     RELEASE_0_3_FORMAT_VERSION,
+    RELEASE_0_4_FORMAT_VERSION,
     CatalogHead,
     JournalWindow,
     RunningImport,
@@ -79,6 +80,13 @@ def _encode_change(change: Change, unix_time: float, commit_time: float) -> byte
     return zlib.compress(
         msgspec.msgpack.encode(_Record(items, patches, [*change.removed_item_ids], unix_time, commit_time)), 1
     )
+
+
+def _find_record_format(upserts: Sequence[Upsert]) -> int:
+    if any(each.needs_format_7 for each in upserts):
+        return FORMAT_VERSION
+    needs_format_6 = any(each.needs_format_6 for each in upserts)
+    return RELEASE_0_4_FORMAT_VERSION if needs_format_6 else RELEASE_0_3_FORMAT_VERSION
 
 
 def _restore_tuples(patch: ItemPatch) -> ItemPatch:
@@ -222,11 +230,9 @@ class Journal:
         newer_blobs = await self._builder.append_delta(
             head.journal[split_index:], content, lambda blobs: msgspec.msgpack.encode(_list_records(blobs))
         )
-        needs_format_6 = head.imports and any(
-            each.needs_format_6 for change in changes for each in change.upserts
-        )
+        upserts = [each for change in changes for each in change.upserts] if head.imports else []
         return replace(
-            raise_format(head, FORMAT_VERSION if needs_format_6 else RELEASE_0_3_FORMAT_VERSION),
+            raise_format(head, _find_record_format(upserts)),
             journal=(*head.journal[:split_index], *newer_blobs),
             journal_length=head.journal_length + len(changes),
             last_commit_time=commit_time,

@@ -68,6 +68,11 @@ class ItemPatch(msgspec.Struct, frozen=True, omit_defaults=True):
         has_new_key = any(not _FORMAT_6_KEYS.isdisjoint(each or ()) for each in (self.values, *offers))
         return bool(has_new_key or self.variants or self.fallbacks or self.added_skus)
 
+    @property
+    def needs_format_7(self) -> bool:
+        """Whether an import of release 0.4.0 could not replay it."""
+        return False
+
 
 Upsert = CatalogItem | ItemPatch  # A CatalogItem replaces every field.
 

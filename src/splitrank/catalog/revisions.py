@@ -9,7 +9,14 @@ from msgspec.structs import replace
 
 from splitrank.catalog.blobs import BlobReference, BlobStore
 from splitrank.catalog.encoder import ItemEncoder, deserialize_encoder
-from splitrank.catalog.head import FORMAT_VERSION, RELEASE_0_3_FORMAT_VERSION, CatalogHead, raise_format
+from splitrank.catalog.head import (
+    FORMAT_VERSION,
+    RELEASE_0_3_FORMAT_VERSION,
+    RELEASE_0_4_FORMAT_VERSION,
+    CatalogHead,
+    can_raise_format,
+    raise_format,
+)
 from splitrank.catalog.plans import complete_delta
 from splitrank.catalog.recalls import (
     ItemFinder,
@@ -23,7 +30,6 @@ from splitrank.catalog.rules import ChangeRules, has_descriptions
 from splitrank.catalog.segments import Segment, decode_segment, encode_segment, merge_segments
 from splitrank.catalog.source import SourceEntry, SourceTable, decode_source, encode_source, merge_sources
 from splitrank.catalog.view import RETIREMENTS, CatalogView
-from splitrank.store.compatibility import ProtocolVersion, list_outdated_nodes
 from splitrank.store.interface import Store
 
 Chain = tuple[BlobReference, ...]  # A snapshot, then deltas from oldest to newest.
@@ -50,8 +56,10 @@ def upgrade_format(head: CatalogHead, entries: Iterable[SourceEntry]) -> Catalog
     if head.format_version >= FORMAT_VERSION:
         return head
     items = [entry.item for entry in entries if entry.item]
-    if any(item.needs_format_6 for item in items):
+    if any(item.needs_format_7 for item in items):
         return raise_format(head, FORMAT_VERSION)
+    if any(item.needs_format_6 for item in items):
+        return raise_format(head, RELEASE_0_4_FORMAT_VERSION)
     needs_format_5 = any(item.skus or item.list_expiration_dates() for item in items)
     return raise_format(head, RELEASE_0_3_FORMAT_VERSION) if needs_format_5 else head
 
@@ -118,14 +126,12 @@ class RevisionBuilder:
         return Recalls(dict.fromkeys(sorted(stored.names), Recall())).bind_items(entries.values())
 
     async def _can_store_products(self, head: CatalogHead) -> bool:
-        return head.format_version >= FORMAT_VERSION or not await list_outdated_nodes(
-            self._store, ProtocolVersion.RELEASE_0_4
-        )
+        return await can_raise_format(self._store, head, RELEASE_0_4_FORMAT_VERSION)
 
     async def save_recalls(self, head: CatalogHead, recalls: Recalls) -> CatalogHead:
         """While a node runs an earlier release, store only the names, so that no recall is refused."""
         if await self._can_store_products(head):
-            format_version, content = FORMAT_VERSION, encode_recalls(recalls)
+            format_version, content = RELEASE_0_4_FORMAT_VERSION, encode_recalls(recalls)
         else:
             format_version, content = RELEASE_0_3_FORMAT_VERSION, encode_recall_names(recalls)
         return replace(raise_format(head, format_version), recalls=await self.blobs.put_blob(content))
@@ -145,8 +151,10 @@ class RevisionBuilder:
         return ChangeRules(
             requires_description=has_descriptions(entry.item for entry in snapshot.read_entries()),
             recalls=await self.load_recalls(head),
-            has_format_6=head.format_version >= FORMAT_VERSION
+            has_format_6=head.format_version >= RELEASE_0_4_FORMAT_VERSION
             or (is_import and await self._can_store_products(head)),
+            has_format_7=head.format_version >= FORMAT_VERSION
+            or (is_import and await can_raise_format(self._store, head, FORMAT_VERSION)),
         )
 
     async def load_later_entries(

@@ -35,6 +35,7 @@ class ChangeRules:
     recalls: Recalls = field(default_factory=lambda: Recalls({}))
     unix_time: float = field(default_factory=get_unix_time)
     has_format_6: bool = True  # If false, nodes of release 0.3.0 may read the items.
+    has_format_7: bool = True  # Likewise for release 0.4.0.
 
     @property
     def recalled_item_ids(self) -> frozenset[str]:

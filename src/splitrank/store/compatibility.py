@@ -21,6 +21,7 @@ class ProtocolVersion(IntEnum):
     RELEASE_0_3 = 3
     RELEASE_0_4 = 4
     UPLOAD_TAGS = 5  # Also release 0.4.0, whose first builds lack them.
+    RELEASE_0_5 = 6
 
 
 class OutdatedNodeError(StoreUnavailableError):
