@@ -34,8 +34,8 @@ from splitrank.feed_settings.campaigns import CampaignResult, list_conflicts
 from splitrank.feed_settings.records import SettingsEditor
 from splitrank.membership.connections import open_stores
 from splitrank.membership.heartbeats import Controls, read_latest_time, update_controls
-from splitrank.model.shapes import DEFAULT_SHAPE, decode_manifest_weights, get_layout
-from splitrank.model.weights import Weights, decode_weights
+from splitrank.model.shapes import decode_manifest_weights, get_layout
+from splitrank.model.weights import decode_weights
 from splitrank.protocol.tokens import DEFAULT_LIFETIME_DAYS
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
@@ -144,22 +144,22 @@ class Operator:
         return await self._import_sequences("views", views)
 
     async def _import_sequences(self, source: Source, rows: Sequences) -> RelationCounts:
-        """Until a version has counted an upload, the import also publishes weights that are fitted to it."""
+        """While `accepts_fitted_weights` holds, the import also publishes weights that are fitted to it."""
         async with self.run_command(f"catalog import-{source}") as (stores, catalog, _):
             counts = await catalog.import_sequences(source, rows)
-            (latest, record), view = await self._refresh_validation_set(stores, catalog)
-
-            def fit_to_catalog() -> Weights | None:
-                validation_set = build_validation_set(view, latest.model.feature_space)
-                return (
-                    fit_weights(validation_set, decode_manifest_weights(latest)) if validation_set else None
-                )
-
-            is_untrained = latest.shape == DEFAULT_SHAPE and not any(record.upload_counts)
-            if not is_untrained or (weights := await asyncio.to_thread(fit_to_catalog)) is None:
+            latest, view = await self._refresh_validation_set(stores, catalog)
+            if not await releases.accepts_fitted_weights(stores.control, latest):
                 return counts
-            revision = view.get_max_revision(HELD_OUT)
-            manifest = await releases.publish_fitted_weights(self.config, stores, weights, latest, revision)
+            base = latest.manifest
+            validation_set = await asyncio.to_thread(build_validation_set, view, base.model.feature_space)
+            if validation_set is None:
+                return counts
+            weights = await asyncio.to_thread(fit_weights, validation_set, decode_manifest_weights(base))
+            if weights is None:
+                return counts
+            manifest = await releases.publish_fitted_weights(
+                self.config, stores, weights, base, validation_set.source, view.get_max_revision(HELD_OUT)
+            )
             return replace(counts, fitted_version=manifest.model.version) if manifest else counts
 
     async def _refresh_validation_set(

@@ -25,6 +25,7 @@ from splitrank.versions.gated_manifests import (
     cancel_trial,
     carry_over_training,
     decode_training_weights,
+    name_fit_source,
     renew_cohort,
     resume_monitoring,
 )
@@ -112,6 +113,8 @@ async def _check_gate(
         expected = carry_over_training(expected, parent)
     elif kind is VersionKind.ROLLBACK and not is_release_0_3:
         expected = resume_monitoring(expected, await require_manifest(store, manifest.source_version))
+    elif kind is VersionKind.OVERRIDE and validation.accepted_by in ("views", "orders"):
+        expected = name_fit_source(expected, validation.accepted_by)
     if expected.model.candidate_weights and not validation.trial_version:
         expected = cancel_trial(expected)
     # These two depend on the machine's linear algebra library in their last digits.

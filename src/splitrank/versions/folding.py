@@ -151,7 +151,7 @@ async def fold_logs(
         manifest,
         parent.manifest,
         result,
-        validator,
+        None if is_paused else validator,  # A set that is imported during a pause changes no served weight.
         ends_round=ends_round,
         voter_share=voter_share,
     )

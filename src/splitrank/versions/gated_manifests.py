@@ -111,6 +111,12 @@ def resume_monitoring(rollback: Manifest, source: Manifest) -> Manifest:
     return _keep_reference(rollback, source.model, source.model.reference_weights)
 
 
+def name_fit_source(override: Manifest, source: str) -> Manifest:
+    """Return `override` with the source of its fit, by which it differs from an operator's weights."""
+    validation = replace(override.training.validation, accepted_by=source)
+    return replace(override, training_state=replace(override.training, validation=validation))
+
+
 def renew_cohort(manifest: Manifest) -> Manifest:
     cohort_seed = create_cohort_seed(manifest.model.version, manifest.training.weights)
     return replace(manifest, model=replace(manifest.model, cohort_seed=cohort_seed))

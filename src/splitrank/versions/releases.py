@@ -13,6 +13,7 @@ from splitrank.aggregation.heads import read_heads
 from splitrank.aggregation.log import Head
 from splitrank.aggregation.version_records import VersionError
 from splitrank.config.node import NodeConfig
+from splitrank.membership.heartbeats import CONTROLS_KEY, read_controls
 from splitrank.model.quality_signal import replaces_weights
 from splitrank.model.shapes import (
     DEFAULT_SHAPE,
@@ -21,9 +22,10 @@ from splitrank.model.shapes import (
 )
 from splitrank.model.weights import create_starting_weights
 from splitrank.protocol.versions import Manifest, VersionKind
+from splitrank.store.interface import Store
 from splitrank.store.stores import Stores
 from splitrank.versions.folding import fold_logs
-from splitrank.versions.gated_manifests import carry_over_training, resume_monitoring
+from splitrank.versions.gated_manifests import carry_over_training, name_fit_source, resume_monitoring
 from splitrank.versions.lineage import (
     Draft,
     SpaceConditionReader,
@@ -115,28 +117,56 @@ async def publish_weights(config: NodeConfig, stores: Stores, weights: NDArray[n
     return await _publish_successor(config, stores, create_successor)
 
 
-async def publish_fitted_weights(
-    config: NodeConfig, stores: Stores, weights: NDArray[np.floating], base: Manifest, held_out_revision: int
-) -> Manifest | None:
-    """Publish `weights`, which beat those of `base` on the import at `held_out_revision`.
+async def _has_chosen_weights(store: Store, manifest: Manifest) -> bool:
+    """Return whether the latest release of weights up to `manifest` was a command of the operator.
 
-    Return None if an upload was counted, or the weights, the feature space or the import were replaced.
+    A fit of release 0.4.0 or earlier does not name its source, and therefore counts as one.
     """
-    settings, feature_space = config.aggregation, base.model.feature_space
-    async with defer_publishers(stores.control):
+    while manifest.kind not in (VersionKind.INITIAL, VersionKind.ROLLBACK, VersionKind.OVERRIDE):
+        earlier_version = min(manifest.training.validation.validated_version, manifest.parent_version)
+        manifest = await require_manifest(store, earlier_version)
+    return manifest.kind is not VersionKind.INITIAL and not manifest.training.validation.accepted_by
+
+
+async def accepts_fitted_weights(store: Store, latest: Version) -> bool:
+    """A fit replaces only the starting weights or another fit, and only while training is on."""
+    return (
+        latest.manifest.shape == DEFAULT_SHAPE
+        and not any(latest.record.upload_counts)
+        and (await read_controls(store)).is_training_enabled
+        and not await _has_chosen_weights(store, latest.manifest)
+    )
+
+
+async def publish_fitted_weights(
+    config: NodeConfig,
+    stores: Stores,
+    weights: NDArray[np.floating],
+    base: Manifest,
+    source: str,
+    held_out_revision: int,
+) -> Manifest | None:
+    """Publish `weights`, which beat those of `base` on the import of `source` at `held_out_revision`.
+
+    Return None if a fit is no longer accepted, or the weights, the feature space or the import were replaced.
+    """
+    settings, store, feature_space = config.aggregation, stores.control, base.model.feature_space
+    async with defer_publishers(store):
         while True:
-            parent, record = await read_parent(settings, stores.control)
-            head, condition = await read_head_and_condition(stores.control)
+            parent, record = latest = await read_parent(settings, store)
+            head, conditions = await read_head_and_condition(store)
+            conditions[CONTROLS_KEY] = await store.get_value(CONTROLS_KEY)
             if (
-                any(record.upload_counts)
+                not await accepts_fitted_weights(store, latest)
                 or parent.model.feature_space != feature_space
                 or parent.training.validation.validated_version > base.model.version
                 or head.held_out_revision > held_out_revision + 1
             ):
                 return None
             manifest = create_manifest(settings, parent, VersionKind.OVERRIDE, feature_space, weights)
-            draft = Draft(manifest, record.upload_counts, conditions=condition, encoded_alert=b"")
-            if published := await commit_version(settings, stores.control, draft, record):
+            manifest = name_fit_source(manifest, source)
+            draft = Draft(manifest, record.upload_counts, conditions=conditions, encoded_alert=b"")
+            if published := await commit_version(settings, store, draft, record):
                 return published
 
 
