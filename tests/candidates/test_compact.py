@@ -154,6 +154,31 @@ def test_sale_hides_the_blocks_whose_prices_do_not_fit_and_needs_no_pack(catalog
     check_equals_new_library(catalog, client)
 
 
+@pytest.mark.parametrize("last_change", [{"price": "1.23"}, {"available": False}])
+def test_hidden_block_gets_the_offer_of_a_slot_that_was_assigned_just_before_the_cursor(
+    catalog, client, last_change, monkeypatch
+):
+    """Only the second sale rounds the cursor to before the assignment."""
+    change_items(catalog, 300, draw_price)
+    catalog.apply_changes([create_item(8000)], ["item-6900"])
+    catalog.plan_libraries()
+    change_items(catalog, 100, draw_price)
+    client.catch_up(catalog)
+    displays, rng = list_displays(catalog), random.Random(0)
+    catalog.apply_changes([ItemPatch("item-8000", last_change)], plans_libraries=False)
+    catalog.apply_changes([ItemPatch(f"item-{index}", draw_price(rng)) for index in range(6900)])
+    assert client.sync_catalog(catalog).hidden_block_count
+    catalog.apply_changes([ItemPatch(f"item-{index}", {"price": "1.00"}) for index in range(1500)])
+    catalog.pack_lister.is_overloaded = True  # The slot's row would otherwise correct the offer at once.
+    monkeypatch.setattr("splitrank.candidates.compact._OVERLOAD_ROW_BYTES", 0)
+    while client.cache.state.hidden_block_count:
+        client.sync_catalog(catalog)
+        check_offers(catalog, client, displays)
+    catalog.pack_lister.is_overloaded = False
+    client.catch_up(catalog)
+    check_equals_new_library(catalog, client)
+
+
 def test_stockouts_that_ended_during_an_absence_cost_no_bytes(catalog, client):
     for is_available, count in ((False, 3000), (True, 2990)):
         patches = [ItemPatch(f"item-{2 * index}", {"available": is_available}) for index in range(count)]

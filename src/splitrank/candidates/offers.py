@@ -34,6 +34,8 @@ class OfferOverlay(NamedTuple):
     """Consists of chunks, each for a range of blocks.
 
     The first has the emptied slots of all blocks, because an item may be related to one that a device lacks.
+    An emptied slot gets no price or availability, so any other chunk is valid only together with the first
+    or with its own entry of `emptied_fields`.
     """
 
     content: bytes
@@ -41,15 +43,18 @@ class OfferOverlay(NamedTuple):
     first_blocks: list[int]  # Of each chunk.
     offsets: list[int]  # Of each chunk in `content`, and then of its end.
     unemptied_revision: int  # Every slot that it empties was assigned after this revision.
+    emptied_fields: list[bytes]  # For each chunk but the first, the emptied slots of its blocks.
 
 
 def select_chunks(overlays: Sequence[OfferOverlay], first_block: int, block_count: int) -> bytes:
     """Return the fields that make the blocks in [first_block, block_count) current, and outdate no other."""
     content = b""
-    for overlay_content, _, first_blocks, offsets, _ in overlays:
-        index = bisect_right(first_blocks, first_block) - 1
-        first_block = first_blocks[index]
-        content += overlay_content[offsets[index] : offsets[bisect_left(first_blocks, block_count)]]
+    for overlay_content, _, first_blocks, offsets, _, emptied_fields in overlays:
+        start, end = bisect_right(first_blocks, first_block) - 1, bisect_left(first_blocks, block_count)
+        first_block = first_blocks[start]
+        content += overlay_content[offsets[start] : offsets[end]]
+        if start:
+            content += b"".join(emptied_fields[start - 1 : end - 1])
     return content
 
 
@@ -135,6 +140,13 @@ def _encode_prices(encoder: FrameEncoder, slots: IndexArray, first_slot: int) ->
     return messages
 
 
+def _encode_emptied_slots(slots: IndexArray, first_block: int) -> bytes:
+    if not len(slots):
+        return b""
+    slot_list = encode_slot_list(slots - first_block * BLOCK_SIZE)
+    return encode_fields(SyncResponse, offers=[{"first_block": first_block, "emptied_slots": slot_list}])
+
+
 def _encode_offers(
     step: LibraryStep, slots: IndexArray, is_changed: MaskArray, restocks: bool
 ) -> OfferOverlay:
@@ -150,7 +162,7 @@ def _encode_offers(
     }
     has_price &= ~is_emptied & (availabilities != Availability.HIDDEN)
     first_blocks = sorted({0, *(slots[_CHUNK_ROW_COUNT::_CHUNK_ROW_COUNT] // BLOCK_SIZE).tolist()})
-    chunks = list[bytes]()
+    chunks, emptied_fields = list[bytes](), list[bytes]()
     for start_block, end_block in pairwise([*first_blocks, encoder.plan.block_count]):
         first_slot = start_block * BLOCK_SIZE
         part = slice(*slots.searchsorted((first_slot, end_block * BLOCK_SIZE)))
@@ -159,9 +171,13 @@ def _encode_offers(
             messages[0][name] = encode_slot_list(slots[part][mask[part]] - first_slot)
         if not start_block:
             messages[0]["emptied_slots"] = encode_slot_list(slots[is_emptied])
+        else:
+            emptied_fields.append(_encode_emptied_slots(slots[part][is_emptied[part]], start_block))
         messages[0]["restocked_end_block"] = end_block * restocks
         offers = [message | {"first_block": start_block} for message in messages]
         chunks.append(encode_fields(SyncResponse, offers=offers))
     first_assignment = int(encoder.plan.revisions[slots[is_emptied]].min(initial=2**63))
     offsets = list(accumulate(map(len, chunks), initial=0))
-    return OfferOverlay(b"".join(chunks), encoder.revision, first_blocks, offsets, first_assignment - 1)
+    return OfferOverlay(
+        b"".join(chunks), encoder.revision, first_blocks, offsets, first_assignment - 1, emptied_fields
+    )
