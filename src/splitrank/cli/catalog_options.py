@@ -110,4 +110,8 @@ def read_catalog_file(path: Path, options: CatalogOptions) -> "CatalogFile":
 
 def print_warnings(catalog: "CatalogFile", *, is_partial: bool) -> None:
     for warning in catalog.list_warnings(is_partial=is_partial):
-        typer.echo(f"warning: {warning}", err=True)
+        print_warning(warning)
+
+
+def print_warning(warning: str) -> None:
+    typer.echo(f"warning: {warning}", err=True)

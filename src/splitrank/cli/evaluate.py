@@ -11,6 +11,7 @@ from splitrank.cli.catalog_options import (
     TimestampFormatOption,
     add_catalog_options,
     parse_columns,
+    print_warning,
     read_catalog_file,
 )
 from splitrank.cli.common import JsonOption, console, print_json, print_table, show_progress
@@ -108,6 +109,7 @@ def evaluate_log(
         timestamp_format=timestamp_format,
         encoding=catalog_options.encoding,
         time_zone=catalog_options.time_zone,
+        report_warning=print_warning,
     )
     with show_progress() as report_progress:
         report_progress("Reading", 0)

@@ -14,6 +14,7 @@ from splitrank.cli.catalog_options import (
     VoidStatusesOption,
     parse_columns,
     parse_time_zone,
+    print_warning,
 )
 from splitrank.cli.common import (
     DEFAULT_CONFIG_PATH,
@@ -179,10 +180,10 @@ def report_experiment(
     from splitrank.feed_settings.records import require_name
     from splitrank.tables.devices import DEVICE_COLUMNS, read_devices
     from splitrank.tables.orders import OrderOptions, read_revenues
-    from splitrank.tables.rows import TableOptions
+    from splitrank.tables.rows import IGNORED_FIELD, TableOptions
 
     columns = parse_columns("--column", column)
-    device_columns = {field: columns[field] for field in columns.keys() & DEVICE_COLUMNS.keys()}
+    device_columns = {field: columns[field] for field in columns.keys() & {*DEVICE_COLUMNS, IGNORED_FIELD}}
     columns.pop("arm", None)
     columns.pop("experiment", None)
     options = OrderOptions(
@@ -193,6 +194,7 @@ def report_experiment(
         valid_statuses=valid_statuses or (),
         void_statuses=void_statuses or (),
         decimal_separator=decimal_separator,
+        report_warning=print_warning,
     )
     experiments = run_operator(config, lambda operator: operator.feed.read_settings()).experiments
     name = name or (next(iter(experiments)) if len(experiments) == 1 else "")
@@ -205,9 +207,10 @@ def report_experiment(
         read_revenues(orders, start_time, end_time, options, requires_times=bool(start or end)),
         read_devices(
             devices,
-            TableOptions(columns=device_columns, encoding=encoding),
+            TableOptions(columns=device_columns, encoding=encoding, report_warning=print_warning),
             name,
             experiments.keys() - {name},
+            [arm.name for arm in experiment.arms],
         )
         if devices
         else None,

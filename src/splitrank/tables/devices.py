@@ -11,7 +11,10 @@ from splitrank.tables.stored_table import StoredTable
 
 DEVICE_COLUMNS: ColumnNames = {
     "device": DEVICE_NAMES,
-    "arm": ("experiment_arm", "arm_name"),
+    "arm": (
+        *("experiment_arm", "arm_name", "experiment_variant", "variant", "variant_name"),
+        *("variation", "variation_name", "treatment"),
+    ),
     "experiment": ("experiment_name", "experiment_id", "experiment_key"),
 }
 
@@ -24,8 +27,20 @@ def _has_one_experiment(table: StoredTable, other_names: Collection[str]) -> boo
     return has_own_arm and len(names) == 1 and names.isdisjoint(map(normalize_name, other_names))
 
 
+def _check_arm_columns(table: StoredTable, arm_names: Collection[str]) -> None:
+    """Without an `arm` column, the report would hash a device whose token named another arm."""
+    names = {"control", *map(str.casefold, arm_names)}
+    for index in table.list_unused_indexes() if table.is_field_free("arm") else ():
+        if any(value.casefold().rpartition("/")[2] in names for value in table.read_values(index)):
+            raise table.create_column_error(index, "arm", "the arm of each device")
+
+
 def read_devices(
-    path: Path, options: TableOptions, experiment_name: str = "", other_names: Collection[str] = ()
+    path: Path,
+    options: TableOptions,
+    experiment_name: str = "",
+    other_names: Collection[str] = (),
+    arm_names: Collection[str] = (),
 ) -> dict[str, str]:
     """Return each device's arm, which is empty unless the file names one of `experiment_name`."""
     arms: dict[str, str] = {}
@@ -44,8 +59,9 @@ def read_devices(
 
     with open_fields(path, DEVICE_COLUMNS, [["device"]], options) as fields:
         check_device_column(table := StoredTable(fields, options))
+        _check_arm_columns(table, arm_names)
         if "experiment" in table.indexes and _has_one_experiment(table, other_names):
-            del table.indexes["experiment"]
+            table.merged_indexes.add(table.indexes.pop("experiment"))
         arms.update(table.convert_rows(convert_row))
         if "experiment" in table.indexes and other_devices and not any(arms.values()):
             raise TableError(
@@ -53,4 +69,5 @@ def read_devices(
                 f" {experiment_name!r}; pass --column experiment= if every arm is one of that experiment,"
                 " or --column arm= if none is"
             )
+        table.report_unread_columns()
     return other_devices | arms

@@ -33,6 +33,7 @@ from splitrank.tables.rows import (
     parse_identifier,
     parse_session_id,
     parse_user_id,
+    report_ignored_rows,
 )
 from splitrank.tables.stored_table import StoredTable
 from splitrank.tables.time_columns import is_time_column, select_time_column
@@ -138,6 +139,7 @@ def read_events(path: Path, options: EventOptions, option_name: str = "--column"
         columns = np.array(values, np.intp).reshape(-1, 7).T
         del timestamp_lines[""]
         order, times = _order_events(columns[-1], timestamp_lines, parser)
+        table.report_unread_columns()
     kinds, users, visitors, sessions, items, dwells, _ = columns[:, order]
     sessions = _split_by_visitor(sessions, visitors) if has_sessions else _split_by_timeout(sessions, times)
     return Events(
@@ -163,6 +165,13 @@ def read_views(path: Path, options: EventOptions) -> Iterator[tuple[int, str]]:
             f"{path}: no row is a view with a session and an item; name the event values that mean a view"
             f" with --view-event. Ignored rows: {dict(events.ignored_counts)}"
         )
+    tap_count = int(np.sum(events.kinds == EventKind.TAP))
+    ignored_counts = {
+        "are other events": events.ignored_counts["other_event"] + len(is_view) - tap_count,
+        "have no session": events.ignored_counts["no_session_id"],
+        "have no item_id": tap_count - int(is_view.sum()),
+    }
+    report_ignored_rows(path, options, ignored_counts)
     item_ids = (events.item_ids[index] for index in events.item_indexes[is_view].data)
     return zip(events.sessions[is_view].data, item_ids, strict=True)
 

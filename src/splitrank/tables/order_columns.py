@@ -195,7 +195,7 @@ def _complete_unit_column(table: StoredTable, index: int) -> int:
     rows = list(zip(*columns, strict=True))
     units = {order_id: unit for order_id, unit, _ in rows if order_id and unit}
     cells = (unit or units.get(order_id, device) for order_id, unit, device in rows)
-    return table.append_column(table.header[index], cells)
+    return table.append_column(table.header[index], cells, (index, device_index))
 
 
 def check_device_column(table: StoredTable) -> None:

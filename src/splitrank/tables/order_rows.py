@@ -41,9 +41,12 @@ _REVERSAL_EVENT = re.compile(
     r"(item|order|purchase|product|payment)?(cancel|refund|return|void)(l?ed|lation|s)?"
     r"(item|order|purchase|product|payment|issued|created|processed|completed)?"
 )
-_SET_VALUE = re.compile(
-    r"true|t|yes|y|x|ja|wahr|oui|vrai|s[ií]|-?1(\.0)?|(?=.*\d{4}|\d\d?[-./]\d).*", re.IGNORECASE
+_ADJUSTMENT_TEXT = re.compile(
+    r"gift(card|cert)|voucher|coupon|discount|promo|storecredit|loyalty|gutschein|geschenkkarte|guthaben|rabatt"
+    r"|cadeau|regalo|^(tip|fee|shipping|donation)s?$"
 )
+_TRUE_VALUE = re.compile(r"true|t|yes|y|x|ja|wahr|oui|vrai|s[ií]|-?1(\.0)?", re.IGNORECASE)
+_SET_VALUE = re.compile(rf"{_TRUE_VALUE.pattern}|(?=.*\d{{4}}|\d\d?[-./]\d).*", re.IGNORECASE)
 _ZERO_PADDING = re.compile(r"[.,](00?|0{4,})$|(?<=[.,]\d)(0|0{3,})$|(?<=[.,]\d\d)0{2,}$")  # Not of 1,200.
 _QUANTITY = re.compile(r"'?([-+(\N{MINUS SIGN}]?)([0-9][0-9.,' ]*)\)?")
 _NEGATIVE_AMOUNT = re.compile(r"'?([^0-9]*?)[-\N{MINUS SIGN}](.*[0-9].*)|\((.*[0-9].*)\)|(.*[0-9])-")
@@ -80,7 +83,9 @@ class OrderRow(msgspec.Struct, gc=False):
     is_refund: bool
     is_negative: bool
     is_return: bool  # By its event or its quantity. Otherwise a refund may be a discount.
+    has_refund_event: bool
     has_parent: bool  # A column of its own names the refunded order.
+    is_adjustment: bool  # It has no item, and is one line of its order, such as a gift card.
     currency: str = ""
     timestamp: str = ""
 
@@ -216,12 +221,16 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
             is_refund,
             is_negative or signed_quantity < 0,
             event in REFUND_EVENTS or signed_quantity < 0,
+            event in REFUND_EVENTS,
             has_parent,
+            False,
             *own_cells,
         )
 
     rows = list(table.convert_rows(convert_row, status_indexes))
     _check_parent_ids(table, rows)
+    if "device" not in table.indexes:  # Such a line does change an order's revenue.
+        _mark_adjustments(table, rows)
     if "refund" in table.indexes and re.search(
         "total|order", table.normalized_header[table.indexes["refund"]]
     ):
@@ -256,6 +265,30 @@ def _check_parent_ids(table: StoredTable, rows: Sequence[OrderRow]) -> None:
             raise table.create_column_error(index, "order_id", "the orders that the refunds name")
 
 
+def _mark_adjustments(table: StoredTable, rows: Sequence[OrderRow]) -> None:
+    """Find the rows that an unused column calls a gift card or the like, unlike the items of their order."""
+    candidates = [
+        row for row in rows if row.order_id and not (row.item_id or row.has_refund_event or row.has_parent)
+    ]
+    order_ids = {row.order_id for row in candidates}
+    item_lines = {row.order_id: row.line_number for row in rows if row.item_id and row.order_id in order_ids}
+    candidates = [row for row in candidates if row.order_id in item_lines]
+    for index in table.list_unused_indexes() if candidates else ():
+        cells = table.read_cells_by_line(index)
+        is_flag_column = _names_adjustment(table.header[index])
+        for row in candidates:
+            cell, item_cell = cells[row.line_number], cells[item_lines[row.order_id]]
+            if item_cell and cell != item_cell:
+                row.is_adjustment |= _names_adjustment(cell) or bool(
+                    is_flag_column and FALSE_VALUE.fullmatch(item_cell) and _TRUE_VALUE.fullmatch(cell)
+                )
+
+
+def _names_adjustment(text: str) -> bool:
+    name = normalize_name(text)
+    return bool(_ADJUSTMENT_TEXT.search(name)) and not REVERSAL_TEXT.search(name)
+
+
 def _clear_repeated_refunds(rows: Sequence[OrderRow]) -> None:
     """An export may repeat an order's total refund beside each item, but give its revenue only once."""
     totals = {row.order_id: row.refund for row in rows if row.order_id and row.refund and not row.is_refund}
@@ -269,10 +302,10 @@ def _is_voided_by(row: OrderRow, void_row: OrderRow) -> bool:
     """Return whether `void_row` voids `row`, which has the same order and no void status."""
     if row.buyer != void_row.buyer:
         return False
-    is_order_row = bool(row.item_id) and not void_row.item_id
+    is_order_row = bool(row.item_id) and not (void_row.item_id or void_row.is_adjustment)
     if not row.statuses and (is_order_row or not void_row.void_columns <= row.filled_columns):
         return True
-    if void_row.item_id and row.item_id and void_row.item_id != row.item_id:
+    if (void_row.item_id or void_row.is_adjustment) and row.item_id and void_row.item_id != row.item_id:
         return False
     if void_row.void_statuses <= FAILURE_STATUSES:  # Another attempt to pay may have succeeded.
         return row.statuses <= UNPAID_STATUSES

@@ -11,10 +11,11 @@ from pathlib import Path
 import msgspec
 
 from splitrank.tables.currencies import find_currencies
-from splitrank.tables.delimited import TableError
+from splitrank.tables.delimited import TableError, normalize_name
 from splitrank.tables.order_columns import (
     PURCHASE_COLUMNS,
     REVENUE_COLUMNS,
+    REVERSAL_TEXT,
     assign_currency_column,
     check_device_column,
     check_void_columns,
@@ -23,7 +24,7 @@ from splitrank.tables.order_refunds import find_earlier_orders, match_refunds
 from splitrank.tables.order_rows import OrderOptions, OrderRow, OrderRows, is_same_amount, read_order_rows
 from splitrank.tables.order_statuses import FAILURE_STATUSES
 from splitrank.tables.prices import parse_currency_prices
-from splitrank.tables.rows import open_fields
+from splitrank.tables.rows import open_fields, report_ignored_rows
 from splitrank.tables.stored_table import StoredTable
 from splitrank.tables.time_columns import (
     check_zone_columns,
@@ -88,6 +89,9 @@ def read_purchases(path: Path, options: OrderOptions) -> list[tuple[str, str]]:
         if not purchases:
             row_count = len(rows.sales) + len(rows.refunds) + rows.ignored_counts.total()
             raise TableError(f"none of the {row_count} rows is a purchase of an item_id")
+        table.report_unread_columns()
+    no_item_count = sum(not row.item_id for row in rows.sales)
+    report_ignored_rows(path, options, {**rows.ignored_counts, "have no item_id": no_item_count})
     return purchases
 
 
@@ -106,16 +110,34 @@ def _find_refunded_orders(rows: OrderRows) -> set[str]:
         if row.order_id and row.revenue and row.order_id in priced_sales:
             priced_sales[row.order_id].append(row)
 
-    def is_for_order(row: OrderRow) -> bool:
-        """An amount beside an item is that item's, unless the order has no other amount."""
-        return not row.item_id or len(priced_sales[row.order_id]) == 1
+    order_items = {
+        (row.order_id, row.item_id) for row in (*rows.sales, *rows.void_sales) if row.order_id in priced_sales
+    }
 
-    order_ids = {row.order_id for row in rows.sales if _is_fully_refunded(row) and is_for_order(row)}
-    order_ids |= {row.order_id for row in rows.refunds if not (row.refund or row.revenue or row.item_id)}
+    def is_for_order(row: OrderRow) -> bool:
+        """An amount beside an item is that item's, unless the order has no other amount.
+
+        A negative line for something that the order lacks is a payment, as by a gift card or an exchange.
+        """
+        if not (row.item_id or row.is_adjustment):
+            return True
+        is_payment = row.is_negative and not (row.has_refund_event or row.has_parent)
+        if is_payment and (row.is_adjustment or (row.order_id, row.item_id) not in order_items):
+            return bool(REVERSAL_TEXT.search(normalize_name(row.item_id)))
+        return len(priced_sales[row.order_id]) == 1
+
+    refunded_sales = [row for row in rows.sales if _is_fully_refunded(row) and is_for_order(row)]
+    order_ids = {
+        row.order_id
+        for row in rows.refunds
+        if not (row.refund or row.revenue or row.item_id or row.is_adjustment)
+    }
     refunds = [row for row in rows.refunds if priced_sales[row.order_id] and is_for_order(row)]
     own_refunds = [row for row in rows.sales if row.refund and priced_sales[row.order_id] == [row]]
     priced_rows = [
-        row for refund in (*refunds, *own_refunds) for row in (refund, *priced_sales[refund.order_id])
+        row
+        for refund in (*refunds, *own_refunds, *refunded_sales)
+        for row in (refund, *priced_sales[refund.order_id])
     ]
     lines = _find_first_lines(priced_rows, "revenue", "refund")
     # Purchases need no amounts, so one that is unreadable or ambiguous is unknown and refuses nothing.
@@ -124,6 +146,10 @@ def _find_refunded_orders(rows: OrderRows) -> set[str]:
     order_ids |= {
         row.order_id for row in own_refunds if 0 < amounts.get(row.revenue, 0) <= amounts.get(row.refund, 0)
     }
+    for row in refunded_sales:  # A row with a smaller amount than one of the items is not the whole order.
+        item_amounts = (amounts.get(each.revenue, 0) for each in priced_sales[row.order_id] if each.item_id)
+        if row.revenue not in amounts or amounts[row.revenue] >= max(item_amounts, default=0):
+            order_ids.add(row.order_id)
     refund_totals: dict[str, Decimal] = defaultdict(Decimal)
     for row in refunds:
         refund_text, texts = row.refund or row.revenue, [each.revenue for each in priced_sales[row.order_id]]
@@ -188,6 +214,7 @@ def read_revenues(
         if not revenues:
             raise TableError(f"no order counts; of the rows, {dict(+ignored_counts)}")
         warnings += [f"Ignored {count:,} rows that {reason}." for reason, count in (+ignored_counts).items()]
+        table.report_unread_columns()
         return Revenues(revenues, warnings)
 
 

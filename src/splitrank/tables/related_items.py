@@ -55,6 +55,7 @@ def read_related_items(path: Path, options: TableOptions) -> RelatedTable:
         for order, item_id, related_id in sorted(table.convert_rows(convert_row), key=lambda row: row[0]):
             related_items.setdefault(item_id, []).append(related_id)
             related_items.sort_keys.setdefault(item_id, []).append(order)
+        table.report_unread_columns()
     return related_items
 
 

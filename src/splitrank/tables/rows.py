@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from splitrank.protocol.digests import normalize_text
-from splitrank.tables.columns import ColumnNames, Row, find_columns, select_columns
+from splitrank.tables.columns import ColumnNames, Row, find_columns
 from splitrank.tables.delimited import DEFAULT_ENCODING, Table, TableError, normalize_name, open_table
 
 MAX_LINE_COUNT = 50_000_000
@@ -28,10 +28,12 @@ class TableOptions:
     encoding: str = DEFAULT_ENCODING
     timestamp_format: str | None = None  # A strptime pattern.
     time_zone: tzinfo | None = None
+    report_warning: Callable[[str], None] | None = None  # Gets the columns and rows that are not used.
 
 
 @dataclass(frozen=True)
 class FieldTable:
+    path: Path
     table: Table
     column_names: ColumnNames
     indexes: dict[str, int]  # The column of each field that the file has.
@@ -41,10 +43,6 @@ class FieldTable:
             if line_number > MAX_LINE_COUNT:
                 raise TableError(f"line {line_number}: a file has at most {MAX_LINE_COUNT} lines")
             yield line_number, cells
-
-    def convert_rows(self, convert_row: Callable[[int, Row], _Value | None]) -> Iterator[_Value]:
-        rows = select_columns(self.read_rows(), self.column_names, self.indexes, {})
-        return convert_numbered_rows(rows, convert_row)
 
 
 def convert_numbered_rows(
@@ -86,9 +84,16 @@ def open_fields(
         ) as table:
             overrides = {field: name for field, name in options.columns.items() if field != IGNORED_FIELD}
             indexes = find_columns(table, column_names, overrides, option_name=option_name)
-            yield FieldTable(table, column_names, indexes)
+            yield FieldTable(path, table, column_names, indexes)
     except TableError as error:
         raise TableError(f"{path}: {error}") from error
+
+
+def report_ignored_rows(path: Path, options: TableOptions, counts: Mapping[str, int]) -> None:
+    """`counts` is by a predicate such as "have no item_id"."""
+    for reason, count in counts.items():
+        if count and options.report_warning:
+            options.report_warning(f"{path}: ignored {count:,} rows that {reason}.")
 
 
 def clean_cell(text: str) -> str:

@@ -23,7 +23,8 @@ class StoredTable:
         self.options, self.option_name = options, option_name
         self.header, self.indexes = list(fields.table.header), fields.indexes
         self.normalized_header = list(fields.table.normalized_header)
-        self._column_names = fields.column_names
+        self.merged_indexes: set[int] = set()  # Columns that are read, but are not in `indexes`.
+        self._path, self._column_names = fields.path, fields.column_names
         self._line_numbers = array("i")
         self._chunks: list[list[bytes]] = [[] for _ in self.header]
         rows = fields.read_rows()
@@ -51,8 +52,9 @@ class StoredTable:
         """Return the distinct values of column `index`, without missing ones."""
         return set(map(clean_cell, set(self.read_cells(index)))) - {""}
 
-    def append_column(self, name: str, cells: Iterable[str]) -> int:
-        """Return the new column's index."""
+    def append_column(self, name: str, cells: Iterable[str], source_indexes: Iterable[int]) -> int:
+        """Return the index of a new column, whose `cells` are derived from the columns `source_indexes`."""
+        self.merged_indexes.update(source_indexes)
         remaining = iter(cells)
         chunks = iter(lambda: list(islice(remaining, _CHUNK_ROW_COUNT)), [])
         self._chunks.append(list(map(msgspec.msgpack.encode, chunks)))
@@ -67,6 +69,20 @@ class StoredTable:
             for index, name in enumerate(self.normalized_header)
             if index not in self.indexes.values() and name not in self._ignored_names
         ]
+
+    def report_unread_columns(self) -> None:
+        """Name those that have a value, unless an option ignores them."""
+        if not self.options.report_warning:
+            return
+        names = [
+            repr(self.header[index].strip()[:60])
+            for index in self.list_unused_indexes()
+            if index not in self.merged_indexes and any(map(clean_cell, self.read_cells(index)))
+        ]
+        if names:
+            self.options.report_warning(
+                f"{self._path}: ignored the columns {', '.join(names)}; see {self.option_name}."
+            )
 
     def list_alias_indexes(self, field: str) -> list[int]:
         """Return the unused columns that have a recognized name of `field`, unless an option names one."""
@@ -88,7 +104,8 @@ class StoredTable:
     def convert_rows(
         self, convert_row: Callable[[int, Row], _Value | None], extra_indexes: Sequence[int] = ()
     ) -> Iterator[_Value]:
-        """Like `FieldTable.convert_rows`. The cells of `extra_indexes` follow those of the fields."""
+        """Like `convert_numbered_rows`. The cells of `extra_indexes` follow those of the fields."""
+        self.merged_indexes.update(extra_indexes)
         indexes = [*map(self.indexes.get, self._column_names), *extra_indexes]
         rows = zip(*map(self.read_cells, indexes), strict=True)
         return convert_numbered_rows(zip(self._line_numbers, rows, strict=True), convert_row)

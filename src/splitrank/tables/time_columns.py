@@ -60,7 +60,9 @@ def select_time_column(table: StoredTable) -> tzinfo | None:
             date and f"{re.sub('[ T]00?:00.*', '', date)} {clock}".strip()
             for date, clock in zip(dates, clocks, strict=True)
         )
-        table.indexes["timestamp"] = table.append_column(table.header[index], cells)
+        table.indexes["timestamp"] = table.append_column(
+            table.header[index], cells, (index, clock_indexes[0])
+        )
         names.append(table.normalized_header[clock_indexes[0]])
     return UTC if any(map(_UTC_NAME.search, names)) else table.options.time_zone
 

@@ -1,0 +1,15 @@
+# A gift card's row voided a purchase
+
+**Found by** a model-run review, as a lead. It reproduced in all 12 forms that were tried (`tests/tables/test_gift_cards.py`).
+
+**Symptom.** `import-orders` dropped a shoe for 50.00 if its order also had a gift card's line of -50.00, with or without a SKU. An exchange did the same.
+So did a refunded or returned gift card without a SKU.
+
+**Cause.** A negative amount in an order with one priced item counted as that order's refund, whatever item it named. A row without an item counted as the whole order.
+
+**Fix.** A negative line for an item that its order lacks is a payment, unless an event, a parent order or its SKU calls it a refund. A row without an item is one line
+of its order if an unused column calls it a gift card, a coupon or the like, and has another value in the order's items. That condition keeps a
+`tender` column with `gift card` in every row from hiding a real refund. A refunded row with a smaller amount than one of the items is not the order.
+
+**Not changed.** A negative line with no item and no description cannot be told from a refund, and stays one. In an experiment's report, such lines still reduce the
+order's revenue, as the file states.

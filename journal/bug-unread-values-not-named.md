@@ -1,0 +1,11 @@
+# Readers dropped values without naming them
+
+**Symptom.** An order file's `region` column was dropped silently. So was every other unrecognized column of the five table readers, and `import-orders`
+and `import-views` did not say how many rows they skipped. The lead that a device file's `variant` column is ignored reproduced: its devices were
+assigned by their hashes instead of their tokens' arms, which puts revenue in the wrong arm.
+
+**Fix.** Each table reader names all unread columns that have a value, and the imports count the skipped rows. The list is not shortened, because
+`region` may be the 40th column. `variant` and its usual synonyms are read as `arm`. Any other column that holds the name of an arm is refused
+until an option assigns or ignores it, because a warning would leave the report wrong.
+
+**Test.** `tests/tables/test_unread_values.py`.

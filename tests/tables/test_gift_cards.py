@@ -1,0 +1,60 @@
+"""A line of an order that is no product, such as a gift card, says nothing about the order's products."""
+
+import pytest
+
+from splitrank.tables.orders import OrderOptions, read_purchases
+
+AMOUNTS = "order_id,sku,name,quantity,amount\n1,shoe,Shoe,1,50.00\n"
+REFUNDS = "order_id,sku,name,total,refund\n"
+
+
+def list_items(directory, text):
+    (path := directory / "orders.csv").write_text(
+        text + "9,other" + "," * (text.partition("\n")[0].count(",") - 1)
+    )
+    return [item_id for _, item_id in read_purchases(path, OrderOptions()) if item_id != "other"]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        pytest.param(AMOUNTS + "1,GC-77,,1,-50.00\n", id="payment with a SKU"),
+        pytest.param(AMOUNTS + "1,GC-77,,1,-60.00\n", id="payment that includes shipping"),
+        pytest.param(AMOUNTS + "1,,Gift card,1,-50.00\n", id="payment without a SKU"),
+        pytest.param(AMOUNTS + "1,,Geschenkgutschein 50,-1,50.00\n", id="negative quantity"),
+        pytest.param(AMOUNTS + "1,,Coupon WELCOME,1,-20.00\n1,,Store credit,1,-30.00\n", id="two payments"),
+        pytest.param(AMOUNTS + "1,boot,Boot,-1,-50.00\n", id="exchange"),
+        pytest.param(AMOUNTS + "1,,Gift card,-1,\n", id="returned gift card"),
+        pytest.param(
+            "order_id,sku,line_type,amount\n1,shoe,product,50\n1,,gift_card,-50\n", id="type column"
+        ),
+        pytest.param("order_id,sku,gift_card,amount\n1,shoe,no,50\n1,,yes,-50\n", id="flag column"),
+        pytest.param(REFUNDS + "1,shoe,Shoe,50,\n1,,Gift card,100,100\n", id="refunded gift card"),
+        pytest.param(REFUNDS + "1,shoe,,50,\n1,,,25,25\n", id="refunded line without a name"),
+        pytest.param(
+            "order_id,sku,name,status\n1,shoe,Shoe,paid\n1,,Gift card,refunded\n", id="void gift card"
+        ),
+    ],
+)
+def test_other_line_leaves_the_purchase(tmp_path, text):
+    assert list_items(tmp_path, text) == ["shoe"]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        pytest.param(AMOUNTS + "1,,,1,-50.00\n", id="negative amount"),
+        pytest.param(AMOUNTS + "1,,Refund to gift card,1,-50.00\n", id="refund by name"),
+        pytest.param(AMOUNTS + "1,REFUND,,1,-50.00\n", id="refund by SKU"),
+        pytest.param(AMOUNTS + "1,shoe,Shoe,-1,-50.00\n", id="return"),
+        pytest.param("order_id,sku,tender,amount\n1,shoe,gift card,50\n1,,gift card,-50\n", id="same tender"),
+        pytest.param(
+            "order_id,sku,tender,event,amount\n1,shoe,Visa,sale,50\n1,,gift card,refund,-50\n", id="event"
+        ),
+        pytest.param(REFUNDS + "1,shoe,Shoe,50,\n1,,Total,55,55\n", id="row of the order"),
+        pytest.param(REFUNDS + "1,,Gift card,75,75\n1,shoe,Shoe,,\n", id="total in the first line"),
+        pytest.param("order_id,sku,name,status\n1,,Gift card,refunded\n1,shoe,Shoe,\n", id="order's status"),
+    ],
+)
+def test_refund_of_the_order_voids_the_purchase(tmp_path, text):
+    assert list_items(tmp_path, text) == []
