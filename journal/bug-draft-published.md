@@ -17,8 +17,7 @@ An update in that format that lacks one of them adds no product, and names the s
 | The same rule for plain files and feeds | A backend's delta file may list new products without a status, and must equal the same request to the admin API. A shop's export lists all drafts |
 
 **Cost.** Such an update needs those columns to add a product. The rule starts with the first import after the upgrade, which also removes the published drafts.
-An unpublished variation of a stored product still returns with an update that gives it a price and no status, because it cannot be told from a new one.
-Skipping every unknown variant of such a file was not tried. `test_update_without_a_status_restores_no_unpublished_variation` is expected to fail.
+An unpublished variation of a stored product was [fixed later](bug-unpublished-variation-on-sale.md).
 
 **Review.** The first fix recorded the columns only if the import had drafts. A model-run review archived a product by a later update, and a price export restored it
 (`test_part_of_an_export_does_not_restore_a_product_that_an_update_archived`).

@@ -9,7 +9,6 @@
 **Fix.** A variation without a price is left out, like an unpublished one, if another variation of its product has a price in the file. A later row with a price adds it again.
 Leaving out every such variation was rejected on paper: a shop that shows no prices would lose all of its variable products. Storing it as sold out was too, because an update with only its new price would not restock it.
 
-**Limit.** An update that empties the price of its only listed variation clears that price, as a request does, and the variation counts until the next import.
-Leaving it out would break the rule that an update equals the same request. `test_update_that_empties_a_variations_price_keeps_no_sold_out_product_on_sale` is expected to fail.
+An update that empties the price of its only listed variation was [fixed later](bug-unpublished-variation-on-sale.md).
 
 **Test.** `test_variation_without_a_price_does_not_keep_a_sold_out_product_on_sale`.

@@ -10,8 +10,8 @@ from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch, Upsert
 from splitrank.catalog.rules import ChangeRules
 from splitrank.catalog.source import SourceEntry, apply_entries
+from splitrank.catalog.unlisted_variants import list_skipped_rows
 from splitrank.catalog.validation import check_item, check_unique_ids, clean_item_id
-from splitrank.catalog.variant_patches import list_skipped_variants, list_unmatched_removals
 
 _MAX_ITEM_NUMBER = 2**32 - 1
 
@@ -126,8 +126,7 @@ def resolve_changes(
                 differences.unknown_item_ids.append(upsert.item_id)
             continue
         if entry and entry.item and isinstance(upsert, ItemPatch) and upsert.variants:
-            differences.unknown_item_ids += list_skipped_variants(entry.item, upsert)
-            differences.unknown_item_ids += list_unmatched_removals(entry.item, upsert)
+            differences.unknown_item_ids += list_skipped_rows(entry.item, upsert, rules.unix_time)
         if item.is_recalled:
             differences.recalled_item_ids.append(item.item_id)
         if not entry:

@@ -39,7 +39,8 @@ PRICE_FIELDS = ("price", "currency", *SALE_FIELDS, "has_derived_sale")
 # Of CatalogItem and Offer. They are not part of an upsert.
 INTERNAL_FIELDS = (
     "passed_expiration_date", "has_derived_sale", "variants", "variant_period", "implied_fields",
-    "row_fields", "is_sold_out", "shared_prices", "own_stock", "request_digest",
+    "row_fields", "is_sold_out", "shared_prices", "own_stock", "request_digest", "unlisted_variants",
+    "unlisted_by",
 )  # fmt: skip
 
 
@@ -68,7 +69,7 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
     # `ChangeRules.restrict_item` derives these two at each write, so the index depends on no clock.
     passed_expiration_date: int = 0  # The latest one, of the item or of an offer.
     is_recalled: bool = False
-    # The remaining fields were added with catalog format 6.
+    # The next fields were added with catalog format 6.
     has_derived_sale: bool = False  # `sale_price` was given as the price, and `price` as a compare-at price.
     # Each has offer fields, `regions`, and its identifiers in `skus`. The item has the cheapest one's prices.
     variants: "tuple[CatalogItem, ...]" = ()
@@ -82,6 +83,11 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
     shared_prices: tuple[tuple[str, str], ...] = ()  # Field names and regions; see shared_prices.py.
     own_stock: tuple[bool | None] | None = None  # A variant's `available` before it took its product's.
     request_digest: bytes = b""  # Of the last change, if it restated prices that its own edit then replaced.
+    # The remaining fields were added with catalog format 7. See unlisted_variants.py.
+    unlisted_variants: "tuple[CatalogItem, ...]" = ()
+    unlisted_by: tuple[
+        str, ...
+    ] = ()  # Of such a variant: the status fields that unlist it, such as `published`.
 
     @property
     def is_listed(self) -> bool:
@@ -96,7 +102,7 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
 
     @property
     def needs_format_7(self) -> bool:
-        return False
+        return bool(self.unlisted_variants)
 
     def is_offer_available(self, offer: Offer = DEFAULT_OFFER) -> bool:
         has_expired = self.passed_expiration_date and any(

@@ -55,11 +55,14 @@ class ItemPatch(msgspec.Struct, frozen=True, omit_defaults=True):
     variants: "tuple[ItemPatch, ...]" = ()  # Each names its variant by the identifiers in `values["skus"]`.
     variant_mode: VariantMode = VariantMode.KEEP
     has_other_rows: bool = False  # Beside those of `variants`. If true, a single variant is stored too.
-    is_removal: bool = False  # Of a variant.
+    is_removal: bool = False  # Of a variant that its row unlists.
     is_parent_row: bool = False  # If true, an empty `price` says nothing about the prices of variants.
     has_variant_description: bool = False  # Whether `title`, `image` and `url` are from a variant's row.
     parent_fields: tuple[str, ...] = ()  # Those that the product's own row supplies. See parent_fields.py.
     is_import: bool = False  # If true, `values` without `variants` are those of the only variant.
+    # Of a variant: each status field that its row states, such as `published`, and whether it lists it.
+    statuses: tuple[tuple[str, bool], ...] = ()
+    requires_price: bool = False  # Of a variant that its shop does not sell without a price.
 
     @property
     def needs_format_6(self) -> bool:
@@ -71,7 +74,7 @@ class ItemPatch(msgspec.Struct, frozen=True, omit_defaults=True):
     @property
     def needs_format_7(self) -> bool:
         """Whether an import of release 0.4.0 could not replay it."""
-        return False
+        return False  # That release ignores `statuses` and `requires_price`, and stores no unlisted variants.
 
 
 Upsert = CatalogItem | ItemPatch  # A CatalogItem replaces every field.

@@ -115,7 +115,9 @@ def find_owner_ids(tables: Iterable[SourceTable], identifiers: frozenset[str]) -
     return {
         item.item_id
         for item in (items if identifiers else ())
-        if any(not identifiers.isdisjoint(each.skus) for each in (item, *item.variants))
+        if any(
+            not identifiers.isdisjoint(each.skus) for each in (item, *item.variants, *item.unlisted_variants)
+        )
     }
 
 

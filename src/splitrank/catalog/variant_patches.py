@@ -68,10 +68,10 @@ def _changes_restated_prices(patched: CatalogItem, patch: ItemPatch, edit: ItemP
 
 
 def _patch_product(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem | None:
-    if patch.variants and _stays_hidden(item, patch):
+    if patch.variants and stays_hidden(item, patch):
         shown = _patch_product(_copy_stock(fold_availability(item, item.variants), item), patch, unix_time)
         return shown and _copy_stock(item, shown, keeps_stockouts=True)
-    if patch.variants and item.variants and (offers := _find_hidden_offers(item, patch)):
+    if patch.variants and item.variants and (offers := find_hidden_offers(item, patch)):
         shown = _patch_product(apply_patch(item, ItemPatch("", {"offers": offers})), patch, unix_time)
         hidden_offers = {region: {"available": False} for region in offers}
         return shown and apply_patch(shown, ItemPatch("", {"offers": hidden_offers}))
@@ -80,7 +80,7 @@ def _patch_product(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Cat
             return None
         check_variant_count(item.item_id, len(variants))
         keeps_others = patch.variant_mode is not VariantMode.REMOVE
-        has_others = keeps_others and (item.variants or _list_single_variant(item, patch))
+        has_others = keeps_others and (item.variants or list_single_variant(item, patch))
         is_stored = len(variants) > 1 or patch.has_other_rows or has_others
         named_count = sum(not each.is_removal for each in patch.variants) - len(
             list_skipped_variants(item, patch)
@@ -104,7 +104,7 @@ def _patch_product(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Cat
         and (patch.variants or patch.is_parent_row)
     ):
         patch = replace(patch, added_skus=(*patch.added_skus, *patch.values.get("skus", item.skus)))
-    patched = _apply_values(item, patch, unix_time)
+    patched = apply_values(item, patch, unix_time)
     if len(item.variants) == 1 and not (patch.variants or patch.is_parent_row):
         (variant,) = item.variants
         added_skus = sorted({*patched.skus}.difference(item.skus, variant.skus))
@@ -153,16 +153,18 @@ def _clear_stockouts(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
 
 def list_skipped_variants(item: CatalogItem, patch: ItemPatch) -> list[str]:
     """Return an identifier of each variant that `patch` cannot add to `item`, for lack of a price."""
-    stored = item.variants or _list_single_variant(item, patch)
+    stored = item.variants or list_single_variant(item, patch)
     pairs = zip(_find_indexes(stored, patch), patch.variants, strict=True)
     return [
-        each.values["skus"][0] for index, each in pairs if index is None and _is_skipped(stored, patch, each)
+        each.values["skus"][0]
+        for index, each in pairs
+        if index is None and is_skipped_addition(stored, patch, each)
     ]
 
 
 def list_unmatched_removals(item: CatalogItem, patch: ItemPatch) -> list[str]:
     """Return an identifier of each variant that `patch` removes, but `item` does not have."""
-    stored = item.variants or _list_single_variant(item, patch)
+    stored = item.variants or list_single_variant(item, patch)
     if not stored or patch.variant_mode is VariantMode.REMOVE:
         return []
     pairs = zip(_find_indexes(stored, patch), patch.variants, strict=True)
@@ -186,11 +188,11 @@ def refresh_prices(item: CatalogItem, unix_time: float) -> CatalogItem:
     return replace(choose_prices(item, item.variants, unix_time), variant_period=period)
 
 
-def _apply_values(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem:
+def apply_values(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem:
     return apply_patch(item, complete_patch(item, patch, unix_time))
 
 
-def _stays_hidden(item: CatalogItem, patch: ItemPatch) -> bool:
+def stays_hidden(item: CatalogItem, patch: ItemPatch) -> bool:
     """Whether a change has hidden the whole product, and `patch` restocks none of its variants."""
     if item.available or not (item.variants and fold_availability(item, item.variants).available):
         return False
@@ -200,7 +202,7 @@ def _stays_hidden(item: CatalogItem, patch: ItemPatch) -> bool:
     return not any(values.get("available") for values in stated)
 
 
-def _find_hidden_offers(item: CatalogItem, patch: ItemPatch) -> dict[str, dict[str, bool | None]]:
+def find_hidden_offers(item: CatalogItem, patch: ItemPatch) -> dict[str, dict[str, bool | None]]:
     """Return the variants' availability by each region that a change has hidden and `patch` leaves so."""
     folded = fold_availability(item, item.variants)
     return {
@@ -294,7 +296,7 @@ def _get_kind(name: str) -> str:
     return "id" if name.startswith("id:") else "sku"
 
 
-def _list_single_variant(item: CatalogItem, patch: ItemPatch) -> list[CatalogItem]:
+def list_single_variant(item: CatalogItem, patch: ItemPatch) -> list[CatalogItem]:
     """Return `item`, which stores no variants, as a variant if `patch` names other SKUs."""
     identifiers = [each.values["skus"] for each in patch.variants]
     is_rename = patch.variant_mode is not VariantMode.KEEP and not all(
@@ -316,7 +318,7 @@ def _find_indexes(stored: Sequence[CatalogItem], patch: ItemPatch) -> list[int |
     if is_rename and len(stored) == len(identifiers) == 1 and stored_kinds - {"sku", "id"}:
         return [0]  # The only variant is stored for its option values.
     if not stored or kinds & stored_kinds:
-        return _match_variants(stored, identifiers)
+        return match_variants(stored, identifiers)
     if len(stored) == len(identifiers) and (len(stored) == 1 or patch.variant_mode is VariantMode.REMOVE):
         return list(range(len(stored)))
     if patch.variant_mode is VariantMode.REMOVE:
@@ -327,7 +329,7 @@ def _find_indexes(stored: Sequence[CatalogItem], patch: ItemPatch) -> list[int |
     )
 
 
-def _is_skipped(stored: Sequence[CatalogItem], patch: ItemPatch, addition: ItemPatch) -> bool:
+def is_skipped_addition(stored: Sequence[CatalogItem], patch: ItemPatch, addition: ItemPatch) -> bool:
     """Another variant's price would be wrong for `addition`, and a tile without one too."""
     is_partial = patch.variant_mode is not VariantMode.REMOVE and addition.values["skus"]
     has_prices = any(each.price or any(offer.price for offer in each.offers) for each in stored)
@@ -337,7 +339,7 @@ def _is_skipped(stored: Sequence[CatalogItem], patch: ItemPatch, addition: ItemP
 def _patch_variants(item: CatalogItem, patch: ItemPatch, unix_time: float) -> list[CatalogItem]:
     """A variant that is not stored starts with the product's values, except for prices if it adds one."""
     product = _extract_variant(item)
-    stored = _copy_availability(item) if item.variants else _list_single_variant(item, patch)
+    stored = _copy_availability(item) if item.variants else list_single_variant(item, patch)
     indexes = _find_indexes(stored, patch)
     keeps_others = patch.variant_mode is not VariantMode.REMOVE
     variants: dict[int, CatalogItem] = dict(enumerate(stored)) if keeps_others else {}
@@ -347,7 +349,7 @@ def _patch_variants(item: CatalogItem, patch: ItemPatch, unix_time: float) -> li
         if variant_patch.is_removal:
             variants.pop(new_index if index is None else index, None)
             continue
-        if index is None and _is_skipped(stored, patch, variant_patch):
+        if index is None and is_skipped_addition(stored, patch, variant_patch):
             continue
         base = product if index is None else stored[index]
         if is_addition := index is None and stored and _has_price(variant_patch.values):
@@ -355,7 +357,7 @@ def _patch_variants(item: CatalogItem, patch: ItemPatch, unix_time: float) -> li
             variant_patch = replace(
                 variant_patch, replaced_offer_fields=variant_patch.replaced_offer_fields or ()
             )
-        variant = _apply_values(base, variant_patch, unix_time)
+        variant = apply_values(base, variant_patch, unix_time)
         if is_addition:
             variant = inherit_shared_prices(item, stored, variant_patch, variant)
         check_item(replace(variant, item_id=item.item_id))
@@ -365,7 +367,7 @@ def _patch_variants(item: CatalogItem, patch: ItemPatch, unix_time: float) -> li
     return list(variants.values())
 
 
-def _match_variants(stored: Sequence[CatalogItem], identifiers: Sequence[Sequence[str]]) -> list[int | None]:
+def match_variants(stored: Sequence[CatalogItem], identifiers: Sequence[Sequence[str]]) -> list[int | None]:
     """Return the index in `stored` of the variant that shares most of each row's `identifiers`."""
     indexes_by_name: dict[str, list[int]] = {}
     for index, variant in enumerate(stored):
@@ -524,6 +526,6 @@ def _copy_prices(item: CatalogItem, previous: CatalogItem, patch: ItemPatch, uni
         return ItemPatch(item.item_id, by_region.pop("") | ({"offers": by_region} if offers else {}))
 
     variants = tuple(
-        _apply_values(each, create_patch(index), unix_time) for index, each in enumerate(item.variants)
+        apply_values(each, create_patch(index), unix_time) for index, each in enumerate(item.variants)
     )
     return replace(choose_prices(item, variants, unix_time), variants=variants, variant_period=None)

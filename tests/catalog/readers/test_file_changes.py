@@ -1260,7 +1260,6 @@ def test_variation_without_a_price_does_not_keep_a_sold_out_product_on_sale(cata
     assert catalog.list_prices() == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an update clears a price as a request does")
 def test_update_that_empties_a_variations_price_keeps_no_sold_out_product_on_sale(catalog):
     rows = "7,variable,P,Jacket,1,1,,Coats,\n11,variation,S,S,1,0,10,,P\n12,variation,M,M,1,1,20,,P\n"
     catalog.import_file(VARIATION_HEADER + rows)
@@ -1268,7 +1267,6 @@ def test_update_that_empties_a_variations_price_keeps_no_sold_out_product_on_sal
     assert catalog.list_prices() == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unpublished variation is not stored")
 def test_update_without_a_status_restores_no_unpublished_variation(catalog):
     rows = "7,variable,P,Jacket,1,1,,Coats,\n11,variation,S,S,1,1,30,,P\n12,variation,M,M,0,1,20,,P\n"
     catalog.import_file(VARIATION_HEADER + rows)

@@ -105,7 +105,7 @@ class PatchBuilder:
             values["available"] = False
         return replace(
             patch,
-            variants=(*variants, *_list_removals(item.item_id, rows)),
+            variants=(*variants, *self._list_removals(rows, None)),
             variant_mode=self._choose_mode(rows, fields),
             has_other_rows=_has_other_rows(rows, fields),
             has_variant_description=all(each.has_parent for each in listings),
@@ -124,7 +124,7 @@ class PatchBuilder:
         )
         if has_own_row or (mode := self._choose_mode(rows, fields)) is VariantMode.REMOVE:
             return None
-        return ItemPatch(item_id, {}, variants=_list_removals(item_id, rows), variant_mode=mode)
+        return ItemPatch(item_id, {}, variants=self._list_removals(rows, None), variant_mode=mode)
 
     def create_import_patch(self, item: CatalogItem, stored: CatalogItem | None) -> ItemPatch:
         rows = self.get_rows(item)
@@ -172,8 +172,12 @@ class PatchBuilder:
         mode = VariantMode.RENAME if is_supplement else VariantMode.REMOVE
         return replace(
             patch,
-            variants=tuple(variants),
+            variants=(
+                *variants,
+                *(each for each in self._list_removals(rows, fields) if each.values["skus"]),
+            ),
             variant_mode=mode,
+            is_import=True,
             has_other_rows=has_other_rows,
             parent_fields=_list_parent_fields(rows),
         )
@@ -271,6 +275,8 @@ class PatchBuilder:
             values | {"skus": listing.identifiers} | ({"offers": offers} if offers else {}),
             is_regional=bool(row_regions),
             row_regions=tuple(sorted(row_regions)),
+            statuses=listing.statuses,
+            requires_price=listing.is_variant and self._format == CatalogFormat.WOOCOMMERCE,
         )
         if not (is_import and fields.has_region):
             return patch
@@ -278,6 +284,10 @@ class PatchBuilder:
         if is_supplement:
             patch = replace(patch, row_regions=())
         return replace(patch, replaced_offer_fields=tuple(sorted(cleared_names)))
+
+    def _list_removals(self, rows: ProductRows, import_fields: RowFields | None) -> tuple[ItemPatch, ...]:
+        patches = (self._create_variant_patch(each, import_fields) for each in rows.unlisted_variants)
+        return tuple(replace(each, is_removal=True) for each in patches)
 
     def _list_candidates(self, offer: CatalogItem | Offer, region: str, compare_at: str) -> Currencies:
         if not (offer.price or offer.sale_price or offer.currency):
@@ -332,13 +342,12 @@ def _has_earlier_regional_form(item: CatalogItem) -> bool:
 def _merge_patches(patch: ItemPatch, variant: ItemPatch) -> ItemPatch:
     values = {name: value for name, value in variant.values.items() if name != "skus"}
     return replace(
-        variant, values={**values, **patch.values}, fallbacks=patch.fallbacks, added_skus=patch.added_skus
-    )
-
-
-def _list_removals(item_id: str, rows: ProductRows) -> tuple[ItemPatch, ...]:
-    return tuple(
-        ItemPatch(item_id, {"skus": each.identifiers}, is_removal=True) for each in rows.excluded_variants
+        variant,
+        values={**values, **patch.values},
+        fallbacks=patch.fallbacks,
+        added_skus=patch.added_skus,
+        statuses=(),
+        requires_price=False,
     )
 
 

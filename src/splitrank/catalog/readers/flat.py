@@ -3,6 +3,7 @@
 import csv
 import re
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from functools import lru_cache
 
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from splitrank.catalog.readers.values import (
     choose_category,
     convert_percentile,
     convert_units_sold,
+    is_false_flag,
     is_false_word,
     parse_flag,
     parse_item_id,
@@ -30,6 +32,7 @@ from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.items import CATEGORY_SEPARATOR
 from splitrank.tables.columns import ColumnNames, Row
 from splitrank.tables.currencies import find_currencies
+from splitrank.tables.delimited import TableError
 from splitrank.tables.rows import strip_zero_fraction
 
 # fmt: off
@@ -116,6 +119,20 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         statuses = [cell if flag is None else "" for cell, flag in zip(cells, flags, strict=False)]
         stated_flags = [flag for flag in flags if flag is not None]
         return _find_exclusion((*statuses, *cells[2:]), context), all(stated_flags) if stated_flags else None
+
+    @lru_cache(maxsize=1 << 12)
+    def read_statuses(cells: Row, _row_fields: frozenset[str]) -> tuple[tuple[str, bool], ...]:
+        """`_row_fields` belongs to the cache's key, because `has_field` depends on it."""
+        statuses: dict[str, bool] = {}
+        for index, (field, cell) in enumerate(zip(STATE_FIELDS, cells, strict=True)):
+            if context.has_field(field) and parse_stock_word(cell) is None:
+                is_listed = False
+                with suppress(CatalogError, TableError):  # An unpublished row's other cells may be invalid.
+                    only_cell = [cell if each == index else "" for each in range(len(cells))]
+                    is_listed = not _find_exclusion(only_cell, context)
+                name = "published" if field == "status" else field  # A lone `status` column supplies it.
+                statuses[name] = is_listed and statuses.get(name, True)
+        return tuple(statuses.items())
 
     def convert_row(line_number: int, row: Row) -> list[Listing]:
         (
@@ -225,7 +242,14 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         listing = Listing(line_number, item, True, exclusion, row_id, compare_at_price)
         listing.identifiers, listing.row_fields = identifiers, row_fields
         listing.has_parent, listing.units_sold = has_parent, unit_count
-        if is_available is False and not exclusion:
+        if has_state and identifiers:
+            listing.statuses = read_statuses(row[_STATE_INDEX:], context.row_fields)
+        if exclusion:
+            listing.is_sold_out = is_in_stock is False or is_false_flag(availability)
+            with suppress(TableError):
+                date = context.parse_date("expiration_date", expiration_date, is_end=True)
+                listing.item = replace(item, expiration_date=date)
+        elif is_available is False:
             listing.exclusion = Exclusion.OUT_OF_STOCK
         listing.has_quantity = is_in_stock is not False and availability.strip().lstrip("'-")[:1].isdigit()
         return [listing]

@@ -1,6 +1,6 @@
 """How the listings of variants and regions fold into products."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -25,6 +25,9 @@ class ProductRows(NamedTuple):
     variants: list[Variant]  # A product without variant rows is its own variant.
     parents: list[Listing]
     excluded_variants: list[Listing]
+    unlisted_variants: Sequence[
+        Variant
+    ] = ()  # Each of `excluded_variants`, as it would be if it were listed.
 
 
 @dataclass(slots=True)
@@ -80,7 +83,10 @@ def fold_listings(listings: Iterable[Listing], price_table: PriceTable, unix_tim
         )
         inherited_listings = _inherit_values(listed_variants, parents if variants else parents[1:])
         rows = ProductRows(
-            [_create_variant(each, price_table) for each in inherited_listings], parents, excluded_variants
+            [_create_variant(each, price_table) for each in inherited_listings],
+            parents,
+            excluded_variants,
+            _create_unlisted_variants(variants, parents, price_table) if excluded_variants else (),
         )
         products.rows[item_id] = rows
         if not listed_variants:
@@ -232,6 +238,22 @@ def _create_variant(listing: Listing, price_table: PriceTable) -> Variant:
             available=item.available and any(offer.available is not False for offer in offers),
         )
     return Variant(listing, item)
+
+
+def _create_unlisted_variants(
+    variants: list[Listing], parents: list[Listing], price_table: PriceTable
+) -> list[Variant]:
+    results = []
+    for row, inherited in zip(variants, _inherit_values(variants, parents), strict=True):
+        if row.exclusion in _LISTED:
+            continue
+        is_sold_out = row.is_sold_out or inherited.exclusion is Exclusion.OUT_OF_STOCK
+        listing = replace(inherited, exclusion=Exclusion.OUT_OF_STOCK if is_sold_out else None)
+        if (item := price_table.create_unlisted_item(listing)) is None:
+            item = CatalogItem(row.item.item_id, regions=listing.item.regions, available=not is_sold_out)
+            listing = replace(listing, item=item, compare_at_price="", regional_listings=())
+        results.append(Variant(listing, item))
+    return results
 
 
 def _fold_product(rows: ProductRows, unix_time: float) -> CatalogItem:

@@ -54,6 +54,8 @@ class Listing(msgspec.Struct, gc=False):
     has_parent: bool = False  # Whether the row names its product in `item_group_id`.
     has_quantity: bool = False  # Whether its availability is a number.
     units_sold: int | None = None
+    statuses: tuple[tuple[str, bool], ...] = ()  # As in ItemPatch.
+    is_sold_out: bool = False  # Of a row that has another `exclusion`.
 
 
 def create_orphan_listing(line_number: int, parent_id: str) -> Listing:

@@ -114,6 +114,7 @@ def _check_omitted_rows(
         (listing, _), *others = rows.variants
         if omits_parent_row(rows):
             patches = catalog.patch_builder.create_update_patch(item).variants
+            patches = tuple(each for each in patches if not each.is_removal)
             if not (
                 names := [name for each in patches for name in _list_cleared_fields(stored, each, layout)]
             ):
@@ -286,7 +287,7 @@ def _find_parent_ids(catalog: CatalogFile, find_items: FindItems) -> dict[str, s
 def _list_offer_ids(item: CatalogItem) -> set[str]:
     """Return the identifiers that name one variant of `item`."""
     if item.variants:
-        return {name for variant in item.variants for name in variant.skus}
+        return {name for variant in (*item.variants, *item.unlisted_variants) for name in variant.skus}
     return set(item.skus) if len(item.skus) == 1 else set()
 
 

@@ -34,6 +34,7 @@ class PriceTable:
         # The first line of each text, by region, currency cell and whether an invalid text is an error.
         self._first_lines: dict[tuple[str, str, bool], dict[str, int]] = defaultdict(dict)
         self._default_lines = self._first_lines["", "", True] = {"": 0}
+        self._unlisted_texts: dict[tuple[str, str], set[str]] = defaultdict(set)  # They decide nothing.
         self._is_plain = True  # Whether every available listing has one price, in normal form.
         self._prices: dict[tuple[str, str], dict[str, Price]] = defaultdict(
             dict
@@ -61,6 +62,9 @@ class PriceTable:
                 offer = regional.offer
                 is_available = offer.available is not False
                 self._add_texts(line_number, offer.region, offer, regional.compare_at_price, is_available)
+        elif listing.is_variant and listing.identifiers:
+            for region, source, texts in _list_price_texts(listing):
+                self._unlisted_texts[region, source.currency].update(texts)
 
     def _add_texts(
         self, line_number: int, region: str, offer: CatalogItem | Offer, compare_at: str, is_available: bool
@@ -78,7 +82,13 @@ class PriceTable:
         for key, line in merged_lines[False].items():
             if is_ambiguous_price(key[0]):
                 merged_lines[True].setdefault(key, line)
-        prices = parse_currency_prices(merged_lines[True], self._decimal_separator, merged_lines[False])
+        unlisted_lines = {
+            (text, self._find_implied_currencies(*key)): 0
+            for key, texts in self._unlisted_texts.items()
+            for text in texts
+        }
+        optional_lines = unlisted_lines | merged_lines[False]
+        prices = parse_currency_prices(merged_lines[True], self._decimal_separator, optional_lines)
         for key, line in merged_lines[False].items():
             if not (prices[key].number or is_unknown_price(key[0])):
                 self.invalid_lines.setdefault(key[0], line)
@@ -94,6 +104,9 @@ class PriceTable:
             self._shared_currencies[region] = frozenset([code])
         if self._shared_currencies or any(price.number != text for (text, _), price in prices.items()):
             self._is_plain = False
+        for (region, cell), unlisted_texts in self._unlisted_texts.items():
+            currencies = self._find_implied_currencies(region, cell)
+            self._prices[region, cell] |= {text: prices[text, currencies] for text in unlisted_texts}
 
     def _find_implied_currencies(self, region: str, cell: str) -> Currencies:
         return find_currencies(cell or self._default_currencies.get(region, ""))
@@ -123,8 +136,23 @@ class PriceTable:
         return not self.invalid_lines.keys().isdisjoint((offer.price, offer.sale_price, compare_at))
 
     def create_item(self, listing: Listing) -> CatalogItem:
-        if self._is_plain and listing.exclusion is None:
-            return listing.item
+        return listing.item if self._is_plain and listing.exclusion is None else self._resolve_item(listing)
+
+    def create_unlisted_item(self, listing: Listing) -> CatalogItem | None:
+        """Return None if a price of `listing` is invalid, which an unpublished row's may be."""
+        for region, source, texts in _list_price_texts(listing):
+            prices = self._prices[region, source.currency]
+            if not all(text in prices and (prices[text].number or is_unknown_price(text)) for text in texts):
+                return None
+        try:
+            self.list_currency_candidates(listing.item, "", listing.compare_at_price)
+            for each in listing.regional_listings:
+                self.list_currency_candidates(each.offer, each.offer.region, each.compare_at_price)
+            return self._resolve_item(listing)
+        except CatalogError:
+            return None
+
+    def _resolve_item(self, listing: Listing) -> CatalogItem:
         try:
             item = self._resolve_prices(listing.item, "", listing.compare_at_price, listing.adjustment)
             if listing.exclusion is None and not listing.regional_listings:
@@ -190,6 +218,13 @@ class PriceTable:
                 f" add the code, or pass --currency {region and region + '='}CODE"
             )
         return ""
+
+
+def _list_price_texts(listing: Listing) -> list[tuple[str, CatalogItem | Offer, tuple[str, ...]]]:
+    """Return the region, the offer and the amounts of each of the prices of `listing`."""
+    sources: list[tuple[str, CatalogItem | Offer, str]] = [("", listing.item, listing.compare_at_price)]
+    sources += [(each.offer.region, each.offer, each.compare_at_price) for each in listing.regional_listings]
+    return [(region, each, (each.price, each.sale_price, text)) for region, each, text in sources]
 
 
 def _adjust_price(price: str, adjustment: PriceAdjustment) -> tuple[str, str]:

@@ -1,6 +1,7 @@
 """Cell values that several formats share."""
 
 import re
+from contextlib import suppress
 from functools import lru_cache
 
 import numpy as np
@@ -74,6 +75,13 @@ def parse_flag(field: str, text: str) -> bool | None:
             f" pass --column {field}= to ignore the column"
         )
     return flag
+
+
+def is_false_flag(text: str) -> bool:
+    """For a cell of an unpublished row, which may hold anything."""
+    with suppress(CatalogError):
+        return parse_flag("", text) is False
+    return False
 
 
 def parse_stock_word(text: str) -> bool | None:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.readers.context import ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing, PriceAdjustment, create_orphan_listing
-from splitrank.catalog.readers.values import choose_category, parse_flag, parse_item_id
+from splitrank.catalog.readers.values import choose_category, is_false_flag, parse_flag, parse_item_id
 from splitrank.catalog.validation import clean_image, clean_skus, clean_text
 from splitrank.tables.columns import ColumnNames, Row
 
@@ -48,7 +48,9 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             yield listing
         else:
             dependents.append(listing)
+    statuses = {flag: (("visible", flag),) * context.has_field("visible") for flag in (False, True)}
     for listing in dependents:
+        listing.statuses = statuses[listing.exclusion is not Exclusion.HIDDEN]
         if not (product := products.get(listing.item.item_id)):
             yield create_orphan_listing(listing.line_number, listing.item.item_id)
             continue
@@ -91,6 +93,7 @@ def _convert_row(line_number: int, row: Row) -> list[Listing]:
     row_id = handle if kind == "product" else ""
     listing = Listing(line_number, item, kind == "variant", exclusion, row_id, compare_at_price, adjustment)
     listing.identifiers = item.skus if listing.is_variant else ()
+    listing.is_sold_out = is_false_flag(inventory) and (not pre_order.strip() or is_false_flag(pre_order))
     return [listing]
 
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.readers.context import ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing, create_orphan_listing
-from splitrank.catalog.readers.values import choose_category, parse_flag, parse_item_id
+from splitrank.catalog.readers.values import choose_category, is_false_flag, parse_flag, parse_item_id
 from splitrank.catalog.readers.woocommerce_columns import COLUMN_NAMES
 from splitrank.catalog.validation import clean_image, clean_skus, clean_text, clean_url
 from splitrank.tables.columns import Row
@@ -20,6 +20,7 @@ _LIST_SEPARATOR = re.compile(r"(?<!\\),")
 _ZERO_FRACTION = re.compile(r"[.,]0+$")  # Of an integer that a spreadsheet saved as a decimal.
 _URL_FIELDS = frozenset({"url"})  # Every export has the column, but only external products use it.
 _PENDING_REVIEW = "2"
+_STATUSES = {is_listed: (("published", is_listed),) for is_listed in (False, True)}
 _BRAND_NAMES = frozenset({"brand", "brands", "marke", "marque", "marca", "merk"})
 _ATTRIBUTE_FIELDS = {
     name: name.replace("_name", "_values") for name in COLUMN_NAMES if name.endswith("_name")
@@ -103,6 +104,9 @@ def _create_listing(
     if is_variant:
         variation_id = _ZERO_FRACTION.sub("", cells["item_id"])
         listing.identifiers = (*item.skus, f"id:{variation_id}") if variation_id else item.skus
+        listing.is_sold_out = is_false_flag(cells["availability"])
+        if context.has_field("published"):
+            listing.statuses = _STATUSES[exclusion is not Exclusion.UNPUBLISHED]
     if item.url:
         listing.row_fields = _URL_FIELDS
     return listing
