@@ -15,7 +15,7 @@ from contextlib import asynccontextmanager, suppress
 from contextvars import ContextVar
 from functools import partial
 from pathlib import Path
-from typing import IO, ClassVar, TypeVar
+from typing import IO, Any, ClassVar, TypeVar
 
 import msgspec
 
@@ -45,6 +45,8 @@ _MIN_CONCURRENT_BYTES = 64 << 20  # Smaller blobs mostly go to serving nodes, wh
 _MAX_INLINE_BYTES = 2048
 _MIN_CACHED_BYTES = 1 << 16  # A smaller blob is cheaper to read from the store than to share.
 _DOWNLOAD_LOCK_TIMEOUT_SECONDS = 30  # Since the last progress of its holder.
+_CACHE_TIMEOUT_SECONDS = 2  # For one operation on the cache, plus its bytes at the next rate.
+_MIN_CACHE_BYTES_PER_SECOND = 20 << 20
 _RETRY_TIMEOUT_SECONDS = 10
 _PACED_BYTES_PER_CORE_SECOND = 8 << 20  # Costs the store and the reader about 15% of a core.
 _MAX_PACING_SECONDS = 10  # For one blob. Well below the time for which a replaced blob is kept.
@@ -123,6 +125,7 @@ class BlobStore:
         self._store = store
         self._cache_directory = cache_directory
         self.is_urgent = False  # While true, no download that this instance runs or waits for is paced.
+        self._late_calls: list[asyncio.Future[Any]] = []  # Those on the cache that have timed out.
 
     @asynccontextmanager
     async def delete_uncommitted_blobs(self) -> AsyncIterator[set[BlobReference]]:
@@ -159,7 +162,7 @@ class BlobStore:
             if not await _retry_call(partial(self._store.commit, expected=marker, puts=chunks)):
                 raise MissingBlobError(f"the upload of catalog blob {reference.name} timed out; repeat it")
         if len(content) >= _MIN_CACHED_BYTES:
-            await asyncio.to_thread(self._write_cached_file, reference, content)
+            await self._call_cache(self._write_cached_file, reference, content)
         return reference
 
     async def get_blob(self, reference: BlobReference) -> memoryview:
@@ -170,12 +173,12 @@ class BlobStore:
             return memoryview(bytes(await self._download_blob(reference)))
         lock_file = await self._lock_download(reference)
         try:
-            content = await asyncio.to_thread(self._map_cached_file, reference)
+            content = await self._call_cache(self._map_cached_file, reference)
             if content is None:
                 downloaded = await self._download_blob(reference, lock_file)
-                await asyncio.to_thread(self._write_cached_file, reference, downloaded)
+                await self._call_cache(self._write_cached_file, reference, downloaded)
                 content = downloaded
-                if cached := await asyncio.to_thread(self._map_cached_file, reference):
+                if cached := await self._call_cache(self._map_cached_file, reference):
                     content = cached
                     await asyncio.to_thread(downloaded.close)
             return memoryview(content)
@@ -197,6 +200,29 @@ class BlobStore:
                 if path.name.partition(".")[0] not in digests and age_seconds >= min_age_seconds:
                     path.unlink()
 
+    async def _call_cache(
+        self, function: Callable[..., _Result], reference: BlobReference, *arguments: object
+    ) -> _Result | None:
+        """Return None after a timeout, and without a call until the late one has returned.
+
+        The caller may hold the commit lease, which its event loop would renew while the disk hangs.
+        """
+        self._late_calls = [call for call in self._late_calls if not call.done()]
+        if self._late_calls:
+            return None
+        call = asyncio.get_running_loop().run_in_executor(None, function, reference, *arguments)
+        timeout_seconds = _CACHE_TIMEOUT_SECONDS + reference.size / _MIN_CACHE_BYTES_PER_SECOND
+        await asyncio.wait([call], timeout=timeout_seconds)
+        if call.done():
+            return call.result()
+        logger.warning(
+            "the catalog cache in %s has not responded for %.0f s; blobs are read from the store meanwhile",
+            self._cache_directory,
+            timeout_seconds,
+        )
+        self._late_calls.append(call)
+        return None
+
     async def _download_blob(self, reference: BlobReference, lock_file: IO[bytes] | None = None) -> mmap.mmap:
         """Report progress to the processes that wait for `lock_file`, by extending it."""
         content = mmap.mmap(-1, reference.size, flags=mmap.MAP_PRIVATE)
@@ -207,7 +233,9 @@ class BlobStore:
         is_concurrent = reference.size >= _MIN_CONCURRENT_BYTES and rate == math.inf
         read_count = _CONCURRENT_READ_COUNT if is_concurrent else 1
         for index in range(0, len(offsets), read_count):
-            is_paced = index and not (self.is_urgent or self._get_urgency_path(reference).exists())
+            is_paced = index and not (
+                self.is_urgent or (not self._late_calls and self._get_urgency_path(reference).exists())
+            )
             await asyncio.sleep(offsets.step / rate if is_paced else 0)
             keys = [_get_chunk_key(reference, each) for each in offsets[index : index + read_count]]
             for chunks in await asyncio.gather(*(_retry_call(partial(read_chunks, key)) for key in keys)):
@@ -226,10 +254,7 @@ class BlobStore:
 
     async def _lock_download(self, reference: BlobReference) -> IO[bytes] | None:
         """The lock only saves duplicate downloads, so a paused holder or a full disk is not waited for."""
-        try:
-            self._cache_directory.mkdir(parents=True, exist_ok=True)
-            lock_file = (self._cache_directory / f"{reference.digest}.lock").open("ab", buffering=0)
-        except OSError:
+        if (lock_file := await self._call_cache(self._open_lock_file, reference)) is None:
             return None
         deadline = get_monotonic_time() + _DOWNLOAD_LOCK_TIMEOUT_SECONDS
         while get_monotonic_time() < deadline:
@@ -244,6 +269,13 @@ class BlobStore:
             if lock_file.tell() != lock_file.seek(0, os.SEEK_END):
                 deadline = get_monotonic_time() + _DOWNLOAD_LOCK_TIMEOUT_SECONDS
         return lock_file
+
+    def _open_lock_file(self, reference: BlobReference) -> IO[bytes] | None:
+        try:
+            self._cache_directory.mkdir(parents=True, exist_ok=True)
+            return (self._cache_directory / f"{reference.digest}.lock").open("ab", buffering=0)
+        except OSError:
+            return None
 
     def _get_urgency_path(self, reference: BlobReference) -> Path:
         """A process that waits for another's download creates this file to end its pacing."""
