@@ -29,8 +29,20 @@ It costs one HTTPS response in place of several datagram exchanges with the same
 | Withhold such packs | Nothing advances the checkpoint of a quiet shop, so its devices would keep four blocks |
 | Also refill after each new offer that shortens the slate | In a busy shop every sync has new offers, so the loop with the packs would return |
 
-**Still open.** This attempt does not fill a slate whose missing rows exceed 256 KB, such as 600 items with 1,800 random characters in their URLs, or on an overloaded gateway. The rows
-follow in later syncs. A larger response would delay the recalls in it on a slow link. `test_slate_stays_full_if_the_missing_items_have_very_long_urls` is expected to fail.
+**Third fix.** That left a slate short if its missing rows exceeded 256 KB, such as 600 items with 1,800 random characters in their URLs, or on an overloaded gateway.
+The limit was kept because a larger response delays its recalls on a slow link. But a new library, which the first fix sends, is larger still, and an overloaded gateway sends that too.
+The response now has exactly the rows up to the slate's 300th item, instead of 256 KB of any rows. They wait for neither a pack, nor an overload, nor hidden blocks, whose offers then
+all come at once. For 600 new items under overload, that is 300 rows.
+
+A random test of that fix (`test_slate_is_full_after_every_sync_while_new_items_replace_the_available_ones`) failed in 3 of 60 seeds, with 87 to 283 items. The gateway had assumed that a device
+holds every item that was assigned before its position in the details. But a change of an item moves its row forward, so the position can pass the assignment without the row.
+
+| Option | Result |
+|---|---|
+| Count every item with a later row as missing | Rejected on paper: an import that changes all brands would send every device 300 rows at once, although it holds the items |
+| Record in the continuation the last revision at which no row was missing (`filled_lag`) | Chosen. It costs a lagging device one byte, and sometimes a supplementary group. No seed of 130 fails |
+
+**Limit.** A response has at most 4 MiB, so the rows stop at 3.5 MB. A planned library has at most 2.71 MB, so only items that have grown since their planning can exceed that.
 
 **Test.** `test_slate_is_full_after_most_best_sellers_have_gone` and `test_new_device_gets_a_full_slate_just_after_most_best_sellers_have_gone`.
 

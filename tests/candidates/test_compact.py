@@ -555,11 +555,11 @@ def test_slate_stays_full_while_a_device_applies_older_packs():
     assert min(list_slate_sizes_of_a_fill_from_an_older_checkpoint()) >= 300
 
 
-def sync_after_a_changeover_in_two_steps(new_count, image_bytes):
+def sync_after_a_changeover_in_two_steps(new_count, image_bytes, is_overloaded=False):
     """New items replace 600 of 1,000, a device syncs once, and the other 400 sell out."""
     rng, client, catalog = random.Random(1), CompactClient(), LocalCatalog(create_items(1000))
     client.catch_up(catalog)
-    client.max_pack_bytes = 0
+    client.max_pack_bytes, catalog.pack_lister.is_overloaded = 0, is_overloaded
     items = [
         create_item(1000 + each, image=f"/{rng.randbytes(image_bytes).hex()}") for each in range(new_count)
     ]
@@ -574,9 +574,40 @@ def test_slate_stays_full_if_the_held_items_sell_out_before_the_new_ones_arrive(
     assert len(sync_after_a_changeover_in_two_steps(600, 64).get_slate()) >= 300
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the missing rows exceed MAX_SLATE_ROW_BYTES")
 def test_slate_stays_full_if_the_missing_items_have_very_long_urls():
     assert len(sync_after_a_changeover_in_two_steps(600, 900).get_slate()) >= 300
+
+
+def test_overloaded_gateway_sends_only_the_rows_that_a_slate_lacks():
+    client = sync_after_a_changeover_in_two_steps(600, 64, is_overloaded=True)
+    assert len(client.get_slate()) == len(client.get_items()) == 300
+
+
+@pytest.mark.parametrize("seed", list_seeds(3, regression_seeds=(16, 30, 57)))
+def test_slate_is_full_after_every_sync_while_new_items_replace_the_available_ones(seed, monkeypatch):
+    monkeypatch.setattr("splitrank.candidates.compact._MAX_BACKLOG_BYTES", 10_000 if seed % 2 else 128_000)
+    rng, catalog = random.Random(seed), LocalCatalog(create_items(item_count := 2200))
+    clients = [CompactClient(max_block_count=count) for count in (4, 6, 255, 255)]
+    for client in clients:
+        client.catch_up(catalog)
+    for _ in range(8):
+        available_ids = [key for key, entry in catalog.entries.items() if entry.item.available]
+        if (draw := rng.random()) < 0.4 or len(available_ids) < 400:
+            indexes = range(item_count, item_count := item_count + rng.choice([320, 600]))
+            upserts = [create_item(each, image=f"/{rng.randbytes(60).hex()}") for each in indexes]
+        elif draw < 0.8:
+            kept_count = rng.randrange(310, min(len(available_ids), 700))
+            upserts = [ItemPatch(key, {"available": False}) for key in available_ids[:-kept_count]]
+        else:
+            create_values = rng.choice([draw_price, draw_image, lambda _: {"brand": "Another brand"}])
+            upserts = [ItemPatch(key, create_values(rng)) for key in catalog.entries]
+        catalog.apply_changes(upserts)
+        for client in rng.choices(clients, k=4):
+            catalog.pack_lister.is_overloaded = rng.random() < 0.5
+            client.sync_catalog(
+                catalog, max_bytes=rng.choice([2500, DATAGRAM_LIMIT]), download_count=rng.choice([0, None])
+            )
+            assert len(client.get_slate()) >= 300
 
 
 @pytest.mark.parametrize("seed", list_seeds(8))

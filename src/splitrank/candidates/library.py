@@ -123,6 +123,7 @@ class RegionLibrary:
         slots = (slots if len(slots) >= SLATE_SIZE else np.flatnonzero(self.is_available))[:SLATE_SIZE]
         self.min_block_count = max(MIN_BLOCK_COUNT, int(slots.max(initial=0)) // BLOCK_SIZE + 1)
         self._slate_revisions: dict[int, float] = {}  # By block count.
+        self._slate_positions: dict[int, int] = {}  # Likewise.
 
     def get_slate_revision(self, block_count: int) -> float:
         """Return the revision by which a slate's number of available items was assigned to these blocks."""
@@ -139,6 +140,16 @@ class RegionLibrary:
             revision < self.encoder.plan.last_revision
             and revision < self.get_slate_revision(block_count) < math.inf
         )
+
+    def get_slate_position(self, block_count: int) -> int:
+        """Return the position in the details that follows the rows of the items of `get_slate_revision`."""
+        if block_count not in self._slate_positions:
+            slots = np.flatnonzero(self.is_available[: block_count * BLOCK_SIZE])
+            slots = slots[self.encoder.plan.revisions[slots].argsort(kind="stable")[:SLATE_SIZE]]
+            revisions = self.last_step.slot_revisions[Change.WHOLE_ITEM][slots]
+            revision, slot = max(zip(revisions.tolist(), slots.tolist(), strict=True))
+            self._slate_positions[block_count] = (revision << INDEX_BITS | slot) + 1
+        return self._slate_positions[block_count]
 
     def _reset_counts(self, first_revision: int) -> None:
         self._change_counts = ChangeCounts(first_revision)
