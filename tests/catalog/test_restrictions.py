@@ -247,6 +247,22 @@ async def test_import_replays_an_update_of_one_variant(tmp_path):
         assert (await catalog.get_served_items())["a"].offer.price == "61"
 
 
+@pytest.mark.parametrize("other_count", [0, 200])
+async def test_update_raises_the_format_for_an_unlisted_variant(tmp_path, other_count):
+    async def update_file(content):
+        (path := tmp_path / "products.csv").write_text(content)
+        others = [ItemPatch(f"absent-{index}", {"price": "1"}) for index in range(other_count)]
+        await catalog.writer.apply_changes([*read_catalog(path).create_patches(), *others], [])
+
+    async with open_catalog(tmp_path, create_items(1)) as catalog:
+        head = msgspec.structs.replace(await read_head(catalog.store), format_version=6)
+        await catalog.store.commit(expected={}, puts={HEAD_KEY: encode_head(head)})
+        await update_file("id,sku,title,price\na,S,A,40\na,M,A,60\n")
+        await update_file("id,sku,published\na,S,0\n")
+        await update_file("id,sku,price\na,S,30\n")
+        assert (await catalog.get_served_items())["a"].offer.price == "60"
+
+
 async def test_variants_are_stored_only_once_every_node_reads_them(tmp_path):
     (path := tmp_path / "products.csv").write_text("id,sku,title,price\na,S,A,40\na,M,A,60\n")
     async with open_catalog(tmp_path, create_items(1)) as catalog:

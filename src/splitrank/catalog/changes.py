@@ -35,6 +35,7 @@ from splitrank.catalog.recalls import ItemFinder
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.segments import Segment
 from splitrank.catalog.source import SourceEntry, find_entries, find_skus, select_entries
+from splitrank.catalog.unlisted_variants import may_unlist_variants
 from splitrank.catalog.validation import clean_item_id
 from splitrank.catalog.view import (
     EXPIRATION_DTYPE,
@@ -62,6 +63,10 @@ _Outcome = Differences | CatalogError
 
 def _list_accepted(changes: Sequence[Change], outcomes: Sequence[_Outcome]) -> list[Change]:
     return [change for change, each in zip(changes, outcomes, strict=True) if isinstance(each, Differences)]
+
+
+def _may_unlist_variants(changes: Sequence[Change]) -> bool:
+    return any(may_unlist_variants(upsert) for change in changes for upsert in change.upserts)
 
 
 def _list_recalled_entries(outcomes: Sequence[_Outcome]) -> list[SourceEntry]:
@@ -216,7 +221,8 @@ class ChangeWriter:
     ) -> tuple[CatalogHead, list[_Outcome]]:
         builder = self._builder
         tables, view = await builder.load_tables(head.source), await builder.load_view(head)
-        encoders, rules = await builder.load_encoders(head), await builder.load_rules(head)
+        encoders = await builder.load_encoders(head)
+        rules = await builder.load_rules(head, may_raise_format=_may_unlist_variants(changes))
 
         def index_changes() -> tuple[CatalogHead, Segment, list[SourceEntry], list[_Outcome]]:
             stored = find_entries(
@@ -268,7 +274,8 @@ class ChangeWriter:
         """The results count the differences from the catalog as it was before the preparation."""
         builder = self._builder
         base_head, view = await self._rebuilder.load_view()
-        tables, base_rules = await builder.load_tables(base_head.source), await builder.load_rules(base_head)
+        tables, may_raise_format = await builder.load_tables(base_head.source), _may_unlist_variants(changes)
+        base_rules = await builder.load_rules(base_head, may_raise_format=may_raise_format)
         item_ids = {item_id for change in changes for item_id in change.list_item_ids()}
         stored = await asyncio.to_thread(find_entries, tables, item_ids)
         outcomes, entries, added_count = await asyncio.to_thread(
@@ -288,7 +295,7 @@ class ChangeWriter:
                 raise CatalogBusyError("the catalog was rebuilt during the preparation")
             later, rules = (
                 await builder.load_later_entries(base_head, stored, head),
-                await builder.load_rules(head),
+                await builder.load_rules(head, may_raise_format=may_raise_format),
             )
             changed_recalls = rules.recalled_item_ids ^ base_rules.recalled_item_ids
             conflict_ids = item_ids & {

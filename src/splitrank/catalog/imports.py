@@ -36,7 +36,7 @@ from splitrank.catalog.rebuilds import (
     ignore_progress,
 )
 from splitrank.catalog.revisions import RevisionBuilder
-from splitrank.catalog.rules import ChangeRules, has_description, has_descriptions
+from splitrank.catalog.rules import ChangeRules, has_description
 from splitrank.catalog.segments import (
     Segment,
 )
@@ -52,6 +52,7 @@ _MAX_UNVALIDATED_FRACTION = 0.1  # An import that changes more of the items repl
 _LATE_FIRST_IMPORT = "another import finished first; repeat this one to replace its items"
 
 CreatePatch = Callable[[CatalogItem, CatalogItem | None], ItemPatch]  # From an imported and the stored item.
+CheckDifferences = Callable[[Mapping[str, SourceEntry], Differences], None]  # With the stored entries.
 
 _is_first_import: ContextVar[bool] = ContextVar("is_first_import", default=False)
 
@@ -111,12 +112,14 @@ class Importer:
         *,
         create_patch: CreatePatch | None = None,
         check_replacement: Callable[[int], None] | None = None,
+        check_differences: CheckDifferences | None = None,
     ) -> ChangeResult:
         """Make `items` the whole catalog. Only the first import builds a feature space.
 
         With `create_patch`, a stored item keeps the fields that its patch lacks. `check_replacement` gets the
-        item count of the catalog that would be replaced, and may raise. Changes that are committed during
-        the import take precedence over it, and it fails if an import that began later finishes first.
+        item count of the catalog that would be replaced, and may raise. So may `check_differences`, which is
+        also called for the first import. Changes that are committed during the import take precedence over
+        it, and it fails if an import that began later finishes first.
         """
         report_progress = report_progress or ignore_progress
         if not any(item.is_listed for item in items):
@@ -126,7 +129,9 @@ class Importer:
         if await read_head(self._store) is None:
             async with self._rebuilder.hold_rebuild_lease():
                 if await read_head(self._store) is None:
-                    return await self._import_first_items(items, create_patch, report_progress)
+                    return await self._import_first_items(
+                        items, create_patch, check_differences, report_progress
+                    )
         if _is_first_import.get():
             raise CatalogError(_LATE_FIRST_IMPORT)
         report_progress("Comparing with the live catalog", 0.0)
@@ -134,7 +139,7 @@ class Importer:
         async with self._journal.register_import(), self._rebuilder.start_rebuild() as base:
             if check_replacement:
                 check_replacement(base.head.item_count)
-            rules = await self._builder.load_rules(base.head, is_import=True)
+            rules = await self._builder.load_rules(base.head, may_raise_format=True)
             differences = await asyncio.to_thread(
                 resolve_changes,
                 base.entries,
@@ -147,6 +152,8 @@ class Importer:
                     f"{len(unknown_ids)} new items, such as {unknown_ids[0]!r}, would be blank tiles: the "
                     "file has no title, category or image column; `splitrank catalog update` skips such items"
                 )
+            if check_differences:
+                await asyncio.to_thread(check_differences, base.entries, differences)
             if not differences.change_count:
                 await self._journal.confirm_unchanged_import()
                 return differences.create_result(base.head.revision)
@@ -191,12 +198,18 @@ class Importer:
         return await self._import_relations(index_table)
 
     async def _import_first_items(
-        self, items: Sequence[CatalogItem], create_patch: CreatePatch | None, report_progress: ReportProgress
+        self,
+        items: Sequence[CatalogItem],
+        create_patch: CreatePatch | None,
+        check_differences: CheckDifferences | None,
+        report_progress: ReportProgress,
     ) -> ChangeResult:
-        rules = ChangeRules(requires_description=has_descriptions(items))
+        rules = ChangeRules(requires_description=any(map(has_description, items)))
         differences = await asyncio.to_thread(
             resolve_changes, {}, _create_upserts(items, create_patch, {}), (), rules
         )
+        if check_differences:
+            await asyncio.to_thread(check_differences, {}, differences)
         entries = await asyncio.to_thread(differences.list_entries, 0)
         head = CatalogHead(
             format_version=FORMAT_VERSION,
@@ -228,7 +241,7 @@ class Importer:
         async def append_entries(head: CatalogHead, later: Mapping[str, SourceEntry]) -> CatalogHead:
             operations, rules = (
                 await self._journal.read_operations(head),
-                await self._builder.load_rules(head),
+                await self._builder.load_rules(head, may_raise_format=True),
             )
             changed_recalls = rules.recalled_item_ids ^ base_rules.recalled_item_ids
             item_ids = sorted({*operations, *later, *changed_recalls, *find_skus(entries, changed_recalls)})

@@ -145,16 +145,16 @@ class RevisionBuilder:
         is_stored = recalls is await self._load_blob(head.recalls, decode_recalls)
         return head if is_stored else await self.save_recalls(head, recalls)
 
-    async def load_rules(self, head: CatalogHead, *, is_import: bool = False) -> ChangeRules:
-        """Only an import spends a read on whether it may raise the format."""
+    async def load_rules(self, head: CatalogHead, *, may_raise_format: bool = False) -> ChangeRules:
+        """`may_raise_format` spends a read on whether the nodes can read the optional fields."""
         (snapshot,) = await self.load_tables(head.source[:1])
         return ChangeRules(
             requires_description=has_descriptions(entry.item for entry in snapshot.read_entries()),
             recalls=await self.load_recalls(head),
             has_format_6=head.format_version >= RELEASE_0_4_FORMAT_VERSION
-            or (is_import and await self._can_store_products(head)),
+            or (may_raise_format and await self._can_store_products(head)),
             has_format_7=head.format_version >= FORMAT_VERSION
-            or (is_import and await can_raise_format(self._store, head, FORMAT_VERSION)),
+            or (may_raise_format and await can_raise_format(self._store, head, FORMAT_VERSION)),
         )
 
     async def load_later_entries(
