@@ -70,7 +70,7 @@ const events = [];
 const commands = { browseFeed, listTiles, popEvents: () => events.splice(0) };
 Math.random = () => 0.5 + 2 ** -20 / 3; // Equal jitter on every device.
 const datagrams = globalThis.WebSocket && false; // Like a browser, it then has no UDP.
-const device = await Device.open({ gateways, token, storage, hasConsent, privacyLimits: { dailyEpsilon }, onEvent, datagrams });
+const device = await Device.open({ gateways, token, storage, hasConsent, privacyLimits: { dailyEpsilon }, onEvent, datagrams, allowsWebSocket: true });
 for await (const line of createInterface({ input: process.stdin })) {
   const [name, ...parameters] = JSON.parse(line);
   const method = name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());

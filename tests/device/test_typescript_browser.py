@@ -206,7 +206,7 @@ async def test_storage_is_erased_and_written_after_the_browser_closed_its_connec
     ],
 )
 async def test_session_uses_one_websocket_or_else_post(open_tab, uploader_token, script, expected_scheme):
-    tab = await open_tab(script, token=uploader_token)
+    tab = await open_tab(script, token=uploader_token, allowsWebSocket=True)
     tab.sent_urls.clear()
     for _ in range(2):
         await tab.evaluate("events.length = 0, device.requestSync()")

@@ -45,13 +45,22 @@ beforeEach(async () => {
   vi.stubGlobal("fetch", async (url: string, { body, signal }: RequestInit) =>
     phone.serve(url, body as Uint8Array, signal!),
   );
-  await phone.restart(true, { fetch: undefined, datagrams: false });
+  await phone.restart(true, { fetch: undefined, datagrams: false, allowsWebSocket: true });
   phone.device.startSession();
   await runSync();
   expect(listOpenStates()).toEqual([true]);
 });
 
 afterEach(() => void vi.unstubAllGlobals());
+
+test("no socket opens by default, because it would carry cookies", async () => {
+  await phone.restart(true, { fetch: undefined, datagrams: false });
+  sockets = [];
+  phone.device.startSession();
+  await runSync();
+  expect(sockets).toEqual([]);
+  expect(phone.device.getStatus().isSyncFailing).toBe(false);
+});
 
 test("closing the device during a session closes the socket", async () => {
   await phone.device.close();

@@ -42,6 +42,12 @@ export interface DeviceOptions {
   fetch?: typeof fetch;
   /** A UDP socket and AES-GCM, or false for HTTPS only. Default: Node's, unless `fetch` is passed. */
   datagrams?: DatagramPlatform | false;
+  /**
+   * Saves a TLS handshake for each request where the platform closes idle HTTP connections, as iOS does. It is off
+   * because a WebSocket always carries its host's cookies. Turn it on if no cookie matches the gateways' host names.
+   * See journal/bug-websocket-sends-cookies.md.
+   */
+  allowsWebSocket?: boolean;
   /** Whether the app is on screen, so that long work must run in slices. Default: whether the page is visible. */
   isInForeground?: () => boolean;
   /** Replaces `setTimeout` outside a session, because React Native on Android stops its timers in the background. */
@@ -65,6 +71,7 @@ export function checkCount(name: string, value: number, minimum = 0): void {
 export function resolveSettings(options: DeviceOptions) {
   const { maxLibraryItemCount = MAX_SLOT_COUNT, maxLibraryBytes = DEFAULT_LIBRARY_BYTES } = options;
   const { meteredDailyPackBytes = DEFAULT_METERED_PACK_BYTES } = options;
+  checkBoolean("allowsWebSocket", options.allowsWebSocket ?? false);
   checkCount("meteredDailyPackBytes", meteredDailyPackBytes);
   const imagePolicy = { ...DEFAULT_IMAGE_POLICY, ...options.imagePolicy };
   checkCount("maxLibraryItemCount", maxLibraryItemCount, MIN_BLOCK_COUNT * BLOCK_SIZE);

@@ -63,7 +63,7 @@ export class Runner {
     const platform = options.datagrams ?? (!options.fetch && createNodePlatform());
     this.transport = new Transport(
       options.fetch ?? fetch,
-      !options.fetch && typeof WebSocket === "function",
+      options.allowsWebSocket === true && !options.fetch && typeof WebSocket === "function",
       platform || undefined,
     );
     this.scheduler = new Scheduler(SYSTEM_CLOCK, () => Math.random(), state.networks);
