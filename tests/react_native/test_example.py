@@ -291,13 +291,18 @@ async def test_shopper_uses_the_app_in_a_browser(tmp_path):
         assert errors == []
 
 
-@pytest.mark.parametrize("is_opening", [True, False])
-async def test_provider_applies_changed_props(tmp_path, is_opening):
+async def bundle_provider_page(tmp_path):
     await run_program(
         *[SDK_DIRECTORY / "node_modules/.bin/esbuild", TEST_DIRECTORY / "provider-props.mjs"],
         *["--bundle", "--jsx=automatic", f"--outfile={tmp_path / 'app.js'}"],
         *["--resolve-extensions=.web.ts,.tsx,.ts,.web.js,.js", "--alias:react-native=react-native-web"],
     )
+    (tmp_path / "index.html").write_text("<body><script src='app.js'></script>")
+
+
+@pytest.mark.parametrize("is_opening", [True, False])
+async def test_provider_applies_changed_props(tmp_path, is_opening):
+    await bundle_provider_page(tmp_path)
     script = """async ([gateways, tokens, isOpening]) => {
       const waitForDevice = async () => { while (!window.device) await new Promise((f) => setTimeout(f)); };
       window.eventCounts = [0, 0];
@@ -308,7 +313,6 @@ async def test_provider_applies_changed_props(tmp_path, is_opening):
       eventCounts.fill(0);
       device.requestSync();  // It fails, because the host is no gateway.
     }"""
-    (tmp_path / "index.html").write_text("<body><script src='app.js'></script>")
     async with launch_chromium() as browser, serve_images(web.static("/app", tmp_path)) as host:
         page = await browser.new_page()
         await page.goto(f"{host.url}/app/index.html")
@@ -319,3 +323,47 @@ async def test_provider_applies_changed_props(tmp_path, is_opening):
         assert await page.evaluate("firstUploadBlocker") == ("noConsent" if is_opening else "noModel")
         await page.wait_for_function("eventCounts[1] > 0")
         assert await page.evaluate("eventCounts[0]") == 0
+
+
+@pytest.mark.parametrize(
+    "change", ["none", "withdrawal", "withdrawal-and-grant", "logout", "logout-and-unmount"]
+)
+async def test_change_while_the_provider_opens_deletes_the_queued_upload(tmp_path, change):
+    await bundle_provider_page(tmp_path)
+    script = """async ([identity, change]) => {
+      const render = (hasConsent) => renderProvider({ ...identity, hasConsent, minSessionMs: 0 });
+      const waitForDevice = async () => { while (!window.device) await new Promise((f) => setTimeout(f)); };
+      render(true);
+      await waitForDevice();
+      device.startSession();
+      while (!(await device.waitForSlate(1000)));
+      await device.endSession();
+      const queuedCount = device.getStatus().queuedUploadCount;
+      await device.close();
+      unmountProvider();
+      window.device = undefined;
+      render(true);
+      if (change.startsWith("withdrawal")) render(false);
+      if (change.endsWith("grant")) render(true);
+      if (change === "logout") await resetDevice();
+      if (change === "logout-and-unmount") {
+        await Promise.all([resetDevice(), unmountProvider()]);
+        render(true);
+      }
+      await waitForDevice();
+      const { queuedUploadCount, uploadBlocker } = device.getStatus();
+      return [queuedCount, queuedUploadCount, uploadBlocker !== "noConsent"];
+    }"""
+    async with (
+        launch_chromium() as browser,
+        serve_images(web.static("/app", tmp_path)) as host,
+        run_cluster(tmp_path / "cluster") as (cluster, operator),
+    ):
+        page = await browser.new_page()
+        await page.goto(f"{host.url}/app/index.html")
+        identity = {"gateways": cluster.gateway_urls, "token": operator.issue_token("browser")}
+        assert await page.evaluate(script, [identity, change]) == [
+            1,
+            int(change == "none"),
+            change != "withdrawal",
+        ]

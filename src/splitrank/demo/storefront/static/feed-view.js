@@ -42,6 +42,12 @@ export class FeedView {
     });
     this.#feed.addEventListener("scroll", () => this.update(), { passive: true });
     addEventListener("resize", () => this.update());
+    // The browser moves the focus after this listener, so the next row must exist by then.
+    this.#grid.addEventListener("keydown", ({ key, shiftKey, target }) => {
+      if (key !== "Tab" || shiftKey || target !== this.#grid.lastElementChild) return;
+      this.#appendRow();
+      this.#drawTiles(this.list.tiles);
+    });
   }
 
   restart() {
@@ -51,9 +57,12 @@ export class FeedView {
 
   /** Draw the list. A row is added only as it comes into view, so that it reflects every earlier event. */
   update() {
+    this.#drawTiles(this.list.tiles);
+    if (this.#end.getBoundingClientRect().top < this.#feed.getBoundingClientRect().bottom) this.#appendRow();
+  }
+
+  #appendRow() {
     const { tiles } = this.list;
-    this.#drawTiles(tiles);
-    if (this.#end.getBoundingClientRect().top >= this.#feed.getBoundingClientRect().bottom) return;
     const startTime = performance.now();
     this.list.appendTiles(TILES_PER_ROW); // Any change of the list leads to another update.
     const isExhausted = this.list.tiles === tiles;

@@ -2,28 +2,62 @@
 
 const STORAGE_KEY = "identity";
 const TIMEOUT_MS = 10_000;
+const MIN_RETRY_DELAY_MS = 500;
+const MAX_RETRY_DELAY_MS = 8000;
 
 const readIdentity = () => JSON.parse(localStorage.getItem(STORAGE_KEY));
 const writeIdentity = (identity) => localStorage.setItem(STORAGE_KEY, JSON.stringify(identity));
 
 async function requestIdentity(isOnline) {
-  if (!isOnline) throw new Error("The first visit needs the network. Leave the tunnel and reload.");
-  return (await fetch("identity", { method: "POST", signal: AbortSignal.timeout(TIMEOUT_MS) })).json();
+  if (!isOnline) throw new Error("the device is offline");
+  const response = await fetch("identity", { method: "POST", signal: AbortSignal.timeout(TIMEOUT_MS) });
+  if (!response.ok) throw new Error(`POST /identity returned status ${response.status}`);
+  return response.json();
 }
 
-/** Only the first visit waits for the shop's server. */
-export async function loadIdentity(isOnline) {
-  const [stored, issuing] = [readIdentity(), requestIdentity(isOnline)];
+/** Resolve after `delayMs`, or as soon as the network, a switch or the stored identity may have changed. */
+function waitForRetry(delayMs) {
+  const controller = new AbortController();
+  return new Promise((resolve) => {
+    setTimeout(resolve, delayMs);
+    for (const type of ["online", "change", "storage"])
+      addEventListener(type, resolve, { signal: controller.signal });
+  }).finally(() => controller.abort());
+}
+
+/** Reload the page once another tab has replaced `identity`. A page in the back/forward cache can miss that event. */
+function watchIdentity(identity) {
+  const reloadIfReplaced = () => (readIdentity() ?? identity).token !== identity.token && location.reload();
+  for (const type of ["storage", "pageshow"]) addEventListener(type, reloadIfReplaced);
+  return identity;
+}
+
+/** Only the first visit waits for the shop's server. It retries until that answers, and passes each failure to `showFailure`. */
+export async function loadIdentity(isOnline, showFailure) {
+  const stored = readIdentity();
   if (stored) {
     // Other gateways mean a new demo cluster, which would refuse the stored token.
-    issuing
-      .then(({ gateways }) => gateways[0].url === stored.gateways[0].url || replaceIdentity(isOnline))
+    requestIdentity(isOnline())
+      .then(({ gateways }) => gateways[0].url === stored.gateways[0].url || replaceIdentity(isOnline()))
       .catch(() => {});
-    return stored;
+    return watchIdentity(stored);
   }
-  const issued = await issuing;
-  if (!readIdentity()) writeIdentity(issued); // Another tab may have been faster.
-  return readIdentity();
+  for (
+    let delayMs = MIN_RETRY_DELAY_MS;
+    !readIdentity();
+    delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)
+  ) {
+    const issued = await requestIdentity(isOnline()).catch(console.warn);
+    if (readIdentity()) break; // Another tab was faster.
+    if (issued) writeIdentity(issued);
+    else {
+      showFailure(
+        isOnline() ? "The shop's server is unreachable. Retrying…" : "The first visit needs the network.",
+      );
+      await waitForRetry(delayMs);
+    }
+  }
+  return watchIdentity(readIdentity());
 }
 
 /** Become a new device. It erases nothing until the server has issued the new token. */
@@ -36,5 +70,3 @@ export async function replaceIdentity(isOnline) {
   writeIdentity(identity);
   location.reload();
 }
-
-addEventListener("storage", ({ key, oldValue }) => key === STORAGE_KEY && oldValue && location.reload());

@@ -9,6 +9,7 @@ const FILES = [
   "identity.js",
   "pictures.js",
   "splitrank.js",
+  "switches.js",
 ];
 const URLS = new Set(FILES.map((file) => new URL(file, location).href));
 

@@ -3,12 +3,13 @@
 import { FeedView } from "./feed-view.js";
 import { loadIdentity, replaceIdentity } from "./identity.js";
 import { BrowserPhotoStore, Device, IndexedDbStorage, PhotoCache, decodeRequest } from "./splitrank.js";
+import { followConsent, hasContinuousConsent, isSwitchOn } from "./switches.js";
 
 const MAX_LOG_LENGTH = 50;
 const STATUS_INTERVAL_MS = 1000;
 const OUTCOME_POLL_MS = 4000;
 const DEFAULT_CURRENCY = "USD"; // For a catalog that names none; `splitrank demo --currency` sets another.
-const SWITCH_IDS = ["tunnel", "consent"];
+const RESULT_KEY = "uploadResult";
 const BLOCKER_TEXTS = {
   noConsent: "training needs your consent",
   noModel: "this device has no usable model yet",
@@ -22,10 +23,12 @@ const BLOCKER_TEXTS = {
 const getElement = (id) => document.getElementById(id);
 const setText = (id, text) => (getElement(id).textContent = text);
 const formatHex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
-const isOnline = () => !getElement("tunnel").checked && navigator.onLine;
+// `navigator.onLine` must not block requests: it is false on a machine that has only loopback, where the demo runs.
+const isOnline = () => !isSwitchOn("tunnel");
 
 const relayedOrigins = new Set();
 let sentByteCount = 0;
+let isDisconnected = false; // The browser has reported `offline`, and no sync has succeeded since.
 
 function prependEntry(listId, entry) {
   getElement(listId).prepend(entry);
@@ -64,14 +67,10 @@ async function fetchPhoto(url, options) {
   return relayed;
 }
 
-/** The switches show `localStorage`, which all tabs share. */
-function showSwitches() {
-  for (const id of SWITCH_IDS) getElement(id).checked = localStorage.getItem(id) === "true";
-}
-
 function showNetworkState(serverText, isServerDown) {
-  document.body.classList.toggle("offline", !isOnline() || isServerDown);
-  setText("network-state", isOnline() ? serverText : "No signal");
+  const hasSignal = isOnline() && !isDisconnected;
+  document.body.classList.toggle("offline", !hasSignal || isServerDown);
+  setText("network-state", hasSignal ? serverText : "No signal");
 }
 
 const describeSession = ({ uploadBlocker }) =>
@@ -101,26 +100,38 @@ async function openStorefront() {
     setText("model-version", device.modelVersion || "–");
     setText("library-fraction", `${Math.round(100 * device.libraryFraction)}%`);
   };
+  // Only the tab whose request got a result receives its event. `uploadId` makes each stored value differ.
+  const shareResult = (uploadId, text) => {
+    lastResult = text;
+    localStorage.setItem(RESULT_KEY, JSON.stringify({ uploadId: formatHex(uploadId), text }));
+  };
+  addEventListener("storage", ({ key, newValue }) => {
+    if (key === RESULT_KEY && newValue) lastResult = JSON.parse(newValue).text;
+  });
   const eventHandlers = {
     install() {
+      isDisconnected = false;
       syncText = `Synced at ${new Date().toLocaleTimeString([], { timeStyle: "short" })}`;
       setText("reset-error", "");
       view?.update();
     },
-    refused: ({ code }) => (lastResult = `The server refused the upload: ${code}.`),
-    outcome: ({ status, version }) => (lastResult = `The upload was ${status} in version ${version}.`),
+    refused: ({ uploadId, code }) => shareResult(uploadId, `The server refused the upload: ${code}.`),
+    outcome: ({ uploadId, status, version }) =>
+      shareResult(uploadId, `The upload was ${status} in version ${version}.`),
     error: ({ error }) => console.warn(error),
   };
+  const identity = await loadIdentity(isOnline, (text) => setText("feed-end", text));
   device = await Device.open({
-    ...(await loadIdentity(isOnline())),
+    ...identity,
     storage: new IndexedDbStorage(),
-    hasConsent: getElement("consent").checked,
+    hasConsent: hasContinuousConsent(),
     fetch: fetchVisibly,
     onEvent(event) {
       eventHandlers[event.type]?.(event);
       if (device) showStatus();
     },
   });
+  followConsent(device); // Before the next `await`: the switch may have changed while the device opened.
   const photoStore = new BrowserPhotoStore();
   const photos = await PhotoCache.open(device, photoStore, fetchPhoto);
   view = new FeedView(device, photos, {
@@ -133,10 +144,10 @@ async function openStorefront() {
     onOrder: (durationMs) => setText("rerank-time", `${durationMs.toFixed(1)} ms`),
   });
   let wasOnline = isOnline();
-  const applyNetworkState = () => {
+  const applyNetworkState = (event) => {
     const { type, saveData } = navigator.connection ?? {};
     device.setMetered(type === "cellular" || saveData === true);
-    if (isOnline() && !wasOnline) {
+    if (isOnline() && (!wasOnline || event?.type === "online")) {
       device.notifyOnline();
       setText("reset-error", "");
     }
@@ -154,13 +165,11 @@ async function openStorefront() {
     return device.endSession();
   };
 
-  for (const type of ["online", "offline", "storage", "change"]) addEventListener(type, applyNetworkState);
+  for (const type of ["online", "offline", "storage", "change", "pageshow"])
+    addEventListener(type, applyNetworkState);
   navigator.connection?.addEventListener("change", applyNetworkState);
   onpagehide = () => void endSession();
   onpageshow = ({ persisted }) => persisted && startSession();
-  getElement("consent").addEventListener("change", ({ target }) =>
-    device.setConsent(target.checked).then(showStatus),
-  );
   getElement("finish-session").onclick = async () => {
     await endSession();
     device.allowBackgroundUpload();
@@ -175,15 +184,13 @@ async function openStorefront() {
   setInterval(() => setText("image-count", byteCounts.size), STATUS_INTERVAL_MS);
 }
 
-for (const id of SWITCH_IDS)
-  getElement(id).onchange = ({ target }) => localStorage.setItem(id, target.checked);
-addEventListener("storage", showSwitches);
 getElement("reset").onclick = () =>
   replaceIdentity(isOnline()).catch(() =>
     setText("reset-error", "A new device needs the shop's server, so this one stays."),
   );
 addEventListener("change", () => setText("reset-error", ""));
-showSwitches();
+for (const type of ["online", "offline"]) addEventListener(type, () => (isDisconnected = type === "offline"));
+getElement("feed").addEventListener("keydown", ({ key }) => key === "Escape" && getElement("tunnel").focus());
 showNetworkState("Connecting", false);
 navigator.serviceWorker?.register("service-worker.js");
 openStorefront().catch((error) => setText("feed-end", error.message));
