@@ -30,6 +30,7 @@ from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.items import create_external_item, unpack_vectors
 from splitrank.protocol.messages import SyncRequest, UploadRequest
+from splitrank.protocol.sku_lists import decode_sku_codes
 from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.protocol.token_format import get_device_id, parse_token
 from splitrank.protocol.wire import encode_message
@@ -88,6 +89,10 @@ def evaluate_tiles(body, unix_time):
         "server_scores": listed.server_scores.tolist(),
         "tiles": [read_catalog_fields(candidates, row, unix_time) for row in rows],
     }
+
+
+def evaluate_sku_list(item_id, sku_list):
+    return {"codes": list(decode_sku_codes(item_id, sku_list))}
 
 
 def describe_items(cache):
@@ -228,6 +233,7 @@ EVALUATORS = {
     "sync_requests": evaluate_sync_request,
     "upload_requests": evaluate_upload_request,
     "tiles": evaluate_tiles,
+    "sku_lists": evaluate_sku_list,
     "sync_sequences": evaluate_sync_sequence,
     "compact_syncs": evaluate_compact_syncs,
     "campaigns": evaluate_campaigns,

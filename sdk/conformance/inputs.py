@@ -56,6 +56,21 @@ def add_unknown_content(body):
     return b"".join(frames) + create_frame(b"new")
 
 
+SKU_LISTS = [
+    ("tee", ""),
+    ("tee", "0-L 1M 1S 1XL"),
+    ("tee", "-30235 16 17 -Navy\x1eblue 5"),
+    ("🧥-a", "1b 0ü -🧥"),
+    ("tee", "  ~x  0 z"),
+    ("tee", "#AQAAAP_-____"),
+    ("tee", "#AQAAAA"),
+    ("tee", "#AQAAA"),
+    ("tee", "#AQAA+AAA"),
+    ("tee", "#"),
+    ("t" * 255, " ".join(["0x"] * 150)),
+]
+
+
 def create_unusual_slate():
     """Return inline items with non-ASCII titles, unknown attributes, sales and tied scores."""
     items = create_items(SPACE_A, 4_000_000_000, len(TITLES))
@@ -69,6 +84,8 @@ def create_unusual_slate():
         )
         for index, (item_id, title) in enumerate(zip(item_ids, TITLES, strict=True))
     ]
+    for index in (1, 2, 3):  # With one, two and no attributes.
+        displays[index] = displays[index]._replace(sku_list="0-L 1M")
     # This one is coded with escapes and with every kind of reference. Some of the others stay plain.
     displays[0] = create_display(1)._replace(
         item_id="brand-mens-caf-item-7",
@@ -294,6 +311,7 @@ def create_inputs():
             },
         ],
         "tiles": [{"body": unusual_slate.hex(), "unix_time": START_TIME + each} for each in (0, 10, 20)],
+        "sku_lists": [{"item_id": item_id, "sku_list": each} for item_id, each in SKU_LISTS],
         "sync_sequences": [{"responses": create_sync_sequence()}],
         "compact_syncs": [{"responses": create_compact_syncs()}],
         "campaigns": [{"steps": create_campaign_steps(is_enabled)} for is_enabled in (False, True)],

@@ -1,7 +1,7 @@
 // Bundles the SDK into the Python package, so that the storefront needs no Node.
 import { createHash } from "node:crypto";
 import { readFileSync, readdirSync } from "node:fs";
-import { resolve } from "node:path";
+import { basename, resolve } from "node:path";
 import { gzipSync } from "node:zlib";
 import { build } from "rolldown";
 
@@ -46,6 +46,23 @@ function removeZlibHeaders(code, path) {
   return code.replace(ZLIB_HEADER_CASES, "case HEAD: state.mode = TYPEDO; break;");
 }
 
+// The SDK's records have neither extension types nor maps, so these modules of @msgpack/msgpack have no work.
+const UNUSED_MODULES = {
+  "ExtensionCodec.ts": "export const ExtensionCodec = { defaultCodec: { tryToEncode() {}, decode() {} } };",
+  "CachedKeyDecoder.ts": "export class CachedKeyDecoder { canBeCached() {} }",
+};
+
+/** Return the private methods whose names occur in one source file only, and never as a string. */
+function listPrivateMethods() {
+  const sources = inputs.slice(1).map((path) => readFileSync(path, "utf8"));
+  const declarations = sources.join("").matchAll(/^  private (?:async )?\*?([a-z]+[A-Z]\w+)[(<]/gm);
+  return Array.from(declarations, ([, name]) => name).filter((name) => {
+    if (name === "queueUpload") return false; // tests/device/test_typescript_browser.py observes it.
+    const users = sources.filter((source) => RegExp(`\\b${name}\\b`).test(source));
+    return users.length === 1 && !RegExp(`(?<!this)\\.${name}\\b|"${name}"`).test(users[0]);
+  });
+}
+
 await build({
   input: "src/index.ts",
   tsconfig: false,
@@ -56,8 +73,14 @@ await build({
   resolve: { alias: { "@msgpack/msgpack": resolve("node_modules/@msgpack/msgpack/src/index.ts") } },
   plugins: [
     { name: "remove-unused-methods", renderChunk: removeUnusedMethods },
+    { name: "remove-unused-modules", load: (path) => UNUSED_MODULES[basename(path)] ?? null },
     { name: "remove-zlib-headers", transform: removeZlibHeaders },
   ],
-  output: { file: outfile, minify: true, comments: false, postBanner: banner },
+  output: {
+    file: outfile,
+    minify: { mangleProps: { include: RegExp(`^(${listPrivateMethods().join("|")})$`) } },
+    comments: false,
+    postBanner: banner,
+  },
 });
 console.log(`${outfile}: ${gzipSync(readFileSync(outfile)).length} bytes gzipped`);

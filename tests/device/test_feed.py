@@ -430,10 +430,11 @@ def test_bitmap_of_release_0_3_is_read_by_item_number(phone):
     assert min(tile.item_number for tile in phone.device.get_next_tiles(40)) >= 256
 
 
-def test_largest_behaviour_fits_its_record():
+@pytest.mark.parametrize("number_and_code", [(2**32 - 1, 0), (None, 2**32 - 1)])
+def test_largest_behaviour_fits_its_record(number_and_code):
     number, storage = 2**32 - 1, MemoryStorage()
     events = np.zeros(MAX_LOG_LENGTH, EVENT_DTYPE)
-    excluded = ExcludedItem(compute_item_key("item"), number)
+    excluded = ExcludedItem(compute_item_key("item"), *number_and_code)
     behaviour = Behaviour(
         history=History(events[:MAX_INTEREST_COUNT], events[:MAX_SKIP_COUNT]),
         feature_space=bytes(64),

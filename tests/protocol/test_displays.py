@@ -21,7 +21,9 @@ texts = st.lists(
     | st.text(st.characters(exclude_categories=["Cs", "Cc"]), max_size=3),
     max_size=4,
 ).map("".join)
-displays = st.builds(DisplayFields, *[texts] * 6, st.lists(st.tuples(texts, texts), max_size=3).map(tuple))
+displays = st.builds(
+    DisplayFields, *[texts] * 6, st.lists(st.tuples(texts, texts), max_size=3).map(tuple), texts
+)
 
 
 def measure_round_trip(items, dictionary):

@@ -34,6 +34,7 @@ import { encodeMessage } from "../src/protocol/wire.js";
 import { listServerOrder, retrieveRows } from "../src/model/retrieval.js";
 import { computeCrc32, computeDigest, readOrSkip } from "../src/protocol/framing.js";
 import { CACHED_IMAGE_BONUS, TileSelector } from "../src/model/ranking.js";
+import { decodeSkuCodes } from "../src/protocol/sku-lists.js";
 import { decodeSyncBody } from "../src/protocol/sync-body.js";
 import { runSteps } from "../src/device/clock.js";
 import { compareModels, trainSession } from "../src/model/training.js";
@@ -154,6 +155,8 @@ export const evaluators: Record<string, (input: any) => object> = {
       tiles: items.map(({ tile }) => renameKeys(tile)),
     };
   },
+
+  sku_lists: ({ item_id, sku_list }) => ({ codes: decodeSkuCodes(item_id, sku_list) }),
 
   compact_syncs: evaluateCompactSyncs,
 

@@ -45,7 +45,7 @@ _MIN_BASE_SYMBOL_FRACTION = 2**-11
 
 def list_field_texts(display: DisplayFields) -> tuple[str, ...]:
     """Return the fields, with references in place of the text that they repeat."""
-    item_id, title, category, brand, image, url, attributes = display
+    item_id, title, category, brand, image, url, attributes, sku_list = display
     if len(item_id) >= _MIN_REFERENCE_LENGTH:
         image, url = image.replace(item_id, ITEM_ID_REFERENCE), url.replace(item_id, ITEM_ID_REFERENCE)
     if len(slug := compute_slug(title)) >= _MIN_REFERENCE_LENGTH:
@@ -53,7 +53,9 @@ def list_field_texts(display: DisplayFields) -> tuple[str, ...]:
         image, url = image.replace(slug, SLUG_REFERENCE), url.replace(slug, SLUG_REFERENCE)
     if len(brand) >= _MIN_REFERENCE_LENGTH:
         title = title.replace(brand, BRAND_REFERENCE)
-    attribute_text = ATTRIBUTE_SEPARATOR.join(chain.from_iterable(attributes)) if attributes else ""
+    attribute_text = sku_list
+    if attributes:
+        attribute_text = ATTRIBUTE_SEPARATOR.join(chain(*attributes, [sku_list] if sku_list else []))
     return item_id, title, category, brand, image, url, attribute_text
 
 

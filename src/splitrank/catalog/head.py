@@ -79,6 +79,7 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
     last_import_time: float = 0.0  # The `start_time` of the last import that finished.
     last_commit_time: float = 0.0  # Of the last record of `journal`. See change_times.py.
     file_layout: FileLayout = FileLayout()  # Of the last import with prices or groups.
+    has_sku_index: bool = False  # Earlier releases index no SKUs, and reset it with each write.
 
     @property
     def feature_spaces(self) -> tuple[bytes, ...]:

@@ -1,7 +1,8 @@
 """Turning changed items into the rows of a segment. Nothing here uses the store."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from itertools import compress
 from operator import attrgetter
 
 import numpy as np
@@ -16,7 +17,7 @@ from splitrank.catalog.related_items import find_sequence_items
 from splitrank.catalog.returning_items import find_previous_numbers, index_removals
 from splitrank.catalog.segments import Segment, assign_revision, create_table, merge_segments
 from splitrank.catalog.source import SourceEntry, compute_item_keys
-from splitrank.catalog.validation import MAX_REGION_COUNT
+from splitrank.catalog.validation import MAX_ITEM_DISPLAY_BYTES, MAX_REGION_COUNT
 from splitrank.catalog.view import (
     AVAILABILITIES,
     AVAILABILITY_DTYPE,
@@ -33,6 +34,7 @@ from splitrank.catalog.view import (
     PRICE_DTYPE,
     PRICES,
     PRIORS,
+    REVISION_DTYPE,
     SCHEDULES,
     SINGLE_KEY,
     VECTOR_DTYPE,
@@ -41,13 +43,14 @@ from splitrank.catalog.view import (
     CatalogView,
     ItemNumbers,
 )
-from splitrank.protocol.displays import DisplayFields
+from splitrank.protocol.displays import DisplayFields, decode_display
 from splitrank.protocol.items import (
     compute_bucket,
     compute_department,
     compute_identifier_code,
     compute_price_bucket,
 )
+from splitrank.protocol.sku_lists import encode_sku_list
 from splitrank.protocol.tables import PRIOR_DTYPE
 
 # A prior is rewritten, and so sent to devices, only once it is off by this much: a factor of 2.
@@ -62,15 +65,33 @@ _RegionalRows = dict[str, tuple[object, ...]]
 
 _AVAILABLE_EVERYWHERE: _RegionalRows = {DEFAULT_REGION: (True, Availability.AVAILABLE.value)}
 
-_get_display_values = attrgetter(*DisplayFields._fields)
+_DISPLAY_NAMES = [name for name in DisplayFields._fields if name != "sku_list"]
+_get_display_values = attrgetter(*_DISPLAY_NAMES)
 # `regions` is included because devices in an added region have none of the item's fields.
-_get_description = attrgetter(*DisplayFields._fields, "vector", "regions")
+_get_description = attrgetter(*_DISPLAY_NAMES, "skus", "vector", "regions")
 _get_price_inputs = attrgetter(*PRICE_FIELDS, "offers", "variants", "variant_period")
 _get_prior_inputs = attrgetter("sales_rank", "category")
 
 
-def get_display_fields(item: CatalogItem) -> DisplayFields:
-    return DisplayFields(*_get_display_values(item))
+def get_display_fields(item: CatalogItem, item_ids: Container[str] = ()) -> DisplayFields:
+    """SKUs among `item_ids` are omitted, because such a name means the item whose identifier it is."""
+    display = DisplayFields(*_get_display_values(item))
+    if not (skus := item.skus and [sku for sku in item.skus if sku != item.item_id and sku not in item_ids]):
+        return display
+    texts = [*display[:6], *(text for pair in item.attributes for text in pair)]
+    free_bytes = MAX_ITEM_DISPLAY_BYTES - len(" ".join(texts).encode())
+    return display._replace(sku_list=encode_sku_list(item.item_id, skus, free_bytes))
+
+
+def find_item_ids(view: CatalogView, entries: Iterable[SourceEntry]) -> set[str]:
+    """Return the identifiers of `entries`, and those of their SKUs that identify an item of `view`."""
+    items = _split_entries(entries)[1]
+    if not (skus := [sku for item in items for sku in item.skus]):
+        return set()
+    is_stored = np.zeros(len(skus), np.bool_)
+    if (chain := view.get_chain(KEYS)).tables:
+        is_stored = chain.get_rows(compute_item_keys(skus), REVISION_DTYPE)["revision"] > 0
+    return {item.item_id for item in items}.union(compress(skus, is_stored.tolist()))
 
 
 def list_changes(stored: Mapping[str, SourceEntry], entries: Iterable[SourceEntry]) -> list[ItemChange]:
@@ -114,7 +135,10 @@ def index_dictionary(dictionary: bytes) -> Segment:
     return {DICTIONARY: create_table(SINGLE_KEY, None, [dictionary])}
 
 
-def index_descriptions(dictionary: bytes, entries: Iterable[SourceEntry]) -> Segment:
+def index_descriptions(
+    dictionary: bytes, entries: Iterable[SourceEntry], item_ids: Container[str]
+) -> Segment:
+    """`item_ids` has each SKU of `entries` that is also an item's identifier."""
     item_numbers, items = _split_entries(entries)
     rows = np.zeros(len(items), DESCRIPTION_DTYPE)
     rows["category"] = [compute_bucket(item.category) for item in items]
@@ -125,10 +149,24 @@ def index_descriptions(dictionary: bytes, entries: Iterable[SourceEntry]) -> Seg
     key_rows["item_number"], key_rows["category"] = item_numbers, rows["category"]
     displays: list[bytes] = []
     for start in range(0, len(items), _BATCH_SIZE):
-        displays += encode_displays(map(get_display_fields, items[start : start + _BATCH_SIZE]), dictionary)
+        fields = (get_display_fields(item, item_ids) for item in items[start : start + _BATCH_SIZE])
+        displays += encode_displays(fields, dictionary)
     return {
         ITEMS: create_table(item_numbers, rows, displays),
         KEYS: create_table(compute_item_keys(item.item_id for item in items), key_rows),
+    }
+
+
+def find_outdated_displays(
+    view: CatalogView, entries: Iterable[SourceEntry], item_ids: Container[str]
+) -> set[str]:
+    """Return the items whose stored display fields have another SKU list than they would get now."""
+    item_numbers, items = _split_entries(entry for entry in entries if entry.item and entry.item.skus)
+    contents = view.get_chain(ITEMS).get_contents(item_numbers)
+    return {
+        item.item_id
+        for item, content in zip(items, contents, strict=True)
+        if decode_display(content, view.display_dictionary) != get_display_fields(item, item_ids)
     }
 
 
@@ -271,11 +309,15 @@ def index_changes(
 ) -> Segment:
     """Return only the rows that differ. `encoders` is by feature space, newest first."""
     batches = (changes[start : start + _BATCH_SIZE] for start in range(0, len(changes), _BATCH_SIZE))
-    return merge_segments(_index_batch(view, encoders, batch) for batch in batches)
+    item_ids = find_item_ids(view, (entry for _, entry in changes))
+    return merge_segments(_index_batch(view, encoders, batch, item_ids) for batch in batches)
 
 
 def _index_batch(
-    view: CatalogView, encoders: Mapping[bytes, ItemEncoder], changes: Sequence[ItemChange]
+    view: CatalogView,
+    encoders: Mapping[bytes, ItemEncoder],
+    changes: Sequence[ItemChange],
+    item_ids: set[str],
 ) -> Segment:
     def select_changes(get_values: Callable[[CatalogItem], object]) -> list[ItemChange]:
         return [
@@ -299,7 +341,7 @@ def _index_batch(
     if described := [entry for _, entry in select_changes(_get_description)]:
         for feature_space, encoder in encoders.items():
             segment |= index_vectors(feature_space, encoder, described)
-        segment |= index_descriptions(view.display_dictionary, described)
+        segment |= index_descriptions(view.display_dictionary, described, item_ids)
     if ranked := select_changes(_get_prior_inputs):
         segment |= index_priors(view, next(iter(encoders.values())), ranked)
     return segment | index_removals([entry for _, entry in changes if entry.item is None])

@@ -9,7 +9,14 @@ from collections.abc import Awaitable, Callable
 from splitrank.catalog.blobs import COMMITTED, MARKER_PREFIX, BlobStore, delete_blob, get_cache_directory
 from splitrank.catalog.change_times import ChangeObserver
 from splitrank.catalog.compaction import find_compaction_start
-from splitrank.catalog.head import HEAD_KEY, REBUILD_LEASE_KEY, decode_head, read_head
+from splitrank.catalog.head import (
+    FORMAT_VERSION,
+    HEAD_KEY,
+    REBUILD_LEASE_KEY,
+    can_raise_format,
+    decode_head,
+    read_head,
+)
 from splitrank.catalog.held_out import refresh_validation_set
 from splitrank.catalog.view import AVAILABILITIES, ITEMS, POPULARITY_OFFSETS, PRIORS
 from splitrank.catalog.writer import CatalogWriter
@@ -130,6 +137,7 @@ async def run_catalog_maintenance(
                 lambda: indexer.follow_model(get_latest_manifest()),
                 indexer.relate_items,
                 indexer.compact_if_needed,
+                indexer.index_stored_skus,
                 GarbageCollector(store).collect_while_urgent,
             )
             step_tasks = [tasks.create_task(_repeat_step(step)) for step in steps]
@@ -216,6 +224,11 @@ class _Indexer:
             self._relating_due_at = get_monotonic_time() + RELATING_INTERVAL_WALL_SECONDS
             await self._writer.relate_items()
 
+    async def index_stored_skus(self) -> None:
+        head = await read_head(self._store)
+        if head and not head.has_sku_index and await can_raise_format(self._store, head, FORMAT_VERSION):
+            await self._writer.index_skus()
+
     async def compact_if_needed(self) -> None:
         head = await read_head(self._store)
         if head and (starts := {find_compaction_start(head.source), find_compaction_start(head.index)}) != {
@@ -225,3 +238,4 @@ class _Indexer:
             logger.info("compacted the catalog at revision %d", head.revision)
             if 0 in starts:
                 await self._writer.improve_dictionary()
+                await self._writer.index_skus()

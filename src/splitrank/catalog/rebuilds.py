@@ -163,6 +163,7 @@ class Rebuilder:
         return replace(
             forget_new_items(head),
             catalog_id=get_random().randbytes(4),
+            has_sku_index=True,
             source=(await self._blobs.put_blob(source),),
             index=(await self._blobs.put_blob(index),),
             spaces=tuple(replace(space, segments=()) for space in head.spaces),
@@ -185,6 +186,34 @@ class Rebuilder:
 
             await self._committer.update_head(replace_blobs)
 
+    async def index_skus(self) -> None:
+        """Index the SKUs that an earlier release stored, or that have become or ceased to be an `item_id`."""
+        head, _ = await self.load_view()
+        (table,) = await self._builder.load_tables(head.source[:1])
+        if head.has_sku_index:
+            sample = await asyncio.to_thread(sample_entries, table, 500)
+            if not any(entry.item and entry.item.skus for entry in sample):
+                return
+        async with self.start_rebuild() as base:
+            view, entries = base.view, base.entries.values()
+            item_ids = await asyncio.to_thread(indexing.find_item_ids, view, entries)
+            outdated_ids = await asyncio.to_thread(indexing.find_outdated_displays, view, entries, item_ids)
+
+            def index_outdated(entries: Mapping[str, SourceEntry]) -> Segment:
+                outdated = [entry for item_id, entry in entries.items() if item_id in outdated_ids]
+                return indexing.index_descriptions(view.display_dictionary, outdated, item_ids)
+
+            segment = await asyncio.to_thread(index_outdated, base.entries)
+
+            async def append_rows(head: CatalogHead, later: Mapping[str, SourceEntry]) -> CatalogHead:
+                head = replace(head, has_sku_index=True)
+                if not outdated_ids:
+                    return head
+                rows = merge_segments([segment, index_outdated(later)])
+                return await self._builder.append_revision(head, rows)
+
+            await self.commit_rebuild(base, append_rows)
+
     async def improve_dictionary(self) -> None:
         """Replace a display dictionary that no longer suits the snapshot. Every device then refills."""
         head, view = await self.load_view()
@@ -196,8 +225,9 @@ class Rebuilder:
         )
         if dictionary is None:
             return
-        index_descriptions = partial(indexing.index_descriptions, dictionary)
         async with self.start_rebuild() as base:
+            item_ids = await asyncio.to_thread(indexing.find_item_ids, base.view, base.entries.values())
+            index_descriptions = partial(indexing.index_descriptions, dictionary, item_ids=item_ids)
             segment = await asyncio.to_thread(index_descriptions, base.entries.values())
             segment |= indexing.index_dictionary(dictionary)
             await self.commit_rebuild(

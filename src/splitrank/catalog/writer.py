@@ -48,6 +48,7 @@ class CatalogWriter:
         self.migrate = rebuilder.migrate
         self.compact = rebuilder.compact
         self.improve_dictionary = rebuilder.improve_dictionary
+        self.index_skus = rebuilder.index_skus
 
         changes = ChangeWriter(store, builder, committer, rebuilder, journal)
         self.apply_changes = changes.apply_changes

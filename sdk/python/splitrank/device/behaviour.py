@@ -33,7 +33,10 @@ _logger = logging.getLogger(__name__)
 
 class ExcludedItem(NamedTuple):
     key: bytes  # From `compute_item_key`.
-    item_number: UInt32  # NO_ITEM_NUMBER if the device did not hold the item.
+    item_number: (
+        UInt32 | None
+    )  # None if the device did not hold the item; NO_ITEM_NUMBER up to release 0.4.0.
+    sku_code: UInt32 = 0  # In that case, of the name that the app gave, which may be a SKU.
 
 
 class ImpressionCount(NamedTuple):
@@ -75,6 +78,16 @@ class Behaviour(NamedTuple):
     viewed_items: tuple[ExcludedItem, ...] = ()  # Since the end of the previous session, oldest first.
     has_identifiers: bool = False  # Otherwise `display_bitmap` and `short_session_numbers` have item numbers.
     page: PageState = PageState()
+
+    def replace_skus(self, sku_codes: set[int], product: ExcludedItem) -> "Behaviour":
+        def replace_items(items: tuple[ExcludedItem, ...]) -> tuple[ExcludedItem, ...]:
+            return tuple(product if each.sku_code in sku_codes else each for each in items)
+
+        return self._replace(
+            hidden_items=replace_items(self.hidden_items),
+            ordered_items=replace_items(self.ordered_items),
+            viewed_items=replace_items(self.viewed_items),
+        )
 
 
 class _LearningRecord(Message, frozen=True):

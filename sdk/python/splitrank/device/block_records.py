@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from splitrank.device.library import EMPTY_SLOT, EMPTY_TEXTS, Library, create_library
+from splitrank.device.library import EMPTY_SLOT, EMPTY_TEXTS, UNDERIVED_TEXTS, Library, create_library
 from splitrank.protocol.framing import Message
 from splitrank.protocol.messages import BLOCK_SIZE
 
@@ -26,7 +26,7 @@ BLOCK_PARTS = (
     BlockPart(
         "items",
         ("item_number", "category", "department", "brand", "identifier_code", "image_key", "related_slots"),
-        ("display",),
+        ("display", "sku_codes"),
     ),
     BlockPart("vectors", ("vector",), ()),
     BlockPart(
@@ -46,6 +46,10 @@ BLOCK_PARTS = (
 )
 
 
+# The value of a part's last text in a record that lacks it, as those of earlier releases do.
+_ABSENT_TEXTS = {"sku_codes": UNDERIVED_TEXTS, "price_schedule": EMPTY_TEXTS}
+
+
 class _PartRecord(Message, frozen=True):
     """It has no frame, because the record that lists it has its checksum."""
 
@@ -63,8 +67,9 @@ def encode_part(library: Library, part: BlockPart, block_index: int) -> bytes:
     columns = (library.columns[name][slots] for name in part.column_names)
     planes = b"".join(column.view(np.uint8).reshape(BLOCK_SIZE, -1).tobytes("F") for column in columns)
     texts = [library.texts[name][block_index] for name in part.text_names]
-    if part.text_names[-1:] == ("price_schedule",) and texts[-1] == EMPTY_TEXTS:
-        texts.pop()  # As in the records of release 0.3.0.
+    if texts and texts[-1] == _ABSENT_TEXTS.get(part.text_names[-1]):
+        texts.pop()
+    texts = [b"" if text == EMPTY_TEXTS and not part.is_text_compressed else text for text in texts]
     if part.is_text_compressed:
         texts = list(map(_compress_bytes, texts))
     return msgspec.msgpack.encode(_PartRecord(_compress_bytes(planes), texts))
@@ -86,8 +91,9 @@ def find_changed_blocks(previous: Library, library: Library, part: BlockPart) ->
 
 def _decode_texts(record: _PartRecord, part: BlockPart, index: int) -> bytes:
     if index >= len(record.texts):
-        return EMPTY_TEXTS
-    return zlib.decompress(record.texts[index]) if part.is_text_compressed else record.texts[index]
+        return _ABSENT_TEXTS[part.text_names[index]]
+    text = record.texts[index]
+    return zlib.decompress(text) if part.is_text_compressed else text or EMPTY_TEXTS
 
 
 def decode_library(blocks: Sequence[Sequence[bytes]], dictionary: bytes) -> Library:

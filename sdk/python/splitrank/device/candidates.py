@@ -1,7 +1,7 @@
 """A cache prepared for ranking. Built once for each install, off the event path and without behaviour."""
 
 from dataclasses import dataclass, replace
-from typing import cast
+from itertools import chain, islice
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -15,9 +15,11 @@ from splitrank.model.retrieval import Pool
 from splitrank.protocol.displays import DisplayFields
 from splitrank.protocol.items import ITEM_DTYPE, NO_ITEM_NUMBER, ItemArray, compute_identifier_code
 from splitrank.protocol.rules import CampaignRule
+from splitrank.protocol.sku_lists import compute_sku_code, strip_sku_marks
 from splitrank.protocol.tables import NO_SLOT
 
 _MAX_LOOKUP_COUNT = 64  # Items with one identifier code that are decoded to find an `item_id`.
+_MAX_SKU_ROW_COUNT = 4  # One more than an item can have: a slot, a promoted item and an inline item.
 
 _indexes: WeakKeyDictionary[Library, LibraryIndex] = WeakKeyDictionary()  # Shared by simulated devices.
 
@@ -63,10 +65,20 @@ class CandidateSet:
         rows = rows[pool.get_items(rows)["item_number"] != NO_ITEM_NUMBER][:_MAX_LOOKUP_COUNT]
         return next((row for row in rows.tolist() if self.get_display(row).item_id == item_id), None)
 
-    def find_item(self, item_id: str) -> np.void | None:
-        """Return the record of `item_id`, if the device holds it."""
-        row = self.find_row(item_id)
-        return None if row is None else cast(np.void, self.pool.get_items(np.array([row]))[0])
+    def find_sku_rows(self, sku_code: int) -> dict[int, int]:
+        """Return a row for each held item with that SKU, by item number. Of many, it returns some."""
+        library, inline_items = self.cache.library, (self.cache.slate or EMPTY_SLATE).inline_items
+        inline_rows = (library.slot_count + slot for slot in inline_items.find_sku_slots(sku_code))
+        rows = list(islice(chain(library.find_sku_slots(sku_code), inline_rows), _MAX_SKU_ROW_COUNT))
+        numbers = self.pool.get_items(np.array(rows, np.intp))["item_number"].tolist() if rows else []
+        return dict(zip(numbers, rows, strict=True))
+
+    def find_named_row(self, name: str) -> int | None:
+        """Return the row of the item whose `item_id` is `name`, or else of the only one with that SKU."""
+        if (row := self.find_row(name)) is not None:
+            return row
+        rows = self.find_sku_rows(compute_sku_code(strip_sku_marks(name)))
+        return rows.popitem()[1] if len(rows) == 1 else None
 
 
 def _join_column(cache: Cache, name: str) -> NDArray[np.uint32]:

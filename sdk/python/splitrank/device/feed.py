@@ -38,9 +38,10 @@ from splitrank.model.history import EventArray, EventKind, create_event
 from splitrank.model.ranking import MAX_RESERVED_TILE_GAP, DisplayState, RankedPool, Scorer, rank_rows
 from splitrank.model.retrieval import retrieve_rows
 from splitrank.protocol.digests import compute_item_key
-from splitrank.protocol.items import NO_ITEM_NUMBER
+from splitrank.protocol.displays import DisplayFields
 from splitrank.protocol.related_item import RelatedItem
 from splitrank.protocol.rules import RuleAction
+from splitrank.protocol.sku_lists import compute_sku_code, decode_sku_codes, strip_sku_marks
 
 MAX_DISPLAYED_COUNT = 100_000  # A longer session may repeat its oldest tiles.
 UNREPEATED_TILE_COUNT = 40  # This many leading tiles of a session avoid those of the previous session.
@@ -138,16 +139,16 @@ class Feed:
                     event["item"]["vector"] = 0
                 if kind == EventKind.TAP and compute_item_key(tile.item_id) not in self._displayed_keys:
                     event["kind"] = EventKind.VIEW  # It did not compete with this session's tiles.
-                    self._exclude_viewed(tile.item_id, tile.item_number)
+                    self._exclude_viewed(ExcludedItem(compute_item_key(tile.item_id), tile.item_number))
                 self._add_event(event, is_example=is_same_space)
 
-    def record_view(self, item_id: str, external_item: np.void) -> None:
+    def record_view(self, name: str, external_item: np.void) -> None:
         """`external_item` stands in for an item that the device does not hold."""
         with self._lock:
-            item = self._adopt_candidates().find_item(item_id)
+            viewed, item = self._resolve_name(name)
             item = external_item if item is None else item
             event = create_event(item, EventKind.VIEW, server_score=int(item["popularity"]))
-            self._exclude_viewed(item_id, int(item["item_number"]))
+            self._exclude_viewed(viewed)
             self._add_event(event, is_example=True)
 
     def set_related_items(self, items: Sequence[RelatedItem]) -> None:
@@ -157,12 +158,9 @@ class Feed:
             self._page.set_library(library_id)
             self._copy_page_state()
 
-    def exclude_item(self, item_id: str, *, is_order: bool) -> None:
+    def exclude_item(self, name: str, *, is_order: bool) -> None:
         with self._lock:
-            item = self._adopt_candidates().find_item(item_id)
-            added = ExcludedItem(
-                compute_item_key(item_id), NO_ITEM_NUMBER if item is None else int(item["item_number"])
-            )
+            added = self._resolve_name(name)[0]
             previous = self.behaviour.ordered_items if is_order else self.behaviour.hidden_items
             items = (*(each for each in previous if each.key != added.key), added)
             if is_order:
@@ -171,10 +169,10 @@ class Feed:
                 self.behaviour = self.behaviour._replace(hidden_items=items[-MAX_HIDDEN_COUNT:])
             self._rebuild_masks()
 
-    def unhide_item(self, item_id: str) -> None:
-        key = compute_item_key(item_id)
+    def unhide_item(self, name: str) -> None:
         with self._lock:
-            items = tuple(each for each in self.behaviour.hidden_items if each.key != key)
+            keys = self._resolve_name(name)[0].key, compute_item_key(name)
+            items = tuple(each for each in self.behaviour.hidden_items if each.key not in keys)
             self.behaviour = self.behaviour._replace(hidden_items=items)
             self._rebuild_masks()
 
@@ -198,6 +196,8 @@ class Feed:
                 ranking = self._rank_candidates(placement, scorer)
                 rows, rule = ranking.selected_rows, placement.rule
                 selected = self._create_tiles(ranking, len(tiles), rule.label if rule else "")
+                if sum(self._resolve_skus(tile, tile.item_number) for tile in selected):
+                    continue
                 if excluded_rows := self._find_excluded_rows(rows, selected):
                     self._remove_rows(excluded_rows)
                     continue
@@ -226,11 +226,14 @@ class Feed:
         _validate_tile(tile)
         with self._lock:
             candidates = self._adopt_candidates()
-            key = compute_item_key(tile.item_id)
+            key, row = compute_item_key(tile.item_id), candidates.find_row(tile.item_id)
+            self._resolve_skus(tile, tile.item_number)
+            if row is not None:  # The item may have gained a variant since.
+                self._resolve_row(row)
             excluded = (*self.behaviour.hidden_items, *self.behaviour.ordered_items)
             if tile.reset_count != self._reset_count or any(each.key == key for each in excluded):
                 return None
-            if (row := candidates.find_row(tile.item_id)) is None:
+            if row is None:
                 state, now = candidates.cache.state, self._clock.get_unix_time()
                 if tile.library_id != state.library_id:
                     return None
@@ -256,6 +259,30 @@ class Feed:
             return replace(
                 tile, **self._read_current_fields(row), label=tile.label and self._find_label(tile)
             )
+
+    def _resolve_name(self, name: str) -> tuple[ExcludedItem, np.void | None]:
+        """Return the product whose `item_id` or SKU is `name`, and its record if the device holds it."""
+        if (row := self._adopt_candidates().find_named_row(name)) is not None:
+            return self._resolve_row(row)
+        sku_code = compute_sku_code(strip_sku_marks(name))
+        return ExcludedItem(compute_item_key(name), None, sku_code), None
+
+    def _resolve_row(self, row: int) -> tuple[ExcludedItem, np.void]:
+        display, item = self._adopted.get_display(row), self._adopted.pool.get_items(np.array([row]))[0]
+        self._resolve_skus(display, item_number := int(item["item_number"]))
+        return ExcludedItem(compute_item_key(display.item_id), item_number), item
+
+    def _resolve_skus(self, display: DisplayFields | Tile, item_number: int) -> bool:
+        """Replace the excluded names that are SKUs of this item alone by the item. Return whether any was."""
+        if not (display.sku_list and self._unresolved_codes):
+            return False
+        codes = self._unresolved_codes.intersection(decode_sku_codes(display.item_id, display.sku_list))
+        codes = {code for code in codes if self._adopted.find_sku_rows(code).keys() <= {item_number}}
+        if codes:
+            product = ExcludedItem(compute_item_key(display.item_id), item_number)
+            self.behaviour = self.behaviour.replace_skus(codes, product)
+            self._rebuild_masks()
+        return bool(codes)
 
     def _find_label(self, tile: Tile) -> str:
         """Return the label of a running campaign with the item of `tile`, preferably its present one."""
@@ -337,7 +364,7 @@ class Feed:
         """Display the product page's next item, unless the device has a reason to leave it out."""
         library, anchors = self._adopted.pool.library, self.behaviour.history.anchors
         for item in self._page.take_items(self._clock.get_unix_time()):
-            if (row := self._adopted.find_row(item.item_id)) is not None:
+            if (row := self._adopted.find_named_row(item.item_id)) is not None:
                 if any(row in library.find_relatives(*anchor[1:3]).slots for anchor in anchors[:1]):
                     continue  # The model ranks it.
                 tile = self._complete_tile(self._read_row(row), position)
@@ -355,7 +382,8 @@ class Feed:
                 is_allowed = not (
                     is_withheld(item, cache) or withdrawals.may_be_withdrawn(item.item_number, revision)
                 )
-            if is_allowed and not self._is_excluded(compute_item_key(item.item_id)):
+            self._resolve_skus(tile, tile.item_number)
+            if is_allowed and not self._is_excluded(compute_item_key(tile.item_id)):
                 self._page.record_tile()
                 self._remove_rows(self._find_item_rows([tile.item_number], [tile.item["identifier_code"]]))
                 self._display_state = self._display_state.add_tile(int(tile.item["category"]))
@@ -367,11 +395,11 @@ class Feed:
         if self.behaviour.page is not self._page.state:
             self.behaviour = self.behaviour._replace(page=self._page.state)
 
-    def _exclude_viewed(self, item_id: str, item_number: int) -> None:
-        viewed = ExcludedItem(compute_item_key(item_id), item_number)
+    def _exclude_viewed(self, viewed: ExcludedItem) -> None:
         items = (*(each for each in self.behaviour.viewed_items if each.key != viewed.key), viewed)
         self.behaviour = self.behaviour._replace(viewed_items=items[-MAX_VIEWED_COUNT:])
         self._excluded_keys.add(viewed.key)
+        self._unresolved_codes |= {viewed.sku_code} - {0}
         self._remove_excluded_rows([viewed])
 
     def _restart_examples(self, behaviour: Behaviour) -> None:
@@ -415,6 +443,7 @@ class Feed:
     def _rebuild_masks(self) -> None:
         excluded = (*self.behaviour.hidden_items, *self.behaviour.ordered_items, *self.behaviour.viewed_items)
         self._excluded_keys = {each.key for each in excluded}
+        self._unresolved_codes = {each.sku_code for each in excluded} - {0}
         self._recognized_keys: set[bytes] = set()
         self._is_unrepeated: MaskArray | None = None
         self._is_available = self._adopted.pool.is_listed
@@ -434,14 +463,18 @@ class Feed:
     def _remove_excluded_rows(self, items: Sequence[ExcludedItem]) -> None:
         """A number locates an item, and its key identifies it. `_find_excluded_rows` finds the others."""
         rows = self._adopted.find_rows(
-            [each.item_number for each in items if each not in self._verified_items]
+            [
+                each.item_number
+                for each in items
+                if each.item_number is not None and each not in self._verified_items
+            ]
         )
         for row, number in zip(
             rows.tolist(), self._adopted.pool.get_items(rows)["item_number"].tolist(), strict=True
         ):
             key = compute_item_key(self._adopted.get_display(row).item_id)
             self._verified_items.add(ExcludedItem(key, number))
-        numbers = [each.item_number for each in items if each in self._verified_items]
+        numbers = [number for _, number, _ in self._verified_items.intersection(items) if number is not None]
         self._remove_rows(self._adopted.find_rows(numbers))
 
     def _is_excluded(self, key: bytes) -> bool:

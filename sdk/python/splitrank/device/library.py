@@ -1,8 +1,9 @@
 """The items that a device holds, by slot and by column, and how item tables change them."""
 
 import struct
+from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from itertools import accumulate
 from typing import Any
@@ -10,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.protocol.displays import DisplayFields, decode_display, decode_fields
+from splitrank.protocol.displays import DisplayFields, decode_display, decode_fields, read_sku_list
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.items import (
     ITEM_DTYPE,
@@ -24,6 +25,7 @@ from splitrank.protocol.items import (
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.previews import compute_image_key
 from splitrank.protocol.price_schedules import Prices, apply_schedule
+from splitrank.protocol.sku_lists import decode_sku_codes
 from splitrank.protocol.steps import Steps
 from splitrank.protocol.tables import DERIVED_BUCKETS, MAX_RELATED_COUNT, NO_SLOT, ItemTable, move_unused_last
 
@@ -42,11 +44,13 @@ EMPTY_SLOT = np.zeros(
 )
 EMPTY_SLOT["item_number"], EMPTY_SLOT["related_slots"] = NO_ITEM_NUMBER, NO_SLOT
 COLUMN_NAMES = EMPTY_SLOT.dtype.names or ()
-TEXT_NAMES = ("display", "price", "sale_price", "currency", "price_schedule")
+# `sku_codes` is little-endian u32, and follows from `display`.
+TEXT_NAMES = ("display", "sku_codes", "price", "sale_price", "currency", "price_schedule")
 
 _DISPLAYS_PER_STEP = 8
 _TEXT_LENGTHS = struct.Struct(f"<{BLOCK_SIZE}H")
 EMPTY_TEXTS = bytes(_TEXT_LENGTHS.size)
+UNDERIVED_TEXTS = b""  # The `sku_codes` of a block that an earlier SDK stored, until the next install.
 
 
 @dataclass(frozen=True, slots=True, eq=False, weakref_slot=True)
@@ -75,6 +79,15 @@ class Library:
     def get_display(self, slot: int) -> DisplayFields:
         """`slot` must hold an item. Its display fields were verified when it was installed."""
         return decode_display(self.get_text("display", slot), self.dictionary)
+
+    def find_sku_slots(self, sku_code: int) -> Iterator[int]:
+        encoded = sku_code.to_bytes(4, "little")
+        for block_index, block in enumerate(self.texts["sku_codes"]):
+            offset = _TEXT_LENGTHS.size - 1
+            while (offset := block.find(encoded, offset + 1)) >= 0:
+                if offset % 4 == 0:
+                    ends = list(accumulate(_TEXT_LENGTHS.unpack_from(block)))
+                    yield block_index * BLOCK_SIZE + bisect_right(ends, offset - _TEXT_LENGTHS.size)
 
     def is_on_sale(self, slots: int | NDArray[np.intp], server_time: float) -> NDArray[np.bool_]:
         """`slots` must have a sale price."""
@@ -109,6 +122,7 @@ class Library:
 
     def apply_updates(self, updates: Iterable[ItemTable]) -> Steps["Library"]:
         editor = _Editor(self)
+        yield from editor.derive_missing_sku_codes()
         for update in updates:
             yield from editor.apply_update(update)
         return (yield from editor.build_library())
@@ -120,6 +134,7 @@ def create_library(dictionary: bytes = b"") -> Library:
 
 
 def _replace_texts(block: bytes, changes: Mapping[int, bytes]) -> bytes:
+    block = block or EMPTY_TEXTS
     lengths = list(_TEXT_LENGTHS.unpack_from(block))
     offsets = list(accumulate(lengths, initial=_TEXT_LENGTHS.size))
     parts, start = [], offsets[0]
@@ -137,6 +152,16 @@ class _Editor:
         self._columns = dict(library.columns)
         self._texts: dict[str, dict[int, bytes]] = {name: {} for name in TEXT_NAMES}
         self._emptied_slots: list[NDArray[np.uint16]] = []
+
+    def derive_missing_sku_codes(self) -> Steps[None]:
+        for block_index, block in enumerate(self._library.texts["sku_codes"]):
+            first_slot = block_index * BLOCK_SIZE
+            for slot in range(first_slot, first_slot + BLOCK_SIZE) if block == UNDERIVED_TEXTS else ():
+                if slot % _DISPLAYS_PER_STEP == 0:
+                    yield
+                self._texts["sku_codes"][slot] = self._derive_fields(self._library.get_text("display", slot))[
+                    1
+                ]
 
     def apply_update(self, table: ItemTable) -> Steps[None]:
         yield
@@ -187,11 +212,13 @@ class _Editor:
             schedules = table.price_schedules
             texts["price_schedule"] = [schedules[row].encode() if schedules else b"" for row in rows.tolist()]
         if table.displays is not None:
-            derived = []
+            derived, texts["sku_codes"] = [], []
             for index, display in enumerate(texts["display"]):
                 if index % _DISPLAYS_PER_STEP == 0:
                     yield
-                derived.append(self._derive_fields(display))
+                numbers, sku_codes = self._derive_fields(display)
+                derived.append(numbers)
+                texts["sku_codes"].append(sku_codes)
             is_valid, values["identifier_code"], values["image_key"], *bucket_columns = np.array(derived).T
             if table.attributes is not None:
                 is_derived = (values["category"] == 0) & (values["department"] == DERIVED_BUCKETS[1])
@@ -236,15 +263,20 @@ class _Editor:
             rows = np.where(is_emptied[related[slots]], NO_SLOT, related[slots])
             self._set_rows(slots.astype(np.uint16), {"related_slots": move_unused_last(rows)}, {})
 
-    def _derive_fields(self, display: bytes) -> tuple[int, ...]:
+    def _derive_fields(self, display: bytes) -> tuple[tuple[int, ...], bytes]:
+        """Return the validity of `display` with the numeric columns that follow from it, and `sku_codes`."""
         try:
-            item_id, _, category, brand, image, *_ = decode_fields(display, self._library.dictionary)
+            item_id, _, category, brand, image, _, attribute_text = decode_fields(
+                display, self._library.dictionary
+            )
         except ProtocolError:
-            return (0,) * 6
+            return (0,) * 6, b""
         if not 0 < len(item_id) <= MAX_ITEM_ID_LENGTH:
-            return (0,) * 6
+            return (0,) * 6, b""
+        codes = decode_sku_codes(item_id, read_sku_list(attribute_text))
         buckets = compute_bucket(category), compute_department(category), compute_bucket(brand)
-        return True, compute_identifier_code(item_id), compute_image_key(image), *buckets
+        numbers = True, compute_identifier_code(item_id), compute_image_key(image), *buckets
+        return numbers, struct.pack(f"<{len(codes)}I", *codes)
 
     def _set_rows(
         self, slots: NDArray[np.uint16], values: Mapping[str, NDArray[Any]], texts: Mapping[str, list[bytes]]

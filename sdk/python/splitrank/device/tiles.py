@@ -22,6 +22,7 @@ class Tile:
     image: str
     url: str
     attributes: Mapping[str, str]
+    sku_list: str = field(default="", repr=False)  # For `decode_sku_codes`.
     price: str  # `sale_price` during a sale, and otherwise `regular_price`.
     regular_price: str
     sale_price: str  # Empty unless a sale is running.

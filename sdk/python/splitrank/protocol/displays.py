@@ -42,9 +42,10 @@ class DisplayFields(NamedTuple):
     image: str = ""
     url: str = ""
     attributes: tuple[tuple[str, str], ...] = ()  # Names and values.
+    sku_list: str = ""  # See sku_lists.py. It is coded as the end of the attributes.
 
 
-_FIELD_COUNT = len(DisplayFields._fields)
+_FIELD_COUNT = 7
 
 
 class _DecodingTable(NamedTuple):
@@ -133,8 +134,16 @@ def decode_names(encoded: bytes, dictionary: bytes) -> list[str]:
     return line.split(FIELD_END)[2:4]
 
 
+def read_sku_list(attribute_text: str) -> str:
+    """It is a last part without a partner, which releases up to 0.4.0 ignore."""
+    is_paired = attribute_text.count(ATTRIBUTE_SEPARATOR) % 2
+    return "" if is_paired else attribute_text.rpartition(ATTRIBUTE_SEPARATOR)[2]
+
+
 def decode_display(encoded: bytes | memoryview, dictionary: bytes) -> DisplayFields:
     item_id, title, category, brand, image, url, attribute_text = decode_fields(encoded, dictionary)
     parts = attribute_text.split(ATTRIBUTE_SEPARATOR)
     attributes = tuple(zip(parts[::2], parts[1::2], strict=False))
-    return DisplayFields(item_id, title, category, brand, image, url, attributes)
+    return DisplayFields(
+        item_id, title, category, brand, image, url, attributes, read_sku_list(attribute_text)
+    )

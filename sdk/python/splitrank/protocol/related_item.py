@@ -21,6 +21,7 @@ class RelatedItem(msgspec.Struct, frozen=True, kw_only=True):
     image: str = ""
     url: str = ""
     attributes: dict[str, str] = {}
+    sku_list: str = ""  # Opaque to the backend. By it, the device recognizes the SKUs of the item's variants.
     regular_price: _Price = ""
     sale_price: _Price = ""
     currency: str = ""

@@ -4,6 +4,7 @@ import {
   type Block,
   PART_NAMES,
   SCHEDULES,
+  SKUS,
   alignRecord,
   computeChecksum,
   computeFormat2Checksum,
@@ -94,7 +95,7 @@ export function* encodeCacheChanges(stored: Records, cache: Cache): Steps<Record
 function* loadBlocks(records: Records, prefix: string, blockChecksums: number[][]): Steps<Block[]> {
   const blocks: Block[] = [];
   for (const expected of blockChecksums) {
-    const block = PART_NAMES.map((_, part) => {
+    const block = PART_NAMES.slice(0, Math.max(expected.length, SKUS)).map((_, part) => {
       if (part === SCHEDULES && expected.length === part) return NO_BYTES; // The cursor of an earlier SDK.
       const key = getBlockKey(prefix, blocks.length, part);
       const record = alignRecord(records[key] ?? NO_BYTES, part);

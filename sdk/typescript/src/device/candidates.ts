@@ -11,6 +11,7 @@ import {
   SALES,
   SCHEDULES,
   TEXT_COLUMNS,
+  findSkuRows,
   joinColumn,
   readText,
   readValues,
@@ -24,6 +25,7 @@ import type { Neighbours } from "../model/retrieval.js";
 import { createView, decodeText, hashText } from "../protocol/framing.js";
 import { decodeDisplay } from "../protocol/displays.js";
 import { type Prices, applySchedule } from "../protocol/price-schedules.js";
+import { hashSku } from "../protocol/sku-lists.js";
 import type { Steps } from "./clock.js";
 
 const JOINED_NAMES = [
@@ -43,6 +45,7 @@ const JOINED_NAMES = [
 type JoinedName = (typeof JOINED_NAMES)[number];
 const ROWS_PER_STEP = 8192;
 const TABLE_BIT_COUNT = 19;
+const MAX_SKU_ROW_COUNT = 4; // One more than an item can have: a slot, a promoted item and an inline item.
 
 export interface Relatives {
   relatedSlots: number[];
@@ -99,6 +102,20 @@ export function findRow(pool: Pool, itemId: string): number | undefined {
     findSlots(pool, "identifierCode", code).find(isMatch) ??
     [inlineRow].find(isMatch)
   );
+}
+
+/** Return the rows with a SKU of `code`, and whether they all have `itemNumber`, by default that of the first. */
+export function matchSku({ blocks, columns }: Pool, code: number, itemNumber?: number): [number[], boolean] {
+  const rows = findSkuRows(blocks, code, MAX_SKU_ROW_COUNT);
+  return [rows, rows.every((row) => columns.itemNumber[row] === (itemNumber ?? columns.itemNumber[rows[0]]))];
+}
+
+/** Return the row of the item whose identifier is `name`, or else of the only one with that SKU. */
+export function findNamedRow(pool: Pool, name: string): number | undefined {
+  const row = findRow(pool, name);
+  if (row !== undefined) return row;
+  const [rows, isUnique] = matchSku(pool, hashSku(name));
+  return isUnique ? rows[0] : undefined;
 }
 
 export const getDisplay = ({ blocks, cache }: Pool, row: number) =>

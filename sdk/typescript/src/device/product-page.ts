@@ -30,6 +30,7 @@ const EMPTY_FIELDS = {
   image: "",
   url: "",
   attributes: {} as Record<string, string>,
+  sku_list: "",
   regular_price: "",
   sale_price: "",
   currency: "",
@@ -41,24 +42,28 @@ const EMPTY_FIELDS = {
 export type RelatedItem = { item_id: string } & Partial<typeof EMPTY_FIELDS>;
 type CompleteItem = Required<RelatedItem>;
 
-const StoredItem = defineRecord<CompleteItem>({
-  item_id: text,
-  item_number: uint32,
-  title: text,
-  category: text,
-  brand: text,
-  image: text,
-  url: text,
-  attributes: {
-    parse: (entries) => Object.fromEntries(defineList(defineList(text)).parse(entries)),
-    format: (attributes) => Object.entries(attributes ?? {}).map((entry) => entry.map(String)),
+const StoredItem = defineRecord<CompleteItem>(
+  {
+    item_id: text,
+    item_number: uint32,
+    title: text,
+    category: text,
+    brand: text,
+    image: text,
+    url: text,
+    attributes: {
+      parse: (entries) => Object.fromEntries(defineList(defineList(text)).parse(entries)),
+      format: (attributes) => Object.entries(attributes ?? {}).map((entry) => entry.map(String)),
+    },
+    regular_price: text,
+    sale_price: text,
+    currency: text,
+    sale_end: uint32,
+    catalog_revision: uint53,
+    sku_list: text,
   },
-  regular_price: text,
-  sale_price: text,
-  currency: text,
-  sale_end: uint32,
-  catalog_revision: uint53,
-});
+  [""],
+);
 const StoredPage = defineRecord({
   unixTime: float,
   libraryCode: uint32,
@@ -119,6 +124,7 @@ export class ProductPage {
     const item = createExternalItem(itemId, category, brand, price);
     return {
       ...{ itemId, title, category, brand, image, url, attributes, price, regularPrice, salePrice, currency },
+      skuList: related.sku_list,
       saleEndTime: (salePrice !== "" && saleEnd) || null,
       catalogRevision: related.catalog_revision,
       priceTime: this.unixTime,

@@ -73,13 +73,18 @@ export function defineList<T>(schema: Schema<T>): Schema<T[]> {
 }
 
 /** A record is encoded as an array of its fields, in declaration order. */
-export function defineRecord<T extends object>(fields: { [K in keyof T]: Schema<T[K]> }): Schema<T> {
+/** `addedValues` stand for the last fields in a record of an earlier release, which lacks them. */
+export function defineRecord<T extends object>(
+  fields: { [K in keyof T]: Schema<T[K]> },
+  addedValues: unknown[] = [],
+): Schema<T> {
   const names = Object.keys(fields) as (keyof T)[];
   return {
     parse(value) {
+      if (Array.isArray(value) && value.length < names.length) value = [...value, ...addedValues];
       check(Array.isArray(value) && value.length === names.length, `expected ${names.length} fields`);
       const record = {} as T;
-      names.forEach((name, index) => (record[name] = fields[name].parse(value[index])));
+      names.forEach((name, index) => (record[name] = fields[name].parse((value as unknown[])[index])));
       return record;
     },
     format: (value) => names.map((name) => fields[name].format(value[name])),

@@ -1,0 +1,27 @@
+/** SKU lists: the names of an item's variants, as they end its display fields. splitrank.proto is the specification. */
+
+import { hashText } from "./framing.js";
+import { decodeBase64 } from "./token-format.js";
+
+const MAX_DECODED_LENGTH = 32768; // Of all SKUs of a list. It bounds the time for one tile.
+
+/** Return the code of `name` as the catalog spells a SKU, without the marks that spreadsheets add to a number. */
+export const hashSku = (name: string) => hashText(name.replace(/^'/, "").replace(/^(\d+)\.0$/, "$1"));
+
+/** Return the code of each SKU of the item `sku`. Every `skuList` is valid. */
+export function decodeSkuCodes(sku: string, skuList = ""): number[] {
+  if (skuList[0] === "#") {
+    const { buffer, length } = decodeBase64(/^#[\w-]*$/.test(skuList) ? skuList.slice(1) : "");
+    return Array.from(new Uint32Array(buffer, 0, length >> 2));
+  }
+  const codes = [];
+  let decodedLength = 0;
+  for (const entry of skuList.split(" ")) {
+    if (!entry) continue;
+    const keptLength = entry < "0" ? 0 : sku.length - entry.charCodeAt(0) + 48;
+    sku = sku.substring(0, keptLength) + entry.slice(1).replace(/\x1e/g, " ");
+    if ((decodedLength += sku.length) > MAX_DECODED_LENGTH) break;
+    codes.push(hashText(sku));
+  }
+  return codes;
+}

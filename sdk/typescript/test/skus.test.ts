@@ -1,0 +1,122 @@
+/** Every call that names an item accepts the SKU of one of its variants, and sends no request for it. */
+
+import { expect, test } from "vitest";
+import { encodeCacheChanges } from "../src/device/cache-records.js";
+import { runSteps } from "../src/device/clock.js";
+import { SKUS } from "../src/device/library.js";
+import { encodeText } from "../src/protocol/framing.js";
+import { createItems, createRange, createSlate } from "./gateway.js";
+import { failNetwork, phone, runFor } from "./phone.js";
+
+const listNextIds = (count = 2000) => phone.device.getNextTiles(count).map((tile) => tile.itemId);
+
+const createProduct = (slot: number, skuList: string) =>
+  createItems([slot], encodeText(`\0${slot}\tTee\tc${slot % 10}\t\t\t\trating\x1f4\x1f${skuList}`));
+
+/** Sync a library of 100 items, of which some have these SKU lists. */
+async function syncProducts(skuLists: Record<number, string>) {
+  const products = Object.entries(skuLists).map(([slot, skuList]) => createProduct(+slot, skuList));
+  phone.slate = createSlate({ updates: [createItems(createRange(0, 100)), ...products] });
+  phone.answer = phone.serve;
+  phone.device.requestSync();
+  await runFor(80);
+}
+
+async function restartOffline() {
+  phone.answer = failNetwork;
+  await phone.restart();
+}
+
+const CALL_NAMES = [
+  "recordOrder",
+  "hideItem",
+  "recordView",
+  "recordCartAddition",
+  "recordSearchClick",
+] as const;
+for (const arrivesLater of [false, true])
+  test.each(CALL_NAMES)(
+    `%s of a SKU leaves its product out, arrives later: ${arrivesLater}`,
+    async (name) => {
+      await syncProducts(arrivesLater ? {} : { 3: "0-M 1S" });
+      const requestCount = phone.sent.length;
+      phone.device[name]("3-S");
+      await runFor(1);
+      expect(phone.sent).toHaveLength(requestCount);
+      await syncProducts({ 3: "0-M 1S" });
+      await restartOffline();
+      const itemIds = listNextIds();
+      expect([itemIds.length, itemIds.includes("3")]).toEqual([99, false]);
+    },
+  );
+
+test("a view of a SKU is a view of its product", async () => {
+  await syncProducts({ 3: "0-M 1S", 4: "#0mNIiA", 5: "-A\x1eB" });
+  await restartOffline();
+  for (const name of ["3-S", "'123.0", "A  B"]) phone.device.recordCartAddition(name);
+  const { interests } = phone.device["client"].feed.behaviour.history;
+  expect(interests.map(({ item }) => item.itemNumber)).toEqual([3, 4, 5]);
+});
+
+test.each(["3", "3-S", "3-M"])("the name %s unhides a product that was hidden by SKU", async (name) => {
+  await syncProducts({});
+  phone.device.hideItem("3-S");
+  await syncProducts({ 3: "0-M 1S" });
+  phone.device.unhideItem(name);
+  expect(listNextIds()).toContain("3");
+});
+
+test("an identifier precedes a SKU, and a shared SKU names nothing", async () => {
+  await syncProducts({ 3: "-7 -shared", 4: "-shared" });
+  phone.device.recordOrder("7");
+  phone.device.recordOrder("shared");
+  expect(
+    listNextIds()
+      .filter((itemId) => ["3", "4", "7"].includes(itemId))
+      .sort(),
+  ).toEqual(["3", "4"]);
+});
+
+test("the order of a new variant removes the displayed tile", async () => {
+  await syncProducts({});
+  const tile = phone.device.getNextTiles(100).find(({ itemId }) => itemId === "3")!;
+  phone.device.recordOrder("3-XL");
+  expect(phone.device.refreshTile(tile)).toBeDefined();
+  await syncProducts({ 3: "0-XL" });
+  expect(phone.device.refreshTile(tile)).toBeUndefined();
+});
+
+test("related items are named and recognized by SKU", async () => {
+  await syncProducts({ 93: "0-M" });
+  const lamps = [1, 2].map((index) => ({
+    item_id: `lamp-${index}`,
+    item_number: 900 + index,
+    sku_list: "0-S",
+  }));
+  phone.device.recordOrder("lamp-1-S");
+  phone.device.setRelatedItems(["93-M", ...lamps]);
+  await restartOffline();
+  const tiles = phone.device.getNextTiles(2);
+  expect(tiles.map((tile) => tile.itemId)).toEqual(["93", "lamp-2"]);
+  phone.device.recordOrder("lamp-2-S");
+  expect(phone.device.refreshTile(tiles[1])).toBeUndefined();
+});
+
+test("the library of an earlier SDK resolves SKUs after the upgrade", async () => {
+  await syncProducts({ 3: "0-M", 4: "0-M" });
+  const { cache } = phone.device["client"].state;
+  await phone.device.close();
+  const earlierCache = { ...cache, blocks: cache.blocks.map((block) => block.slice(0, SKUS)) };
+  await phone.storage.commit(runSteps(encodeCacheChanges(await phone.storage.load(), earlierCache)));
+  await restartOffline();
+  phone.device.recordOrder("3-M");
+  const itemIds = listNextIds();
+  expect([itemIds.length, itemIds.includes("3")]).toEqual([99, false]);
+  phone.slate = createSlate({ keptBlockCount: 1, updates: [] });
+  phone.answer = phone.serve;
+  phone.device.requestSync();
+  await runFor(5);
+  await restartOffline();
+  phone.device.recordView("4-M");
+  expect(phone.device["client"].feed.behaviour.history.interests[0].item.itemNumber).toBe(4);
+});
