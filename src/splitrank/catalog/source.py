@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.catalog.item import CatalogItem
+from splitrank.catalog.spreadsheet_ids import list_spreadsheet_keys
 from splitrank.protocol.digests import compute_item_key
 
 _BATCH_SIZE = 64
@@ -110,14 +111,19 @@ def find_skus(entries: Iterable[SourceEntry], skus: frozenset[str]) -> dict[str,
 
 
 def find_owner_ids(tables: Iterable[SourceTable], identifiers: frozenset[str]) -> set[str]:
-    """Return the items that have had one of `identifiers` as a SKU, or as that of a variant."""
+    """Return the items that have had one of `identifiers` as a SKU, or as that of a variant.
+
+    Also return those with an `item_id` or a SKU that a spreadsheet may have rewritten to one of them.
+    """
     items = (entry.item for table in tables for entry in table.read_entries() if entry.item)
+    keys = {key for each in identifiers for key in list_spreadsheet_keys(each)}
     return {
         item.item_id
         for item in (items if identifiers else ())
         if any(
             not identifiers.isdisjoint(each.skus) for each in (item, *item.variants, *item.unlisted_variants)
         )
+        or (keys and any(keys & list_spreadsheet_keys(name) for name in (item.item_id, *item.skus)))
     }
 
 
