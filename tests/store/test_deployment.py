@@ -2,8 +2,10 @@
 
 import contextlib
 import shutil
+import ssl
 from collections import Counter
 
+import aiohttp
 import psutil
 import pytest
 from msgspec.structs import replace
@@ -17,10 +19,16 @@ from splitrank.cluster.store_node import run_store_services
 from splitrank.config.store import StoreConfig
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
-from splitrank.membership.placement import get_client_url, get_group_nodes, get_supervised_groups
+from splitrank.membership.placement import (
+    get_client_url,
+    get_group_nodes,
+    get_peer_url,
+    get_supervised_groups,
+)
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.store.etcd import EtcdStore
-from splitrank.store.etcd_client import EtcdClient, MemberConnection
+from splitrank.store.etcd_client import EtcdClient, MemberConnection, has_read_defect
 from splitrank.store.fencing import fence_store
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.sqlite import SqliteStore
@@ -166,3 +174,31 @@ async def test_paused_process_confirms_no_commit_to_an_erased_sqlite_file(tmp_pa
             await writer.commit(expected={}, puts={"key": b"outdated"})
         async with SqliteStore(path) as later:
             assert await later.get_value("key") == b"restored"
+
+
+@pytest.mark.parametrize(
+    ("version", "expected"),
+    [
+        *[(version, True) for version in ("3.4.41", "3.5.27", "3.6.8", "3.6.9-rc.0", "")],
+        *[(version, False) for version in ("3.4.42", "3.5.28", "3.6.9", "3.6.10")],
+    ],
+)
+def test_reads_need_a_probe_before_the_fix_of_each_series(version, expected):
+    assert has_read_defect(version) is expected
+
+
+@pytest.mark.slow
+async def test_member_accepts_a_peer_behind_nat_but_none_without_a_certificate(tmp_path):
+    async def fetch_version(context):
+        connector = aiohttp.TCPConnector(ssl=context, local_addr=("127.0.0.9", 0))  # In no certificate.
+        async with (
+            aiohttp.ClientSession(connector=connector) as session,
+            session.get(f"{get_peer_url(config.address, 0)}/version") as response,
+        ):
+            return await response.json()
+
+    async with EtcdCluster(tmp_path) as cluster:
+        files = SecretFiles((config := cluster.configs[0]).secrets_directory)
+        assert "etcdserver" in await fetch_version(create_mutual_tls_context(files, is_server=False))
+        with pytest.raises(aiohttp.ClientError):
+            await fetch_version(ssl.create_default_context(cafile=files.ca_certificate))

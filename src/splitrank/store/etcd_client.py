@@ -32,7 +32,7 @@ _REFRESH_INTERVAL_SECONDS = 1.0
 _MIN_REPLICATED_MEMBER_COUNT = 3
 PROBE_KEY = b"splitrank-internal/probe"
 # The first release of each series in which a paused leader cannot serve a stale read (etcd issue 20418).
-_FIXED_PATCH_VERSIONS = {"3.4": 42, "3.5": 28}
+_FIXED_PATCH_VERSIONS = {"3.4": 42, "3.5": 28, "3.6": 9}
 _CHANNEL_OPTIONS = (
     ("grpc.max_receive_message_length", -1),
     ("grpc.initial_reconnect_backoff_ms", 200),

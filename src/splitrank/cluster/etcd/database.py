@@ -1,4 +1,4 @@
-"""Reads what etcd's API does not show from a member's database, in bbolt's format."""
+"""Accesses what etcd's API does not show in a member's database, in bbolt's format."""
 
 import mmap
 import re
@@ -11,6 +11,7 @@ _META_PAGE = struct.Struct("<24xI4xQ24xQ")  # Page size, root page and transacti
 _BRANCH_ELEMENT = struct.Struct("<8xQ")  # Child page.
 _LEAF_ELEMENT = struct.Struct("<4xIII")  # The key's offset from the element, key size and value size.
 _BUCKET_HEADER = struct.Struct("<Q8x")  # Root page. If it is 0, the bucket's only page follows the header.
+_APPLIED_INDEX = struct.Struct(">Q")
 _BRANCH_FLAG = 1
 _KEY_PREFIX = b"splitrank/"
 _KEY_OFFSET = 19  # A record follows its revision of 17 bytes, and its key follows a tag and a length.
@@ -33,23 +34,41 @@ def _read_entries(data: mmap.mmap, page_offset: int, page_size: int) -> Iterator
             yield data[offset + key_offset : value_offset], value_offset
 
 
+def get_database_path(member_directory: Path) -> Path:
+    return member_directory / "member" / "snap" / "db"
+
+
+def _find_applied_index(data: mmap.mmap) -> int:
+    """Return the offset of etcd's `consistent_index`."""
+    page_size = _META_PAGE.unpack_from(data)[0]
+    meta_pages = (_META_PAGE.unpack_from(data, offset) for offset in (0, page_size))
+    _, root_page, _ = max(meta_pages, key=lambda meta_page: meta_page[2])
+    bucket_offset = dict(_read_entries(data, root_page * page_size, page_size))[b"meta"]
+    (root_page,) = _BUCKET_HEADER.unpack_from(data, bucket_offset)
+    page_offset = root_page * page_size or bucket_offset + _BUCKET_HEADER.size
+    return dict(_read_entries(data, page_offset, page_size))[b"consistent_index"]
+
+
 def read_applied_index(member_directory: Path) -> int:
     """Return the index of the last entry whose effect the database holds, or 0 if that is unreadable."""
     try:
         with (
-            (member_directory / "member" / "snap" / "db").open("rb") as file,
+            get_database_path(member_directory).open("rb") as file,
             mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data,
         ):
-            page_size = _META_PAGE.unpack_from(data)[0]
-            meta_pages = (_META_PAGE.unpack_from(data, offset) for offset in (0, page_size))
-            _, root_page, _ = max(meta_pages, key=lambda meta_page: meta_page[2])
-            bucket_offset = dict(_read_entries(data, root_page * page_size, page_size))[b"meta"]
-            (root_page,) = _BUCKET_HEADER.unpack_from(data, bucket_offset)
-            page_offset = root_page * page_size or bucket_offset + _BUCKET_HEADER.size
-            value_offset = dict(_read_entries(data, page_offset, page_size))[b"consistent_index"]
-            return int.from_bytes(data[value_offset : value_offset + 8], "big")
+            return int(_APPLIED_INDEX.unpack_from(data, _find_applied_index(data))[0])
     except (FileNotFoundError, KeyError, OverflowError, RecursionError, ValueError, struct.error):
         return 0
+
+
+def lower_applied_index(member_directory: Path, applied_index: int) -> None:
+    """Make etcd apply the entries after `applied_index`. Call this only on a copy of a stopped member."""
+    with (
+        get_database_path(member_directory).open("r+b") as file,
+        mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data,
+    ):
+        file.seek(_find_applied_index(data))
+        file.write(_APPLIED_INDEX.pack(applied_index))
 
 
 def has_corrupt_revision(member_directory: Path) -> bool:
@@ -58,7 +77,7 @@ def has_corrupt_revision(member_directory: Path) -> bool:
     The member may be running, so this searches the pages instead of following the tree.
     """
     with (
-        (member_directory / "member" / "snap" / "db").open("rb") as file,
+        get_database_path(member_directory).open("rb") as file,
         mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data,
     ):
         offset, page_size = _KEY_OFFSET, _META_PAGE.unpack_from(data)[0]

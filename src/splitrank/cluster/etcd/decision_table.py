@@ -59,6 +59,8 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     target_size: int = 0  # Of the group, by that revision.
     voter_mark: VoterMark | None = None  # None before release 0.4.0.
     is_copy_verified: bool = False  # It has equalled every other voter's since etcd replaced its file.
+    applied_index: int | None = None  # Of the database. Read with `log`, and None before release 0.5.0.
+    has_retained_copy: bool = False  # The files from before its unfinished rebuild from a single voter.
 
 
 class Override(msgspec.Struct, frozen=True):
@@ -211,15 +213,45 @@ def decide_without_quorum(
     if any(report.topology_revision > answers[name].topology_revision for report in answers.values()):
         return _OUTDATED_TOPOLOGY  # `reports` may lack nodes that hold acknowledged writes.
     decision = _decide_restart(name, reports, removed_names, has_timed_out)
-    if not (accept_data_loss and OVERRIDE_COMMAND in decision.reason):
+    if not accept_data_loss:
+        return decision
+    usable = [key for key in _rank_logs(answers) if can_reseed(answers, key)]
+    retaining = [key for key, report in answers.items() if report.has_retained_copy and _can_start(report)]
+    if retaining and not usable:
+        reason = "the operator accepts the loss of writes, and only the files from before a rebuild remain"
+        return (
+            Decision(Action.RECOVER, reason) if name == min(retaining) else _wait_for_reseed(min(retaining))
+        )
+    if OVERRIDE_COMMAND not in decision.reason:
         return decision
     if len({report.log.cluster_id for report in answers.values() if report.log}) > 1:
         return _MIXED_CLUSTERS
-    for key in _rank_logs(answers):
-        if _can_start(answers[key]) and not _is_rebuilding(answers, key):
-            reason = "the operator accepts the loss of writes, and this log is the most recent"
-            return Decision(Action.RECOVER, reason) if key == name else _wait_for_reseed(key)
-    return _NO_USABLE_MEMBER
+    if not usable:
+        return _NO_USABLE_MEMBER
+    source = _select_reseed_source(answers, usable)
+    reason = "the operator accepts the loss of writes, and this log is the most recent"
+    return Decision(Action.RECOVER, reason) if name == source else _wait_for_reseed(source)
+
+
+def _select_reseed_source(answers: Mapping[str, MemberReport], ranking: Sequence[str]) -> str:
+    """Applied entries are committed, so a database that is ahead of a log has all its committed entries."""
+    if any(answers[key].applied_index is None for key in ranking):
+        return ranking[0]  # Every node must make the same choice.
+    log, source = answers[ranking[0]].log, max(ranking, key=lambda key: answers[key].applied_index or 0)
+    return source if log and (answers[source].applied_index or 0) > log.position[1] else ranking[0]
+
+
+def can_reseed(answers: Mapping[str, MemberReport], name: str) -> bool:
+    return answers[name].log is not None and _can_start(answers[name]) and not _is_rebuilding(answers, name)
+
+
+def has_other_usable_voter(name: str, answers: Mapping[str, MemberReport]) -> bool:
+    """Return whether another voter of this member's group could replace it as the source of a reseed."""
+    return any(
+        GroupMember(key, report.log.member_id, is_voter=True) in answers[name].members
+        for key, report in answers.items()
+        if key != name and report.log and can_reseed(answers, key)
+    )
 
 
 def _predates_growth(

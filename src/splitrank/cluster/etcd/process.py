@@ -7,25 +7,27 @@ import logging
 import os
 import platform
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 from aetcd import rpc
 
-from splitrank.cluster.etcd.database import read_applied_index
+from splitrank.cluster.etcd import member_copies
+from splitrank.cluster.etcd.database import get_database_path
 from splitrank.cluster.etcd.decision_table import GroupMember
 from splitrank.cluster.etcd.history import VoterMark
 from splitrank.cluster.etcd.raft_log import (
     VERIFIED_ETCD_SERIES,
     RaftLog,
     list_segments,
-    raise_commit_index,
     read_raft_log,
+    read_snapshot_index,
 )
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_environment, get_random
@@ -37,14 +39,15 @@ from splitrank.runtime.processes import stop_process
 from splitrank.runtime.progress import wait_for_stall
 from splitrank.runtime.resources import get_available_cores
 from splitrank.runtime.secrets import SecretFiles
-from splitrank.store.etcd import WRITE_BARRIER_KEY, EtcdStore
-from splitrank.store.etcd_client import EtcdClient, MemberConnection
+from splitrank.store.etcd import WRITE_BARRIER_KEY, EtcdStore, has_corrupt_record
+from splitrank.store.etcd_client import EtcdClient, MemberConnection, RpcError
 from splitrank.store.etcd_maintenance import clear_quota_alarms, get_backend_limit
 from splitrank.store.fencing import require_recovery
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
 from splitrank.store.records import STORE_FORMAT_VERSION, decode_record, encode_record
 
 _STOP_TIMEOUT_SECONDS = 3.0
+_RESEED_MARKER_PATH = Path("member", "reseeding")
 _MAX_THREAD_COUNT = 2  # More only adds idle spinning; see journal/store-etcd-client.md.
 _MAX_LINE_BYTES = 16 << 20  # Above etcd's request limit, since an error may quote a request.
 MIN_FREE_BYTES = 160 << 20  # etcd preallocates two WAL segments of 64 MB.
@@ -65,6 +68,10 @@ _TUNING_FLAGS = {
 }
 
 _etcd_logger = logging.getLogger("etcd")
+
+
+class UnusableCopyError(StoreUnavailableError):
+    """A reseed found this member's files damaged. It has not changed them."""
 
 
 class _MembersFile(msgspec.Struct):
@@ -91,7 +98,7 @@ def find_etcd() -> str:
     path = shutil.which("etcd")
     if path is None:
         raise SplitRankError(
-            "etcd is not on PATH; install it (`apt install etcd-server`, or `etcd` from conda-forge), "
+            "etcd is not on PATH; install etcd 3.5 (`make etcd`, or `apt install etcd-server`), "
             "or run a single node, which uses SQLite"
         )
     version = _read_etcd_version(path, os.stat(path).st_mtime_ns)
@@ -134,8 +141,9 @@ class EtcdProcess:
         self._log_task: tuple[object, asyncio.Future[RaftLog | None]] | None = None
         self.directory = config.data_directory / "store" / f"group-{group_index}"
         self._members_path = self.directory / "members.json"
-        # Erased together with the log. It is not empty if the reseed may lose writes.
-        self._reseed_marker_path = self.directory / "member" / "reseeding"
+        # Exists until the members of a reseeded log are recorded. Not empty if the reseed may lose writes.
+        self._reseed_marker_path = self.directory / _RESEED_MARKER_PATH
+        self._retained_directory = self.directory / "retained"
         self._voter_mark_path = self.directory / "member" / "voter"
         self._verified_inode_path = self.directory / "member" / "verified"
         self._output_task: asyncio.Task[None] | None = None
@@ -143,6 +151,11 @@ class EtcdProcess:
     @property
     def is_reseed_unfinished(self) -> bool:
         return self._reseed_marker_path.exists()
+
+    @property
+    def has_retained_copy(self) -> bool:
+        """Whether the files from before a rebuild still exist. See `erase_log`."""
+        return (self._retained_directory / "member").exists()
 
     @property
     def is_running(self) -> bool:
@@ -199,19 +212,42 @@ class EtcdProcess:
     def save_voter_mark(self, mark: VoterMark) -> None:
         write_atomically(self._voter_mark_path, encode_record("voter", msgspec.json.encode(mark)))
 
-    def erase_log(self, members: tuple[GroupMember, ...]) -> None:
+    def erase_log(self, members: tuple[GroupMember, ...], *, retains_copy: bool = False) -> None:
         """Record `members`, then erase etcd's files. A crash leaves all of those files or none.
 
         Without the record, this node would look like a lost disk, and forget who may hold later writes.
+        With `retains_copy`, the files stay available to `reseed_group` if the disk has room for them.
         """
         self._create_directory()
         self.save_members(members)
+        if retains_copy and not self.has_retained_copy and self._get_missing_bytes(self.directory, 2) <= 0:
+            self._retained_directory.mkdir(exist_ok=True)
+            (self.directory / "member").rename(self._retained_directory / "member")
+            sync_directory(self._retained_directory)
+            sync_directory(self.directory)
+        else:
+            self._delete_member_files(self.directory)
+
+    def delete_retained_copy(self) -> None:
+        self._delete_member_files(self._retained_directory)
+
+    def _delete_member_files(self, directory: Path) -> None:
         erased_directory = self.directory.with_suffix(".erased")
         shutil.rmtree(erased_directory, ignore_errors=True)
-        if (self.directory / "member").exists():
-            (self.directory / "member").rename(erased_directory)
-            sync_directory(self.directory)
+        if (directory / "member").exists():
+            (directory / "member").rename(erased_directory)
+            sync_directory(directory)
             shutil.rmtree(erased_directory)
+
+    def _get_missing_bytes(self, directory: Path, copy_count: int) -> int:
+        """Return the free space that the disk lacks for `copy_count` more copies of `directory`."""
+        member_bytes = member_copies.measure_member_bytes(directory)
+        return copy_count * member_bytes + MIN_FREE_BYTES - self.get_free_bytes()
+
+    async def delete_staged_copies(self) -> None:
+        if member_copies.list_staging_directories(self.directory):
+            member_copies.undo_partial_installation(self.directory)  # Before any report reads the log.
+            await asyncio.to_thread(member_copies.delete_staging_directories, self.directory)
 
     def _create_directory(self) -> None:
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -232,6 +268,8 @@ class EtcdProcess:
             {
                 **tls_flags,
                 **{f"peer-{name}": value for name, value in tls_flags.items()},
+                # A peer needs a store node's certificate, but behind NAT that lacks its source address.
+                "experimental-peer-skip-client-san-verification": "true",
                 "listen-client-urls": f"https://{listen_host}:{address.get_etcd_client_port(self._group_index)}",
                 "listen-peer-urls": f"https://{listen_host}:{address.get_etcd_peer_port(self._group_index)}",
                 "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
@@ -240,62 +278,106 @@ class EtcdProcess:
             }
         )
 
-    async def reseed_group(self, *, may_lose_writes: bool, discards_uncommitted: bool = False) -> None:
-        """Make this stopped member its group's only one, and set the write barrier over a private socket.
+    async def reseed_group(
+        self,
+        *,
+        may_lose_writes: bool,
+        discards_uncommitted: bool = False,
+        verifies_records: bool = False,
+        uses_retained_copy: bool = False,
+    ) -> None:
+        """Make this stopped member its group's only one, with the write barrier set.
 
-        Until others have joined, a write would be acknowledged with a single copy. An empty disk gets a new
-        group.
+        Without the barrier, a write would be acknowledged with a single copy. An empty disk gets a new group.
+        All of this happens in a copy of the files, which replaces them only once etcd has committed on it.
         With `discards_uncommitted`, only the entries that this member knows to be committed are kept.
         """
-        name = self._config.name
-        may_lose_writes |= self.is_reseed_unfinished and bool(self._reseed_marker_path.read_bytes())
         self._create_directory()
-        self._reseed_marker_path.parent.mkdir(mode=0o700, exist_ok=True)
-        write_atomically(self._reseed_marker_path, b"lossy" * may_lose_writes)
-        if log := await self.read_log():
-            last_index = log.position[1]
-            if discards_uncommitted:
-                # The saved commit index can trail the database, and new members would replay the shorter log.
-                last_index = min(last_index, read_applied_index(self.directory))
-            await asyncio.to_thread(raise_commit_index, self.directory, last_index)
+        await self.delete_staged_copies()
+        may_lose_writes |= self.is_reseed_unfinished and bool(self._reseed_marker_path.read_bytes())
+        source_directory = self._retained_directory if uses_retained_copy else self.directory
+        if (missing_bytes := self._get_missing_bytes(source_directory, 1)) > 0:
+            raise StoreUnavailableError(
+                f"the group restarts from a copy of {source_directory}; free {(missing_bytes >> 20) + 1} MiB"
+            )
+        staging_directory = member_copies.create_staging_directory(self.directory)
+        try:
+            flags: dict[str, object] = {"force-new-cluster": "true"}
+            min_snapshot_index = 0
+            if uses_retained_copy or await self.read_log():
+                min_snapshot_index = await asyncio.to_thread(
+                    member_copies.stage_reseed,
+                    source_directory,
+                    staging_directory,
+                    discards_uncommitted=discards_uncommitted,
+                )
+            else:
+                token = get_random().randbytes(16).hex()
+                flags = {"initial-cluster-state": "new", "initial-cluster-token": token}
+            if min_snapshot_index:
+                flags["snapshot-count"] = 1
+            async with self._run_privately(staging_directory, flags) as client:
+                member_id = await self._commit_write_barrier(client, may_lose_writes)
+                if verifies_records and await has_corrupt_record(client.members[0]):
+                    raise UnusableCopyError(f"{source_directory} has a corrupt record")
+                while min_snapshot_index and min_snapshot_index > await asyncio.to_thread(
+                    read_snapshot_index, staging_directory
+                ):
+                    await client.call_any_member(MemberConnection.commit_probe)
+            write_atomically(staging_directory / _RESEED_MARKER_PATH, b"lossy" * may_lose_writes)
+            await asyncio.to_thread(member_copies.sync_member_files, staging_directory)
+            member_copies.install_staged_copy(self.directory, staging_directory)
+            self.save_members((GroupMember(self._config.name, member_id, is_voter=True),))
+            self._reseed_marker_path.unlink()
+            sync_directory(self._reseed_marker_path.parent)
+        finally:
+            await self.delete_staged_copies()
+
+    @contextlib.asynccontextmanager
+    async def _run_privately(self, directory: Path, flags: Mapping[str, object]) -> AsyncIterator[EtcdClient]:
+        """Run etcd on `directory`, with sockets that no client or peer knows."""
+        peer_url = get_peer_url(self._config.address, self._group_index)
         with tempfile.TemporaryDirectory(prefix="splitrank-") as socket_directory:
-            flags = {
+            private_flags = {
                 # etcd takes a socket's name from the URL's host and port, relative to its directory.
                 "listen-client-urls": "unix://client:0",
                 "listen-peer-urls": "unix://peer:0",
-                "initial-cluster": f"{name}={get_peer_url(self._config.address, self._group_index)}",
-                "force-new-cluster": "true",
+                "initial-cluster": f"{self._config.name}={peer_url}",
+                "data-dir": directory.resolve(),
             }
-            if log is None:
-                del flags["force-new-cluster"]
-                flags["initial-cluster-state"] = "new"
-                flags["initial-cluster-token"] = get_random().randbytes(16).hex()
-            await self._spawn(flags, working_directory=socket_directory)
+            await self._spawn({**flags, **private_flags}, working_directory=socket_directory)
             client = EtcdClient([f"unix://{socket_directory}/client:0"], SecretFiles(Path()))
             try:
-                while True:
-                    try:
-                        _, response = await client.call_any_member(_set_write_barrier)
-                        if may_lose_writes:
-                            await require_recovery(EtcdStore(client, obeys_barrier=False))
-                        break
-                    except StoreUnavailableError:
-                        if not self.is_running:
-                            raise
-                self.save_members((GroupMember(name, response.header.member_id, is_voter=True),))
+                yield client
+            except (StoreUnavailableError, RpcError) as error:
+                # Neither a kill nor a full disk is evidence of damaged files.
+                exit_code = self._process and self._process.returncode
+                if exit_code in (None, -signal.SIGKILL) or self.get_free_bytes() < MIN_FREE_BYTES // 2:
+                    raise
+                raise UnusableCopyError("etcd exits on a copy of this member's files") from error
             finally:
                 await client.close()
                 await self.stop()
-        self._reseed_marker_path.unlink()
-        sync_directory(self._reseed_marker_path.parent)
+
+    async def _commit_write_barrier(self, client: EtcdClient, may_lose_writes: bool) -> int:
+        """Return the member's identifier."""
+        while True:
+            try:
+                _, response = await client.call_any_member(_set_write_barrier)
+                if may_lose_writes:
+                    await require_recovery(EtcdStore(client, obeys_barrier=False))
+                return int(response.header.member_id)
+            except StoreUnavailableError:
+                if not self.is_running:
+                    raise
 
     async def _spawn(self, flags: Mapping[str, object], working_directory: str | None = None) -> None:
         self._create_directory()
         flags = {
             **_TUNING_FLAGS,
+            "data-dir": self.directory.resolve(),
             **flags,
             "name": self._config.name,
-            "data-dir": self.directory.resolve(),
             "quota-backend-bytes": get_backend_limit(self._config.store.quota_bytes),
             "advertise-client-urls": get_client_url(self._config.address, self._group_index),
             "initial-advertise-peer-urls": get_peer_url(self._config.address, self._group_index),
@@ -324,7 +406,7 @@ class EtcdProcess:
 
     def get_database_inode(self) -> int:
         """It changes when etcd installs a snapshot of the leader, or defragments."""
-        return (get_file_stamp(self.directory / "member" / "snap" / "db") or (0,))[0]
+        return (get_file_stamp(get_database_path(self.directory)) or (0,))[0]
 
     def is_database_verified(self) -> bool:
         with contextlib.suppress(OSError):
@@ -343,7 +425,7 @@ class EtcdProcess:
 
     def get_write_stamps(self) -> object:
         """Return a value that changes when etcd appends or applies an entry."""
-        paths = [*list_segments(self.directory), self.directory / "member" / "snap" / "db"]
+        paths = [*list_segments(self.directory), get_database_path(self.directory)]
         return list(map(get_file_stamp, paths))
 
     async def kill_when_stalled(self, get_progress: Callable[[], object]) -> None:

@@ -119,8 +119,35 @@ def read_raft_log(member_directory: Path) -> RaftLog | None:
     return RaftLog(metadata.cluster_id, metadata.member_id, position)
 
 
+def read_snapshot_index(member_directory: Path) -> int:
+    """Return the index of the latest Raft snapshot that the log records, or 0."""
+    records = (record for segment in list_segments(member_directory) for record, _ in read_records(segment))
+    snapshots = (_Snapshot.FromString(each.data) for each in records if each.type == RecordType.SNAPSHOT)
+    return max((int(snapshot.index) for snapshot in snapshots), default=0)
+
+
+def truncate_at_index_gap(member_directory: Path) -> None:
+    """Drop the entries that do not continue the log, which etcd refuses to read.
+
+    `--force-new-cluster` of etcd 3.5.22 to 3.5.35 writes them if the database is ahead of the log.
+    """
+    last_index, segments = None, list_segments(member_directory)
+    for segment in segments:
+        start_offset = 0
+        for record, end_offset in read_records(segment):
+            if record.type == RecordType.ENTRY:
+                index = Entry.FromString(record.data).index
+                if last_index is not None and index > last_index + 1 and segment == segments[-1]:
+                    return os.truncate(segment, start_offset)
+                last_index = index
+            elif record.type == RecordType.SNAPSHOT and last_index is not None:
+                last_index = max(last_index, _Snapshot.FromString(record.data).index)
+            start_offset = end_offset
+    return None
+
+
 def raise_commit_index(member_directory: Path, min_commit_index: int) -> None:
-    """Mark the entries up to `min_commit_index` as committed, on a stopped member.
+    """Mark the entries up to `min_commit_index` as committed, on a copy of a stopped member.
 
     `--force-new-cluster` discards the entries after the member's own commit index. That index trails the
     group's, so those entries can include acknowledged writes. The term is raised, so that no member that was
@@ -139,5 +166,3 @@ def raise_commit_index(member_directory: Path, min_commit_index: int) -> None:
     with segment.open("r+b") as file:
         file.truncate(file.seek(end_offset))
         file.write(encode_record(RecordType.STATE, state, checksum)[0])
-        file.flush()
-        os.fsync(file.fileno())

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from splitrank.admin.epoch_numbers import has_saved_epoch, load_saved_epoch
 from splitrank.aggregation.version_records import MAX_VERSION, get_record_key, read_latest_record
+from splitrank.cluster.etcd.database import read_applied_index
 from splitrank.cluster.etcd.decision_table import (
     REMOVED,
     Action,
@@ -20,18 +21,26 @@ from splitrank.cluster.etcd.decision_table import (
     GroupMember,
     MemberReport,
     Override,
+    can_reseed,
     decide_foreign_disk,
     decide_with_quorum,
     decide_without_quorum,
     get_bootstrap_token,
     get_quorum_size,
+    has_other_usable_voter,
     list_initial_members,
     may_be_superseded,
 )
 from splitrank.cluster.etcd.evictions import EVICTION_INTERVAL_SECONDS, MemberEvictor, list_blocking_voters
 from splitrank.cluster.etcd.group import EtcdGroup
 from splitrank.cluster.etcd.history import VoterMark
-from splitrank.cluster.etcd.process import MIN_FREE_BYTES, EtcdProcess, find_required_series
+from splitrank.cluster.etcd.member_copies import undo_partial_installation
+from splitrank.cluster.etcd.process import (
+    MIN_FREE_BYTES,
+    EtcdProcess,
+    UnusableCopyError,
+    find_required_series,
+)
 from splitrank.cluster.etcd.raft_log import get_generation
 from splitrank.cluster.etcd.recovery import has_lost_log
 from splitrank.cluster.etcd.reports import ReportClient
@@ -104,6 +113,7 @@ class MemberSupervisor:
         self._evictor = MemberEvictor(config, self._group, report_client)
 
     def _load_disk_state(self) -> None:
+        undo_partial_installation(self._process.directory)
         self._members = self._process.load_members()  # Always equal to what the disk holds.
         self._group.voter_mark = self._process.load_voter_mark()
 
@@ -129,8 +139,9 @@ class MemberSupervisor:
     ) -> MemberReport:
         self._override = override or self._override
         has_leader, free_bytes = self._has_leader, self._process.get_free_bytes()
+        reads_log = includes_log and not has_leader
         return MemberReport(
-            log=await self._process.read_log() if includes_log and not has_leader else None,
+            log=await self._process.read_log() if reads_log else None,
             is_running=self._is_admitted,
             has_leader=has_leader,
             members=self._group.resolve_names(self._members),
@@ -147,6 +158,8 @@ class MemberSupervisor:
             topology_revision=get_topology(self._config).revision,
             voter_mark=self._group.voter_mark,
             is_copy_verified=self._process.is_database_verified(),
+            applied_index=read_applied_index(self._process.directory) if reads_log else None,
+            has_retained_copy=self._process.has_retained_copy,
         )
 
     async def run(self) -> NoReturn:
@@ -260,6 +273,7 @@ class MemberSupervisor:
     async def _start_if_safe(self) -> bool:
         name = self._config.name
         self._load_disk_state()  # A volume may have been mounted.
+        await self._process.delete_staged_copies()
         if self._exit_count >= _DAMAGED_EXIT_COUNT and get_monotonic_time() > self._retry_time:
             self._exit_count = _DAMAGED_EXIT_COUNT - 1  # The cause may have been repaired.
         reports = await self._fetch_reports()
@@ -299,20 +313,39 @@ class MemberSupervisor:
         if action in (Action.BOOTSTRAP, Action.REBUILD):
             await self._leave_group(members)
             other_members = tuple(member for member in members if member.name != name)
-            await asyncio.to_thread(self._process.erase_log, other_members)
+            log = await self._process.read_log()
+            # Otherwise the loss of that voter during the rebuild would leave no copy.
+            retains_copy = sum(member.is_voter for member in other_members) == 1 and bool(
+                log and log.cluster_id == self._group.cluster_id
+            )
+            await asyncio.to_thread(self._process.erase_log, other_members, retains_copy=retains_copy)
             self._members, self._exit_count, self._group.voter_mark = other_members, 0, None
         if action is Action.REBUILD:
             peer_urls = await self._group.add_learner(name)
         elif action in (Action.RESEED, Action.RECOVER):
-            self._is_reseeding = True
-            may_lose_writes = action is Action.RECOVER
-            await self._process.reseed_group(
-                may_lose_writes=may_lose_writes,
-                discards_uncommitted=may_lose_writes and may_be_superseded(name, reports),
-            )
-            self._members, self._is_reseeding = self._process.load_members(), False
+            await self._reseed_group(reports, may_lose_writes=action is Action.RECOVER)
         await self._process.start(peer_urls, self._bootstrap_token)
         return True
+
+    async def _reseed_group(self, reports: dict[str, MemberReport | None], *, may_lose_writes: bool) -> None:
+        name, answers = self._config.name, {key: report for key, report in reports.items() if report}
+        uses_retained_copy = may_lose_writes and not can_reseed(answers, name)
+        self._is_reseeding = True
+        try:
+            await self._process.reseed_group(
+                may_lose_writes=may_lose_writes,
+                discards_uncommitted=uses_retained_copy
+                or (may_lose_writes and may_be_superseded(name, reports)),
+                # The others will erase their copies and take this one.
+                verifies_records=has_other_usable_voter(name, answers),
+                uses_retained_copy=uses_retained_copy,
+            )
+        except UnusableCopyError:  # The decision table then prefers another node.
+            self._exit_count = _DAMAGED_EXIT_COUNT
+            self._retry_time = get_monotonic_time() + _DAMAGED_RETRY_SECONDS
+            raise
+        self._load_disk_state()
+        self._is_reseeding = False
 
     async def _leave_group(self, members: tuple[GroupMember, ...]) -> bool:
         """Return whether this node had a member."""
@@ -529,6 +562,8 @@ class MemberSupervisor:
             await self._group.commit_probe()
             await asyncio.to_thread(self._process.save_members, members)
             self._members, self._change_time = members, get_monotonic_time()
+        if own_entry.is_voter and len(voter_names) > 1 and self._process.has_retained_copy:
+            await asyncio.to_thread(self._process.delete_retained_copy)
         if not own_entry.is_voter:
             reports = await self._report_client.fetch_reports(self._group_index)
             recorded_count = sum(
