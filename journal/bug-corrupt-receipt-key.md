@@ -8,3 +8,12 @@
 - **Cost.** A digest in each heartbeat. The operator must copy the key and restart the node.
 - **Limits.** A single node has nothing to compare with, and neither has a node that starts while the store is down.
 - **Test.** `tests/cluster/test_receipt_key.py`.
+
+## A tie at a join
+
+With one store node stopped and one corrupt, two answers tied, and the joining node took the first. Its workers found the key contradicted and refused devices,
+so no outcome was wrong. But they stayed `failing` until a restart by hand, and a refresh could also replace a running node's good file.
+
+An answer now carries the number of store nodes whose last heartbeat names its key, which includes stopped nodes. Only a majority replaces a key, and a join waits while the
+answers differ without one. A lone answer is still accepted, because the workers compare it before they serve. When a refresh corrects the key, the supervisor restarts its children.
+Waiting for a majority of answers was rejected: no gateway could have joined until the stopped node returned.

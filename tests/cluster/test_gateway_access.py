@@ -254,7 +254,7 @@ async def test_store_node_that_has_not_read_the_revocations_sends_no_keys(tmp_pa
         new_files = SecretFiles(shutil.copytree(files.directory, tmp_path / "new", ignore=ignore))
         application = web.Application()
         authenticator = GatewayAuthenticator(operator.stores.control, new_files)
-        application.add_routes([create_join_route(cluster.config, authenticator)])
+        application.add_routes([create_join_route(cluster.config, operator.stores.control, authenticator)])
         own_files = SecretFiles(config.secrets_directory)
         certificate = create_certificate_request(own_files.node_certificate, own_files.node_key)
         body = {"address": config.address, "node_certificate": certificate, "gateway_certificate": None}

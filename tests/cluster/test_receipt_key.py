@@ -6,9 +6,14 @@ import pytest
 
 from fixtures.cluster import run_cluster
 from fixtures.waiting import wait_until
+from splitrank.cluster.joining import _JoinResponse, _select_receipt_key, format_join_credential, join_cluster
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.config.node import NodeAddress, load_node_config
 from splitrank.membership.probes import NodeState
+from splitrank.membership.topology import get_topology
 from splitrank.runtime.files import write_atomically
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.store.interface import StoreUnavailableError
 
 
 @pytest.mark.slow
@@ -26,3 +31,64 @@ async def test_node_with_a_corrupt_receipt_key_serves_no_device_until_it_is_repa
             write_atomically(path, content)
             await node.start()
             await wait_until(lambda expected=expected: has_states(expected))
+
+
+@pytest.mark.slow
+async def test_gateway_node_takes_and_keeps_the_key_of_most_store_nodes(tmp_path: Path) -> None:
+    async with run_cluster(tmp_path, node_count=3) as (cluster, operator):
+        _, stopped_node, corrupt_node = cluster.store_nodes
+        key = (path := SecretFiles(corrupt_node.config.secrets_directory).receipt_key).read_bytes()
+        await corrupt_node.kill()
+        write_atomically(path, bytes([key[0] ^ 1]) + key[1:])
+        await corrupt_node.start()
+
+        async def has_state(name: str, expected: NodeState) -> bool:
+            return any(
+                (each.name, each.state) == (name, expected) for each in (await operator.get_status()).nodes
+            )
+
+        await wait_until(lambda: has_state(corrupt_node.config.name, NodeState.FAILING))
+        await stopped_node.kill()
+        for index in range(6):  # The order of the two answers is random.
+            config_path = await join_cluster(
+                tmp_path / f"joined-{index}",
+                [node.config.address for node in cluster.store_nodes],
+                format_join_credential(cluster.secret_files),
+                NodeAddress(f"joined-{index}", "127.0.0.1"),
+                core_count=1,
+                settings={},
+            )
+            assert (
+                SecretFiles(load_node_config(config_path).secrets_directory).receipt_key.read_bytes() == key
+            )
+
+        gateway_node = await cluster.add_gateway_node()
+        gateway_path = SecretFiles(gateway_node.config.secrets_directory).receipt_key
+        write_atomically(gateway_path, path.read_bytes())  # As if only `corrupt_node` had answered.
+        await gateway_node.start()
+        await wait_until(lambda: has_state(gateway_node.config.name, NodeState.READY))
+        assert gateway_path.read_bytes() == key
+
+
+@pytest.mark.parametrize(
+    ("answers", "current_key", "expected"),
+    [
+        ([(b"corrupt", 1), (b"valid", 2)], None, b"valid"),
+        ([(b"corrupt", 0), (b"valid", 0)], None, None),
+        ([(b"corrupt", 0), (b"valid", 0)], b"valid", b"valid"),
+        ([(b"corrupt", 1)], b"valid", b"valid"),
+        ([(b"valid", 2)], b"corrupt", b"valid"),
+        ([(b"valid", 0), (b"valid", 0)], b"corrupt", b"valid"),
+        ([(b"valid", 0)], None, b"valid"),
+    ],
+)
+def test_one_of_three_store_nodes_never_decides_a_disputed_key(tmp_path, answers, current_key, expected):
+    topology = get_topology(LocalCluster.create(tmp_path, node_count=3).config)
+    responses = [
+        _JoinResponse({}, 1, topology, {"receipt.key": key}, vote_count) for key, vote_count in answers
+    ]
+    if expected is None:
+        with pytest.raises(StoreUnavailableError, match=r"differ in receipt\.key"):
+            _select_receipt_key(responses, "receipt.key", current_key)
+    else:
+        assert _select_receipt_key(responses, "receipt.key", current_key) == expected

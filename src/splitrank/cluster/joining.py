@@ -48,12 +48,19 @@ from splitrank.config.node import (
 from splitrank.environment import get_monotonic_time, get_random
 from splitrank.errors import SplitRankError
 from splitrank.gateway.certificate import find_identity_error, read_certificates
+from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key
 from splitrank.membership.topology import Topology, get_topology, save_topology
 from splitrank.runtime.files import write_atomically
 from splitrank.runtime.resources import get_available_cores
-from splitrank.runtime.secrets import SecretFiles, get_missed_rotation_path, load_token_keys, read_secret
+from splitrank.runtime.secrets import (
+    SecretFiles,
+    compute_receipt_key_digest,
+    get_missed_rotation_path,
+    load_token_keys,
+    read_secret,
+)
 from splitrank.runtime.tls import create_mutual_tls_context
-from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.interface import Store, StoreUnavailableError
 
 JOIN_PATH = GATEWAY_PATH_PREFIX + "join"
 JOIN_TIMEOUT_SECONDS = 60.0
@@ -67,6 +74,7 @@ class _JoinRequest(msgspec.Struct, frozen=True):
     address: NodeAddress
     node_certificate: CertificateRequest
     gateway_certificate: CertificateRequest | None  # None if the node has a certificate of its own.
+    receipt_key_digest: str = ""  # Of the key that the node has. Empty at a join, and before release 0.5.0.
 
 
 class _JoinResponse(msgspec.Struct, frozen=True):
@@ -74,6 +82,8 @@ class _JoinResponse(msgspec.Struct, frozen=True):
     weight_per_core: float
     topology: Topology
     secret_files: dict[str, bytes]
+    # The store nodes whose last heartbeat names this receipt key. 0 if unknown, or if the node has that key.
+    receipt_key_votes: int = 0
 
 
 def _read_join_secret(files: SecretFiles) -> bytes:
@@ -149,7 +159,19 @@ class _UnreadRevocationsError(SplitRankError):
     """A revoked node would get the keys that have replaced its own."""
 
 
-def create_join_route(config: NodeConfig, authenticator: GatewayAuthenticator) -> web.RouteDef:
+async def _count_receipt_key_votes(config: NodeConfig, store: Store, known_digest: str) -> int:
+    digest = compute_receipt_key_digest(SecretFiles(config.secrets_directory))
+    if digest != known_digest:
+        with contextlib.suppress(TimeoutError, SplitRankError, msgspec.DecodeError):
+            async with asyncio.timeout(PEER_TIMEOUT_SECONDS / 4):
+                keys = [get_heartbeat_key(node.name) for node in get_topology(config).active_nodes]
+                values = filter(None, await asyncio.gather(*map(store.get_value, keys)))
+            heartbeats = (msgspec.msgpack.decode(value, type=Heartbeat) for value in values)
+            return sum(heartbeat.receipt_key_digest == digest for heartbeat in heartbeats)
+    return 0
+
+
+def create_join_route(config: NodeConfig, store: Store, authenticator: GatewayAuthenticator) -> web.RouteDef:
     """A node joins with the join secret, and later refreshes its files with its own credential."""
 
     async def get_node_credential(presented: bytes, address: NodeAddress) -> bytes:
@@ -181,7 +203,8 @@ def create_join_route(config: NodeConfig, authenticator: GatewayAuthenticator) -
             raise web.HTTPForbidden(text=str(error), headers={KEY_SUMMARY_HEADER: summary}) from error
         except (SplitRankError, msgspec.DecodeError, ValueError, TypeError, UnsupportedAlgorithm) as error:
             raise web.HTTPForbidden(text=str(error)) from error
-        return web.Response(body=msgspec.json.encode(response))
+        vote_count = await _count_receipt_key_votes(config, store, join_request.receipt_key_digest)
+        return web.Response(body=msgspec.json.encode(replace(response, receipt_key_votes=vote_count)))
 
     return web.post(JOIN_PATH, handle_request)
 
@@ -205,6 +228,7 @@ async def _fetch_secrets(
         None
         if files.gateway_certificate.is_symlink()
         else create_certificate_request(files.gateway_certificate, files.gateway_key),
+        compute_receipt_key_digest(files) if key_history else "",
     )
     refusal = cause = ""
     headers, timeout = {hdrs.AUTHORIZATION: authorization}, aiohttp.ClientTimeout(PEER_TIMEOUT_SECONDS)
@@ -234,7 +258,10 @@ async def _fetch_secrets(
             SplitRankError(refusal) if refusal else StoreUnavailableError(f"no store node answered ({cause})")
         )
     candidates = [each.secret_files[files.token_keys.name] for each in responses]
+    current_key = read_secret(files.receipt_key) if key_history and files.receipt_key.exists() else None
+    receipt_key = _select_receipt_key(responses, files.receipt_key.name, current_key)
     response = _select_response(responses)
+    response.secret_files[files.receipt_key.name] = receipt_key
     response.secret_files[files.token_keys.name] = _select_key_file(candidates, len(endpoints), key_history)
     return response
 
@@ -251,6 +278,19 @@ def _select_response(responses: Sequence[_JoinResponse]) -> _JoinResponse:
         return sum(counts[file] - 1 for file in contents.items()), is_valid
 
     return max(responses, key=compute_rank)
+
+
+def _select_receipt_key(responses: Sequence[_JoinResponse], name: str, current_key: bytes | None) -> bytes:
+    """Return the key of most store nodes. It has no checksum, so a minority never replaces `current_key`."""
+    counts = Counter(response.secret_files[name] for response in responses)
+    for response in responses:
+        key = response.secret_files[name]
+        if 2 * max(counts[key], response.receipt_key_votes) > len(response.topology.active_nodes):
+            return key
+    if current_key is None and len(counts) > 1:
+        raise StoreUnavailableError(f"the store nodes that answer differ in {name}; start the others")
+    # A worker compares its key with the heartbeats before it serves, and the next refresh corrects it.
+    return current_key or next(iter(counts))
 
 
 def _select_key_file(candidates: Sequence[bytes], node_count: int, history: Sequence[bytes]) -> bytes:
@@ -343,14 +383,20 @@ async def join_cluster(
     return config_path
 
 
-async def follow_store_nodes(config: NodeConfig) -> NoReturn:
-    """Keep a gateway node's topology, token keys and certificates current."""
+async def follow_store_nodes(
+    config: NodeConfig, restart_children: Callable[[], None] = lambda: None
+) -> NoReturn:
+    """Keep a gateway node's topology, keys and certificates current.
+
+    `restart_children` is called after a change of the receipt key, which a process reads only at its start.
+    """
     files, last_error = SecretFiles(config.secrets_directory), ""
     if not files.node_credential.exists():
         raise SplitRankError(f"{files.node_credential} is absent; start this node with `splitrank gateway`")
     context = create_mutual_tls_context(files, is_server=False)
     authorization = f"Node {read_secret(files.node_credential).decode()}"
     key_history, refresh_time = [read_secret(files.token_keys)], get_monotonic_time()
+    loaded_digest = compute_receipt_key_digest(files)
     summaries: dict[str, KeySummary] = {}  # By endpoint, since the last refresh.
     while True:
         await asyncio.sleep(refresh_time + _REFRESH_INTERVAL_SECONDS - get_monotonic_time())
@@ -365,6 +411,10 @@ async def follow_store_nodes(config: NodeConfig) -> NoReturn:
             if (key_file := response.secret_files[files.token_keys.name]) != key_history[-1]:
                 key_history.append(key_file)
             _refresh_secrets(config, files, response)
+            if (digest := compute_receipt_key_digest(files)) != loaded_digest:
+                logger.warning("restarting with the receipt key of most store nodes")
+                loaded_digest = digest
+                restart_children()
             save_topology(config, response.topology)
             last_error = ""
         except (SplitRankError, OSError) as error:

@@ -89,7 +89,7 @@ async def run_store_services(config: NodeConfig) -> None:
     authenticator = GatewayAuthenticator(store, SecretFiles(config.secrets_directory))
     routes = [
         *create_report_routes(handlers),
-        create_join_route(config, authenticator),
+        create_join_route(config, store, authenticator),
         create_store_proxy_route(store, authenticator),
         web.post(_TOPOLOGY_PATH, exchange_topology),
     ]

@@ -44,6 +44,8 @@ _DRAIN_NOTICE_SECONDS = 5.0  # Until no other gateway lists this one.
 
 logger = logging.getLogger(__name__)
 
+_Processes = dict[ProcessSlot, asyncio.subprocess.Process]  # The latest of each slot.
+
 
 def _create_metrics_directory(metrics_directory: Path) -> None:
     """Every user can write to its parent, and systemd-logind deletes a user's entries there at logout."""
@@ -68,7 +70,15 @@ async def _kill_when_stalled(slot: ProcessSlot, process: asyncio.subprocess.Proc
         process.kill()
 
 
-async def _supervise_child(slot: ProcessSlot, config_path: Path, draining: asyncio.Event) -> None:
+def _terminate_children(processes: _Processes) -> None:
+    for process in processes.values():
+        with contextlib.suppress(ProcessLookupError):
+            process.terminate()
+
+
+async def _supervise_child(
+    slot: ProcessSlot, config_path: Path, draining: asyncio.Event, processes: _Processes
+) -> None:
     role, metrics_directory = slot.role, slot.progress_path.parent
     restart_delay = _MIN_RESTART_DELAY_SECONDS
     while True:
@@ -76,6 +86,7 @@ async def _supervise_child(slot: ProcessSlot, config_path: Path, draining: async
         _create_metrics_directory(metrics_directory)
         environment = {"PROMETHEUS_MULTIPROC_DIR": str(metrics_directory)}
         process = await start_child(role, config_path, environment=environment, role_index=slot.role_index)
+        processes[slot] = process
         notifier = asyncio.create_task(_notify_of_drain(role, process, draining))
         watchdog = asyncio.create_task(_kill_when_stalled(slot, process))
         try:
@@ -92,18 +103,20 @@ async def _supervise_child(slot: ProcessSlot, config_path: Path, draining: async
         restart_delay = min(2 * restart_delay, _MAX_RESTART_DELAY_SECONDS)
 
 
-async def _supervise_children(config: NodeConfig, config_path: Path, draining: asyncio.Event) -> None:
+async def _supervise_children(
+    config: NodeConfig, config_path: Path, draining: asyncio.Event, processes: _Processes
+) -> None:
     metrics_directory = get_metrics_directory(config)
     shutil.rmtree(metrics_directory, ignore_errors=True)
     _create_metrics_directory(metrics_directory)
     follower = asyncio.create_task(
-        _supervise_child(get_process_slot(config, Role.FOLLOWER, 0), config_path, draining)
+        _supervise_child(get_process_slot(config, Role.FOLLOWER, 0), config_path, draining, processes)
     )
     try:
         async with asyncio.TaskGroup() as group:
             for slot in list_process_slots(config):
                 if slot.role not in (Role.SUPERVISOR, Role.FOLLOWER):
-                    group.create_task(_supervise_child(slot, config_path, draining))
+                    group.create_task(_supervise_child(slot, config_path, draining, processes))
             await asyncio.shield(follower)
     finally:
         follower.cancel()  # Last, because the workers finish their uploads through it.
@@ -178,9 +191,13 @@ async def run_node(config: NodeConfig, config_path: Path) -> None:
         logger.info("starting; devices connect to port %d", config.address.gateway_port)
         has_issued = _renew_certificates(config)
         draining = asyncio.Event()
-        services = [_supervise_children(config, config_path, draining), _drain_when_stopped(config, draining)]
+        processes: _Processes = {}
+        services = [
+            _supervise_children(config, config_path, draining, processes),
+            _drain_when_stopped(config, draining),
+        ]
         services.append(
-            follow_store_nodes(config)
+            follow_store_nodes(config, lambda: _terminate_children(processes))
             if config.is_gateway_node
             else _keep_certificates_valid(config, has_issued)
         )
