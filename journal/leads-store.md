@@ -34,3 +34,10 @@ Later tests left more:
 | A changed `member_count` is not refused | [Fixed](bug-changed-log-group-count.md) with `log_group_count`, without a trial |
 | With an existing etcd, erasing the data directories does not empty the store for a restore | True by a reading of the code. The manual and the message now name the prefix to delete |
 | `device erase` during a backup returns before the compaction | True by a reading of the code, and left so. That backup has the uploads in any case, and the first compaction after it, within a minute, drops them from the store |
+
+Release 0.4.0 left two more, tried on etcd 3.5.30 and SQLite:
+
+| Lead | Result |
+|---|---|
+| A gateway node that joins while two store nodes answer takes a corrupt receipt key | [Reproduced](bug-corrupt-receipt-key.md#a-tie-at-a-join) |
+| A worker that is paused while a volume returns adopts the empty store's settings | Reproduced for campaigns (`tests/admin/test_returning_volume.py`). The worker read the empty store's record, and then the volume's version, and served no campaign until its next read. It now reads the record between two reads of the version |

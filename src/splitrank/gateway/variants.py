@@ -70,8 +70,12 @@ class SettingsFollower(KeyFollower):
         return not self._is_complete and await self._has_version()
 
     async def _adopt_value(self, value: bytes | None) -> None:
+        is_complete = decode_settings(value).revision >= MIN_RENEWED_REVISION
+        if not is_complete and await self._has_version():
+            # If this process was paused, `value` may be from an empty store that a volume has since replaced.
+            value = await self._store.get_value(SETTINGS_KEY)
+            is_complete = await self._has_version()
         settings, manifests = decode_settings(value), dict[int, Manifest]()
-        is_complete = settings.revision >= MIN_RENEWED_REVISION or await self._has_version()
         if value is None and self._served and not is_complete:
             self._complete, self._is_complete = self._stored, False
             return
