@@ -11,7 +11,7 @@ a [fork](../docs/contributor/store.md#forks); cluster identifiers and log positi
 
 **Cost.** A one-node etcd cluster starts 4.5 s later. Restoring with files from a replacement under 0.3.0 needs `store recover`.
 
-**Remaining.** A node whose data and secrets both predate its growth from one node acknowledges writes until a peer reaches it.
+**An assumption.** A node whose data and secrets both predate its growth from one node acknowledges writes until a peer reaches it.
 No fix is possible: its files, and all that it receives, equal those of a one-node cluster that never grew, which must acknowledge writes. Growing by
 backup and restore would leave the same image.
 

@@ -1,6 +1,6 @@
 # After an outage, a majority of the nodes is not enough
 
-**Found by** a model-run review of the promises. In 0.3.0, `guarantees.md` required only a majority, while `recovery.md` and the code required every node. **Still open.**
+**Found by** a model-run review of the promises. In 0.3.0, `guarantees.md` required only a majority, while `recovery.md` and the code required every node. It is now an assumption of the guarantees.
 
 **Why no fix is possible.** Take 2f + 1 voters, of which S is silent. In one history, a write was acknowledged by S and f others, and those f disks were then rolled back, which
 the assumptions allow. In the other, that write never happened. The 2f answering disks are the same in both, and resuming loses the write in the first. So with three, five or
@@ -8,4 +8,4 @@ any odd number of voters, the first promise requires every voter's answer. With 
 
 **What limits it.** While a quorum runs, the leader removes a member that has been absent for 20 s, if the quorum keeps its size.
 
-**Test.** `test_majority_resumes_after_a_machine_is_lost_while_another_is_stopped` in `tests/cluster/etcd/test_decision_table.py` is expected to fail.
+**Test.** `test_stopped_node_waits_for_a_lost_machine_because_its_own_disk_may_be_old` in `tests/cluster/etcd/test_decision_table.py`.

@@ -412,10 +412,10 @@ def test_node_with_an_outdated_topology_does_not_restart_the_group():
     assert [decide_without_quorum(name, reports).action for name in "ABC"] == [WAIT, WAIT, START]
 
 
-@pytest.mark.xfail(strict=True, reason="the stopped node's disk cannot be told from one that was rolled back")
-def test_majority_resumes_after_a_machine_is_lost_while_another_is_stopped():
+def test_stopped_node_waits_for_a_lost_machine_because_its_own_disk_may_be_old():
     reports = {"A": create_report("A", 9, is_running=True), "B": create_report("B", 5), "C": None}
-    assert decide_without_quorum("B", reports, has_timed_out=True).action is START
+    action, reason = decide_without_quorum("B", reports, has_timed_out=True)
+    assert action is WAIT and "no answer from C" in reason
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,5 @@
 """A cluster that began with one node keeps its data when an old or empty disk could form a group."""
 
-import asyncio
 import shutil
 
 import pytest
@@ -242,24 +241,6 @@ async def test_group_restarts_although_no_disk_records_a_removal_and_two_predate
             (tmp_path / f"image-{index}").rename(cluster.get_store_directory(index))
         cluster.start(*range(5))
         await assert_value_survives(cluster)
-
-
-@pytest.mark.xfail(strict=True, reason="nothing on such a node shows that its cluster has grown")
-async def test_node_whose_data_and_secrets_predate_a_growth_acknowledges_no_write(tmp_path):
-    async with EtcdCluster(tmp_path / "cluster", node_count=1) as cluster:
-        await cluster.kill(0)
-        shutil.copytree(cluster.get_store_directory(0), tmp_path / "image")
-        cluster.start(0)
-        cluster.start(await cluster.add_node(), await cluster.add_node())
-        await cluster.wait_until_healthy()
-        await cluster.kill(0, 1, 2)
-        cluster.erase_disk(0)
-        (tmp_path / "image").rename(cluster.get_store_directory(0))
-        SecretFiles(cluster.configs[0].secrets_directory).topology.unlink()
-        cluster.start(0)
-        await cluster.find_leader()
-        with pytest.raises(TimeoutError):
-            await asyncio.wait_for(write_value(cluster, "key"), 60)
 
 
 @pytest.mark.xfail(
