@@ -25,3 +25,5 @@ As an attempt, a gateway took no revision from a store without a version. That f
 **Cost.** Until its first epoch, a cluster's workers make one more read for each change of the settings, and one every 5 s while the store has no version. If both sets together exceed a limit, only the new one applies.
 
 **Test.** `test_surviving_gateway_applies_changes_on_top_of_its_settings` in `tests/admin/test_backup.py`, and `test_switch_in_an_erased_store_is_not_older_than_the_lost_ones` in `tests/admin/test_epochs.py`.
+
+**Later.** [Epochs now follow the clock](epochs-from-the-clock.md), which closes the open case.

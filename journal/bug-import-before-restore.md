@@ -31,3 +31,5 @@ version in each process. A node of 0.3.0 cannot join a cluster that 0.4.0 began.
 
 **Test.** `test_import_into_an_erased_store_is_refused` and `test_upload_to_a_store_that_began_anew_before_the_restore_is_lost` in `tests/admin/test_epochs.py`,
 `test_import_before_the_restore_does_not_reuse_version_1` and `test_old_copy_of_a_node_directory_starts_a_cluster_only_on_request`.
+
+**Later.** [Epochs now follow the clock](epochs-from-the-clock.md), which closes the open case.

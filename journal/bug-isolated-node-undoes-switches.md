@@ -20,6 +20,7 @@
   a response with older switches and an age of 3 s turned training on again. That needs one wrong clock, where the bug needs most of a cluster's and a restore, so the prototype was discarded.
   The monotonic clock would close that case, but not another, which was not run: a node that [runs alone on an old disk](bug-old-quorum-after-growth.md) also reports a fresh age with a lower revision.
   Telling it from a restored cluster needs the epoch, which responses lack, or a stored version for each revision in both SDKs.
+- **Later.** [Epochs now follow the clock](epochs-from-the-clock.md), which closes the open case.
 - **Limits.** Apps up to 0.3.0 can still go back. Older switches that arrive with new rules can turn a switch off until the next sync, because the cause may be a new arm.
 - **Cost.** 7 to 10 bytes in each response. A switch that was turned on just before an outage of the store reaches the remaining devices after it.
 - **Shown by** `test_device_never_returns_to_older_switches`, `faults.test.ts`, `test_reported_age_covers_the_version_the_settings_and_the_switches`,

@@ -17,3 +17,5 @@ f(t1) by a margin, in case its clock is behind. So f must rise by that margin be
 A smaller margin would shorten the 28 hours, but turn a refusal into a reused version. A backup and a restore with a higher `--version-floor` end the refusal.
 
 **Cost.** Jumps of 32 million for each year of an epoch, and one read a second on each store node. **Test.** `tests/admin/test_epochs.py`.
+
+**Later.** [Epochs now follow the clock](epochs-from-the-clock.md), which closes the open case.

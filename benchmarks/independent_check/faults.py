@@ -23,7 +23,6 @@ from splitrank.errors import SplitRankError
 
 RECOVERY_TIMEOUT_SECONDS = 90
 ABSENCE_SECONDS = 8
-VERSION_FLOOR = 1_800_000_000  # Any value at or above the highest version is documented as harmless.
 
 
 async def _run_command(*arguments):
@@ -348,14 +347,14 @@ class Nemesis:
         ):
             await self._kill(nodes := self._cluster.store_nodes)
             self._history.restore = Restore(
-                backup_start, backup_end, json.loads(output)["version"], time.time(), VERSION_FLOOR + 1
+                backup_start, backup_end, json.loads(output)["version"], time.time(), int(time.time()) + 1
             )
             await self._damage_disks(nodes, "empty")
             for node in nodes if loses_access_records else ():
                 shutil.rmtree(node.config.secrets_directory / "access")
             await self._start(nodes)
             async with open_operator(self._cluster.config):  # Waits for a leader.
-                arguments = ("store", "restore", path, "--version-floor", VERSION_FLOOR)
+                arguments = ("store", "restore", path)
             async with self._operators.suspend_command(Command(nodes[0], *arguments), 0.25):
                 await Command(nodes[-1], *arguments).run()
                 await asyncio.sleep(4)

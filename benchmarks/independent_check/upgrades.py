@@ -7,7 +7,7 @@ import shutil
 import time
 
 from benchmarks.independent_check.apps import create_environment
-from benchmarks.independent_check.faults import VERSION_FLOOR, wait_for_health
+from benchmarks.independent_check.faults import wait_for_health
 from benchmarks.independent_check.history import DAY_SECONDS, Restore
 
 _GROWN_SHAPE = (2, 8, 2, 1, 1)  # The feature schema and the dimensions.
@@ -42,14 +42,12 @@ class Upgrade:
         end = time.time()
         await asyncio.gather(*(node.kill() for node in self._cluster.nodes))
         self._recorder.history.restore = Restore(
-            start, end, json.loads(output)["version"], time.time(), VERSION_FLOOR + 1
+            start, end, json.loads(output)["version"], time.time(), int(time.time()) + 1
         )
         for node in self._cluster.nodes:
             shutil.rmtree(node.config.data_directory)
             await self._start_upgraded_node(node)
-        await self._operators.run_until_success(
-            "store", "restore", self._backup_path, "--version-floor", VERSION_FLOOR
-        )
+        await self._operators.run_until_success("store", "restore", self._backup_path)
         await self._operators.run_until_success("credential", "confirm", "admin")
 
     async def run(self, name):

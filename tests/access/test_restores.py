@@ -74,7 +74,7 @@ async def test_changes_that_the_empty_store_accepted_are_merged_with_the_backup(
     shutil.rmtree(files.access_directory, ignore_errors=True)
     await operator.revoke_devices(NEW_DEVICES)
     await operator.reinstate_devices(["found"])
-    await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    await restore_backup(operator, tmp_path / "backup", ignore_progress)
     assert await read_revoked_ids(operator) == revocations.compute_device_ids(OLD_DEVICES + NEW_DEVICES)
     records = operator.get_access_records(operator.stores)
     (found_id,) = revocations.compute_device_ids(["found"])
@@ -98,7 +98,7 @@ async def test_restore_repeats_an_erasure_whose_refusal_has_ended(operator, tmp_
     await operator.reinstate_devices(["other", *["erased"] * is_reinstated])
     await erase_stores(operator.stores)
     with override_clock(get_unix_time=lambda: time.time() + 29 * DAY_SECONDS):
-        await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+        await restore_backup(operator, tmp_path / "backup", ignore_progress)
     assert [await is_identified(device) for device in ("erased", "other")] == [False, True]
 
 
@@ -108,7 +108,7 @@ async def test_changes_acknowledged_just_before_the_loss_of_the_store_survive(op
     await operator.reinstate_devices(["found"])
     await operator.revoke_devices(["stolen"])
     await erase_stores(operator.stores)
-    await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    await restore_backup(operator, tmp_path / "backup", ignore_progress)
     assert await read_revoked_ids(operator) == revocations.compute_device_ids(["stolen"])
 
 
@@ -136,7 +136,7 @@ async def test_no_credential_acts_from_the_loss_until_its_confirmation(operator,
             }
 
         assert await request_tokens() - {401} == {503}
-        await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+        await restore_backup(operator, tmp_path / "backup", ignore_progress)
         assert await request_tokens() == {401}
     assert await list_accepted_names(operator, secrets) == []
     await operator.confirm_credentials(["kept"])
@@ -152,7 +152,7 @@ async def test_copy_that_returns_after_a_restore_brings_only_suspended_credentia
     await operator.revoke_credential("leaked")
     await erase_stores(operator.stores)
     shutil.rmtree(files.access_directory)
-    await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    await restore_backup(operator, tmp_path / "backup", ignore_progress)
     secrets["new"] = (await operator.create_credential("new", [Scope.METRICS])).secret
     for expected_names in (["new"], ["kept", "new"]):
         (files.access_directory / "credentials").write_bytes(offline_copy)

@@ -96,22 +96,23 @@ async def test_restore_after_losing_every_disk_starts_a_new_epoch(tmp_path):
         assert (exit_code, [status["state"] for status in statuses]) == (1, ["unreachable"] * 6)
 
         await cluster.start()
-        exit_code, version = await run_store_command(cluster, "restore", backup_path, "--version-floor", 100)
-        assert (exit_code, version["version"]) == (0, 101)
+        exit_code, version = await run_store_command(cluster, "restore", backup_path)
+        epoch = version["version"]
+        assert exit_code == 0 and 3 < epoch <= time.time()
         await cluster.wait_until_ready()
-        after_restore = await send_uploads(cluster, 101)
+        after_restore = await send_uploads(cluster, epoch)
         async with open_operator(cluster.config) as operator:
             await operator.publish()
             versions = VersionFollower(operator.stores)
             await versions.refresh()
             for positions, expected in [
                 (folded, Outcome(OutcomeStatus.COUNTED, 2)),
-                (unfolded, Outcome(OutcomeStatus.COUNTED, 101)),
+                (unfolded, Outcome(OutcomeStatus.COUNTED, epoch)),
                 (after_backup, Outcome(OutcomeStatus.LOST, 0)),
-                (after_restore, Outcome(OutcomeStatus.COUNTED, 102)),
+                (after_restore, Outcome(OutcomeStatus.COUNTED, epoch + 1)),
             ]:
                 assert [await versions.fetch_outcome(position) for position in positions] == [expected] * 4
-            assert (await audit_version(operator.stores, 102)).is_match
+            assert (await audit_version(operator.stores, epoch + 1)).is_match
             catalog = await operator.catalog.get_summary()
             assert catalog.item_count == len(ITEMS)
             assert catalog.revision > last_revision
@@ -126,7 +127,7 @@ async def test_records_that_exactly_fill_a_commit_are_restored(tmp_path):
             await operator.stores.control.commit(expected={}, puts={key: value})
         await create_backup(operator, backup_path, ignore_progress)
     async with open_operator(LocalCluster.create(tmp_path / "new").config) as operator:
-        await restore_backup(operator, backup_path, 10, ignore_progress)
+        await restore_backup(operator, backup_path, ignore_progress)
         assert await operator.stores.control.get_range("a/", "a0", 10) == entries
 
 
@@ -137,11 +138,11 @@ async def test_backup_above_the_quota_is_refused_before_any_write(tmp_path):
         await erase_stores(operator.stores)
         operator.stores.control.quota_bytes = summary.byte_count // 2
         with pytest.raises(SplitRankError, match=r"store\.quota_bytes"):
-            await restore_backup(operator, tmp_path / "backup", 10, ignore_progress)
+            await restore_backup(operator, tmp_path / "backup", ignore_progress)
         assert await operator.stores.control.get_range("", "~", 1) == []
 
 
-async def test_bad_backup_or_floor_changes_nothing(tmp_path):
+async def test_bad_backup_changes_nothing(tmp_path):
     backup_path = tmp_path / "good.backup"
     async with open_operator(LocalCluster.create(tmp_path / "old").config) as operator:
         await operator.import_catalog(ITEMS)
@@ -149,7 +150,7 @@ async def test_bad_backup_or_floor_changes_nothing(tmp_path):
         with pytest.raises(SplitRankError, match="exists"):
             await create_backup(operator, backup_path, ignore_progress)
         with pytest.raises(SplitRankError, match="already has versions"):
-            await restore_backup(operator, backup_path, 10, ignore_progress)
+            await restore_backup(operator, backup_path, ignore_progress)
     content = backup_path.read_bytes()
     (tmp_path / "truncated").write_bytes(content[: len(content) // 2])
     (tmp_path / "text").write_text("not a backup\n" * 100)
@@ -161,38 +162,35 @@ async def test_bad_backup_or_floor_changes_nothing(tmp_path):
         connection.execute(f"{statement} WHERE key = 'catalog/head'")
         connection.close()
     async with open_operator(LocalCluster.create(tmp_path / "new").config) as operator:
-        for name, version_floor, message in [
-            ("absent", 10, "unable to open"),
-            ("text", 10, "not a database"),
-            ("truncated", 10, "malformed"),
-            ("incomplete", 10, "records; use another backup"),
-            ("corrupt", 10, "checksum"),
-            ("good.backup", 0, "version_floor must be"),
+        for name, message in [
+            ("absent", "unable to open"),
+            ("text", "not a database"),
+            ("truncated", "malformed"),
+            ("incomplete", "records; use another backup"),
+            ("corrupt", "checksum"),
         ]:
             with pytest.raises(SplitRankError, match=message):
-                await restore_backup(operator, tmp_path / name, version_floor, ignore_progress)
+                await restore_backup(operator, tmp_path / name, ignore_progress)
             assert await operator.stores.control.get_range("", "~", 1) == []
-        assert (await restore_backup(operator, backup_path, 10, ignore_progress)).model.version == 11
+        assert (await restore_backup(operator, backup_path, ignore_progress)).parent_version == 1
 
 
 @pytest.mark.slow
-async def test_backup_after_the_highest_floor_can_be_restored_and_devices_sync(tmp_path):
-    backup_path, version_floor = tmp_path / "first.backup", 2**31 - 2
+async def test_backup_after_the_highest_floor_of_release_0_4_can_be_restored_and_devices_sync(tmp_path):
+    backup_path, version = tmp_path / "first.backup", 2**31 + 10_000_000
     async with open_operator(LocalCluster.create(tmp_path / "old").config) as operator:
         await operator.import_catalog(ITEMS)
         await create_backup(operator, backup_path, ignore_progress)
-    for name in ("second", "third", "fourth"):
+    for name, trial_epoch in (("second", version), ("third", 0), ("fourth", 0)):
         async with open_operator(LocalCluster.create(tmp_path / name).config) as operator:
-            with pytest.raises(SplitRankError, match="version_floor must be"):
-                await restore_backup(operator, backup_path, version_floor + 20_000_000, ignore_progress)
-            epoch_start_time = time.time()
-            await restore_backup(operator, backup_path, version_floor, ignore_progress)
+            await restore_backup(operator, backup_path, ignore_progress, trial_epoch=trial_epoch)
             backup_path = tmp_path / f"{name}.backup"
-            version_floor = (await create_backup(operator, backup_path, ignore_progress)).version + 10_000_000
+            lost_version = (await operator.publish()).model.version
+            assert lost_version > version
+            version = (await create_backup(operator, backup_path, ignore_progress)).version
     async with LocalCluster.create(tmp_path / "new") as cluster, open_operator(cluster.config) as operator:
-        version = (await restore_backup(operator, backup_path, version_floor, ignore_progress)).model.version
-        # This floor is raised by one for each second of the backup's epoch.
-        assert 0 <= version - (version_floor + 1) <= time.time() - epoch_start_time
+        version = (await restore_backup(operator, backup_path, ignore_progress)).model.version
+        assert version > lost_version
         await cluster.wait_until_ready()
         device = Device(gateways=cluster.gateways, token=operator.issue_token("a"), storage=MemoryStorage())
         with BackgroundRunner(device):
@@ -214,7 +212,7 @@ async def test_backup_that_cannot_be_restored_is_not_written(tmp_path, lost_pref
     assert [path.name for path in tmp_path.iterdir()] == ["cluster"]
 
 
-async def test_floor_from_before_a_recovery_restores_above_every_later_version(tmp_path):
+async def test_backup_after_a_recovery_restores_above_every_later_version(tmp_path):
     async with open_operator(LocalCluster.create(tmp_path / "old").config) as operator:
         await operator.import_catalog(ITEMS)
         await require_recovery(operator.stores.control)
@@ -222,7 +220,7 @@ async def test_floor_from_before_a_recovery_restores_above_every_later_version(t
         await create_backup(operator, tmp_path / "backup", ignore_progress)
         lost_version = (await operator.publish()).model.version
     async with open_operator(LocalCluster.create(tmp_path / "new").config) as operator:
-        manifest = await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+        manifest = await restore_backup(operator, tmp_path / "backup", ignore_progress)
         await (versions := VersionFollower(operator.stores)).refresh()
         assert versions.get_outcome(LogPosition(0, 0, 1, 1)).status == OutcomeStatus.LOST
     assert manifest.model.version > lost_version > 100_000
@@ -239,12 +237,12 @@ async def test_restore_keeps_everything_that_the_empty_store_acknowledged(tmp_pa
         await operator.set_campaign("abandoned", item_ids=["item-1"])
         await create_backup(operator, tmp_path / "other", ignore_progress)
     async with open_operator(LocalCluster.create(tmp_path / "new").config) as operator:
-        await operator.set_controls(is_reranking_enabled=True)
         for name in ("both", "new"):
             await operator.feed.set_arm(name, "arm", fraction=0.2)
             await operator.set_campaign(name, item_ids=["item-2"])
         await operator.revoke_devices(["stolen"])
         for change in (
+            operator.set_controls(is_reranking_enabled=True),
             operator.set_recalls(["a"], is_recalled=True),
             operator.apply_catalog_changes([], ["a"]),
         ):
@@ -252,11 +250,11 @@ async def test_restore_keeps_everything_that_the_empty_store_acknowledged(tmp_pa
                 await change
         with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
             patch.setattr("splitrank.admin.backup.start_epoch", lambda *_: 1 / 0)
-            await restore_backup(operator, tmp_path / "other", 100, ignore_progress)
-        await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+            await restore_backup(operator, tmp_path / "other", ignore_progress)
+        await restore_backup(operator, tmp_path / "backup", ignore_progress)
         settings, controls = await operator.feed.read_settings(), (await operator.get_status()).controls
         actions = [entry.action for entry in await read_entries(operator.stores.control, 100)]
-    assert (controls.is_training_enabled, controls.is_reranking_enabled) == (False, True)
+    assert (controls.is_training_enabled, controls.is_reranking_enabled) == (False, False)
     assert {
         name: (settings.experiments[name].arms[1].fraction, *each.item_ids)
         for name, each in settings.campaigns.items()
@@ -273,9 +271,9 @@ async def test_restore_is_refused_until_its_experiments_fit_beside_the_empty_sto
     async with open_operator(LocalCluster.create(tmp_path / "new").config) as operator:
         await operator.feed.set_arm("e", "arm", fraction=0.1)
         with pytest.raises(SplitRankError, match="stop one first"):
-            await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+            await restore_backup(operator, tmp_path / "backup", ignore_progress)
         await operator.feed.stop_experiment("e")
-        await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+        await restore_backup(operator, tmp_path / "backup", ignore_progress)
 
 
 async def test_surviving_gateway_keeps_its_settings_and_switches_until_the_restore(tmp_path):
@@ -297,12 +295,10 @@ async def test_surviving_gateway_keeps_its_settings_and_switches_until_the_resto
         lost_revision = membership.controls_revision
         await erase_stores(operator.stores)
         assert await read_served_state() == (lost_settings, False)
-        await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+        await restore_backup(operator, tmp_path / "backup", ignore_progress)
         settings, is_reranking_enabled = await read_served_state()
         restored_revision = membership.controls_revision
-        await erase_stores(operator.stores)
-        with override_clock(get_unix_time=lambda: time.time() + 1):
-            await operator.set_controls(is_reranking_enabled=False)
+        await operator.set_controls(is_reranking_enabled=False)
         await membership.poll_store()
     assert is_reranking_enabled and not settings.campaigns and settings.revision > lost_settings.revision
     assert membership.controls_revision > restored_revision > lost_revision
@@ -342,29 +338,9 @@ async def test_surviving_gateway_applies_changes_on_top_of_its_settings(tmp_path
         assert (
             settings.revision == lost_revision
         )  # With a lower or a higher one, some gateway refuses devices.
-        await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+        await restore_backup(operator, tmp_path / "backup", ignore_progress)
         settings = await read_served_settings()
         assert (list(settings.campaigns), settings.experiments) == (["new", "saved"], {})
-
-
-@pytest.mark.parametrize("has_record", [False, True])
-async def test_switch_that_was_set_in_an_empty_store_ends_when_the_volume_returns(tmp_path, has_record):
-    async with open_operator(LocalCluster.create(tmp_path / "cluster").config) as operator:
-        store = operator.stores.control
-        await operator.import_catalog(create_items())
-        if has_record:
-            await operator.set_controls(is_training_enabled=False)
-        await (membership := MembershipFollower(operator.config, store)).poll_store()
-        expected, volume = membership.controls, await store.get_range("", "~", 10_000)
-        await erase_stores(operator.stores)
-        await operator.set_controls(is_reranking_enabled=False)
-        await membership.poll_store()
-        assert not membership.controls.is_reranking_enabled
-        await erase_stores(operator.stores)
-        for key, value in volume:
-            await store.commit(expected={}, puts={key: value})
-        await membership.poll_store()
-    assert membership.controls == expected
 
 
 async def test_first_campaigns_in_an_empty_store_end_when_the_volume_returns(tmp_path):

@@ -1,9 +1,10 @@
 """Whatever may lose writes starts an epoch that was never used, and every receipt keeps a true outcome."""
 
+import asyncio
 import contextlib
 import shutil
-import time
 import zlib
+from random import Random
 
 import msgspec
 import pytest
@@ -19,9 +20,9 @@ from fixtures.aggregation import (
 )
 from fixtures.clocks import override_clock
 from fixtures.cluster import create_items
+from fixtures.seeds import list_seeds
 from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
-from splitrank.admin.epoch_numbers import find_import_obstacle, save_epoch
 from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import open_operator
 from splitrank.aggregation.final_batches import expire_device_digests, read_final_batches
@@ -29,9 +30,10 @@ from splitrank.aggregation.version_records import HISTORY_ID_KEY, LATEST_KEY, re
 from splitrank.cluster.etcd.recovery import has_lost_log
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import load_node_config
+from splitrank.environment import get_environment, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.gateway.sync import SyncService
-from splitrank.membership.heartbeats import Controls, Heartbeat, MembershipFollower, get_heartbeat_key
+from splitrank.membership.heartbeats import Heartbeat, MembershipFollower, get_heartbeat_key
 from splitrank.protocol.messages import OutcomeStatus, SyncResponse
 from splitrank.protocol.receipts import LogPosition, parse_receipt, parse_upload_tag, sign_receipt
 from splitrank.protocol.refusals import RefusalCode
@@ -49,6 +51,11 @@ def ignore_progress(stage, fraction):
     pass
 
 
+def shift_clock(seconds):
+    get_true_time = get_environment().clock.get_unix_time
+    return override_clock(get_unix_time=lambda: get_true_time() + seconds)
+
+
 @pytest.fixture
 async def operator(tmp_path):
     async with open_operator(LocalCluster.create(tmp_path / "cluster").config) as operator:
@@ -59,7 +66,7 @@ async def create_image(operator, monkeypatch, age_days):
     """Publish a version `age_days` ago, and return the store's entries."""
     with monkeypatch.context() as patch:
         patch.setattr(
-            "splitrank.versions.lineage.get_unix_time", lambda: time.time() - age_days * DAY_SECONDS
+            "splitrank.versions.lineage.get_unix_time", lambda: get_unix_time() - age_days * DAY_SECONDS
         )
         if await operator.get_latest_version():
             await operator.publish()
@@ -112,17 +119,16 @@ async def recover_store(operator):
     return await operator.get_latest_version()
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("ages", [(11, 11), (400, 400), (5, 0)])
+@pytest.mark.virtual_time
 async def test_each_recovery_from_a_machine_image_starts_a_higher_epoch(operator, monkeypatch, ages):
     first_image = await create_image(operator, monkeypatch, ages[0])
     second_image = first_image if ages[0] == ages[1] else await create_image(operator, monkeypatch, ages[1])
     first_epoch = await recover_image(operator, first_image)
-    time.sleep(1.1)
     assert await recover_image(operator, second_image) > first_epoch
 
 
-@pytest.mark.xfail(strict=True, reason="no surviving record shows how many recoveries were lost")
+@pytest.mark.virtual_time
 async def test_recovery_from_an_image_that_predates_two_recoveries(operator, monkeypatch):
     image = await create_image(operator, monkeypatch, 1)
     await recover_image(operator, image)
@@ -130,25 +136,71 @@ async def test_recovery_from_an_image_that_predates_two_recoveries(operator, mon
     assert await recover_image(operator, image) > second_epoch
 
 
-async def test_unknown_floor_covers_a_lost_recovery_of_an_old_cluster(operator, monkeypatch, tmp_path):
+@pytest.mark.virtual_time
+async def test_restore_passes_a_lost_recovery_of_an_old_cluster(operator, monkeypatch, tmp_path):
     image = await create_image(operator, monkeypatch, 400)
     await create_backup(operator, tmp_path / "backup", ignore_progress)
     lost_epoch = await recover_image(operator, image)
     await erase_machines(operator)
-    assert (
-        await restore_backup(operator, tmp_path / "backup", 10_000_001, ignore_progress)
-    ).epoch > lost_epoch
+    assert (await restore_backup(operator, tmp_path / "backup", ignore_progress)).epoch > lost_epoch
 
 
-async def test_second_restore_with_the_same_floor_starts_a_higher_epoch(operator, tmp_path):
+async def read_device_numbers(operator):
+    """Return each number that a device never lets decrease."""
+    await (membership := MembershipFollower(operator.config, operator.stores.control)).poll_store()
+    return (
+        await operator.get_latest_version(),
+        (await operator.catalog.get_summary()).revision,
+        (await operator.feed.read_settings()).revision,
+        membership.controls_revision,
+    )
+
+
+@pytest.mark.parametrize("seed", list_seeds(4))
+@pytest.mark.virtual_time
+async def test_epoch_passes_every_lost_number_whichever_records_survive(operator, tmp_path, seed):
+    random, backups, images = Random(seed), [], []
     await operator.import_catalog(create_items())
-    await create_backup(operator, tmp_path / "backup", ignore_progress)
-    for _ in range(2):
-        lost_version = (await operator.publish()).model.version
-        await erase_stores(operator.stores)
-        assert (
-            await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
-        ).epoch > lost_version
+    for round_index in range(5):
+        await create_backup(operator, backup_path := tmp_path / f"{round_index}.backup", ignore_progress)
+        backups.append(backup_path)
+        images.append(await operator.stores.control.get_range("", "~", 10_000))
+        for index in range(random.choice((0, 1, 12))):
+            await operator.publish()
+            await operator.set_campaign("campaign", item_ids=[f"item-{index}"])
+            with shift_clock(3650 * DAY_SECONDS):
+                await operator.set_controls(is_training_enabled=False)
+        lost_numbers = await read_device_numbers(operator)
+        await asyncio.sleep(random.choice((0, 0.5, 60, 30 * DAY_SECONDS)))
+        if random.random() < 0.5:
+            await recover_image(operator, random.choice(images))
+        else:
+            await (erase_machines(operator) if random.random() < 0.5 else erase_stores(operator.stores))
+            await restore_backup(operator, random.choice(backups), ignore_progress)
+        numbers = await read_device_numbers(operator)
+        assert all(map(int.__gt__, numbers, lost_numbers)) and max(numbers) < 2**53
+
+
+@pytest.mark.parametrize("has_backup_after_the_epoch", [False, True])
+@pytest.mark.parametrize("offset_days", [-57 * 365, -365, -1, 1, 365, 80 * 365])
+@pytest.mark.virtual_time
+async def test_wrong_clock_at_one_epoch_reuses_no_number_if_a_record_of_the_last_epoch_survives(
+    operator, tmp_path, offset_days, has_backup_after_the_epoch
+):
+    await operator.import_catalog(create_items())
+    await create_backup(operator, backup_path := tmp_path / "first", ignore_progress)
+    await recover_store(operator)
+    for index, offset_seconds in enumerate((offset_days * DAY_SECONDS, 0, 0)):
+        if has_backup_after_the_epoch:
+            await create_backup(operator, backup_path := tmp_path / str(index), ignore_progress)
+        await operator.publish()
+        await operator.set_controls(is_reranking_enabled=False)
+        await operator.set_campaign("campaign", item_ids=["item-1"])
+        lost_numbers = await read_device_numbers(operator)
+        await (erase_machines(operator) if has_backup_after_the_epoch else erase_stores(operator.stores))
+        with shift_clock(offset_seconds):
+            await restore_backup(operator, backup_path, ignore_progress)
+        assert all(map(int.__gt__, await read_device_numbers(operator), lost_numbers))
 
 
 async def test_interrupted_restore_exposes_no_revision_of_its_epoch(operator, monkeypatch, tmp_path):
@@ -157,9 +209,9 @@ async def test_interrupted_restore_exposes_no_revision_of_its_epoch(operator, mo
     await erase_stores(operator.stores)
     with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
         patch.setattr("splitrank.admin.epochs.publish_restore", lambda *_: 1 / 0)
-        await restore_backup(operator, tmp_path / "backup", 10_000_001, ignore_progress)
+        await restore_backup(operator, tmp_path / "backup", ignore_progress)
     exposed_revision = (await operator.catalog.get_summary()).revision
-    await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    await restore_backup(operator, tmp_path / "backup", ignore_progress)
     assert (await operator.catalog.get_summary()).revision > exposed_revision
 
 
@@ -182,17 +234,18 @@ async def test_lost_base_version_is_not_called_unknown_during_a_recovery(start_h
 
 
 @pytest.mark.parametrize("has_other_keys", [False, True])
+@pytest.mark.virtual_time
 async def test_receipts_keep_their_outcome_after_a_move_to_other_keys(operator, tmp_path, has_other_keys):
     await operator.import_catalog(create_items())
     await create_backup(operator, tmp_path / "first", ignore_progress)
     await erase_stores(operator.stores)
     config = LocalCluster.create(tmp_path / "new").config if has_other_keys else operator.config
     async with open_operator(config) as new_operator:
-        for name, next_name, floor in (("first", "second", 100), ("second", "third", 200_000)):
-            await restore_backup(new_operator, tmp_path / name, floor, ignore_progress)
+        for name, next_name in (("first", "second"), ("second", "third")):
+            new_epoch = (await restore_backup(new_operator, tmp_path / name, ignore_progress)).epoch
             receipts = [
                 sign_receipt(b"other key", b"", LogPosition(epoch, 0, 1, epoch or 1))
-                for epoch in (0, floor + 1)
+                for epoch in (0, new_epoch)
             ]
             invalid = OutcomeStatus.INVALID_RECEIPT
             expected = [OutcomeStatus.LOST if has_other_keys else invalid, invalid]
@@ -201,22 +254,6 @@ async def test_receipts_keep_their_outcome_after_a_move_to_other_keys(operator, 
             assert await fetch_statuses(new_operator, b"own key", b"", receipts) == expected
             await create_backup(new_operator, tmp_path / next_name, ignore_progress)
             await erase_stores(new_operator.stores)
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("second_floor", [50, 10_000_050])
-async def test_restore_passes_a_lost_one_that_raised_its_floor(operator, tmp_path, second_floor):
-    await operator.import_catalog(create_items())
-    await create_backup(operator, tmp_path / "first", ignore_progress)
-    await erase_machines(operator)
-    await restore_backup(operator, tmp_path / "first", 100, ignore_progress)
-    await create_backup(operator, tmp_path / "second", ignore_progress)
-    epochs = []
-    for floor in (50, second_floor):
-        await erase_machines(operator)
-        epochs.append((await restore_backup(operator, tmp_path / "second", floor, ignore_progress)).epoch)
-        time.sleep(1.1)
-    assert epochs[1] > epochs[0]
 
 
 @pytest.mark.slow
@@ -232,7 +269,7 @@ async def test_import_into_an_erased_store_is_refused(tmp_path):
                 await operator.import_catalog(create_items())
             assert "mount its data volume" in (await operator.get_status()).warnings[0]
             cluster.secret_files.epoch.unlink()
-            await operator.import_catalog(create_items(), is_new_cluster=True)
+            await operator.import_catalog(create_items())
             assert await operator.get_latest_version() == 1
 
 
@@ -258,7 +295,7 @@ async def test_upload_to_a_store_that_began_anew_before_the_restore_is_lost(
     receipts = [await count_upload()]
     await create_backup(operator, tmp_path / "backup", ignore_progress)
     await erase_machines(operator)
-    await operator.import_catalog(create_items(), is_new_cluster=True)
+    await operator.import_catalog(create_items())
     receipts.append(await count_upload())
     assert parse_receipt(receipts[0]) == parse_receipt(receipts[1])
     counted, lost = OutcomeStatus.COUNTED, OutcomeStatus.LOST
@@ -267,14 +304,14 @@ async def test_upload_to_a_store_that_began_anew_before_the_restore_is_lost(
     await operator.publish()
     assert await fetch_statuses(operator, receipt_key, device_id, receipts) == [lost, counted]
     await erase_stores(operator.stores)
-    await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    await restore_backup(operator, tmp_path / "backup", ignore_progress)
     assert await fetch_statuses(operator, receipt_key, device_id, receipts) == [counted, lost]
     await recover_store(operator)
     assert await fetch_statuses(operator, receipt_key, device_id, receipts) == [counted, lost]
     # Release 0.3.0 reads only format 1, and would issue receipts without the history identifier or a tag.
     assert (await operator.stores.control.get_value(LATEST_KEY))[0] != 1
     async with open_operator(LocalCluster.create(tmp_path / "new").config) as new_operator:
-        await restore_backup(new_operator, tmp_path / "backup", 100, ignore_progress)
+        await restore_backup(new_operator, tmp_path / "backup", ignore_progress)
         assert await fetch_statuses(new_operator, b"other key", device_id, receipts) == [counted, lost]
 
 
@@ -318,24 +355,13 @@ def install_saved_node(operator, directory):
     return load_node_config(directory / "node.toml")
 
 
-@pytest.mark.parametrize(("age_days", "is_refused"), [(-1.1, True), (-0.9, False), (0.9, False), (1.1, True)])
-async def test_saved_files_start_a_cluster_only_for_a_day(
-    operator, tmp_path, monkeypatch, age_days, is_refused
-):
-    config = install_saved_node(operator, tmp_path / "machine")
-    monkeypatch.setattr(
-        "splitrank.admin.epoch_numbers.get_unix_time", lambda: time.time() + age_days * DAY_SECONDS
-    )
-    assert bool(find_import_obstacle(config)) == is_refused
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the files equal those of the first installation"
-)
 async def test_import_is_refused_after_the_loss_of_every_machine_on_the_first_day(operator, tmp_path):
     async with open_operator(install_saved_node(operator, tmp_path / "lost")) as first_operator:
         await first_operator.import_catalog(create_items())
-    assert find_import_obstacle(install_saved_node(operator, tmp_path / "new"))
+    async with open_operator(install_saved_node(operator, tmp_path / "new")) as new_operator:
+        with pytest.raises(SplitRankError, match="--new-cluster"):
+            await new_operator.import_catalog(create_items(), may_start_cluster=False)
+        assert await new_operator.catalog.get_summary() is None
 
 
 async def test_device_digests_of_the_final_batches_expire_with_their_uploads(operator):
@@ -355,24 +381,10 @@ async def test_device_digests_of_the_final_batches_expire_with_their_uploads(ope
         assert await read_device_digests(control, epoch) == expected
 
 
-@pytest.mark.parametrize(
-    ("protocol_version", "is_same_device"),
-    [
-        (max(ProtocolVersion), False),
-        (max(ProtocolVersion), True),
-        pytest.param(
-            ProtocolVersion.RELEASE_0_4,
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the receipt has no tag"),
-        ),
-    ],
-)
-async def test_replaced_batch_is_recognized_after_its_digests_expired(
-    operator, protocol_version, is_same_device
-):
+@pytest.mark.parametrize("is_same_device", [False, True])
+async def test_replaced_batch_is_recognized_after_its_digests_expired(operator, is_same_device):
     receipt_key = SecretFiles(operator.config.secrets_directory).receipt_key.read_bytes()
     control, receipts, images = operator.stores.control, [], []
-    await register_node(control, protocol_version)
     await operator.import_catalog(create_items())
     kept_id, device_ids = create_device_id(0), iter(lambda: create_device_id(0), None)
     similar_id = next(each for each in device_ids if zlib.crc32(each) % 256 == zlib.crc32(kept_id) % 256)
@@ -419,56 +431,37 @@ async def test_receipts_get_tags_after_the_upgrade_and_a_retry_keeps_its_receipt
 
 
 @pytest.mark.parametrize("keeps_epoch_file", [True, False])
-async def test_switch_in_an_erased_store_is_not_older_than_the_lost_ones(operator, keeps_epoch_file):
-    """Only a gateway that has outlived the store serves devices before the restore."""
-    membership = MembershipFollower(operator.config, operator.stores.control)
-
-    async def set_switch(**changes):
-        await operator.set_controls(**changes)
-        await membership.poll_store()
-        return membership.controls_revision
-
-    await operator.import_catalog(create_items())
-    save_epoch(operator.config, await recover_store(operator))
-    lost_revision = await set_switch(is_reranking_enabled=False)
-    await erase_stores(operator.stores)
-    if not keeps_epoch_file:
-        SecretFiles(operator.config.secrets_directory).epoch.unlink()
-    with override_clock(get_unix_time=lambda: time.time() + 60):
-        assert await set_switch(is_training_enabled=False) >= lost_revision + keeps_epoch_file
-    assert membership.controls == Controls(is_training_enabled=False, is_reranking_enabled=False)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only devices remember the empty store's switch"
-)
-async def test_returned_volume_outranks_a_switch_that_was_set_without_it(operator):
+@pytest.mark.virtual_time
+async def test_store_without_its_volume_refuses_a_switch_and_changes_none(operator, keeps_epoch_file):
     store = operator.stores.control
     await operator.import_catalog(create_items())
+    await recover_store(operator)
+    expected = await operator.set_controls(is_training_enabled=False)
     await (membership := MembershipFollower(operator.config, store)).poll_store()
     volume = await store.get_range("", "~", 10_000)
-    await erase_stores(operator.stores)
-    with override_clock(get_unix_time=lambda: time.time() + 60):
+    await (erase_stores(operator.stores) if keeps_epoch_file else erase_machines(operator))
+    with pytest.raises(SplitRankError, match="store restore"):
         await operator.set_controls(is_reranking_enabled=False)
     await membership.poll_store()
     await erase_stores(operator.stores)
     for key, value in volume:
         await store.commit(expected={}, puts={key: value})
     await (restarted := MembershipFollower(operator.config, store)).poll_store()
-    assert restarted.controls_revision >= membership.controls_revision
+    assert membership.controls == restarted.controls == expected
+    assert membership.controls_revision == restarted.controls_revision
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the clock outweighs a low version floor")
+@pytest.mark.virtual_time
 async def test_restore_outranks_a_lost_switch_that_was_set_under_a_clock_ten_years_ahead(operator, tmp_path):
     membership = MembershipFollower(operator.config, operator.stores.control)
     await operator.import_catalog(create_items())
     await create_backup(operator, tmp_path / "backup", ignore_progress)
-    with override_clock(get_unix_time=lambda: time.time() + 3650 * DAY_SECONDS):
+    with shift_clock(3650 * DAY_SECONDS):
         await operator.set_controls(is_training_enabled=False)
     await membership.poll_store()
     lost_revision = membership.controls_revision
     await erase_machines(operator)
-    await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    await restore_backup(operator, tmp_path / "backup", ignore_progress)
     await operator.set_controls(is_reranking_enabled=False)
     await membership.poll_store()
     assert membership.controls_revision > lost_revision
@@ -481,24 +474,24 @@ async def test_erased_store_calls_no_version_unpublished_before_the_restore(oper
     follower = VersionFollower(operator.stores)
     with pytest.raises(StoreUnavailableError):
         await follower.get_manifest_frame(1)
-    await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    await restore_backup(operator, tmp_path / "backup", ignore_progress)
     assert await follower.get_manifest_frame(1) and await follower.get_manifest_frame(2) is None
 
 
-async def test_switch_after_a_volume_returns_outranks_one_that_was_set_without_it(operator):
+@pytest.mark.parametrize("has_epoch", [False, True])
+@pytest.mark.virtual_time
+async def test_switch_on_an_old_disk_outranks_those_that_the_disk_lacks(operator, has_epoch):
     store = operator.stores.control
-
-    async def set_switch(elapsed_seconds, **changes):
-        with override_clock(get_unix_time=lambda: time.time() + elapsed_seconds):
-            await operator.set_controls(**changes)
-        await (membership := MembershipFollower(operator.config, store)).poll_store()
-        return membership.controls_revision
-
     await operator.import_catalog(create_items())
+    if has_epoch:
+        await recover_store(operator)
     entries = await store.get_range("", "~", 10_000)
-    await erase_stores(operator.stores)
-    interim_revision = await set_switch(60, is_reranking_enabled=False)
+    for is_enabled in (False, True, False):
+        await operator.set_controls(is_reranking_enabled=is_enabled)
+    *_, lost_revision = await read_device_numbers(operator)
     await erase_stores(operator.stores)
     for key, value in entries:
         await store.commit(expected={}, puts={key: value})
-    assert await set_switch(120, is_training_enabled=False) > interim_revision
+    await asyncio.sleep(3600)
+    await operator.set_controls(is_training_enabled=False)
+    assert (await read_device_numbers(operator))[-1] > lost_revision

@@ -25,6 +25,7 @@ from splitrank.errors import SplitRankError
 from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.store.fencing import FencedError, require_recovery
+from splitrank.versions.manifests import read_manifests
 
 pytestmark = pytest.mark.slow
 
@@ -61,7 +62,7 @@ def is_publication(name, keywords):
 
 async def erase_and_restore(harness):
     await erase_stores(harness.stores)
-    await restore_backup(harness.operator, harness.backup_path, 100, ignore_progress)
+    await restore_backup(harness.operator, harness.backup_path, ignore_progress)
 
 
 @pytest.mark.parametrize("key_fragment", [None, "versions/", "shards/0000/head"])
@@ -69,11 +70,11 @@ async def test_suspended_restore_leaves_the_restored_cluster_alone(harness, key_
     positions = []
 
     async def restore_and_serve():
-        await restore_backup(harness.operator, harness.backup_path, 100, ignore_progress)
+        epoch = (await restore_backup(harness.operator, harness.backup_path, ignore_progress)).epoch
         harness.start_aggregator()
-        positions.append(await harness.submit(create_upload(101)))
+        positions.append(await harness.submit(create_upload(epoch)))
         await harness.publish()
-        positions.append(await harness.submit(create_upload(102)))
+        positions.append(await harness.submit(create_upload(epoch + 1)))
 
     def is_suspension_point(name, keywords):
         return is_writing(keywords, key_fragment) if key_fragment else name == "commit"
@@ -81,7 +82,7 @@ async def test_suspended_restore_leaves_the_restored_cluster_alone(harness, key_
     await erase_stores(harness.stores)
     operator = suspend_once(harness, is_suspension_point, restore_and_serve)
     with pytest.raises(SplitRankError):
-        await restore_backup(operator, harness.backup_path, 100, ignore_progress)
+        await restore_backup(operator, harness.backup_path, ignore_progress)
     await harness.assert_counted_once(positions)
 
 
@@ -117,8 +118,8 @@ async def test_aggregator_acknowledges_nothing_into_an_erased_store(harness):
     harness.start_aggregator(stores=operator.stores)
     while await harness.operator.get_latest_version():
         assert await harness.submit_once(create_upload()) is RefusalCode.UNAVAILABLE
-    await restore_backup(harness.operator, harness.backup_path, 100, ignore_progress)
-    await harness.assert_counted_once([await harness.submit(create_upload(101))])
+    epoch = (await restore_backup(harness.operator, harness.backup_path, ignore_progress)).epoch
+    await harness.assert_counted_once([await harness.submit(create_upload(epoch))])
 
 
 async def test_maintenance_collects_no_restored_blob_and_continues(harness, monkeypatch):
@@ -197,4 +198,6 @@ async def test_another_node_finishes_a_suspended_recovery_in_one_epoch(harness, 
     with contextlib.suppress(FencedError):
         await finish_recovery(operator)
     await harness.assert_counted_once(positions)
-    assert 100_000 < (await harness.operator.publish()).epoch == positions[0].epoch < 200_000
+    assert (await harness.operator.publish()).epoch == positions[0].epoch
+    manifests = await read_manifests(harness.stores.control, 1, 100)
+    assert {manifest.epoch for manifest in manifests} == {0, positions[0].epoch}

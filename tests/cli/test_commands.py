@@ -84,7 +84,9 @@ def test_operator_commands_on_a_running_cluster(tmp_path, base_port):
     with run_up(tmp_path, "--base-port", base_port):
         assert "no catalog" in run_command(tmp_path, "status").stdout
         assert_one_line_error(run_command(tmp_path, "publish"), "import")
-        run_command(tmp_path, "catalog", "import", write_catalog(tmp_path / "all.csv", 50), check=True)
+        assert_one_line_error(run_command(tmp_path, "training", "off"), "the store is empty")
+        path = write_catalog(tmp_path / "all.csv", 50)
+        run_command(tmp_path, "catalog", "import", path, "--new-cluster", check=True)
         run_command(tmp_path, "catalog", "remove", "sku-1", "sku-2", check=True)
         partial_path = write_catalog(tmp_path / "partial.csv", 2)
         assert_one_line_error(run_command(tmp_path, "catalog", "import", partial_path), "--allow-shrink")
@@ -229,11 +231,10 @@ def test_cluster_init_writes_private_files_once(tmp_path):
     assert_one_line_error(run_command(tmp_path, *arguments), "already holds")
 
 
-def test_old_copy_of_a_node_directory_starts_a_cluster_only_on_request(tmp_path):
+def test_copy_of_a_node_directory_starts_a_cluster_only_on_request(tmp_path):
     run_command(tmp_path, "cluster", "init", "127.0.0.1", "--data-directory", "data", check=True)
     shutil.copytree(tmp_path / "deployment/node-1", tmp_path / "etc/splitrank")
     (tmp_path / "etc/splitrank/data").mkdir()
-    (tmp_path / "etc/splitrank/secrets/creation-time").write_text(str(int(time.time()) - 86400))
     path = write_catalog(tmp_path / "products.csv", 3)
     arguments = ["catalog", "import", path, "--config", "etc/splitrank/node.toml"]
     assert_one_line_error(run_command(tmp_path, *arguments), "--new-cluster", "store restore")

@@ -83,7 +83,9 @@ async def test_app_example_shows_the_dwelled_category(tmp_path, page_name, langu
     program = read_example(page_name, language).replace("@splitrank/device", "./splitrank.mjs")
     (tmp_path / file_name).write_text(program)
     async with run_node(tmp_path) as cluster:
-        await asyncio.to_thread(run_script, "splitrank catalog import examples/products.csv", tmp_path)
+        await asyncio.to_thread(
+            run_script, "splitrank catalog import examples/products.csv --new-cluster", tmp_path
+        )
         await cluster.wait_until_ready()
         script = f'{interpreter} {file_name} {cluster.gateway_urls[0]} "$(splitrank token my-phone)"'
         output = await asyncio.to_thread(run_script, script, tmp_path)
@@ -115,7 +117,7 @@ async def test_contributor_example_counts_one_upload(tmp_path):
         (tmp_path / "example.py").write_text(program)
         (tmp_path / "manifest.py").write_text(read_example("contributor/aggregation.md", "python"))
         script = f"""
-            splitrank catalog import examples/products.csv
+            splitrank catalog import examples/products.csv --new-cluster
             python example.py
             until python manifest.py {cluster.gateway_urls[0]} | grep 'version 2' > manifest.out; do
                 sleep 0.2

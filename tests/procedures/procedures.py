@@ -123,15 +123,13 @@ async def restore_backup(machines, traffic, loses_machines=False):
     with traffic.allow_loss():
         await machines.run_command("store", "backup", backup_path)
         await traffic.write_lost_data()
-        async with machines.open_operator() as operator:
-            version_floor = await operator.get_latest_version() + 10_000_000
         await machines.destroy_nodes(machines.nodes if loses_machines else [])
         await asyncio.gather(*(node.kill() for node in machines.store_nodes))
         for node in machines.store_nodes:
             shutil.rmtree(node.config.data_directory)
             await node.start()
         await (machines.install_saved_nodes() if loses_machines else machines.wait_for_store())
-    await machines.run_command("store", "restore", backup_path, "--version-floor", version_floor)
+    await machines.run_command("store", "restore", backup_path)
     await confirm_credentials(machines)
     backup_path.unlink()
 

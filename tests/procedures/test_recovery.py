@@ -50,7 +50,7 @@ async def test_saved_files_that_lack_a_removal_start_with_the_override(tmp_path,
         await wait_for_override_request(machines.nodes[0])
         await machines.run_command(*RECOVER)
         await machines.run_command("store", "remove-node", "node-2")
-        await machines.run_command("store", "restore", tmp_path / "backup", "--version-floor", 100)
+        await machines.run_command("store", "restore", tmp_path / "backup")
         await machines.wait_until_ready()
 
 

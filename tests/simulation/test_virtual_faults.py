@@ -80,24 +80,14 @@ async def test_restore_after_a_lost_majority_needs_the_override_only_with_an_out
         assert not await is_training_enabled(restored)
 
 
-FIRST_DAY_LOSS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the files equal those of the first installation"
-)
-
-
-@pytest.mark.parametrize(
-    ("loses_secrets", "is_deployment_new"),
-    [(False, False), (True, False), pytest.param(True, True, marks=FIRST_DAY_LOSS)],
-)
-async def test_import_before_the_restore_does_not_reuse_version_1(
-    faults, operator, loses_secrets, is_deployment_new
-):
+@pytest.mark.parametrize("loses_secrets", [False, True])
+async def test_import_before_the_restore_does_not_reuse_version_1(faults, operator, loses_secrets):
     await wait_until(lambda: has_saved_epoch(operator.config))
-    await faults.procedures.erase_cluster(loses_secrets=loses_secrets, is_deployment_new=is_deployment_new)
+    await faults.procedures.erase_cluster(loses_secrets=loses_secrets)
     await faults.procedures.wait_for_store()
     async with open_operator(operator.config) as importer:
         with contextlib.suppress(SplitRankError):
-            await importer.import_catalog([CatalogItem("other")])
+            await importer.import_catalog([CatalogItem("other")], may_start_cluster=False)
         assert await importer.get_latest_version() != 1
 
 

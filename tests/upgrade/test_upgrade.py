@@ -242,7 +242,7 @@ class Shop:
             machine.start()
         poll_until((machine.node_directory / "data").is_dir)  # With SQLite, `store status` asks no node.
         poll_until(machine.has_healthy_store)
-        machine.run_command("store", "restore", self.backup_path, "--version-floor", 1000)
+        machine.run_command("store", "restore", self.backup_path)
         run_in_parallel(Machine.wait_until_ready, self.machines)
         self.check_store(self.released_items)
         poll_until(self.is_converted_model_served)

@@ -49,7 +49,7 @@ async def test_second_comparison_in_a_round_is_never_acknowledged(start_harness,
         elif action == "restore":
             await create_backup(operator, tmp_path / "backup", lambda *_: None)
             await erase_stores(harness.stores)
-            await restore_backup(operator, tmp_path / "backup", 100, lambda *_: None)
+            await restore_backup(operator, tmp_path / "backup", lambda *_: None)
         harness.start_aggregator(1 - step % 2)
         models += [each.model for each in await read_manifests(harness.stores.control, latest.version, 200)]
         votes = [

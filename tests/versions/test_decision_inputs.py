@@ -138,7 +138,7 @@ async def test_alert_follows_the_served_weights(start_harness, tmp_path, event):
     elif event == "restore":
         await create_backup(operator, tmp_path / "backup", lambda *_: None)
         await erase_stores(harness.stores)
-        await restore_backup(operator, tmp_path / "backup", 100_000, lambda *_: None)
+        await restore_backup(operator, tmp_path / "backup", lambda *_: None)
     else:
         await harness.publish_override(2 if event == "same_weights" else 3)
     status = await operator.get_status()
@@ -218,7 +218,7 @@ async def test_restore_keeps_the_devices_behind_earlier_reports(start_harness, t
     await harness.publish()
     await create_backup(operator, tmp_path / "backup", lambda *_: None)
     await erase_stores(harness.stores)
-    await restore_backup(operator, tmp_path / "backup", 100_000, lambda *_: None)
+    await restore_backup(operator, tmp_path / "backup", lambda *_: None)
     assert await harness.stores.control.get_range(*get_prefix_range("versions/reports/"), 1)
     signal = (await operator.get_status()).quality
     assert (signal.report_count, signal.alert) == (25, None)

@@ -185,9 +185,9 @@ async def test_restore_of_an_earlier_backup_erases_again(start_harness, tmp_path
     assert (await operator.erase_devices(["phone"])).upload_count == 3
     await operator.get_access_records(harness.stores).reconcile_copies()
     await erase_stores(harness.stores)
-    await restore_backup(operator, tmp_path / "backup", 100, lambda *_: None)
+    await restore_backup(operator, tmp_path / "backup", lambda *_: None)
     await assert_erased(harness.stores, uploads)
-    report = await audit_version(harness.stores, 101)
+    report = await audit_version(harness.stores, await operator.get_latest_version())
     assert (report.is_match, report.counted_upload_count) == (True, 1)
 
 
@@ -201,7 +201,7 @@ async def test_restore_applies_an_erasure_that_the_empty_store_confirmed(start_h
     await create_backup(operator, tmp_path / "backup", lambda *_: None)
     await erase_stores(harness.stores)
     assert (await operator.erase_devices(["phone"])).upload_count == 0
-    await restore_backup(operator, tmp_path / "backup", 100, lambda *_: None)
+    await restore_backup(operator, tmp_path / "backup", lambda *_: None)
     await assert_erased(harness.stores, [upload])
 
 

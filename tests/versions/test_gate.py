@@ -220,7 +220,7 @@ async def test_restore_keeps_both_sets_of_weights_and_the_validation_set(start_h
     await save_validation_set(harness.stores.control, create_validation_set(), trained.model.feature_space, 1)
     await create_backup(operator, tmp_path / "backup", lambda *_: None)
     await erase_stores(harness.stores)
-    await restore_backup(operator, tmp_path / "backup", 100, lambda *_: None)
+    await restore_backup(operator, tmp_path / "backup", lambda *_: None)
     latest = await harness.publish()
     restored = await require_manifest(harness.stores.control, latest.parent_version)
     assert (restored.model.weights, restored.training.weights) == (
@@ -321,7 +321,7 @@ async def test_restore_cancels_the_trial_because_devices_could_report_again(star
     assert (await publish_next_round(harness)).model.candidate_weights
     await create_backup(operator, tmp_path / "backup", lambda *_: None)
     await erase_stores(harness.stores)
-    await restore_backup(operator, tmp_path / "backup", 100, lambda *_: None)
+    await restore_backup(operator, tmp_path / "backup", lambda *_: None)
     restored = await require_manifest(harness.stores.control, (await harness.publish()).parent_version)
     assert restored.kind == "restore" and not restored.model.candidate_weights
 

@@ -11,17 +11,18 @@ from splitrank.access.change_log import CHANGES_PREFIX, merge_change_logs
 from splitrank.access.credentials import suspend_credentials
 from splitrank.access.formats import CREDENTIALS_NAME
 from splitrank.access.records import ACCESS_PREFIX, AccessRecords, list_record_names, read_stored_record
-from splitrank.admin.epoch_numbers import compute_clock_version, load_saved_epoch
+from splitrank.admin.epoch_numbers import choose_epoch, load_saved_epoch
 from splitrank.admin.epochs import start_epoch
 from splitrank.admin.operator import Operator, ProgressCallback
 from splitrank.aggregation.log import ShardLog
-from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION
+from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.catalog.blobs import BlobStore, get_cache_directory
 from splitrank.catalog.head import HEAD_KEY, read_head
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.records import SETTINGS_KEY, merge_settings
-from splitrank.membership.heartbeats import CONTROLS_KEY, is_node_record, merge_controls
+from splitrank.membership.heartbeats import CONTROLS_KEY, is_node_record
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.files import sync_directory
 from splitrank.runtime.secrets import SecretFiles, compute_receipt_key_digest
@@ -43,9 +44,8 @@ from splitrank.versions.lineage import read_parent
 
 _SUMMARY_KEY = "backup/summary"
 _SHARD_PREFIX = "shards/"
-_MERGED_PREFIXES = (ACCESS_PREFIX, CHANGES_PREFIX, CONTROLS_KEY, SETTINGS_KEY)
+_MERGED_PREFIXES = (ACCESS_PREFIX, CHANGES_PREFIX, SETTINGS_KEY)
 _MAX_PUT_BYTES = MAX_COMMIT_BYTES - INCARNATION_BYTES  # The limit also covers compared values.
-_VERSION_HEADROOM = 10_000_000  # 95 years at the default cadence.
 _HAS_VERSIONS_MESSAGE = (
     "this cluster already has versions; to replace them, stop every node, erase its data directory "
     "(in an existing etcd, delete the prefix splitrank/), start the nodes and restore again"
@@ -77,9 +77,8 @@ async def _restore_trial_copy(config: NodeConfig, path: Path, version: int) -> N
     config = replace(config, data_directory=directory, secrets_directory=directory)
     async with SqliteStore(directory / "store", quota_bytes=sys.maxsize) as store:
         try:
-            manifest = await restore_backup(
-                Operator(config, Stores((store,))), path, version, lambda *_: None
-            )
+            operator = Operator(config, Stores((store,)))
+            manifest = await restore_backup(operator, path, lambda *_: None, trial_epoch=version + 1)
             head = await read_head(store)
             if head is None or not head.find_space(manifest.model.feature_space):
                 raise SplitRankError(f"the catalog lacks the feature space of version {version}")
@@ -174,46 +173,18 @@ async def _verify_backup(
     return summary
 
 
-def _check_version_floor(version_floor: int, backup_version: int) -> None:
-    """The limit follows the backup's version, so that one restore leaves version numbers for the next."""
-    max_floor = min(
-        max(backup_version, MAX_VERSION // 2) + _VERSION_HEADROOM, (backup_version + 3 * MAX_VERSION) // 4
-    )
-    if not backup_version <= version_floor <= max_floor:
-        raise SplitRankError(f"version_floor must be in [{backup_version}, {max_floor}], got {version_floor}")
-
-
-async def _raise_version_floor(
-    config: NodeConfig, backup: Store, parent: Manifest, version_floor: int
-) -> int:
-    """Return a floor that also covers lost recoveries, unless the operator knows the highest version."""
-    known_epoch = max(parent.epoch, load_saved_epoch(config))
-    known_version = max(parent.model.version, known_epoch)
-    if version_floor < known_epoch:  # It predates a jump, so the highest version is unknown.
-        version_floor = known_version + _VERSION_HEADROOM
-    _check_version_floor(version_floor, known_version)
-    if version_floor < parent.model.version + _VERSION_HEADROOM // 2:
-        return version_floor
-    # After an epoch, a lost restore of this backup may have added the whole headroom by itself.
-    headroom = _VERSION_HEADROOM if parent.epoch else _VERSION_HEADROOM // 2
-    return max(version_floor, await compute_clock_version(backup, parent) + headroom)
-
-
 async def _merge_settings(store: Store, backup: Store) -> dict[str, bytes]:
-    """Return the writes that apply the empty store's switches, experiments and campaigns to the backup's.
+    """Return the writes that apply the empty store's experiments and campaigns to the backup's.
 
     They include a copy of the former, from which a repeated restore starts, even one of another backup.
     """
     puts = {}
-    for key, merge_values in ((CONTROLS_KEY, merge_controls), (SETTINGS_KEY, merge_settings)):
-        if (accepted := await store.get_value(copy_key := f"{RESTORING_KEY}/{key}")) is None:
-            accepted = puts[copy_key] = await store.get_value(key) or b""
-        try:
-            puts[key] = merge_values(await backup.get_value(key), accepted)
-        except SplitRankError as error:
-            raise SplitRankError(
-                f"the backup's settings cannot be added to this cluster's: {error}"
-            ) from error
+    if (accepted := await store.get_value(copy_key := f"{RESTORING_KEY}/{SETTINGS_KEY}")) is None:
+        accepted = puts[copy_key] = await store.get_value(SETTINGS_KEY) or b""
+    try:
+        puts[SETTINGS_KEY] = merge_settings(await backup.get_value(SETTINGS_KEY), accepted)
+    except SplitRankError as error:
+        raise SplitRankError(f"the backup's settings cannot be added to this cluster's: {error}") from error
     return puts
 
 
@@ -234,7 +205,8 @@ async def _copy_records(
 ) -> None:
     for store in stores.groups:  # Removes what an interrupted restore of another backup has left.
         ranges = [
-            get_prefix_range(prefix) for prefix in (_SHARD_PREFIX, "versions/", "validation/", "catalog/")
+            get_prefix_range(prefix)
+            for prefix in (_SHARD_PREFIX, "versions/", "validation/", "catalog/", CONTROLS_KEY)
         ]
         await store.commit(expected={}, puts={}, deleted_ranges=ranges)
     record_count = 0
@@ -254,12 +226,12 @@ async def _copy_records(
 
 
 async def restore_backup(
-    operator: Operator, path: Path, version_floor: int, report_progress: ProgressCallback
+    operator: Operator, path: Path, report_progress: ProgressCallback, *, trial_epoch: int = 0
 ) -> Manifest:
-    """Load `path` into a running cluster that has no version yet, and publish `version_floor + 1`.
+    """Load `path` into a running cluster that has no version yet, and publish the first of a new epoch.
 
     Nothing is served or acknowledged before that version. An interrupted restore can be repeated, and the
-    repetition fences it.
+    repetition fences it. `trial_epoch` is for a copy that no device sees, and need not wait for the clock.
     """
     config = operator.config
     if await operator.get_latest_version():
@@ -267,17 +239,19 @@ async def restore_backup(
     async with SqliteStore(path, is_read_only=True) as backup:
         summary = await _verify_backup(backup, path, operator.stores, report_progress)
         parent = await read_parent(config.aggregation, backup)  # Raises if shard_count differs.
-        version_floor = await _raise_version_floor(config, backup, parent.manifest, version_floor)
+        epoch = trial_epoch or await choose_epoch(
+            backup, parent.manifest, load_saved_epoch(config), get_unix_time()
+        )
         await require_upgraded_nodes(operator.stores.control, max(ProtocolVersion), "a restore")
         await _merge_settings(operator.stores.control, backup)  # Raises while commands can still remove some.
         if (stores := await start_incarnation(operator.stores, {LATEST_KEY: None})) is None:
             raise SplitRankError(_HAS_VERSIONS_MESSAGE)
         await _copy_records(backup, stores, summary, report_progress)
         if summary.receipt_key_digest != compute_receipt_key_digest(SecretFiles(config.secrets_directory)):
-            await _write_entries(stores.control, [(UNVERIFIED_EPOCH_KEY, str(version_floor).encode())])
+            await _write_entries(stores.control, [(UNVERIFIED_EPOCH_KEY, str(epoch - 1).encode())])
         await _merge_records(operator.get_access_records(stores), backup)
     try:
-        return await start_epoch(operator, stores, parent, version_floor + 1, "store restore")
+        return await start_epoch(operator, stores, parent, epoch, "store restore")
     except SplitRankError:
         assert isinstance(stores.control, FencedStore)
         await stores.control.check_incarnation()  # A later restore deletes the records that this one reads.

@@ -1,10 +1,9 @@
-"""Bounds on the version numbers that a lost history has used, from sources that outlive the store."""
+"""Choosing an epoch above every number that a lost history has used. See journal/epochs-from-the-clock.md."""
 
 import contextlib
 
-from splitrank.aggregation.version_records import LATEST_KEY
+from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION
 from splitrank.config.node import NodeConfig
-from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.files import write_atomically
@@ -12,9 +11,11 @@ from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.interface import CorruptRecordError, Store
 from splitrank.store.records import decode_record, encode_record
 from splitrank.versions.manifests import require_manifest
+from splitrank.versions.pacing import MAX_LEAD_SECONDS
 
-_MAX_AGE_SECONDS = 10 * 365 * 86400  # Bounds the effect of a wrong clock.
-_NEW_CLUSTER_SECONDS = 86400
+_MIN_UNIX_TIME = 1_700_000_000  # In 2023, before the first release.
+_MAX_AGE_SECONDS = 10 * 365 * 86400  # Of a surviving version. It bounds the effect of a wrong clock.
+_MIN_SKIPPED_COUNT = 100_000  # A year of versions at the default cadence.
 _CHECKSUM_KEY = "epoch"
 
 
@@ -22,38 +23,28 @@ def has_saved_epoch(config: NodeConfig) -> bool:
     return SecretFiles(config.secrets_directory).epoch.exists()
 
 
-def _is_deployment_new(files: SecretFiles) -> bool:
-    with contextlib.suppress(FileNotFoundError, ValueError):
-        return abs(get_unix_time() - int(files.creation_time.read_bytes())) < _NEW_CLUSTER_SECONDS
-    return False
-
-
-def find_import_obstacle(config: NodeConfig, *, is_new_cluster: bool = False) -> str | None:
-    """Return why a store without a version must not begin at version 1, or None if it may.
-
-    Saved files are the same before a cluster's first start and after the loss of every machine, so only
-    their age or the operator's `is_new_cluster` distinguishes the two.
-    """
-    files = SecretFiles(config.secrets_directory)
+def describe_empty_store(config: NodeConfig) -> str:
+    """Return what the operator can do about a store without a version."""
     if has_saved_epoch(config):
         return (
             "this cluster has had versions, but its store is empty; stop every node and mount its data "
             "volume, or run `splitrank store restore`. To start again without a backup, delete "
-            f"{files.epoch} on this node, and import with --new-cluster"
+            f"{SecretFiles(config.secrets_directory).epoch} on this node, and import with --new-cluster"
         )
-    if is_new_cluster or _is_deployment_new(files):
-        return None
     return (
         "the store is empty; if this cluster has never had a catalog, run `splitrank catalog import FILE "
         "--new-cluster`, and otherwise `splitrank store restore`"
     )
 
 
-async def require_restored_store(config: NodeConfig, store: Store, *, is_new_cluster: bool) -> None:
-    """Call this before an import, which would reuse the version numbers of an erased store."""
-    obstacle = find_import_obstacle(config, is_new_cluster=is_new_cluster)
-    if obstacle and await store.get_value(LATEST_KEY) is None:
-        raise SplitRankError(obstacle)
+async def require_restored_store(config: NodeConfig, store: Store, *, may_start_cluster: bool) -> None:
+    """Call this before an import, which would reuse the version numbers of an erased store.
+
+    Saved files are the same before a cluster's first start and after the loss of every machine, so only the
+    operator's `may_start_cluster` distinguishes the two.
+    """
+    if (has_saved_epoch(config) or not may_start_cluster) and await store.get_value(LATEST_KEY) is None:
+        raise SplitRankError(describe_empty_store(config))
 
 
 def load_saved_epoch(config: NodeConfig) -> int:
@@ -66,19 +57,30 @@ def save_epoch(config: NodeConfig, epoch: int) -> None:
     with contextlib.suppress(OSError):  # On a full disk, the node's next poll repeats this.
         if epoch > load_saved_epoch(config) or not has_saved_epoch(config):
             content = encode_record(_CHECKSUM_KEY, str(epoch).encode())
-            files = SecretFiles(config.secrets_directory)
-            write_atomically(files.epoch, content)
-            files.creation_time.unlink(missing_ok=True)
+            write_atomically(SecretFiles(config.secrets_directory).epoch, content)
 
 
-async def compute_clock_version(store: Store, parent: Manifest) -> int:
-    """Return the version that the epoch of `parent` would have reached by now at one version a second.
+async def choose_epoch(store: Store, parent: Manifest, known_epoch: int, unix_time: float) -> int:
+    """Return the epoch that follows `parent`, which is the latest surviving version in `store`.
 
-    It is the same for an older and a newer copy of that epoch, and only rises, so it passes the epoch of an
-    earlier recovery that was lost too.
+    That is the next second of `unix_time`, because `wait_until_unix_time` kept every lost number below it.
+    If the surviving numbers contradict the clock, the epoch is counted from them instead.
     """
-    first = await require_manifest(store, parent.epoch or 1)
-    return max(
-        each.model.version + min(max(int(get_unix_time() - each.published_at), 0), _MAX_AGE_SECONDS)
-        for each in (first, parent)
-    )
+    known_version = max(parent.model.version, known_epoch)
+    is_plausible = _MIN_UNIX_TIME < unix_time < max(parent.published_at, _MIN_UNIX_TIME) + _MAX_AGE_SECONDS
+    if is_plausible and known_version <= unix_time + MAX_LEAD_SECONDS:
+        epoch = max(int(unix_time), known_version) + 1
+    else:
+        # One version a second, so that a later attempt from any copy of this epoch passes an earlier one.
+        first = await require_manifest(store, parent.epoch or 1)
+        extrapolated_versions = [
+            each.model.version + min(max(int(unix_time - each.published_at), 0), _MAX_AGE_SECONDS)
+            for each in (first, parent)
+        ]
+        epoch = max(known_version, *extrapolated_versions) + _MIN_SKIPPED_COUNT
+    if epoch > MAX_VERSION - _MIN_SKIPPED_COUNT:
+        raise SplitRankError(
+            f"the next epoch must be at most {MAX_VERSION - _MIN_SKIPPED_COUNT}, got {epoch} at Unix time "
+            f"{unix_time:.0f}; correct the clocks"
+        )
+    return epoch

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from splitrank.access import credentials, gateway_nodes, revocations
 from splitrank.access.change_log import ChangeLog
 from splitrank.access.records import AccessRecords
-from splitrank.admin.epoch_numbers import load_saved_epoch, require_restored_store
+from splitrank.admin.epoch_numbers import describe_empty_store, require_restored_store
 from splitrank.admin.preloading import wait_for_preloading
 from splitrank.admin.status import ClusterStatus, StatusReader
 from splitrank.aggregation.version_records import read_latest_record
@@ -103,12 +103,12 @@ class Operator:
         *,
         create_patch: CreatePatch | None = None,
         check_replacement: Callable[[int], None] | None = None,
-        is_new_cluster: bool = False,
+        may_start_cluster: bool = True,
         file_layout: FileLayout | None = None,
     ) -> ChangeResult:
-        """See `Importer.import_items`. The first import also publishes version 1."""
+        """See `Importer.import_items`. With `may_start_cluster`, a first import publishes version 1."""
         async with self.run_command("catalog import", f"{len(items)} items") as (stores, catalog, _):
-            await require_restored_store(self.config, stores.control, is_new_cluster=is_new_cluster)
+            await require_restored_store(self.config, stores.control, may_start_cluster=may_start_cluster)
             result = await catalog.import_items(
                 items, report_progress, create_patch=create_patch, check_replacement=check_replacement
             )
@@ -229,7 +229,10 @@ class Operator:
     async def set_controls(self, **changes: bool) -> Controls:
         detail = ", ".join(f"{name}={value}" for name, value in changes.items())
         async with self.run_command("switch", detail) as (stores, _, _):
-            return await update_controls(stores.control, load_saved_epoch(self.config), **changes)
+            # Devices would keep the switch of an empty store after the real one has returned.
+            if (record := await read_latest_record(stores.control)) is None:
+                raise SplitRankError(f"cannot set a switch, because {describe_empty_store(self.config)}")
+            return await update_controls(stores.control, record.epoch, **changes)
 
     def get_access_records(self, stores: Stores) -> AccessRecords:
         return AccessRecords(

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 import msgspec
 
-from splitrank.admin.epoch_numbers import find_import_obstacle
+from splitrank.admin.epoch_numbers import describe_empty_store
 from splitrank.admin.reports import NodeReport, read_reports
 from splitrank.admin.store_format import check_store_format
 from splitrank.aggregation.status import ShardStatus, get_shard_statuses
@@ -140,7 +140,7 @@ def _format_names(names: list[str]) -> str:
 
 def list_warnings(config: NodeConfig, status: ClusterStatus) -> Iterator[str]:
     if status.catalog is None:
-        yield f"There is no catalog: {find_import_obstacle(config) or 'run `splitrank catalog import FILE`'}."
+        yield f"There is no catalog: {describe_empty_store(config)}."
     if status.quality is not None and (alert := status.quality.alert):
         yield (
             f"Quality has fallen since version {alert.first_degraded_version}: "

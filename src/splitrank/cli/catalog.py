@@ -170,7 +170,7 @@ def import_catalog(
         bool, typer.Option("--allow-shrink", help="Accept a file with under half of the current item count.")
     ] = False,
     is_new_cluster: Annotated[
-        bool, typer.Option("--new-cluster", help="Confirm that this cluster has never had a catalog.")
+        bool, typer.Option("--new-cluster", help="Required for the first import, and refused for any other.")
     ] = False,
     config: ConfigOption = DEFAULT_CONFIG_PATH,
     *,
@@ -205,7 +205,7 @@ def import_catalog(
                 report_progress,
                 create_patch=catalog.create_import_patch,
                 check_replacement=check_replacement,
-                is_new_cluster=is_new_cluster,
+                may_start_cluster=is_new_cluster,
                 file_layout=catalog.find_layout(),
             )
         return catalog, result, previous_count

@@ -72,12 +72,13 @@ async def _import_first_catalog(
         report_progress,
         create_patch=catalog.create_import_patch,
         check_replacement=refuse_replacement,
-        is_new_cluster=True,
+        may_start_cluster=True,
         file_layout=catalog.find_layout(),
     )
 
 
 async def _run_local_cluster(cluster: "LocalCluster", catalog: "CatalogFile | None") -> None:
+    from splitrank.admin.epoch_numbers import describe_empty_store
     from splitrank.admin.operator import open_operator
 
     async with cluster:
@@ -96,7 +97,7 @@ async def _run_local_cluster(cluster: "LocalCluster", catalog: "CatalogFile | No
         console.print(f"Dashboard: {cluster.config.admin_url} (any user name)")
         console.print(f"Password and admin credential: {cluster.secret_files.admin_credential}")
         if not has_catalog:
-            console.print("There is no catalog yet: run `splitrank catalog import FILE` in another terminal.")
+            console.print(f"There is no catalog yet: {describe_empty_store(cluster.config)}.")
         console.print("Running. Press Ctrl-C to stop.")
         while any(node.is_running for node in cluster.nodes):
             await asyncio.sleep(1)

@@ -172,26 +172,20 @@ def _list_suspended_credentials(config: Path) -> str:
 @store_app.command("restore")
 def restore_store(
     file: Annotated[Path, typer.Argument(help="A file from `splitrank store backup`.")],
-    version_floor: Annotated[
-        int,
-        typer.Option(help="At least the highest version that any device has seen. If unsure, add 10000000."),
-    ],
     as_json: JsonOption = False,
     config: ConfigOption = DEFAULT_CONFIG_PATH,
 ) -> None:
-    """Load a backup into a running, empty cluster, and start a new epoch above the version floor.
+    """Load a backup into a running, empty cluster, and start a new epoch above every lost version.
 
     Uploads acknowledged after the backup are reported to their devices as lost.
 
-    Example: splitrank store restore monday.backup --version-floor 100000
+    Example: splitrank store restore monday.backup
     """
     from splitrank.admin.backup import restore_backup
     from splitrank.admin.status import summarize_version
 
     with show_progress() as report_progress:
-        manifest = run_operator(
-            config, lambda operator: restore_backup(operator, file, version_floor, report_progress)
-        )
+        manifest = run_operator(config, lambda operator: restore_backup(operator, file, report_progress))
     print_restore_advice(_list_suspended_credentials(config))
     if as_json:
         return print_json(summarize_version(manifest))

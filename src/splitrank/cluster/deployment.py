@@ -14,7 +14,6 @@ from splitrank.cluster.certificates import (
     write_node_secrets,
 )
 from splitrank.config.node import ConfigError, NodeAddress, NodeConfig, format_node_config, load_node_config
-from splitrank.environment import get_unix_time
 from splitrank.runtime.files import write_atomically
 from splitrank.runtime.secrets import SecretFiles
 
@@ -104,9 +103,7 @@ def write_cluster_files(directory: Path, configs: Sequence[NodeConfig]) -> list[
         raise ConfigError(f"{directory} already holds a cluster and its keys; choose another directory")
     cluster_secrets = generate_cluster_secrets()
     for config, path in zip(configs, config_paths, strict=True):
-        files = SecretFiles(path.parent / SECRETS_DIRECTORY_NAME)
-        write_node_secrets(cluster_secrets, config.address, files.directory)
-        write_atomically(files.creation_time, b"%d" % get_unix_time())
+        write_node_secrets(cluster_secrets, config.address, path.parent / SECRETS_DIRECTORY_NAME)
         write_atomically(path, format_node_config(config).encode())
     return config_paths
 

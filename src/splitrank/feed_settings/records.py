@@ -19,6 +19,7 @@ from splitrank.protocol.digests import compute_name_code
 from splitrank.store.interface import Store, StoreFormatError
 from splitrank.store.stores import Stores
 from splitrank.versions.manifests import require_manifest
+from splitrank.versions.pacing import wait_until_unix_time
 
 SETTINGS_PREFIX = "settings/"
 SETTINGS_KEY = SETTINGS_PREFIX + "feed"
@@ -157,10 +158,10 @@ def merge_settings(earlier: bytes | None, later: bytes | None) -> bytes:
     return _encode_settings(overlay_settings(decode_settings(earlier), decode_settings(later)))
 
 
-async def renew_settings(store: Store) -> None:
+async def renew_settings(store: Store, epoch: int) -> None:
     """Give the settings of a new epoch a revision above the lost ones. `store` has no other writer."""
     settings = await read_settings(store)
-    settings.revision = max(settings.revision + 1, int(get_unix_time()), MIN_RENEWED_REVISION)
+    settings.revision = max(settings.revision + 1, epoch, MIN_RENEWED_REVISION)
     await store.commit(expected={}, puts={SETTINGS_KEY: _encode_settings(settings)})
 
 
@@ -269,6 +270,7 @@ class SettingsEditor:
                     await require_manifest(store, version)
                 settings.revision += 1
                 encoded = _encode_settings(settings)
+                await wait_until_unix_time(settings.revision)
                 if await store.commit(expected={SETTINGS_KEY: stored}, puts={SETTINGS_KEY: encoded}):
                     return settings
 

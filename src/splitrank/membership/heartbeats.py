@@ -17,7 +17,6 @@ from splitrank.membership.topology import TOPOLOGY_KEY, get_topology
 from splitrank.runtime.secrets import is_later_key_id
 from splitrank.store.compatibility import (
     HEARTBEAT_PREFIX,
-    LATEST_VERSION_KEY,
     MAX_NODE_COUNT,
     ProtocolVersion,
 )
@@ -38,7 +37,8 @@ _PREFIX = "membership/"
 CONTROLS_KEY = _PREFIX + "controls"
 # The record's revision is the rest of an entry's name, because release 0.3.0 requires Boolean values.
 _REVISION_NAME_PREFIX = "revision="
-_REVISIONS_PER_EPOCH = 1 << 20
+_REVISIONS_PER_EPOCH = 1 << 21  # An epoch has 32 bits, and a revision must fit the protocol's 53.
+_SECONDS_PER_REVISION = 128  # Half of an epoch's revisions last four years.
 
 logger = logging.getLogger(__name__)
 
@@ -88,26 +88,23 @@ async def read_controls(store: Store) -> Controls:
     return _decode_controls(await store.get_value(CONTROLS_KEY))
 
 
-def merge_controls(*values: bytes | None) -> bytes:
-    """A record holds only the switches that were set. Those of later `values` take precedence."""
-    records = (msgspec.msgpack.decode(value, type=dict[str, bool]) for value in values if value)
-    return msgspec.msgpack.encode({name: switch for record in records for name, switch in record.items()})
+def _compute_min_revision(epoch: int) -> int:
+    """The clock passes the revisions that an old disk lacks, but never reaches those of a later epoch."""
+    if not epoch:
+        return int(get_unix_time())
+    elapsed_count = max(int(get_unix_time()) - epoch, 0) // _SECONDS_PER_REVISION
+    return epoch * _REVISIONS_PER_EPOCH + min(elapsed_count, _REVISIONS_PER_EPOCH // 2)
 
 
 async def update_controls(store: Store, epoch: int = 0, /, **changes: bool) -> Controls:
-    """Set the given fields of `Controls`, keeping concurrent changes to the others.
-
-    The revision increases. The clock and `epoch` each raise it above those of a lost store.
-    """
+    """Set the given fields of `Controls`, keeping concurrent changes to the others."""
     while True:
         value = await store.get_value(CONTROLS_KEY)
-        min_revision = epoch * _REVISIONS_PER_EPOCH + int(get_unix_time())
-        revision = max(_decode_controls_revision(value) + 1, min_revision)
-        record = msgspec.msgpack.decode(merge_controls(value, msgspec.msgpack.encode(changes)))
-        switches = {name: each for name, each in record.items() if not name.startswith(_REVISION_NAME_PREFIX)}
-        merged = msgspec.msgpack.encode(switches | {f"{_REVISION_NAME_PREFIX}{revision}": True})
-        if await store.commit(expected={CONTROLS_KEY: value}, puts={CONTROLS_KEY: merged}):
-            return _decode_controls(merged)
+        revision = max(_decode_controls_revision(value) + 1, _compute_min_revision(epoch))
+        switches = msgspec.structs.asdict(_decode_controls(value)) | changes
+        encoded = msgspec.msgpack.encode(switches | {f"{_REVISION_NAME_PREFIX}{revision}": True})
+        if await store.commit(expected={CONTROLS_KEY: value}, puts={CONTROLS_KEY: encoded}):
+            return _decode_controls(encoded)
 
 
 def get_heartbeat_key(node_name: str) -> str:
@@ -284,13 +281,11 @@ class MembershipFollower:
     async def poll_store(self) -> None:
         poll_time = get_monotonic_time()
         entries = dict(await self._store.get_range(*get_prefix_range(_PREFIX), limit=MAX_NODE_COUNT))
-        controls = _decode_controls(value := entries.pop(CONTROLS_KEY, None))
-        # An erased store knows neither the other switches nor their revision.
-        merged = _decode_controls(merge_controls(msgspec.msgpack.encode(self.controls), value))
-        if merged != controls and await self._store.get_value(LATEST_VERSION_KEY) is None:
-            controls = merged
-        self.controls, self.controls_confirmed_at = controls, poll_time
-        self.controls_revision = max(self.controls_revision, _decode_controls_revision(value))
+        value = entries.pop(CONTROLS_KEY, None)
+        # An erased store has no record, and a restore shows an older one until its epoch starts.
+        if value and (revision := _decode_controls_revision(value)) >= self.controls_revision:
+            self.controls, self.controls_revision = _decode_controls(value), revision
+        self.controls_confirmed_at = poll_time
         for name in [name for name in self._heartbeats if get_heartbeat_key(name) not in entries]:
             del self._heartbeats[name], self._missed_counts[name]
             self._loss_times.pop(name, None)

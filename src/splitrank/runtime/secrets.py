@@ -92,11 +92,6 @@ class SecretFiles:
         return self.directory / "epoch"
 
     @property
-    def creation_time(self) -> Path:
-        """The Unix time at which the cluster's files were created. The first version deletes it."""
-        return self.directory / "creation-time"
-
-    @property
     def ca_certificate(self) -> Path:
         return self.directory / "ca.crt"
 

@@ -44,6 +44,7 @@ from splitrank.versions.clock import CLOCK_KEY, ClusterTime
 from splitrank.versions.gate import open_gate
 from splitrank.versions.gated_manifests import create_cohort_seed
 from splitrank.versions.manifests import get_manifest_key, require_manifest
+from splitrank.versions.pacing import wait_until_unix_time
 from splitrank.versions.quality import ALERT_KEY, get_reports_key, list_expired_ranges
 
 # Returns a commit condition that holds only while the catalog has a feature space; None if it lacks it.
@@ -71,7 +72,10 @@ class Draft(NamedTuple):
 
 async def read_parent(settings: AggregationConfig, store: Store) -> Version:
     if (record := await read_latest_record(store)) is None:
-        raise VersionError("no version is published yet; import a catalog with `splitrank catalog import`")
+        raise VersionError(
+            "no version is published yet; run `splitrank catalog import FILE --new-cluster`, or "
+            "`splitrank store restore`"
+        )
     check_shard_count(settings, record)
     return Version(await require_manifest(store, record.version), record)
 
@@ -253,6 +257,7 @@ async def commit_version(
     is_restore = manifest.kind is VersionKind.RESTORE
     records = RecordCache(store)
     await require_manifest_readers(store)
+    await wait_until_unix_time(version)
     while True:
         # The stored bytes are compared, because a record of an earlier release has fewer fields.
         latest_value = await store.get_value(LATEST_KEY)

@@ -57,7 +57,6 @@ class Cluster:
         self.ledger = Ledger()
         self.positions = []  # Of every acknowledged upload, lost ones included.
         self.backups = []
-        self._version_floor = 0
 
     async def read_entries(self):
         return [await store.get_range("", "~", 100_000) for store in self.stores.groups]
@@ -69,7 +68,6 @@ class Cluster:
         entries_by_group, records = state
         await self.erase_stores()
         self.ledger, self.positions, self.backups = copy.deepcopy(records)
-        self._version_floor = 0
         shutil.rmtree(SecretFiles(self.config.secrets_directory).access_directory, ignore_errors=True)
         SecretFiles(self.config.secrets_directory).epoch.unlink(missing_ok=True)
         for store, entries in zip(self.stores.groups, entries_by_group, strict=True):
@@ -90,8 +88,7 @@ class Cluster:
             self.ledger.manifests.update(await read_manifests(self.stores.control, 1, 1000))
 
     async def restore_backup(self, operator, backup):
-        self._version_floor += 100
-        await restore_backup(operator, backup.path, self._version_floor, ignore_progress)
+        await restore_backup(operator, backup.path, ignore_progress)
         assert not self.ledger.manifests, "the restore replaced published versions"
         self.ledger = copy.deepcopy(backup.ledger)
 

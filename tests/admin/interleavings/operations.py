@@ -57,12 +57,12 @@ class Process:
         await self.cluster.record_manifests()
 
     async def import_delta(self):
-        await self.operator.import_catalog(create_items(ITEM_COUNT)[2:], is_new_cluster=True)
+        await self.operator.import_catalog(create_items(ITEM_COUNT)[2:])
         self.ledger.removed_item_ids |= {"item-0", "item-1"}
 
     async def import_snapshot(self):
         await self.operator.import_catalog(
-            [create_item(index, price="1.00") for index in range(2, ITEM_COUNT)], is_new_cluster=True
+            [create_item(index, price="1.00") for index in range(2, ITEM_COUNT)]
         )
         self.ledger.removed_item_ids |= {"item-0", "item-1"}
 

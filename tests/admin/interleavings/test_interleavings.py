@@ -7,6 +7,7 @@ The environment variable INTERLEAVINGS selects the cases: a seed for a sample (d
 import contextlib
 import itertools
 import os
+import time
 from random import Random
 
 import pytest
@@ -78,6 +79,8 @@ def set_limits(monkeypatch):
         "aggregation.shard.MAX_SEGMENT_BATCH_COUNT": 2,
     }.items():
         monkeypatch.setattr(f"splitrank.{name}", value)
+    restore_times = itertools.count(time.time() + 3600, 100)  # So that no version waits for the clock.
+    monkeypatch.setattr("splitrank.admin.backup.get_unix_time", restore_times.__next__)
 
 
 async def run_operations(cluster, names):

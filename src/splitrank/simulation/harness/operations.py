@@ -74,7 +74,7 @@ class Operations:
     async def import_catalog(self, shop_items: list[CatalogItem] | None) -> None:
         await self.get_latest_version()  # Waits for the store.
         items = self._catalog.create_items() if shop_items is None else shop_items
-        await self._retry(lambda: self._operator.import_catalog(items, is_new_cluster=True))
+        await self._retry(lambda: self._operator.import_catalog(items))
 
     async def import_views(self, plan: FleetPlan, has_uniform_web_pages: bool = False) -> None:
         """Change only the catalog, so that every later gain of the weights comes from uploads."""

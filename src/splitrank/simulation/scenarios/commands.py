@@ -58,7 +58,10 @@ class Commands:
                 """Changes that are made while an import runs take precedence over it."""
                 write.precedence_time = get_true_time()
 
-            self._record_revision(await operator.import_catalog(items, check_replacement=record_comparison))
+            result = await operator.import_catalog(
+                items, check_replacement=record_comparison, may_start_cluster=False
+            )
+            self._record_revision(result)
 
     async def update_item(self, operator: Operator) -> None:
         item = self._draw_price(self._rng.choice(self.changed_items))

@@ -122,9 +122,9 @@ class Invariants:
         cluster = LocalCluster.create(path.with_suffix(""), base_port=DEFAULT_BASE_PORT, hosts=["localhost"])
         config = replace(cluster.config, aggregation=self._operator.config.aggregation)
         async with await open_stores(config) as stores:
-            operator, floor = Operator(config, stores), await self._operator.get_latest_version()
+            operator = Operator(config, stores)
             try:
-                await restore_backup(operator, path, floor, ignore_progress)
+                await restore_backup(operator, path, ignore_progress)
                 values = await self._commands.read_values(operator)
             except SplitRankError as error:
                 return self._ledger.expect("a backup restores", False, str(error))

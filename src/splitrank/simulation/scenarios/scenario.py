@@ -92,8 +92,6 @@ class _Scenario:
         rng, faults, processes = self._rng, self._simulation.faults, []
         candidates = [*OTHER_COMMANDS, *ITEM_COMMANDS * (2 if commands.changed_items else 0)]
         selected = rng.sample(candidates, rng.choice((3, 6, 12)))
-        if Commands.import_catalog in selected:  # See journal/bug-import-before-restore.md.
-            faults.new_deployment_fraction = 0
 
         async def run_command(command: Command, config: NodeConfig) -> None:
             logger.info("%s starts", command.__name__)

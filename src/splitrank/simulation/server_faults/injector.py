@@ -72,7 +72,7 @@ class ServerFaults:
         self.records: list[FaultRecord] = []
         self.machines: list[Machine] = []
         # The probabilities that the saved files are under a day old, and not updated after a lost majority.
-        self.new_deployment_fraction = self.outdated_topology_fraction = 0.5
+        self.outdated_topology_fraction = 0.5
         # Entered for a power loss, which unmounts the disk: another process may have the store open.
         self.release_store_files: Callable[[], contextlib.AbstractAsyncContextManager[None]] = (
             contextlib.nullcontext
@@ -279,8 +279,7 @@ class ServerFaults:
                 record.kind = self._rng.choice(("cluster_loss", "secrets_loss"))
                 loses_secrets = record.kind == "secrets_loss"
                 record.is_topology_outdated = loses_secrets and self._is_topology_outdated
-                is_new = self._saved_files_rng.random() < self.new_deployment_fraction
-                await procedures.erase_cluster(loses_secrets=loses_secrets, is_deployment_new=is_new)
+                await procedures.erase_cluster(loses_secrets=loses_secrets)
                 await procedures.wait_for_store()
                 await restore_backup()
             elif event.kind == "majority_loss":

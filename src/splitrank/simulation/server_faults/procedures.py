@@ -33,7 +33,6 @@ _RECOVERY_TIMEOUT_SECONDS = 120.0
 _MAX_REPETITION_COUNT = 2
 _POLL_INTERVAL_SECONDS = 1.0
 _MIN_WAITING_SECONDS = 25.0  # The store continues without an absent member after 20 s, if it can.
-_VERSION_FLOOR_STEP = 2_000_000
 
 
 @dataclass(slots=True)
@@ -153,24 +152,19 @@ class Procedures:
         async def restore() -> None:
             async with open_operator(config) as operator:
                 try:
-                    await restore_backup(
-                        operator, directory / name, version + _VERSION_FLOOR_STEP, ignore_progress
-                    )
+                    await restore_backup(operator, directory / name, ignore_progress)
                 except SplitRankError as error:  # A suspended earlier attempt can succeed at any moment.
                     if "already has versions" not in str(error):
                         raise
                     latest = await read_parent(config.aggregation, operator.stores.control)
-                    if latest.record.epoch <= version + _VERSION_FLOOR_STEP:  # No attempt has succeeded.
+                    if latest.record.epoch <= version:  # No attempt has succeeded.
                         raise
 
         name, version = await self._run_command(back_up)
         return lambda: self._run_command(restore)
 
-    async def erase_cluster(self, *, loses_secrets: bool, is_deployment_new: bool = False) -> None:
-        """With `loses_secrets`, nodes start from the saved `deployment/`, which has no later changes.
-
-        With `is_deployment_new`, those files are under a day old, and so permit a first import.
-        """
+    async def erase_cluster(self, *, loses_secrets: bool) -> None:
+        """With `loses_secrets`, nodes start from the saved `deployment/`, which has no later changes."""
         machines = [machine for machine in self._machines if not machine.is_lost]
         async with contextlib.AsyncExitStack() as stack:
             for machine in machines:
@@ -181,9 +175,6 @@ class Procedures:
                     files = SecretFiles(machine.node.config.secrets_directory)
                     shutil.rmtree(files.access_directory, ignore_errors=True)
                     files.epoch.unlink(missing_ok=True)
-                    files.creation_time.unlink(missing_ok=True)
-                    if is_deployment_new:
-                        files.creation_time.write_bytes(b"%d" % get_unix_time())
                     files.topology.unlink(missing_ok=True)
                     if machine.saved_topology:
                         files.topology.write_bytes(machine.saved_topology)
