@@ -48,8 +48,12 @@ If the library's plan is no older than the schedules, that is one refill. The fi
 | Discard each library at an SDK's upgrade | Every device would download 1.5 MB and lose its visible tiles, also in shops without schedules |
 | A flag in the request | A gateway of 0.3.0 refuses unknown fields |
 
-**Still open.** A schedule has 255 characters. After its last entry, the device keeps that variant, with the dates of its sale, so it can show a dearer variant but no sale outside its
-dates (`test_schedule_that_is_cut_anywhere_gives_only_a_price_that_applies`). No larger limit removes the case. A slate's inline item must fit an exchange of about 10 KB, and a product
-may have 4,096 variants with a sale each, whose random dates alone take 16 KB. `test_offline_device_follows_any_number_of_sales` is expected to fail.
+**The end of a schedule.** A schedule has 255 characters, and covers 32 dates. At first the device kept the last variant after that, which could be a dearer one. No larger limit removes
+the case. A slate's inline item must fit an exchange of about 10 KB, and a product may have 4,096 variants with a sale each, whose random dates alone take 16 KB.
+
+A schedule that omits a change now ends with an entry without a price, at the time of that change. It takes 16 characters, and installed apps of 0.4.0 follow it too. Removing the
+tile was rejected: the product is still for sale, and installed apps could not do it. The test of schedules that are cut anywhere accepted any variant's price. It now requires the right price or none.
+
+An app up to 0.3.0 ignores schedules, and its code cannot change. Sending it no price for each such item would remove prices that are right for as long as it syncs.
 
 **Test.** `tests/candidates/test_price_schedules.py`, `tile-list.test.ts`, `packs.test.ts` and the `compact_syncs` conformance vectors.

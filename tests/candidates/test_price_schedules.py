@@ -40,7 +40,12 @@ def list_offline_tiles(client, unix_time):
         read_catalog_fields(candidates, row, device_time) for row in np.flatnonzero(candidates.pool.is_listed)
     )
     return {
-        each["item_id"]: (each["title"], each["brand"], int(each["price"]), each["currency"])
+        each["item_id"]: (
+            each["title"],
+            each["brand"],
+            int(each["price"]) if each["price"] else None,
+            each["currency"],
+        )
         for each in tiles
         if not each["item_id"].startswith("item-")
     }
@@ -111,13 +116,19 @@ def list_prices_of_daily_sales(tmp_path):
     return [list_offline_tiles(client, time)["a"][2] for time in times]
 
 
-def test_schedule_that_does_not_fit_never_shows_a_sale_outside_its_dates(tmp_path):
-    assert list_prices_of_daily_sales(tmp_path) == [1, 2, 3, 4, 5, 6, 7, *[100] * 43]
+def test_offline_device_shows_no_price_after_the_last_change_that_fits(tmp_path):
+    assert list_prices_of_daily_sales(tmp_path) == [1, 2, 3, 4, 5, 6, *[None] * 44]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a schedule has at most 255 characters")
-def test_offline_device_follows_any_number_of_sales(tmp_path):
-    assert list_prices_of_daily_sales(tmp_path) == list(range(1, 51))
+def test_offline_device_shows_no_price_after_more_dates_than_are_examined(tmp_path):
+    """The first 20 sales leave the cheapest variant as it is, and the last one undercuts it."""
+    catalog, client = LocalCatalog(create_items(1)), CompactClient()
+    starts = range(START_TIME, START_TIME + 42 * DAY, 2 * DAY)
+    rows = [f"a,{time},A,100,{90 if time < starts[-1] else 5},{time},{time + DAY}\n" for time in starts]
+    header = "id,sku,title,price,sale_price,sale_start,sale_end\na,S,A,60,,,\n"
+    import_file(catalog, tmp_path / "a.csv", header + "".join(rows))
+    client.catch_up(catalog)
+    assert [list_offline_tiles(client, time)["a"][2] for time in (starts[10], starts[-1])] == [60, None]
 
 
 def test_index_without_schedules_gets_regional_prices_at_the_next_date(tmp_path):
@@ -176,7 +187,7 @@ def test_library_of_an_earlier_sdk_gets_its_schedules_after_the_upgrade(
 
 
 @pytest.mark.parametrize("seed", list_seeds(6))
-def test_schedule_that_is_cut_anywhere_gives_only_a_price_that_applies(tmp_path, monkeypatch, seed):
+def test_schedule_that_is_cut_anywhere_gives_the_right_price_or_none(tmp_path, monkeypatch, seed):
     random = Random(seed)
     for max_length in (0, 45, 90):
         monkeypatch.setattr("splitrank.protocol.price_schedules.MAX_SCHEDULE_LENGTH", max_length)
@@ -185,9 +196,6 @@ def test_schedule_that_is_cut_anywhere_gives_only_a_price_that_applies(tmp_path,
         for region in CURRENCIES:
             (client := CompactClient(region=region)).catch_up(catalog)
             for unix_time in range(START_TIME - DAY, START_TIME + 4 * DAY, DAY):
-                for item_id, (*_, price, currency) in list_offline_tiles(client, unix_time).items():
-                    assert (price, currency) in [
-                        (offers[source].get_price(unix_time), CURRENCIES[source])
-                        for offers in shop[item_id].variants.values()
-                        if (source := region if region in offers else "") in offers
-                    ]
+                expected = list_tiles(shop, region, unix_time)
+                for item_id, tile in list_offline_tiles(client, unix_time).items():
+                    assert tile[2:] in (expected[item_id][2:], (None, ""))

@@ -4,7 +4,7 @@ from splitrank.catalog.item import CatalogItem, Offer
 from splitrank.catalog.variant_patches import refresh_prices
 from splitrank.catalog.variants import choose_sales
 from splitrank.catalog.view import DEFAULT_REGION
-from splitrank.protocol.price_schedules import Prices, encode_schedule
+from splitrank.protocol.price_schedules import UNKNOWN_PRICES, Prices, encode_schedule
 
 _MAX_DATE_COUNT = 32  # Each takes a pass over the variants.
 
@@ -37,10 +37,14 @@ def compute_schedules(item: CatalogItem) -> dict[str, str]:
     states = {0: item}
     while item.variant_period and (date := item.variant_period[1]) and len(states) <= _MAX_DATE_COUNT:
         item = states[date] = refresh_prices(item, date) if item.variants else choose_sales(item, date)
+    end_date = item.variant_period and item.variant_period[1]  # The first beyond _MAX_DATE_COUNT, or 0.
+    last_entries = [(end_date, UNKNOWN_PRICES)] if end_date else []
     offers = (offer for state in states.values() for offer in state.offers)
     schedules, dates = {}, list(states)[1:]
     for region in {DEFAULT_REGION, *(offer.region for offer in offers if offer.price or offer.sale_price)}:
         prices = [_extract_prices(state.resolve_offer(region)) for state in states.values()]
         changes = zip(dates, prices, prices[1:], strict=False)
-        schedules[region] = encode_schedule((date, new) for date, old, new in changes if new != old)
+        schedules[region] = encode_schedule(
+            [(date, new) for date, old, new in changes if new != old] + last_entries
+        )
     return dict(sorted(schedules.items())) if any(schedules.values()) else {}

@@ -1,7 +1,7 @@
 """Price schedules: the prices that replace an item's at known times. See splitrank.proto."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Sequence
 from typing import NamedTuple
 
 MAX_SCHEDULE_LENGTH = 255
@@ -24,15 +24,20 @@ class Prices(NamedTuple):
         return bool(self.sale_price) and start <= unix_time < end
 
 
-def encode_schedule(entries: Iterable[tuple[int, Prices]]) -> str:
-    """Return the leading `entries` that fit MAX_SCHEDULE_LENGTH. Their Unix times must ascend."""
-    schedule = ""
-    for unix_time, prices in entries:
-        entry = " ".join(str(value or "") for value in (unix_time, *prices)) + ";"
-        if len(schedule) + len(entry) > MAX_SCHEDULE_LENGTH:
-            break
-        schedule += entry
-    return schedule
+UNKNOWN_PRICES = Prices("", "")
+
+
+def _encode_entry(unix_time: int, prices: Prices) -> str:
+    return " ".join(str(value or "") for value in (unix_time, *prices)) + ";"
+
+
+def encode_schedule(entries: Sequence[tuple[int, Prices]]) -> str:
+    """`entries` ascend in time. UNKNOWN_PRICES replaces those that exceed MAX_SCHEDULE_LENGTH."""
+    texts = [_encode_entry(*entry) for entry in entries]
+    for count in reversed(range(len(entries))):
+        if sum(map(len, texts)) > MAX_SCHEDULE_LENGTH:
+            texts[count:] = [_encode_entry(entries[count][0], UNKNOWN_PRICES)]
+    return "".join(texts)
 
 
 def apply_schedule(prices: Prices, schedule: str, unix_time: float) -> Prices:
