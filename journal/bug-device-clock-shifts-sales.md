@@ -19,17 +19,19 @@ of uptime 0, and a later run uses it only if the calendar minus the uptime prece
 back, and then the uptime is a lower bound that is closer than the calendar. Restored storage drops the record. A model-run review noted that a volume can move to a
 host with more uptime, so on Linux the kernel's `boot_id` decides instead.
 
-Still open, because two histories give the device the same readings:
+Elsewhere, a clock that was set forward between runs by more than the uptime still looked like a reboot. Each platform's identifier of the boot now decides: Android's
+`Settings.Global.BOOT_COUNT`, Apple's `kern.bootsessionuuid` and Windows' registry value `BootId`. Public programs read all three. None of those lines ran on its platform,
+so a refusal gives an empty identifier, and the rule above applies.
+
+Two cases have no fix, because two histories give the device the same readings:
 
 | Case | It equals |
 |---|---|
 | A browser's clock is set forward by an hour | An hour of sleep, during which `performance.now` stops |
 | The clock is changed, and the phone reboots | A phone that was off for that much longer or shorter |
-| Between runs and outside Linux, the clock is set forward by more than the uptime at the last sync | A reboot. Only this case could be resolved, by each platform's identifier of the boot |
 
-An attempt at the last case trusted the stored time whenever the uptime had not fallen. That case passed, but a sale was wrong after a real reboot with a longer uptime, and after
-a clock's correction (`test_sale_follows_the_calendar_after_a_reboot_or_a_restore[early]` and `test_sale_follows_a_clock_that_is_corrected_after_an_offline_start`). Reading the
-boot's identifier needs native code for Android and Apple's systems, which could not be run, so it was not written.
+An attempt without identifiers trusted the stored time whenever the uptime had not fallen. A clock that was set forward then had no effect, but a sale was wrong after a real reboot with a longer uptime, and after
+a clock's correction (`test_sale_follows_the_calendar_after_a_reboot_or_a_restore[early]` and `test_sale_follows_a_clock_that_is_corrected_after_an_offline_start`).
 
 Ignoring the calendar in these cases would prolong every sale by each sleep or shutdown, which are far more frequent.
 

@@ -6,7 +6,7 @@ Model-run tests and reviews of the SDKs left these suspicions.
 |---|---|
 | A corrupt slate record makes `wait_for_slate` false offline | It no longer reproduces: the call returns true, and the library gives tiles |
 | `reset()` then keeps the campaigns | It no longer reproduces: the rules are erased with or without a slate |
-| A clock correction offline, or a response handled after a sleep, shifts sales | [Fixed in part](bug-device-clock-shifts-sales.md) |
+| A clock correction offline, or a response handled after a sleep, shifts sales | [Fixed as far as a device can tell](bug-device-clock-shifts-sales.md) |
 | `refresh_tile` keeps a withdrawn campaign's label | [Fixed](bug-displayed-tiles-outdated.md) |
 | Training has no time limit with the app's own I/O | [Fixed](bug-training-time-with-own-io.md) |
 | A refused UDP port delays syncs | [Fixed](bug-refused-udp-port.md) |
@@ -25,6 +25,7 @@ Model-run tests and reviews of the SDKs left these suspicions.
 | `refresh_tile` keeps the label of an item that the device no longer holds | [Fixed](bug-displayed-tiles-outdated.md) |
 | Photos of 300 KB take 8.4 MB of a 2 MB budget | [Fixed](bug-first-photos-exceed-budget.md) |
 | Two tabs train on the same event | [Fixed](bug-tabs-train-twice.md) |
+| A reloaded product page gets none of its related items first | [Reproduced and fixed](bug-reloaded-product-page.md) |
 | After 30% of the sales ranks changed, a TypeScript device fell from 7,195 tiles to 725 | Not reproduced in two such changes of 24,000 items. Full libraries fell from 8,158 tiles to about 7,100, and had recovered two syncs later |
 
 The trial of dwells ran the Python SDK on a virtual clock, with 3,000 generated items, random restarts and syncs, and requests for 1 to 12

@@ -1,13 +1,15 @@
 """Suspensions and changes of the device's clock."""
 
+import sys
 import time
+from contextlib import nullcontext
 from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
 
 from fixtures.scripted_gateway import GATEWAYS, START_TIME, VirtualPhone
-from splitrank.device import Device
+from splitrank.device import Device, clock
 from splitrank.device.clock import Clock
 from splitrank.device.exchange import Response
 from splitrank.device.scheduler import QUIET_PERIOD_SECONDS
@@ -40,15 +42,12 @@ def test_sale_does_not_start_early_when_the_clock_is_set_forward():
 
 
 @pytest.mark.parametrize(
-    ("uptime_hours", "shift_hours"),
-    [
-        (24, 3),
-        (1, -3),
-        pytest.param(1, 3, marks=pytest.mark.xfail(strict=True, reason="this change looks like a reboot")),
-    ],
+    ("uptime_hours", "shift_hours", "boot_id"),
+    [(24, 3, ""), (1, -3, ""), (1, 3, "a")],  # Without an identifier, the last has the readings of a reboot.
 )
-def test_sale_keeps_its_start_when_the_clock_is_changed_between_runs(uptime_hours, shift_hours):
+def test_sale_keeps_its_start_when_the_clock_is_changed_between_runs(uptime_hours, shift_hours, boot_id):
     phone = VirtualPhone()
+    phone.clock.get_boot_id = lambda: boot_id
     phone.clock.get_uptime = lambda: phone.clock.now + 3600 * uptime_hours
     tile = get_sale_tile(phone, start=3600, end=86400)
     phone.clock.unix_offset += 3600 * shift_hours
@@ -86,6 +85,23 @@ def test_boot_id_tells_a_changed_clock_from_another_host(boot_id, uptime_hours, 
     phone.clock.unix_offset += 3600 * shift_hours
     phone.restart()
     assert phone.device.refresh_tile(tile).sale_price == ""
+
+
+@pytest.mark.parametrize("platform", ["win32", "darwin", "ios"])
+def test_boot_id_is_read_on_each_platform(monkeypatch, platform):
+    def read_sysctl(name, value, *_):
+        value.value = {b"kern.bootsessionuuid": b"7"}[name]
+
+    winreg = SimpleNamespace(
+        HKEY_LOCAL_MACHINE=0,
+        OpenKey=lambda *_: nullcontext({"BootId": (7, 4)}),
+        QueryValueEx=dict.__getitem__,
+    )
+    monkeypatch.setitem(sys.modules, "winreg", winreg)
+    monkeypatch.setattr(clock.ctypes, "CDLL", lambda _: SimpleNamespace(sysctlbyname=read_sysctl))
+    monkeypatch.setattr(clock, "sys", SimpleNamespace(platform=platform))
+    monkeypatch.setattr(clock, "_read_boot_id", clock._read_boot_id.__wrapped__)
+    assert Clock().get_boot_id() == "7"
 
 
 def test_uptime_on_windows_is_the_monotonic_time(monkeypatch):

@@ -239,3 +239,18 @@ def test_related_items_of_the_previous_region_are_dropped(phone):
     assert "other" not in list_next_ids(phone, 4)
     phone.device.set_related_items([LAMP | {"item_id": "other", "item_number": 900_001}])
     assert phone.device.refresh_tile(*phone.device.get_next_tiles(1)).item_id == "other"
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_reloaded_product_page_leads_with_the_same_related_items(is_restarted):
+    related_ids = ["item-21", "item-41", "item-61"]
+    phone, orders = CatalogPhone(LocalCatalog(create_items(900), related_items={"item-1": related_ids})), []
+    for _ in range(3):
+        phone.open_feed()
+        phone.device.record_view("item-1")
+        phone.device.set_related_items(["item-800", "item-801", *related_ids])
+        orders.append(list_next_ids(phone, 12))
+        phone.device.end_session()
+        if is_restarted:
+            phone.restart()
+    assert all(each[:2] == ["item-800", "item-801"] and {*related_ids} < {*each} for each in orders)

@@ -31,6 +31,12 @@ public class SplitRankModule: Module {
       Double(clock_gettime_nsec_np(CLOCK_MONOTONIC)) / 1e9
     }
 
+    Function("getBootId") { () -> String in
+      var value = [CChar](repeating: 0, count: 64)
+      var size = value.count - 1
+      return sysctlbyname("kern.bootsessionuuid", &value, &size, nil, 0) == 0 ? String(cString: value) : ""
+    }
+
     Function("openSocket") { (socketId: Int, host: String, port: Int) in
       self.queue.async { self.openSocket(socketId, host, port) }
     }

@@ -4,6 +4,7 @@ export interface SplitRankModule {
   getNoBackupDirectory(): string; // A file URL.
   isNetworkMetered(): boolean; // Also true for a hotspot, and in iOS's Low Data Mode.
   getUptime?(): number; // Seconds, including sleep. A binary of release 0.3.0 lacks it.
+  getBootId?(): string; // Empty if the system withholds it. A binary up to release 0.4.0 lacks it.
   sleep?(delayMs: number): Promise<void>; // Only on Android, where JavaScript's timers stop in the background.
   openSocket(socketId: number, host: string, port: number): void;
   sendDatagram(socketId: number, datagram: Uint8Array): void; // Queued until the host name is resolved.

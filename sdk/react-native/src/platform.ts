@@ -30,6 +30,7 @@ export const platform: Platform = {
     isInForeground: () => AppState.currentState !== "background",
     setBackgroundTimer: nativeModule?.sleep && setNativeTimer,
     getUptime: nativeModule?.getUptime && (() => nativeModule!.getUptime!()),
+    bootId: nativeModule?.getBootId?.(),
   },
   photoStore: new SqlitePhotoStore(Paths.cache.uri),
   isMetered: () => nativeModule?.isNetworkMetered() ?? networkType !== Network.NetworkStateType.WIFI,

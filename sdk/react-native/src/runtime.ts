@@ -9,7 +9,13 @@ const MIN_SESSION_MS = 10_000; // A very short session must not spend half of th
 export interface Platform {
   deviceOptions: Pick<
     DeviceOptions,
-    "storage" | "datagrams" | "getRandomValues" | "isInForeground" | "setBackgroundTimer" | "getUptime"
+    | "storage"
+    | "datagrams"
+    | "getRandomValues"
+    | "isInForeground"
+    | "setBackgroundTimer"
+    | "getUptime"
+    | "bootId"
   >;
   photoStore: PhotoStore;
   isMetered(): boolean;

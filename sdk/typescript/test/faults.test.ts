@@ -166,6 +166,21 @@ test.each([
   },
 );
 
+test.each([
+  { change: "a clock that is set forward by more than the uptime", bootId: "a", expectedHours: 1 },
+  { change: "a reboot", bootId: "b", expectedHours: 4 },
+])("the boot's identifier gives the server's time after $change", async ({ bootId, expectedHours }) => {
+  await phone.restart(true, { getUptime: () => 3600, bootId: "a" });
+  await phone.runSession(2, 0);
+  const { serverTime } = phone.device;
+  await phone.device.close();
+  vi.setSystemTime(Date.now() + 4 * 3600_000);
+  for (let index = 0; index < 2; index++) {
+    await phone.restart(false, { getUptime: () => 2 * 3600, bootId });
+    expect((phone.device.serverTime - serverTime) / 3600).toBeCloseTo(expectedHours);
+  }
+});
+
 test("a checksum changes when a run of equal words is zeroed", () => {
   const record = new Uint8Array(256).fill(1);
   expect(computeChecksum(record.slice().fill(0, 64, 128))).not.toBe(computeChecksum(record));

@@ -198,3 +198,14 @@ test("the size of the stored history does not depend on the related items", asyn
   }
   expect(sizes.size).toBe(1);
 });
+
+test("a reloaded product page leads with the same related items", async () => {
+  for (let index = 0; index < 3; index++) {
+    await phone.restart();
+    phone.device.startSession();
+    await runFor(2);
+    phone.device.recordView("1");
+    phone.device.setRelatedItems(["200", "201", LAMP, "202"]);
+    expect(listNextIds(12).slice(0, 4)).toEqual(["200", "201", "lamp", "202"]);
+  }
+});

@@ -1,5 +1,6 @@
 """The device's view of time."""
 
+import ctypes
 import sys
 import time
 from functools import cache
@@ -8,6 +9,7 @@ from pathlib import Path
 from splitrank.protocol.framing import Message
 
 BOOT_TIME_KEY = "boot_time"
+_WINDOWS_BOOT_KEY = r"SYSTEM\CurrentControlSet\Control\Session Manager\Memory Management\PrefetchParameters"
 
 # Apple's CLOCK_MONOTONIC advances during sleep, unlike `time.monotonic`. Windows has neither constant.
 _UPTIME_CLOCK_ID = getattr(
@@ -24,7 +26,7 @@ class BootTime(Message, frozen=True):
 
     def is_same_boot(self, unix_time: float, uptime: float, boot_id: str) -> bool:
         """Without identifiers, the uptime must predate that sync by both the calendar and this record."""
-        if boot_id or self.boot_id:
+        if self.boot_id:
             return boot_id == self.boot_id
         return unix_time - uptime < self.price_time <= self.unix_time + uptime
 
@@ -32,6 +34,18 @@ class BootTime(Message, frozen=True):
 @cache
 def _read_boot_id() -> str:
     try:
+        if sys.platform == "win32":
+            import winreg
+
+            with winreg.OpenKey(winreg.HKEY_LOCAL_MACHINE, _WINDOWS_BOOT_KEY) as key:
+                return str(winreg.QueryValueEx(key, "BootId")[0])
+        if sys.platform in ("darwin", "ios"):
+            value = ctypes.create_string_buffer(64)  # It stays empty if the call is refused.
+            size = ctypes.c_size_t(len(value) - 1)
+            ctypes.CDLL(None).sysctlbyname(
+                b"kern.bootsessionuuid", value, ctypes.byref(size), None, ctypes.c_size_t(0)
+            )
+            return value.value.decode()
         return Path("/proc/sys/kernel/random/boot_id").read_text()
     except OSError:
         return ""
@@ -55,7 +69,7 @@ class Clock:
         return time.time()
 
     def get_boot_id(self) -> str:
-        """Return what identifies the start of the uptime, or "" on a platform other than Linux."""
+        """Return what identifies the start of the uptime, or "" if the platform or subclass lacks it."""
         return _read_boot_id() if type(self) is Clock else ""
 
     def get_uptime(self) -> float | None:

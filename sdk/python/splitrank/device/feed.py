@@ -156,6 +156,7 @@ class Feed:
             library_id = self._adopt_candidates().cache.state.library_id
             self._page = create_page(items, self._clock.get_unix_time())
             self._page.set_library(library_id)
+            self._is_unrepeated: MaskArray | None = None
             self._copy_page_state()
 
     def exclude_item(self, name: str, *, is_order: bool) -> None:
@@ -445,7 +446,7 @@ class Feed:
         self._excluded_keys = {each.key for each in excluded}
         self._unresolved_codes = {each.sku_code for each in excluded} - {0}
         self._recognized_keys: set[bytes] = set()
-        self._is_unrepeated: MaskArray | None = None
+        self._is_unrepeated = None
         self._is_available = self._adopted.pool.is_listed
         self._remove_rows(self._find_item_rows(self._displayed, self._displayed_codes))
         self._verified_items.intersection_update(excluded)
@@ -536,11 +537,19 @@ class Feed:
         if (remaining_count := UNREPEATED_TILE_COUNT - len(self._displayed)) > 0:
             if self._is_unrepeated is None:
                 self._is_unrepeated = ~self._match_previous_rows()
+                self._allow_related_repeats()
                 self._is_unrepeated[self._adopted.find_rows(self._repeatable_numbers)] = True
             self._allow_reserved_repeats(self._is_unrepeated)
             if has_true_element(is_available := self._is_available & self._is_unrepeated):
                 return is_available, min(count, remaining_count)
         return self._is_available, count
+
+    def _allow_related_repeats(self) -> None:
+        """A product page that is opened again has the related items that the previous session displayed."""
+        items = self._page.list_pending_items(self._clock.get_unix_time())
+        rows = [row for item in items if (row := self._adopted.find_named_row(item.item_id)) is not None]
+        if rows:
+            self._repeatable_numbers += self._adopted.pool.get_items(np.array(rows))["item_number"].tolist()
 
     def _match_previous_rows(self) -> MaskArray:
         bitmap = self._previous.display_bitmap

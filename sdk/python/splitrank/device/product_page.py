@@ -53,13 +53,16 @@ class ProductPage:
         else:
             self.state, self._items = PageState(), ()
 
+    def list_pending_items(self, unix_time: float) -> Sequence[RelatedItem]:
+        is_current = abs(unix_time - self.state.unix_time) < _PAGE_TIMEOUT_SECONDS
+        is_open = is_current and self.state.tile_count < MAX_RELATED_TILE_COUNT
+        return self._items[self.state.taken_count :] if is_open else ()
+
     def take_items(self, unix_time: float) -> Iterator[RelatedItem]:
         """Yield each item at most once, over all calls."""
-        is_current = abs(unix_time - self.state.unix_time) < _PAGE_TIMEOUT_SECONDS
-        if is_current and self.state.tile_count < MAX_RELATED_TILE_COUNT:
-            for item in self._items[self.state.taken_count :]:
-                self.state = self.state._replace(taken_count=self.state.taken_count + 1)
-                yield item
+        for item in self.list_pending_items(unix_time):
+            self.state = self.state._replace(taken_count=self.state.taken_count + 1)
+            yield item
 
     def record_tile(self) -> None:
         self.state = self.state._replace(tile_count=self.state.tile_count + 1)

@@ -50,6 +50,7 @@ export class ProtocolClient {
     this.state.onChange = (changes, isReset) => this.handleForeignCommit(changes, isReset);
     if (store.shared) store.shared.onUnblock = () => void this.saveAccount();
     this.feed = this.state.feed;
+    this.feed.bootId = options.bootId;
     this.feed.getUptime = options.getUptime; // After the stored cache is installed, because that confirms no time.
   }
 

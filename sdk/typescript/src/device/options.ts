@@ -54,6 +54,8 @@ export interface DeviceOptions {
   setBackgroundTimer?: SetTimer;
   /** Return the seconds since boot, including sleep. With it, a clock that is set forward after a sync shifts no sale. */
   getUptime?: () => number;
+  /** It changes with each boot. With it, the same holds for a clock that is changed between runs. */
+  bootId?: string;
   onEvent?: (event: DeviceEvent) => void;
 }
 

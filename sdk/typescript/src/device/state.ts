@@ -26,6 +26,7 @@ import {
   defineRecord,
   encodeFrame,
   float,
+  text,
   uint32,
 } from "../protocol/framing.js";
 import { BUDGET_KEY, MemoryStorage, HISTORY_KEY, type Records } from "./storage.js";
@@ -53,7 +54,11 @@ const Account = defineRecord({
 export type Account = Parsed<typeof Account>;
 
 /** The Unix time of uptime 0, as of the sync that stored `priceTime`. */
-const BootTime = defineOptional(defineRecord({ unixTime: float, priceTime: float }));
+const BootTime = defineOptional(
+  defineRecord<NonNullable<Feed["storedBootTime"]>>({ unixTime: float, priceTime: float, bootId: text }, [
+    "",
+  ]),
+);
 
 export interface StateUpdate {
   pool?: Pool;
@@ -205,7 +210,10 @@ export class DeviceState {
         ...update.changes,
         tickets: encodeFrame(TicketsRecord, this.tickets.getRecord()),
         networks: encodeFrame(NetworksRecord, this.networks.record),
-        bootTime: encodeFrame(BootTime, this.bootTime),
+        bootTime: encodeFrame(
+          BootTime,
+          this.bootTime && { bootId: this.feed.bootId ?? "", ...this.bootTime },
+        ),
         format: encodeFrame(uint32, STORAGE_FORMAT),
         account: encodeFrame(Account, account),
         uploads: encodeFrame(UploadQueue, queue),

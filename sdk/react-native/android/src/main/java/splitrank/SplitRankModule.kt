@@ -5,6 +5,7 @@ import android.net.Uri
 import android.os.Handler
 import android.os.Looper
 import android.os.SystemClock
+import android.provider.Settings
 import expo.modules.kotlin.Promise
 import expo.modules.kotlin.exception.Exceptions
 import expo.modules.kotlin.modules.Module
@@ -21,6 +22,7 @@ class SplitRankModule : Module() {
     Function("getNoBackupDirectory") { Uri.fromFile(context.noBackupFilesDir).toString() }
     Function("isNetworkMetered") { context.getSystemService(ConnectivityManager::class.java).isActiveNetworkMetered }
     Function("getUptime") { SystemClock.elapsedRealtime() / 1000.0 }
+    Function("getBootId") { Settings.Global.getString(context.contentResolver, Settings.Global.BOOT_COUNT) ?: "" }
     AsyncFunction("sleep") { delayMs: Double, promise: Promise ->
       Handler(Looper.getMainLooper()).postDelayed({ promise.resolve() }, delayMs.toLong())
     }
