@@ -15,7 +15,8 @@ Their campaign impressions still count twice in that case.
 The review also found that nothing stored a `reset()` that had rejected meanwhile. A tab now saves its account and history as soon as the storage answers.
 A dialog such as `confirm()` in a current tab can block the storage too.
 
-Still open: No device opens meanwhile. IndexedDB runs conflicting transactions in order, and no tab can abort another's.
+No device opens meanwhile, and that is now an assumption of the guarantees. IndexedDB runs conflicting transactions in order, and no tab can abort another's. The spent budget and the
+highest version are only in that database, and the frozen tab's code cannot change.
 
 Failed attempt: Beside an older tab, a write made no change until it had started, and was aborted after 3 s, so that reads could pass. In
 Chromium 156 an aborted write still blocks them, also reads that begin after the abort, and also after its connection is closed.

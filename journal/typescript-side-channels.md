@@ -63,7 +63,7 @@ next to any limit. An install cannot be left out, because it carries recalls. Ro
 Ranking could be padded, but the pause itself shows when the shopper scrolled, and the app's drawing follows on the same thread. Hiding that needs either
 pauses at all times, or the network on a processor that the app does not use. The SDK controls neither the app's drawing nor the scheduler.
 
-Two tests are expected to fail: "a sync reaches the server while the app ranks tiles" in `network.test.ts`, and "requests have the same times if the
+Neither has a fix inside the SDK, so the threat model lists both as visible. Two tests show them, and are expected to fail: "a sync reaches the server while the app ranks tiles" in `network.test.ts`, and "requests have the same times if the
 app's work lengthens an install beyond 0.5 s" in `app.test.ts`.
 
 ## Storage
