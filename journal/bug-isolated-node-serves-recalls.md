@@ -1,6 +1,6 @@
 # An isolated node serves recalled items
 
-**Found by** an independent model-run review, as a lead. It is open.
+**Found by** an independent model-run review, as a lead. [A lease](freshness-lease.md) later fixed every case but the last of the table.
 
 **Symptom.** A node that cannot reach the store stays ready, and serves its last catalog without a time limit.
 
@@ -23,4 +23,4 @@ lets one dead node block all recalls, although catalog changes need only a major
 | Stop when a device reports a later revision | Any device could stop every gateway during an outage |
 | The same, with a revision that the cluster has signed | The proof above uses no such device, and a balancer that picks by address sends almost none |
 
-**Test.** `test_node_that_is_cut_off_for_a_day_stops_serving_a_recalled_item` is an expected failure.
+**Test.** `test_isolated_node_answers_only_a_device_that_found_no_other_gateway`.

@@ -19,8 +19,7 @@ so a stopped follower hides the removal too. Either explains the run under load,
 
 **Cost.** After such a pause, up to 512 syncs wait for one read of the store, or 2 s if it is down, and the others are told to retry. Each sync reads the clock once more.
 
-**Still open.** To a running worker, a stopped or starved follower is an outage of the store, in which it [must keep serving](bug-isolated-node-serves-recalls.md). An attempt made syncs wait whenever the last read was over 0.5 s old.
+**Left open, and later fixed by [a lease](freshness-lease.md).** To a running worker, a stopped or starved follower is an outage of the store, in which it [must keep serving](bug-isolated-node-serves-recalls.md). An attempt made syncs wait whenever the last read was over 0.5 s old.
 With the follower stopped for 1.9 s, none had the item. With 5 s, all 30 had it, after waiting 2 s each. So it only moves the limit, and it delays the syncs of every node in each outage and leader election. It was undone.
-`test_node_that_is_cut_off_for_a_day_stops_serving_a_recalled_item` shows a worker whose reads have stopped, and is expected to fail.
 
-**Test.** `test_worker_that_was_paused_during_a_recall_serves_it_in_its_first_answer`, and `tests/gateway/test_pauses.py`.
+**Test.** `test_worker_that_was_paused_during_a_recall_serves_it_in_its_first_answer`, and `tests/gateway/test_freshness.py`.

@@ -1,6 +1,6 @@
 import pytest
 
-from splitrank.gateway.admission import DeviceRateLimiter, LoadMonitor, ShedLevel
+from splitrank.gateway.admission import EXCHANGE_BYTES, DeviceRateLimiter, LoadMonitor, ShedLevel
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 
 
@@ -55,7 +55,7 @@ def test_byte_limit_allows_one_burst_and_then_a_low_rate():
     for window in range(4):
         with pytest.raises(RefusalError, match="64000 bytes"):
             while True:
-                limiter.admit_response(b"replaying", 1000)
+                limiter.admit_response(b"replaying", 1000, has_items=False)
                 admitted_counts[window] += 1
         limiter.admit_response(b"other", 1000)
         limiter.end_window()
@@ -72,10 +72,24 @@ def test_drops_and_a_queue_of_connections_raise_the_level_although_served_reques
     assert record_window(monitor, [0.0] * 10) is ShedLevel.SLATE_REFRESHES
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="a full bucket refuses responses of any size")
 def test_device_gets_a_small_response_after_two_downloads_of_very_large_items():
     limiter = DeviceRateLimiter(request_limit=100, byte_limit=8 << 20)
     for byte_count in [3_060_000, 1_520_000] * 2:  # The first blocks, and a campaign's items.
         limiter.admit_response(b"device", byte_count)
     limiter.end_window()
     limiter.admit_response(b"device", 5000)
+
+
+@pytest.mark.parametrize(("byte_count", "expected_count"), [(EXCHANGE_BYTES, 120), (1_000_000, 4)])
+def test_reserve_of_a_full_bucket_is_bounded(byte_count, expected_count):
+    limiter, admitted_count = DeviceRateLimiter(request_limit=100, byte_limit=8 << 20), 0
+    limiter.admit_response(b"replaying", 16 << 20)
+    assert limiter.limit_response_size(b"replaying", 1 << 22) == EXCHANGE_BYTES
+    assert limiter.limit_response_size(b"other", 1 << 22) == 1 << 22
+    for _ in range(12):
+        with pytest.raises(RefusalError):
+            while True:
+                limiter.admit_response(b"replaying", byte_count)
+                admitted_count += 1
+        limiter.end_window()
+    assert admitted_count == expected_count

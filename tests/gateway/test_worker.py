@@ -20,7 +20,7 @@ from splitrank.catalog.head import read_head
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.feed_settings.records import SETTINGS_KEY
-from splitrank.gateway.admission import ShedLevel
+from splitrank.gateway.admission import EXCHANGE_BYTES, ShedLevel
 from splitrank.gateway.https.messages import RequestHead
 from splitrank.gateway.service import Reply
 from splitrank.gateway.worker import GatewayWorker
@@ -244,6 +244,26 @@ async def test_one_token_cannot_pull_unlimited_bytes(gateway):
     await gateway.sync()
 
 
+async def test_device_over_its_byte_limit_still_gets_a_removal(gateway):
+    token, first = gateway.issue_token(), await gateway.sync_to_latest()
+    worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)
+    worker._rate_limiter.admit_response(
+        worker.service.token_verifier.verify_token(token, time.time()).device_id, 100 * BYTE_LIMIT
+    )
+    await gateway.operator.set_recalls([ITEMS[2].item_id], is_recalled=True)
+    names = ("model_version", "library_id", "catalog_revision", "block_count", "vector_block_count")
+    fields = {name: getattr(first, name) for name in names} | {"feature_space": first.model.feature_space}
+    request = encode_message(SyncRequest(token=token, accepts_compact=True, **fields))
+    async with asyncio.TaskGroup() as group:
+        services = group.create_task(worker.run_services())
+        await wait_until(lambda: not worker.get_unready_reason())
+        reply = worker.service.handle_message(SyncRequest, request, 0.0, 1 << 20)
+        content = (reply if isinstance(reply, Reply) else await reply).content
+        services.cancel()
+    assert isinstance(content, bytes) and len(content) <= EXCHANGE_BYTES
+    assert len(decode_sync_body(content).response.withdrawn_item_numbers) == 4
+
+
 async def test_response_that_exceeds_its_datagrams_does_not_use_up_the_byte_limit(gateway):
     """The endpoint discards such a response, and the device repeats its request over HTTPS."""
     worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)
@@ -272,14 +292,14 @@ async def test_refused_uploads_with_valid_tokens_count_as_authenticated(gateway)
 
 
 @pytest.mark.parametrize("load_balancer_url", ["", "https://feed.example"])
-async def test_node_behind_a_balancer_keeps_no_connection_while_its_catalog_is_old(
+async def test_node_behind_a_balancer_keeps_no_connection_while_its_lease_has_expired(
     gateway, load_balancer_url
 ):
     config, replace = gateway.cluster.config, msgspec.structs.replace
     config = replace(config, gateway=replace(config.gateway, load_balancer_url=load_balancer_url))
     worker, head = GatewayWorker(config, gateway.operator.stores), RequestHead("POST", SYNC_PATH, 0, True)
-    for age_seconds, expected in [(31, bool(load_balancer_url)), (0, False)]:
-        worker._catalog.confirmed_at = time.monotonic() - age_seconds
+    for age_seconds, expected in [(31, bool(load_balancer_url)), (-1e6, False)]:
+        worker._freshness.record_read(0, time.monotonic() - age_seconds)
         worker._update_staleness()
         assert worker.routes._format_reply(head, "127.0.0.1", Reply(b"", True)).closes_connection == expected
 
@@ -351,6 +371,7 @@ async def test_reported_age_covers_the_version_the_settings_and_the_switches(gat
     while not worker._membership.clock.is_settled:
         worker._membership.clock.record_poll([])
     worker._update_release()
+    await worker._catalog.check_withdrawals()
     request = encode_message(SyncRequest(token=gateway.issue_token()))
     reply = worker.service.handle_message(SyncRequest, request, 0.0, BYTE_LIMIT)
     reply = reply if isinstance(reply, Reply) else await reply
@@ -415,9 +436,8 @@ async def test_token_key_of_a_wrong_length_leaves_the_previous_keys_in_use(gatew
 
 
 async def test_worker_that_was_paused_during_a_recall_serves_it_in_its_first_answer(gateway, monkeypatch):
-    monkeypatch.setattr("splitrank.gateway.pauses.READ_TIMEOUT_SECONDS", 1e6)
-    monkeypatch.setattr("splitrank.candidates.pending_withdrawal.STORE_TIMEOUT_SECONDS", 1e6)
-    monkeypatch.setattr("splitrank.candidates.pending_withdrawal.TIMEOUT_SECONDS", 1e6)
+    for name in ("READ_TIMEOUT_SECONDS", "LOAD_TIMEOUT_SECONDS"):
+        monkeypatch.setattr(f"splitrank.gateway.freshness.{name}", 1e6)
 
     async def recall_item():
         async with open_operator(gateway.cluster.config) as operator:
@@ -428,7 +448,6 @@ async def test_worker_that_was_paused_during_a_recall_serves_it_in_its_first_ans
     services = asyncio.create_task(worker.run_services())
     try:
         await wait_until(lambda: not worker.get_unready_reason())
-        worker._pause_guard.record_activity()
         request = encode_message(SyncRequest(token=gateway.issue_token()))
         with ThreadPoolExecutor(1) as executor:  # The worker's event loop is blocked from here on.
             revision = executor.submit(asyncio.run, recall_item()).result()
@@ -439,17 +458,3 @@ async def test_worker_that_was_paused_during_a_recall_serves_it_in_its_first_ans
     finally:
         services.cancel()
         await asyncio.wait([services])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node cannot tell a partition from an outage")
-async def test_node_that_is_cut_off_for_a_day_stops_serving_a_recalled_item(gateway):
-    worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)
-    services = asyncio.create_task(worker.run_services())
-    await wait_until(lambda: not worker.get_unready_reason())
-    services.cancel()  # It neither reads the store nor commits a heartbeat from now on.
-    await asyncio.wait([services])
-    await gateway.operator.set_recalls([ITEMS[0].item_id], is_recalled=True)
-    with override_clock(get_monotonic_time=lambda: time.monotonic() + 86400):
-        for _ in range(100):
-            worker._update_staleness()
-        assert worker.get_unready_reason()

@@ -1,8 +1,10 @@
 """A read-only copy of the catalog that follows the store."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from prometheus_client import Gauge
 
@@ -10,14 +12,14 @@ from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.index import CandidateIndex, CatalogState
 from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.candidates.packs import PackStore
-from splitrank.candidates.pending_withdrawal import PendingWithdrawal
 from splitrank.candidates.slates import CatalogCounts
 from splitrank.candidates.steps import compute_steps
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head, read_head
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.errors import SplitRankError
-from splitrank.store.follower import CONFIRMATION_INTERVAL_SECONDS, KeyFollower
+from splitrank.runtime.events import wait_for_event
+from splitrank.store.follower import KeyFollower
 from splitrank.store.interface import Store
 
 ADOPTION_INTERVAL_SECONDS = 6.0  # Each adopted revision costs every worker a few overlays to encode.
@@ -37,16 +39,30 @@ _LOADED_REPLICAS = Gauge(
 )
 
 
+class HeadRead(NamedTuple):
+    withdrawal_revision: int
+    start_time: float  # Monotonic. The head had every change that was committed before it.
+
+
 class CatalogReplica(KeyFollower):
     """Keeps an index of every feature space in the catalog, also while the store is down."""
 
-    def __init__(self, store: Store, cache_directory: Path, time_scale: float = 1.0) -> None:
+    def __init__(
+        self,
+        store: Store,
+        cache_directory: Path,
+        time_scale: float = 1.0,
+        report_progress: Callable[[], None] = lambda: None,
+    ) -> None:
+        """`report_progress` is called after each change of `revision` or `last_read`."""
         super().__init__(store, HEAD_KEY)
+        self.revision = 0  # Of every index.
+        self.last_read: HeadRead | None = None
+        self._report_progress = report_progress
         self._has_head = False
         # A token bucket: a few changes are adopted at once, and a stream of them once in an interval.
         self._next_adoption_time = 0.0
-        self._withdrawal_revision = 0
-        self._pending_withdrawal: PendingWithdrawal | None = None
+        self._has_pending_withdrawal = asyncio.Event()
         self._builder = RevisionBuilder(store, cache_directory)
         self._adoption_interval = ADOPTION_INTERVAL_SECONDS / time_scale
         self._budget = EncodingBudget()
@@ -59,14 +75,15 @@ class CatalogReplica(KeyFollower):
 
     async def run(self) -> None:
         _REPLICAS.set(1)
-        await super().run()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._poll_withdrawals())
+            await super().run()
 
     async def check_withdrawals(self) -> None:
-        """Make the next syncs wait for any committed withdrawal, without a grace period: it may be old."""
-        if head := await read_head(self._store):
-            self._record_withdrawal(head)
-        if self._pending_withdrawal:
-            self._pending_withdrawal.grace_seconds = 0
+        start_time = get_monotonic_time()
+        head = await read_head(self._store)
+        self.last_read = HeadRead(head.withdrawal_revision if head else 0, start_time)
+        self._update_urgency()
 
     async def _adopt_value(self, value: bytes | None) -> None:
         self._has_head = value is not None
@@ -76,56 +93,35 @@ class CatalogReplica(KeyFollower):
             if any(each.catalog_id == head.catalog_id and each.revision > head.revision for each in states):
                 return
             earliest_time = get_monotonic_time() - _ADOPTION_BURST_COUNT * self._adoption_interval
-            self._record_withdrawal(head)
-            polling = asyncio.create_task(self._poll_withdrawals())
-            try:
-                await self._adopt_head(head)
-            finally:
-                polling.cancel()
-            self._withdrawal_revision = head.withdrawal_revision
-            if pending := self._pending_withdrawal:
-                pending.remove_revisions(head.revision)
-            self._set_pending_withdrawal(pending if pending and pending.has_revisions else None)
+            await self._adopt_head(head)
             due_time = min(max(self._next_adoption_time, earliest_time), get_monotonic_time())
             self._next_adoption_time = due_time + self._adoption_interval
 
     async def _poll_withdrawals(self) -> None:
-        """Run during an adoption, which takes seconds after a compaction or a large change."""
+        """All workers read at the same times, so their reads are merged, and they adopt the same revision."""
         while True:
-            await asyncio.sleep(WITHDRAWAL_INTERVAL_SECONDS)
+            delay_seconds = -(get_unix_time() + _MIN_POLL_SECONDS) % WITHDRAWAL_INTERVAL_SECONDS
+            next_time = get_monotonic_time() + delay_seconds + _MIN_POLL_SECONDS
             with suppress(SplitRankError):
-                if head := await read_head(self._store):
-                    self._record_withdrawal(head)
+                await self.check_withdrawals()
+            await asyncio.sleep(max(next_time - get_monotonic_time(), 0))
 
-    def _record_withdrawal(self, head: CatalogHead) -> None:
-        if any(index.revision < head.withdrawal_revision for index in self._indexes.values()):
-            pending = self._pending_withdrawal or PendingWithdrawal()
-            pending.add_revision(head.withdrawal_revision)
-            self._set_pending_withdrawal(pending)
-
-    def _set_pending_withdrawal(self, pending: PendingWithdrawal | None) -> None:
-        self._pending_withdrawal = pending
-        self._builder.blobs.is_urgent = pending is not None
-        for index in self._indexes.values():
-            index.pending_withdrawal = pending
+    def _update_urgency(self) -> None:
+        is_urgent = bool(self.last_read and 0 < self.revision < self.last_read.withdrawal_revision)
+        self._builder.blobs.is_urgent = is_urgent
+        if is_urgent:
+            self._has_pending_withdrawal.set()
+        else:
+            self._has_pending_withdrawal.clear()
+        self._report_progress()
 
     async def _wait_until_read_due(self) -> None:
         self.packs.release_expired_checkpoints()
         for index in self._indexes.values() if self._has_head else ():
             index.confirmed_at = self.confirmed_at
-        if self._next_adoption_time > get_monotonic_time() and not self._pending_withdrawal:
+        if self._next_adoption_time > get_monotonic_time():
             # All workers read at the same times, because each refuses a device that has a later revision.
-            deadline = get_monotonic_time() + -get_unix_time() % self._adoption_interval
-            while (remaining_seconds := deadline - get_monotonic_time()) > 0:
-                poll_seconds = WITHDRAWAL_INTERVAL_SECONDS - get_unix_time() % WITHDRAWAL_INTERVAL_SECONDS
-                await asyncio.sleep(min(max(poll_seconds, _MIN_POLL_SECONDS), remaining_seconds))
-                if poll_seconds + _MIN_POLL_SECONDS >= remaining_seconds or await self._has_new_withdrawal():
-                    return
-
-    async def _has_new_withdrawal(self) -> bool:
-        self._read_deadline = get_monotonic_time() + 2 * CONFIRMATION_INTERVAL_SECONDS
-        value = await self._store.get_value(HEAD_KEY)
-        return value is not None and decode_head(value).withdrawal_revision != self._withdrawal_revision
+            await wait_for_event(self._has_pending_withdrawal, -get_unix_time() % self._adoption_interval)
 
     async def _adopt_head(self, head: CatalogHead) -> None:
         view = await self._builder.load_view(head)
@@ -155,6 +151,8 @@ class CatalogReplica(KeyFollower):
         for feature_space, index in self._indexes.items():
             index.adopt_state(state, steps[feature_space])
         self._indexes.update(new_indexes)
+        self.revision = head.revision
+        self._update_urgency()
         for feature_space in new_indexes:
             _LOADED_REPLICAS.labels(feature_space.hex()).set(1)
         self._builder.release_unused_blobs(head)

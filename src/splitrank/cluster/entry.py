@@ -93,23 +93,28 @@ async def _run_role(
     relay_path = get_metrics_directory(config) / "store.sock"
     if role is Role.GATEWAY:
         from splitrank.gateway.readiness import AdminReadiness, SharedReadiness
-        from splitrank.gateway.worker import GatewayWorker, run_gateway_worker
+        from splitrank.gateway.worker import GatewayWorker
 
         _lower_thread_priority(config)
         while not relay_path.exists():
             await asyncio.sleep(0.05)
         readiness_paths = list_readiness_paths(config)
-        return await run_gateway_worker(
+        shared_readiness = SharedReadiness(readiness_paths, slot.role_index)
+        follower_path = get_process_slot(config, Role.FOLLOWER, 0).progress_path
+        worker = (worker_type or GatewayWorker)(
             config,
             Stores((RelayedStore(relay_path),)),
-            _get_forwarder_path(config),
-            functools.partial(get_progress_time, get_heartbeat_progress_path(config)),
-            SharedReadiness(readiness_paths, slot.role_index) if len(readiness_paths) > 1 else None,
-            AdminReadiness(get_admin_progress_path(config)),
-            get_unsaved_keys_path(config),
-            get_metrics_directory(config) / "check-signatures",
-            worker_type or GatewayWorker,
+            forwarder_path=_get_forwarder_path(config),
+            get_heartbeat_time=functools.partial(get_progress_time, get_heartbeat_progress_path(config)),
+            get_follower_time=functools.partial(get_progress_time, follower_path),
+            shared_readiness=shared_readiness if len(readiness_paths) > 1 else None,
+            admin_readiness=AdminReadiness(get_admin_progress_path(config)),
+            unsaved_keys_path=get_unsaved_keys_path(config),
+            signature_directory=get_metrics_directory(config) / "check-signatures",
+            redirections_path=get_metrics_directory(config) / "redirections",
         )
+        gc.freeze()  # Imported modules are permanent; excluding them shortens every full collection.
+        return await worker.run()
     async with contextlib.AsyncExitStack() as stack:
         stores = await open_stores(config)
         stack.push_async_callback(stores.close)

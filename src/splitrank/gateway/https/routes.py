@@ -6,6 +6,8 @@ from collections.abc import Callable
 from http import HTTPStatus
 from pathlib import Path
 
+import msgspec
+
 from splitrank.candidates.encoding_budget import EncodingPendingError
 from splitrank.candidates.packs import PackStore
 from splitrank.environment import get_unix_time
@@ -16,6 +18,7 @@ from splitrank.gateway.https.downloads import DownloadService
 from splitrank.gateway.https.health_checks import HEALTH_CHECK_PATHS, answer_health_check
 from splitrank.gateway.https.messages import RequestHead, Response, format_head, format_refusal
 from splitrank.gateway.service import DeviceRequest, MessageHandler, Reply, convert_error
+from splitrank.gateway.witnesses import HEAD_REPORT_PATH, HeadReport
 from splitrank.protocol.datagrams import (
     MAX_TICKET_COUNT,
     PROBE_QUERY,
@@ -49,6 +52,7 @@ _MANIFEST_HEAD = format_head(
     HTTPStatus.OK, f"Content-Type: {CONTENT_TYPE}", "Cache-Control: public, max-age=31536000, immutable"
 )
 _LATEST_MANIFEST_HEAD = format_head(HTTPStatus.OK, f"Content-Type: {CONTENT_TYPE}", "Cache-Control: no-store")
+_REPORT_HEAD = format_head(HTTPStatus.OK, "Content-Type: application/json", "Cache-Control: no-store")
 _PREFLIGHT = Response(
     format_head(
         HTTPStatus.OK,
@@ -73,6 +77,7 @@ class HttpRoutes:
         versions: VersionFollower,
         packs: PackStore,
         get_unready_reason: Callable[[], str],
+        get_head_report: Callable[[], HeadReport | None],
     ) -> None:
         self.closes_connections = False  # After each answer, so that a load balancer picks a node again.
         self._handle_message = handle_message
@@ -83,6 +88,7 @@ class HttpRoutes:
         self._versions = versions
         self._packs = packs
         self._get_unready_reason = get_unready_reason
+        self._get_head_report = get_head_report
         self._model_reads: set[asyncio.Task[Response]] = set()
         self._loop = asyncio.get_running_loop()
 
@@ -120,14 +126,17 @@ class HttpRoutes:
     def _handle_public_request(self, head: RequestHead) -> Response | asyncio.Future[Response]:
         if head.method == "OPTIONS":
             return _PREFLIGHT
+        # A Python app with its own I/O may POST every request.
+        if head.method in ("GET", "HEAD", "POST") and head.path.startswith(PACKS_PATH):
+            try:
+                return self._answer_pack(head)
+            except EncodingPendingError as error:
+                return self._loop.create_task(self._finish_pack(head, error.future))
         if head.method in ("GET", "HEAD"):
-            if head.path.startswith(PACKS_PATH):
-                try:
-                    return self._answer_pack(head)
-                except EncodingPendingError as error:
-                    return self._loop.create_task(self._finish_pack(head, error.future))
             if head.path in HEALTH_CHECK_PATHS:
                 return answer_health_check(head.path, self._get_unready_reason)
+            if head.path == HEAD_REPORT_PATH:
+                return Response(_REPORT_HEAD, msgspec.json.encode(self._get_head_report()))
             if match := _PREVIEW_PATH_PATTERN.fullmatch(head.path):
                 try:
                     content = (self._preview_directory / match[1]).read_bytes()

@@ -1,0 +1,155 @@
+"""Whether a worker's catalog has every confirmed removal and recall. See journal/freshness-lease.md."""
+
+import asyncio
+import math
+from collections.abc import Callable
+from enum import Enum, auto
+
+from splitrank.environment import get_monotonic_time
+from splitrank.runtime.events import wait_for_event
+
+LEASE_SECONDS = 0.9  # A sync that arrives this long after a withdrawal's commit has the withdrawal.
+# How long syncs wait for a renewal, if the store is known to work and otherwise.
+LOAD_TIMEOUT_SECONDS = 5.0
+READ_TIMEOUT_SECONDS = 2.0
+MAX_MISSED_CHECK_COUNT = 10
+
+_EVIDENCE_SECONDS = 3.0  # How long a commit or a read shows that the store works.
+_HEARTBEAT_MARGIN_SECONDS = 1.0  # An outage may begin between a heartbeat and the worker's next read.
+_FOLLOWER_SILENCE_SECONDS = 1.5
+# The longer an outage has lasted, the less often it is confirmed.
+_OUTAGE_EXTENSION_FRACTION = 0.25
+_MAX_OUTAGE_EXTENSION_SECONDS = 5.0
+
+
+class Freshness(Enum):
+    CURRENT = auto()
+    PENDING = auto()  # The lease has expired, and may be renewed shortly.
+    BEHIND = auto()  # The store may have a withdrawal that this worker cannot load.
+    ISOLATED = auto()  # Other nodes may be down, or may have a withdrawal. Only a device can find out.
+
+
+class FreshnessMonitor:
+    """A lease on answering syncs. The caller performs all I/O.
+
+    Invariant: the catalog has each withdrawal that was committed before `_confirmed_time`. A read of the
+    catalog's head advances that time, whichever node made it, once the worker has loaded the head's
+    `withdrawal_revision`. So does an outage of the store, during which nothing is committed.
+    """
+
+    def __init__(
+        self, get_heartbeat_time: Callable[[], float], get_follower_time: Callable[[], float]
+    ) -> None:
+        """The arguments return when this node last committed a heartbeat, and when its follower last ran."""
+        self.revision = 0  # Of the catalog that the worker has loaded.
+        self._get_heartbeat_time = get_heartbeat_time
+        self._get_follower_time = get_follower_time
+        self._confirmed_time = self._read_time = self._outage_end_time = -math.inf
+        self._pending_read_times: dict[int, float] = {}  # By `withdrawal_revision`, the latest of each.
+        self._peer_read_time = self._superseded_time = -math.inf
+        self._lapse_time: float | None = None  # When a sync first found the lease expired.
+        self._renewal = asyncio.Event()
+        self._checked_times = 0.0, -math.inf
+        self._missed_heartbeat_count = self._missed_peer_read_count = 0
+
+    @property
+    def expiry_time(self) -> float:
+        return max(self._confirmed_time, self._outage_end_time) + LEASE_SECONDS
+
+    @property
+    def observation_time(self) -> float:
+        """The time up to which the store's state is known, although a withdrawal may still be loading."""
+        return max(self._read_time, self._confirmed_time, self._outage_end_time)
+
+    def record_read(self, withdrawal_revision: int, start_time: float) -> None:
+        """Record a linearizable read of the head that began at `start_time`."""
+        if start_time > self._read_time:
+            self._read_time, self._outage_end_time = start_time, -math.inf
+            self._pending_read_times[withdrawal_revision] = start_time
+            self.record_revision(self.revision)
+
+    def record_peer_read(self, withdrawal_revision: int, start_time: float, *, is_loaded: bool) -> None:
+        """With `is_loaded`, the other node serves `withdrawal_revision`."""
+        self._peer_read_time = max(self._peer_read_time, start_time)
+        if is_loaded and withdrawal_revision > self.revision:
+            self._superseded_time, self._outage_end_time = get_monotonic_time(), -math.inf
+        self.record_read(withdrawal_revision, start_time)
+
+    def record_revision(self, revision: int) -> None:
+        self.revision, reads = revision, self._pending_read_times
+        self._confirm_time(max((time for key, time in reads.items() if key <= revision), default=-math.inf))
+        self._pending_read_times = {key: time for key, time in reads.items() if time > self._confirmed_time}
+
+    def record_outage(self, outage_time: float, *, has_witness: bool) -> None:
+        """Record that most nodes lacked a timely read at `outage_time`. `has_witness` is whether others did.
+
+        A store that is slow for every node must not stop the feed, although heartbeats still commit.
+        """
+        now = get_monotonic_time()
+        is_behind = self._is_loading(now) if has_witness else self._is_store_working(now)
+        if is_behind or now < self._superseded_time + _EVIDENCE_SECONDS:
+            return
+        # The reads of a paused follower hang too.
+        confirmed_time = min(outage_time, self._get_follower_time())
+        if confirmed_time > self._confirmed_time:
+            extension_seconds = _OUTAGE_EXTENSION_FRACTION * (confirmed_time - self._read_time)
+            if extension_seconds > LEASE_SECONDS:
+                self._outage_end_time = confirmed_time + min(extension_seconds, _MAX_OUTAGE_EXTENSION_SECONDS)
+            self._confirm_time(confirmed_time)
+
+    def assess_sync(self, arrival_time: float) -> Freshness:
+        """A sync needs only the withdrawals that preceded it, so a stream of them cannot starve it."""
+        if arrival_time < self.expiry_time:
+            return Freshness.CURRENT
+        now = get_monotonic_time()
+        if self._lapse_time is None:
+            self._lapse_time = now
+        if now < self._get_deadline(arrival_time, now):
+            return Freshness.PENDING
+        if self._is_store_working(now) or now > self._get_follower_time() + _FOLLOWER_SILENCE_SECONDS:
+            return Freshness.BEHIND
+        return Freshness.ISOLATED
+
+    async def wait_for_renewal(self, arrival_time: float) -> Freshness:
+        """Return the first result of `assess_sync` other than PENDING."""
+        while (freshness := self.assess_sync(arrival_time)) is Freshness.PENDING:
+            now = get_monotonic_time()
+            await wait_for_event(self._renewal, max(self._get_deadline(arrival_time, now) - now, 0.001))
+        return freshness
+
+    def detect_staleness(self, *, is_stalled: bool) -> bool:
+        """Return whether the worker has long failed to follow a store that works. Call it every second.
+
+        `is_stalled` is whether any of its followers is. This covers prices, versions and revocations too.
+        """
+        previous_times = self._checked_times
+        self._checked_times = self._get_heartbeat_time(), self._peer_read_time
+        if not is_stalled:
+            self._missed_heartbeat_count = self._missed_peer_read_count = 0
+            return False
+        self._missed_heartbeat_count += self._checked_times[0] != previous_times[0]
+        self._missed_peer_read_count += self._checked_times[1] != previous_times[1]
+        # If the other nodes fail too, this one may be the last that devices can reach.
+        has_working_peer = get_monotonic_time() < self._peer_read_time + _EVIDENCE_SECONDS
+        missed_count = max(self._missed_heartbeat_count, self._missed_peer_read_count * has_working_peer)
+        return missed_count >= MAX_MISSED_CHECK_COUNT
+
+    def _confirm_time(self, confirmed_time: float) -> None:
+        if confirmed_time > self._confirmed_time:
+            self._confirmed_time, self._lapse_time = confirmed_time, None
+        self._renewal.set()
+        self._renewal.clear()
+
+    def _get_deadline(self, arrival_time: float, now: float) -> float:
+        if now < self._superseded_time + _EVIDENCE_SECONDS and self._peer_read_time >= self._read_time:
+            return -math.inf  # The worker has no read of its own, and another node can answer.
+        timeout_seconds = LOAD_TIMEOUT_SECONDS if self._is_store_working(now) else READ_TIMEOUT_SECONDS
+        return min(arrival_time, now if self._lapse_time is None else self._lapse_time) + timeout_seconds
+
+    def _is_store_working(self, now: float) -> bool:
+        """Return whether a recent read or commit has not advanced `_confirmed_time`."""
+        min_time = max(self._read_time + _HEARTBEAT_MARGIN_SECONDS, now - _EVIDENCE_SECONDS)
+        return self._is_loading(now) or self._get_heartbeat_time() > min_time
+
+    def _is_loading(self, now: float) -> bool:
+        return bool(self._pending_read_times) and now < self._read_time + _EVIDENCE_SECONDS

@@ -1,0 +1,242 @@
+"""No answer lacks a confirmed recall unless the device has no other gateway, and outages stop no feed."""
+
+import asyncio
+import contextlib
+import itertools
+import math
+
+import pytest
+
+from fixtures.catalog import create_items
+from fixtures.http_client import HttpConnection
+from fixtures.waiting import wait_until
+from splitrank.admin.operator import open_operator
+from splitrank.catalog.blobs import BlobStore
+from splitrank.catalog.head import read_head
+from splitrank.catalog.patches import ItemPatch
+from splitrank.environment import get_monotonic_time
+from splitrank.environment.virtual.runner import get_current_process
+from splitrank.gateway.freshness import LEASE_SECONDS, LOAD_TIMEOUT_SECONDS, Freshness, FreshnessMonitor
+from splitrank.gateway.redirections import RedirectionTable
+from splitrank.gateway.witnesses import compute_majority_time
+from splitrank.membership.probes import is_gateway_ready
+from splitrank.protocol.messages import SYNC_PATH, SyncRequest
+from splitrank.protocol.refusals import RefusalCode
+from splitrank.protocol.sync_body import decode_sync_body
+from splitrank.protocol.token_format import parse_token
+from splitrank.protocol.wire import encode_message
+from splitrank.simulation.server_faults.procedures import retry_while_unavailable
+from splitrank.simulation.virtual.machines import VirtualFaults, get_node_host, list_node_processes
+
+pytestmark = pytest.mark.virtual_time
+
+
+class Shop:
+    """Whole nodes in virtual time. The operator's commands reach the store from another host."""
+
+    def __init__(self, faults, operator):
+        self.faults, self.operator, self.nodes = faults, operator, faults.cluster.nodes
+        self._device_numbers = itertools.count()
+
+    def get_process(self, node, role):
+        return next(each for each in list_node_processes(node) if each.name.endswith(role))
+
+    def cut_off(self, nodes):
+        """Devices still reach `nodes`."""
+        hosts = [each.config.address.host for each in nodes]
+        other_hosts = [each.config.address.host for each in self.nodes if each not in nodes]
+        for link in itertools.product(hosts, other_hosts):
+            get_current_process().network.block_counts.update([link, link[::-1]])
+
+    async def recall_item(self):
+        await retry_while_unavailable(lambda: self.operator.set_recalls(["item-0"], is_recalled=True))
+        return (await read_head(self.operator.stores.control)).withdrawal_revision
+
+    async def sync(self, node, device=None, slate_counter=0):
+        """Return the response's catalog revision, or the refusal's code."""
+        token = parse_token(self.operator.issue_token(device or f"device-{next(self._device_numbers)}"))
+        request = SyncRequest(token=token, accepts_compact=True, slate_counter=slate_counter)
+        address = node.config.address
+        connection = HttpConnection(*await asyncio.open_connection(address.host, address.gateway_port))
+        with contextlib.closing(connection):
+            response = await connection.send_request(SYNC_PATH, encode_message(request))
+        if response.status != 200:
+            return response.refusal.code
+        return decode_sync_body(response.body).response.catalog_revision
+
+    async def sync_repeatedly(self, node, seconds, interval_seconds=0.25):
+        """Return the results of an open loop of new devices, and the longest latency."""
+
+        async def sync_later(delay_seconds):
+            await asyncio.sleep(delay_seconds)
+            start_time = get_monotonic_time()
+            return await self.sync(node), get_monotonic_time() - start_time
+
+        delays = [index * interval_seconds for index in range(round(seconds / interval_seconds))]
+        results, latencies = zip(*await asyncio.gather(*map(sync_later, delays)), strict=True)
+        return set(results), max(latencies)
+
+
+@contextlib.asynccontextmanager
+async def open_shop(directory, node_count=3, gateway_node_count=0, worker_count=1):
+    settings = {"gateway": {"worker_count": worker_count}, "store": {"absent_member_timeout_seconds": 3600}}
+    async with (
+        VirtualFaults(directory, node_count=node_count, kinds=(), settings=settings) as faults,
+        open_operator(faults.cluster.config) as operator,
+    ):
+        await operator.import_catalog(create_items(20))
+        await faults.procedures.wait_for_store()
+        for _ in range(gateway_node_count):
+            machine = await faults._create_machine(lambda host: faults.cluster.add_gateway_node(host=host))
+            await machine.start_if_due()
+        await faults.cluster.wait_until_ready()
+        await asyncio.sleep(2)
+        yield Shop(faults, operator)
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+@pytest.mark.parametrize("roles", [["follower"], ["follower", "control"]], ids="+".join)
+async def test_node_whose_follower_is_paused_serves_no_recalled_item(tmp_path, node_count, roles):
+    async with open_shop(tmp_path, node_count) as shop:
+        processes = [shop.get_process(shop.nodes[-1], role) for role in roles]
+        for process in processes:
+            process.suspend()
+        revision = await shop.recall_item()
+        await asyncio.sleep(LEASE_SECONDS)
+        async with asyncio.TaskGroup() as group:
+            syncs = group.create_task(shop.sync_repeatedly(shop.nodes[-1], 10))
+            await asyncio.sleep(8)
+            for process in processes:
+                process.resume()
+        assert syncs.result()[0] == {RefusalCode.RETRY_ELSEWHERE, revision}
+
+
+async def test_node_whose_follower_is_paused_serves_until_another_node_reports_a_recall(tmp_path):
+    async with open_shop(tmp_path) as shop:
+        revision = await shop.sync(shop.nodes[2])
+        shop.get_process(shop.nodes[2], "follower").suspend()
+        results, max_latency = await shop.sync_repeatedly(shop.nodes[2], 5)
+        assert results == {revision} and max_latency < 0.05
+
+
+async def test_node_that_reaches_other_gateways_but_not_the_store_becomes_unready(tmp_path):
+    async with open_shop(tmp_path, gateway_node_count=1) as shop:
+        node = shop.nodes[3]
+        for role in ("supervisor", "follower", "control"):
+            shop.get_process(node, role).suspend()
+        await wait_until(lambda: is_gateway_ready(node.config), 1)
+        await asyncio.sleep(25)
+        assert not await is_gateway_ready(node.config)
+
+
+@pytest.mark.parametrize("isolated_indexes", [[2], [3], [2, 3]], ids=str)
+async def test_isolated_node_answers_only_a_device_that_found_no_other_gateway(tmp_path, isolated_indexes):
+    async with open_shop(tmp_path, gateway_node_count=2, worker_count=2) as shop:
+        node, old_revision = shop.nodes[isolated_indexes[-1]], await shop.sync(shop.nodes[0])
+        shop.cut_off([shop.nodes[index] for index in isolated_indexes])
+        revision = await shop.recall_item()
+        await asyncio.sleep(LEASE_SECONDS)
+        assert (await shop.sync_repeatedly(node, 20, 0.5))[0] == {RefusalCode.RETRY_ELSEWHERE}
+        assert await shop.sync(shop.nodes[0]) == revision
+        results = [await shop.sync(node, "phone", counter) for counter in (7, 7, 8, 9, 11)]
+        assert results == [RefusalCode.RETRY_ELSEWHERE, *[old_revision] * 3, RefusalCode.RETRY_ELSEWHERE]
+        assert await is_gateway_ready(node.config)  # A balancer must keep the last running node.
+
+
+@pytest.mark.parametrize("fault", ["paused_etcd", "killed_nodes", "silent_store_nodes", "silent_leader"])
+async def test_outage_of_the_store_delays_no_sync(tmp_path, fault):
+    async with open_shop(tmp_path, gateway_node_count=4 * (fault == "silent_store_nodes")) as shop:
+        store_nodes, survivor = shop.nodes[:3], shop.nodes[-1]
+        revision = await shop.sync(survivor)
+        match fault:
+            case "paused_etcd":
+                for node, role in itertools.product(store_nodes, ("supervisor", "etcd")):
+                    shop.get_process(node, role).suspend()
+            case "killed_nodes":
+                for node, _ in itertools.product(store_nodes[:2], range(2)):
+                    await node.kill()
+            case "silent_store_nodes":
+                for node in store_nodes:
+                    get_node_host(node).is_connected = False
+            case "silent_leader":  # Each node is silent in turn, so one was the leader.
+                for node in store_nodes:
+                    get_node_host(node).is_connected = False
+                    other_node = store_nodes[store_nodes.index(node) - 1]
+                    results, max_latency = await shop.sync_repeatedly(other_node, 6, 0.1)
+                    assert results == {revision} and max_latency < 0.05
+                    get_node_host(node).is_connected = True
+                    await asyncio.sleep(15)
+                return
+        results, max_latency = await shop.sync_repeatedly(survivor, 30)
+        assert results == {revision} and max_latency < 0.05
+
+
+async def test_syncs_wait_for_a_recall_that_follows_a_slow_download(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.gateway.service.MAX_DELAYED_SYNC_COUNT", 4)
+    async with open_shop(tmp_path, 1) as shop:
+        worker, get_blob = shop.get_process(shop.nodes[0], "gateway"), BlobStore.get_blob
+        blocked_stores, end_time = [], math.inf
+
+        async def get_blob_later(blobs, reference):
+            while get_current_process() is worker and worker.time() < end_time:
+                blocked_stores.append(blobs)
+                await asyncio.sleep(0.05)
+            return await get_blob(blobs, reference)
+
+        monkeypatch.setattr(BlobStore, "get_blob", get_blob_later)
+        old_revision = await shop.sync(shop.nodes[0])
+        await shop.operator.apply_catalog_changes([ItemPatch("item-1", {"price": "1"})], [])
+        await wait_until(lambda: blocked_stores)
+        await asyncio.sleep(2)
+        assert await shop.sync(shop.nodes[0]) == old_revision and not blocked_stores[0].is_urgent
+        revision = await shop.recall_item()
+        await asyncio.sleep(LEASE_SECONDS)
+        assert blocked_stores[0].is_urgent
+        end_time = worker.time() + LOAD_TIMEOUT_SECONDS - 1
+        results = await asyncio.gather(*(shop.sync(shop.nodes[0]) for _ in range(5)))
+        assert (results.count(revision), results.count(RefusalCode.OVERLOADED)) == (4, 1)
+        assert not blocked_stores[0].is_urgent
+
+
+async def test_sync_is_refused_while_a_recall_cannot_be_loaded_unless_the_store_is_down():
+    monitor = FreshnessMonitor(lambda: 0.0, get_monotonic_time)
+    for _ in range(2):
+        monitor.record_read(1, get_monotonic_time())
+        monitor.record_outage(get_monotonic_time(), has_witness=True)
+        freshness = monitor.assess_sync(get_monotonic_time())
+        await asyncio.sleep(LOAD_TIMEOUT_SECONDS + 1)
+    assert freshness is Freshness.BEHIND
+    monitor.record_outage(get_monotonic_time(), has_witness=True)
+    assert monitor.assess_sync(get_monotonic_time()) is Freshness.CURRENT
+
+
+async def test_delayed_sync_waits_for_earlier_withdrawals_only():
+    monitor, syncs = FreshnessMonitor(lambda: 0.0, get_monotonic_time), []
+    for revision in (1, 2):
+        monitor.record_read(revision, get_monotonic_time())
+        syncs.append(asyncio.create_task(monitor.wait_for_renewal(get_monotonic_time())))
+        await asyncio.sleep(1)
+    monitor.record_revision(1)
+    await asyncio.sleep(0.001)
+    assert syncs[0].result() is Freshness.CURRENT and not syncs[1].done()
+    monitor.record_revision(2)
+    assert await syncs[1] is Freshness.CURRENT
+
+
+async def test_worker_is_stale_only_while_it_stalls_and_heartbeats_commit():
+    heartbeat_times = itertools.chain([1] * 1000, itertools.count(2))
+    monitor = FreshnessMonitor(heartbeat_times.__next__, get_monotonic_time)
+    results = [monitor.detect_staleness(is_stalled=True) for _ in range(1010)]
+    assert results == [False] * 1008 + [True] * 2
+    assert not monitor.detect_staleness(is_stalled=False)
+
+
+async def test_majority_time_needs_over_half_of_the_weight():
+    assert compute_majority_time([(3, 1), (2, 1), (1, 1)]) == 2
+    assert compute_majority_time([(3, 1), (1, 1)]) == 1
+    assert compute_majority_time([(3, 2.5), (2, 1), (1, 1)]) == 3
+    assert compute_majority_time([]) == -math.inf
+
+
+async def test_node_that_cannot_record_redirections_answers(tmp_path):
+    assert RedirectionTable(tmp_path / "absent" / "table").admit_sync(bytes(16), 0)
