@@ -1,26 +1,31 @@
 PYTHON ?= python3
+RELEASES := 0.1.0 0.2.0 0.3.0 0.4.0
 RELEASE_COMMIT_0.1.0 := c75f5ca
 RELEASE_COMMIT_0.2.0 := 8a5399e
 RELEASE_COMMIT_0.3.0 := a0b81d4
+RELEASE_COMMIT_0.4.0 := 9e0d60ba
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
-# A test's cluster needs two cores. Unlike pytest's own count of the cores, nproc respects the CPU affinity.
-export PYTEST_XDIST_AUTO_NUM_WORKERS ?= $(shell echo $$((($$(env -u OMP_NUM_THREADS nproc) + 1) / 2)))
+# Without cached bytecode, each process of each test's cluster compiles the package again.
+unexport PYTHONDONTWRITEBYTECODE
+# A test needs more than one core on average. Unlike pytest's own count of the cores, nproc respects the CPU affinity.
+export PYTEST_XDIST_AUTO_NUM_WORKERS ?= $(shell echo $$((($$(env -u OMP_NUM_THREADS nproc) * 2 + 1) / 3)))
+PARALLEL := --numprocesses auto --dist worksteal
 
-.PHONY: install demo example-app test test-lowest test-procedures test-quick test-react-native test-seeds test-store test-typescript test-upgrade test-generator lint bench bench-setup etcd go kotlin nginx schema
+.PHONY: install demo example-app test test-lowest test-prerequisites test-procedures test-quick test-react-native test-seeds test-store test-typescript test-upgrade test-generator lint bench bench-setup etcd go kotlin nginx promtool schema
 
 install: .venv/installed
 
 demo: .venv/installed
 	.venv/bin/splitrank demo $(ARGS)
 
-test: .venv/installed-dev etcd
-	@scripts/install-program promtool prometheus prometheus
-	@$(MAKE) nginx
-	@$(MAKE) go
-	.venv/bin/pytest --numprocesses auto --maxprocesses 12 --dist worksteal $(ARGS)
+test: .venv/installed-dev etcd go nginx promtool
+	.venv/bin/pytest $(PARALLEL) --maxprocesses 24 $(ARGS)
+
+# What several test targets share, so that they can then run at once.
+test-prerequisites: .venv/installed-dev sdk/typescript/node_modules/.package-lock.json etcd go nginx promtool
 
 test-quick: .venv/installed-dev etcd
-	.venv/bin/pytest --numprocesses auto --maxprocesses 6 --dist worksteal -m 'not slow' $(ARGS)
+	.venv/bin/pytest $(PARALLEL) --maxprocesses 24 -m 'not slow' $(ARGS)
 
 test-seeds: .venv/installed
 	.venv/bin/splitrank simulate-seeds 1 200 $(ARGS)
@@ -42,8 +47,7 @@ test-react-native: export PATH := $(PATH):$(CURDIR)/.tools/kotlinc/conda/bin
 test-react-native: .venv/installed-dev example-app kotlin
 	cd sdk/typescript && npx tsc -p ../../examples/expo && \
 		npx prettier --config package.json --check ../react-native ../../examples/expo/*.tsx
-	EXPO_DIRECTORY=examples/expo .venv/bin/pytest --numprocesses auto --maxprocesses 6 --dist worksteal \
-		tests/react_native $(ARGS)
+	EXPO_DIRECTORY=examples/expo .venv/bin/pytest $(PARALLEL) --maxprocesses 3 tests/react_native $(ARGS)
 
 lint: .venv/installed-dev
 	.venv/bin/ruff check .
@@ -78,6 +82,9 @@ kotlin:
 nginx:
 	@scripts/install-program nginx nginx nginx libpcre2-8-0 libnginx-mod-stream
 
+promtool:
+	@scripts/install-program promtool prometheus prometheus
+
 etcd:
 	@scripts/install-program etcd etcd=3.4 etcd-server
 
@@ -86,37 +93,39 @@ test-store: .venv/installed-dev etcd
 	@TOOLS_DIRECTORY=$(CURDIR)/.tools/etcd-3.5 DEBIAN_SUITES="trixie forky" \
 		scripts/install-program etcd etcd=3.5 'etcd-server=3.5.*'
 	OLDER_ETCD=$$(command -v etcd) PATH="$(CURDIR)/.tools/etcd-3.5/bin:$$PATH" .venv/bin/pytest \
-		--numprocesses 4 --dist worksteal tests/store tests/cluster/etcd $(ARGS)
+		$(PARALLEL) --maxprocesses 6 tests/store tests/cluster/etcd $(ARGS)
 
 # Every ordered pair of the documented operator procedures. `make test` runs a sample of them.
 test-procedures: .venv/installed-dev etcd
-	ALL_PROCEDURE_PAIRS=1 .venv/bin/pytest --numprocesses auto --maxprocesses 16 --dist worksteal \
+	ALL_PROCEDURE_PAIRS=1 .venv/bin/pytest $(PARALLEL) --maxprocesses 16 \
 		tests/procedures/test_pairs.py $(ARGS)
 
 # A short run on the lowest version of each dependency that pyproject.toml allows.
 test-lowest: .venv-lowest/installed etcd
-	.venv-lowest/bin/pytest --numprocesses 4 --dist worksteal $(ARGS) tests/cli tests/catalog tests/model \
+	.venv-lowest/bin/pytest $(PARALLEL) --maxprocesses 4 $(ARGS) tests/cli tests/catalog tests/model \
 		tests/privacy tests/admin/test_api.py tests/gateway/test_worker.py tests/store/test_contract.py
 
 # Upgrades clusters and device storage of each release to this checkout, by the documented steps.
-test-upgrade: .venv/installed-dev $(foreach version,0.1.0 0.2.0 0.3.0,build/release-$(version)/installed) etcd
+test-upgrade: .venv/installed-dev etcd
+	$(MAKE) --jobs $(RELEASES:%=build/release-%/installed)
 	rm -f dist/wheels/splitrank-*.whl
 	.venv/bin/pip wheel --quiet --constraint constraints.txt --wheel-dir dist/wheels .
-	RELEASES_DIRECTORY=build .venv/bin/pytest --numprocesses auto --maxprocesses 6 tests/upgrade $(ARGS)
+	RELEASES_DIRECTORY=build .venv/bin/pytest $(PARALLEL) --maxprocesses 8 tests/upgrade $(ARGS)
 
 build/release-%/installed:
 	mkdir -p $(@D)/source
 	git archive --output $(@D)/source.tar $(RELEASE_COMMIT_$*)
 	tar --extract --file $(@D)/source.tar --directory $(@D)/source
 	$(PYTHON) -m venv --clear $(@D)/venv
-	$(@D)/venv/bin/pip install --quiet --constraint $(@D)/source/constraints.txt $(@D)/source
+	$(@D)/venv/bin/pip install --quiet --no-compile --constraint $(@D)/source/constraints.txt $(@D)/source
+	$(@D)/venv/bin/python -m compileall -qq -j 4 $(@D)/venv/lib
 	touch $@
 
 .venv-lowest/installed: pyproject.toml
 	$(PYTHON) -m venv --clear .venv-lowest
 	sed -n 's/^    "\(.*\)>=\(.*\)",$$/\1==\2/p' pyproject.toml >.venv-lowest/constraints.txt
 	grep -E '^(hypothesis|pytest)' constraints.txt >>.venv-lowest/constraints.txt
-	.venv-lowest/bin/pip install --quiet --constraint .venv-lowest/constraints.txt --editable . \
+	.venv-lowest/bin/pip install --quiet --no-compile --constraint .venv-lowest/constraints.txt --editable . \
 		hatchling hypothesis pytest-asyncio pytest-timeout pytest-xdist
 	touch $@
 
@@ -125,10 +134,12 @@ build/release-%/installed:
 
 .venv/installed: pyproject.toml constraints.txt | .venv/bin/pip
 	.venv/bin/pip install --quiet --constraint constraints.txt --editable .
+	.venv/bin/python -m compileall -q -j 0 src sdk/python
 	touch $@
 
 .venv/installed-dev: pyproject.toml constraints.txt | .venv/bin/pip
-	.venv/bin/pip install --quiet --constraint constraints.txt --editable '.[dev]'
+	.venv/bin/pip install --quiet --no-compile --constraint constraints.txt --editable '.[dev]'
+	.venv/bin/python -m compileall -qq -j 0 src sdk/python .venv/lib
 	touch $@ .venv/installed
 
 .venv-peers/installed: benchmarks/peers/requirements.txt pyproject.toml
