@@ -9,5 +9,4 @@
 - **Why fewer than three clocks have no fix.** A single node that reads 12:00 after a restart has the same disk and clock whether it is 12:00 or 10:00. A step while it runs may be a fault or its correction.
   Two clocks that disagree are symmetric, and no direction is safe: the later one starts a sale early, and the earlier one ends it late. Devices and gateway nodes cannot break the tie, because either may lie.
 - **Cost.** The corrected time is up to a few seconds off. A worker whose clock agrees with no other node's last heartbeat is ready 2 s later.
-- **Shown by** `test_node_uses_the_time_of_most_store_nodes` and `test_admin_api_and_syncs_of_a_node_whose_clock_is_ahead_use_the_majority_time`. With one or two clocks,
-  `test_node_whose_clock_is_ahead_serves_a_running_campaign_and_the_true_time` is an expected failure.
+- **Shown by** `test_node_uses_the_time_of_most_store_nodes` and `test_admin_api_and_syncs_of_a_node_whose_clock_is_ahead_use_the_majority_time`. The case of one or two clocks is an assumption of the guarantees.

@@ -10,7 +10,8 @@
 - **Why the gate cannot be made steadier on views.** A step that gains in taps and not on the views looks the same to the gate as one that loses in taps and not on the
   views. It is served only if it arrives together with a gain on the views, so the order of the noise decides. Serving every such step would give attackers all weights
   that the views barely observe. Votes could tell them apart, but a round lasts a day and the workload 50 simulated minutes.
-- **Test.** `test_equal_training_weights_are_served_equally` in `tests/versions/test_gate_limits.py` is expected to fail. It shows that dependence on the order.
+- **Outcome.** It is an assumption of the guarantees. An expected failure showed that two steps, of which the views observe one, are served differently in the two orders. It was deleted:
+  a gate without that dependence would have to forget what it served, and attackers could then take back every gain since version 1.
 
 `python -m benchmarks.learning.gate_losses --seed N --late --repetitions 3 --versions 30 --users 150` gave these gains in taps, on two new seeds. Standard errors are
 2.3 to 4.1 points.

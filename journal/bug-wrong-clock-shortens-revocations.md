@@ -9,4 +9,5 @@
 - **Why one clock has no fix.** Suppose a single node revokes for an hour at 10:00, restarts, and reads 12:00. Either it was off for two hours, and must serve the device, or its clock was
   corrected during the boot, and it must refuse. Its disk and clock are identical in both cases. Counting the store's running time instead would answer the first case wrongly, and would revive
   ended revocations after each restore. The same holds for sales and campaigns when two clocks disagree. A revocation without `--days` depends on no clock.
-- **Shown by** `test_revocation_lasts_its_duration_although_a_clock_is_wrong`, whose last case is an expected failure, and `test_admin_api_and_syncs_of_a_node_whose_clock_is_ahead_use_the_majority_time`.
+  The monotonic clock could measure the duration within one boot, but the boot is where a clock is usually corrected, so the assumption would remain. It is stated in the guarantees.
+- **Shown by** `test_revocation_lasts_its_duration_although_a_clock_is_wrong`, and `test_admin_api_and_syncs_of_a_node_whose_clock_is_ahead_use_the_majority_time`.

@@ -56,11 +56,6 @@ async def test_revocations_expire_are_never_shortened_and_are_bounded(tmp_path, 
         (-7200, [-7200, 0]),
         (-7200, [-7200, 0, 0]),
         (0, [0, 0, 7200]),
-        pytest.param(
-            -7200,
-            [-7200],
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="every clock is behind"),
-        ),
     ],
 )
 async def test_revocation_lasts_its_duration_although_a_clock_is_wrong(tmp_path, writer_offset, node_offsets):

@@ -59,22 +59,9 @@ async def test_node_uses_the_time_of_most_store_nodes(tmp_path, offsets):
     assert served_time == pytest.approx(1.8e9, abs=3)
 
 
-@pytest.mark.parametrize(
-    "running_count",
-    [
-        3,
-        *(
-            pytest.param(
-                count,
-                marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no majority of clocks"),
-            )
-            for count in (1, 2)
-        ),
-    ],
-)
-async def test_node_whose_clock_is_ahead_serves_a_running_campaign_and_the_true_time(tmp_path, running_count):
+async def test_node_whose_clock_is_ahead_serves_a_running_campaign_and_the_true_time(tmp_path):
     """Devices start and end sales by the served time."""
-    names = "a" if running_count == 1 else "abc"
+    names = "abc"
     config = create_node_configs([NodeAddress(name, host=name) for name in names], {})[0]
     async with open_operator(LocalCluster.create(tmp_path).config) as operator:
         end = datetime.fromtimestamp(time.time() + 3600, UTC)
@@ -83,7 +70,7 @@ async def test_node_whose_clock_is_ahead_serves_a_running_campaign_and_the_true_
         membership, settings = MembershipFollower(config, store), SettingsFollower(store)
         await settings.refresh()
         for _ in range(2):
-            for name in names[1:running_count]:
+            for name in names[1:]:
                 await send_heartbeat(store, name, is_ready=True)
             with shift_clock(7200):
                 await membership.poll_store()

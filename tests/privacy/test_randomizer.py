@@ -139,27 +139,11 @@ def test_audit_is_tight_on_the_shipped_randomizer_and_catches_a_weakened_one(cre
     assert DEFAULT_PRIVACY.epsilon - 0.7 < shipped <= DEFAULT_PRIVACY.epsilon < weakened
 
 
-@pytest.mark.parametrize(
-    "privacy",
-    [
-        pytest.param(DEFAULT_PRIVACY, id="codebook"),
-        pytest.param(
-            GAUSSIAN_PRIVACY,
-            id="gaussian",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a valid payload's norm must allow for its noise"
-            ),
-        ),
-    ],
-)
-def test_five_percent_of_hostile_uploads_cannot_reverse_the_sum(privacy):
-    random, delta = Random(1), np.ones(WEIGHT_COUNT)
+def test_five_percent_of_hostile_uploads_cannot_reverse_the_sum():
+    privacy, random, delta = DEFAULT_PRIVACY, Random(1), np.ones(WEIGHT_COUNT)
     device_ids = [random.randbytes(16) for _ in range(1000)]
     uploads = [(each, randomize_delta(delta, privacy, each, 7, random)) for each in device_ids[50:]]
-    if privacy.mechanism == Mechanism.GAUSSIAN:
-        payloads = [bytes(np.full(WEIGHT_COUNT, -24, np.int8))]  # The norm of an honest payload's noise.
-    else:
-        payloads = [bytes([value]) for value in range(compute_codeword_count(privacy.epsilon))]
+    payloads = [bytes([value]) for value in range(compute_codeword_count(privacy.epsilon))]
     for device_id in device_ids[:50]:
         payload = min(
             payloads, key=lambda each: sum_payloads([(device_id, each)], privacy, 7, WEIGHT_COUNT) @ delta
