@@ -85,14 +85,19 @@ nginx:
 promtool:
 	@scripts/install-program promtool prometheus prometheus
 
+# etcd 3.4 is past its end of life, and Debian 12 has no later one. Other systems fall back to their own package.
 etcd:
-	@scripts/install-program etcd etcd=3.4 etcd-server
+	@.tools/bin/etcd --version 2>/dev/null | grep -q 'Version: 3\.5\.' || rm -rf .tools/etcd .tools/bin/etcd
+	@DEBIAN_SUITES="trixie forky" scripts/install-program etcd etcd=3.5 'etcd-server=3.5.*' || \
+		scripts/install-program etcd etcd etcd-server
 
-# The store's tests again on the maintained etcd 3.5, and the upgrade to it from the etcd on PATH.
+# The upgrade from etcd 3.4, and the store's tests again on that release.
 test-store: .venv/installed-dev etcd
-	@TOOLS_DIRECTORY=$(CURDIR)/.tools/etcd-3.5 DEBIAN_SUITES="trixie forky" \
-		scripts/install-program etcd etcd=3.5 'etcd-server=3.5.*'
-	OLDER_ETCD=$$(command -v etcd) PATH="$(CURDIR)/.tools/etcd-3.5/bin:$$PATH" .venv/bin/pytest \
+	@TOOLS_DIRECTORY=$(CURDIR)/.tools/etcd-3.4 DEBIAN_SUITES=bookworm \
+		scripts/install-program etcd etcd=3.4 'etcd-server=3.4.*'
+	OLDER_ETCD=$(CURDIR)/.tools/etcd-3.4/bin/etcd .venv/bin/pytest \
+		tests/cluster/etcd/test_supervision.py::test_members_are_upgraded_one_at_a_time
+	PATH="$(CURDIR)/.tools/etcd-3.4/bin:$$PATH" .venv/bin/pytest \
 		$(PARALLEL) --maxprocesses 6 tests/store tests/cluster/etcd $(ARGS)
 
 # Every ordered pair of the documented operator procedures. `make test` runs a sample of them.
