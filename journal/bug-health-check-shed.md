@@ -46,3 +46,7 @@ The loss of goodput lasts for an hour after any client's check on that port. The
 In a sustained overload, an independent model-run review saw 4 of 340 checks take 1.1 to 1.35 s, about every 30 s, and all succeed. The manual therefore asks for a timeout of 2 s on that port.
 
 **Tests.** `tests/gateway/test_health_checks.py`, and the last two tests of `tests/cluster/test_readiness.py`. The original case passes 20 of 20 checks, also at 900 connections a second instead of 400.
+
+**Later removed: signatures and the child process.** They were 260 lines that only kept checks on port 7400 alive in an overload, and they cost 14 to 17 points of goodput whenever a balancer used them.
+Port 7401 does that at no cost, so the manual now requires it. Port 7400 still answers `/readyz`, like any request without a token. Port 7401 no longer serves devices, and port 7419 is closed:
+only apps of 0.2.0 stored those ports.

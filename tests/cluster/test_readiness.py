@@ -3,9 +3,7 @@
 import asyncio
 import contextlib
 import socket
-import ssl
 import time
-from collections import deque
 
 import aiohttp
 import pytest
@@ -13,7 +11,7 @@ import pytest
 from benchmarks.fleet.local import get_slowdown_environment
 from fixtures.clocks import override_clock
 from fixtures.cluster import create_items, run_cluster
-from fixtures.http_client import HttpConnection, create_client_hello
+from fixtures.http_client import create_client_hello
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.cli.cluster import _run_local_cluster
@@ -144,43 +142,3 @@ async def test_health_checks_succeed_while_connections_of_devices_are_reset(tmp_
                     assert response.status == 200
             for flood in floods:
                 flood.cancel()
-
-
-@pytest.mark.parametrize("source_host", ["127.0.0.1", "127.0.0.2"], ids=["same_signature", "other_address"])
-async def test_checks_on_the_port_of_devices_succeed_during_an_overload(tmp_path, source_host):
-    cluster = LocalCluster.create(tmp_path, settings={"gateway": {"tls_enabled": True}})
-    cluster.nodes[0].environment = get_slowdown_environment(50)
-    await import_catalog(cluster)
-    address, client_hello = cluster.config.address, create_client_hello()
-    tls_context, clients = ssl.create_default_context(cafile=cluster.secret_files.ca_certificate), deque()
-    tls_context.set_ciphers("DEFAULT")  # Those of `client_hello`.
-
-    async def get_check_status():
-        streams = await asyncio.open_connection(
-            address.host, address.gateway_port, ssl=tls_context, local_addr=(source_host, 0)
-        )
-        with contextlib.closing(HttpConnection(*streams)) as connection:
-            return (await connection.send_request("/readyz", method="GET")).status
-
-    def send_handshakes():
-        """The worker needs about a second for them."""
-        for _ in range(100):
-            clients.append(socket.create_connection((address.host, address.gateway_port)))
-            clients[-1].sendall(client_hello)
-            if len(clients) > 400:
-                clients.popleft().close()
-
-    async with cluster:
-        await cluster.wait_until_ready()
-        assert await get_check_status() == 200
-        try:
-            for _ in range(5):
-                send_handshakes()
-                check = asyncio.create_task(get_check_status())
-                await asyncio.sleep(0.01)
-                for _ in range(3):
-                    send_handshakes()
-                assert await check == 200
-        finally:
-            for client in clients:
-                client.close()

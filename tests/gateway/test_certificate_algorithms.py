@@ -1,4 +1,6 @@
+import contextlib
 import datetime
+import ssl
 import subprocess
 
 import pytest
@@ -6,7 +8,9 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec, ed448, ed25519, rsa
 
+from splitrank.cluster.launcher import LocalCluster
 from splitrank.gateway.certificate import (
+    GatewayCertificate,
     find_identity_error,
     get_expiry_time,
     get_renewal_deadline,
@@ -57,3 +61,39 @@ def test_signature_that_browsers_do_not_support_is_refused():
 def test_renewal_deadline_scales_with_the_lifetime(lifetime_days, expected_notice_days):
     chain = [create_certificate(lifetime_days=lifetime_days), create_certificate(lifetime_days=7300)]
     assert get_expiry_time(chain) - get_renewal_deadline(chain) == expected_notice_days * 86400
+
+
+def complete_handshake(terminator, context, session=None):
+    """Return the client's side, after it has received a response."""
+    incoming, outgoing, server = ssl.MemoryBIO(), ssl.MemoryBIO(), terminator.create_session()
+    client = context.wrap_bio(incoming, outgoing, session=session)
+    remainder = None
+    while remainder is None:
+        with contextlib.suppress(ssl.SSLWantReadError):
+            client.do_handshake()
+        reply, remainder, error = terminator.continue_handshake(server, outgoing.read())
+        assert not error
+        incoming.write(reply)
+    incoming.write(terminator.encrypt(server, b"response", is_last=False))
+    assert client.read() == b"response"
+    return client
+
+
+@pytest.mark.parametrize(
+    ("key", "is_slow"),
+    [
+        ("rsa:2048", True),
+        ("ec -pkeyopt ec_paramgen_curve:P-384", True),
+        ("ec -pkeyopt ec_paramgen_curve:P-256", False),
+    ],
+)
+def test_slow_key_is_reported_and_returning_clients_skip_its_signature(tmp_path, caplog, key, is_slow):
+    cluster = LocalCluster.create(tmp_path)
+    command = f"openssl req -x509 -newkey {key} -nodes -subj /CN=feed -keyout gateway.key -out gateway.crt"
+    subprocess.run(command.split(), cwd=cluster.secret_files.directory, check=True)
+    terminator = GatewayCertificate(cluster.config).terminator
+    assert ("no ECDSA P-256 key" in caplog.text) == is_slow
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    session = complete_handshake(terminator, context).session
+    assert complete_handshake(terminator, context, session).session_reused == is_slow

@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 import functools
 import os
-import re
 import select
 import shutil
+import signal
 import socket
 import ssl
 import struct
@@ -21,7 +21,7 @@ import pytest_asyncio
 
 from fixtures.cluster import run_cluster
 from fixtures.datagram_client import DatagramSocket, create_exchange
-from fixtures.http_client import HttpConnection
+from fixtures.http_client import HttpConnection, WebSocketConnection
 from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup
 from splitrank.cluster.key_rotation import activate_key, add_key, retire_keys, update_key_files
@@ -36,7 +36,6 @@ from splitrank.protocol.datagrams import (
 )
 from splitrank.protocol.messages import (
     SYNC_PATH,
-    UPLOADS_PATH,
     OutcomeStatus,
     SyncRequest,
     SyncResponse,
@@ -44,6 +43,7 @@ from splitrank.protocol.messages import (
     UploadRequest,
     UploadResponse,
 )
+from splitrank.protocol.refusals import Refusal, RefusalCode
 from splitrank.protocol.token_format import parse_token
 from splitrank.protocol.wire import decode_response, encode_message
 
@@ -51,16 +51,20 @@ pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.slow]
 
 REPOSITORY = Path(__file__).parents[2]
 REQUEST_LIMIT = 300
+TEMPORARY_CODES = RefusalCode.OVERLOADED, RefusalCode.UNAVAILABLE, RefusalCode.RETRY_ELSEWHERE
 
 
 class Phone:
-    def __init__(self, cluster, operator):
+    def __init__(self, cluster, operator, host="127.0.0.1"):
+        self.host = host
         self.name = os.urandom(8).hex()
         self.token = parse_token(operator.issue_token(self.name))
         self.tls_context = ssl.create_default_context(cafile=cluster.secret_files.ca_certificate)
 
     async def post_message(self, port, path, message):
-        with contextlib.closing(await HttpConnection.open(port, self.tls_context)) as connection:
+        with contextlib.closing(
+            await HttpConnection.open(port, self.tls_context, None, self.host)
+        ) as connection:
             return await connection.send_request(path, message)
 
     async def fetch_ticket(self, port):
@@ -95,6 +99,22 @@ class Phone:
                 break
         return response
 
+    async def send_until_answered(self, client, message, response_type, kind=RequestKind.REFRESH_SYNC):
+        """Repeat the request after a temporary refusal, which a busy machine can cause, as a device does."""
+
+        async def send_once():
+            response = await self.send_request(client, message, kind)
+            if response.status is ResponseStatus.OK:
+                return decode_response(response.message, response_type)
+            assert response.status is ResponseStatus.REFUSED
+            assert msgspec.json.decode(response.message, type=Refusal).code in TEMPORARY_CODES
+            return None
+
+        return await wait_until(send_once)
+
+    async def fetch_receipt(self, client, upload):
+        return (await self.send_until_answered(client, upload, UploadResponse, RequestKind.UPLOAD)).receipt
+
 
 @pytest_asyncio.fixture(scope="module", loop_scope="module")
 async def running(tmp_path_factory):
@@ -119,15 +139,14 @@ async def test_upload_that_is_repeated_and_replayed_at_every_node_counts_once_an
             for _ in range(3 * REQUEST_LIMIT // 50):
                 for _ in range(50):
                     client.send(captured)
-                assert (await phone.send_request(client, phone.encode_sync())).status is ResponseStatus.OK
-            response = await phone.send_request(client, upload, RequestKind.UPLOAD)
-            receipts.add(decode_response(response.message, UploadResponse).receipt)
+                await phone.send_until_answered(client, phone.encode_sync(), SyncResponse)
+            receipts.add(await phone.fetch_receipt(client, upload))
     assert len(receipts) == 1
     version = (await operator.publish()).model.version
 
     async def get_final_outcome():
-        response = await phone.send_request(client, phone.encode_sync(receipts=tuple(receipts)))
-        [outcome] = decode_response(response.message, SyncResponse).outcomes
+        request = phone.encode_sync(receipts=tuple(receipts))
+        [outcome] = (await phone.send_until_answered(client, request, SyncResponse)).outcomes
         return outcome.status and (outcome.status, outcome.version)
 
     with DatagramSocket(port) as client:
@@ -165,51 +184,93 @@ async def test_backup_holds_no_seed_of_a_ticket_key(running, tmp_path):
     assert seed.secret not in (tmp_path / "backup").read_bytes()
 
 
-async def test_only_the_main_port_is_announced_but_the_stored_ports_of_an_old_device_work(running):
-    phone, address = Phone(*running), running[0].config.address
-    await phone.fetch_ticket(address.base_port + 1)
-    assert {msgspec.structs.astuple(gateway)[1:] for gateway in phone.cursor.gateways} <= {(), (0, 0)}
-
-    async def send_upload(port):
-        """Return None after a temporary refusal, which a busy machine can cause."""
-        status = (await phone.post_message(port, UPLOADS_PATH, phone.encode_upload())).status
-        return None if status == 503 else status
-
-    for port in (address.base_port, address.base_port + 19):
-        assert await wait_until(lambda port=port: send_upload(port)) == 200
+async def test_health_port_serves_no_device(running):
+    phone, port = Phone(*running), running[0].config.address.health_port
+    response = await phone.post_message(port, SYNC_PATH, encode_message(SyncRequest(token=phone.token)))
+    assert response.refusal.code is RefusalCode.NOT_FOUND
 
 
-@pytest.mark.skipif(not shutil.which("nginx"), reason="nginx is not on PATH; `make test` installs it")
-async def test_everything_works_through_one_port_of_a_layer_4_balancer(running, tmp_path):
-    phone, ports, (port, reservation) = Phone(*running), list_ports(running[0]), reserve_port_block()
+@pytest.mark.parametrize(("listen_host", "hosts"), [("::", ["::1", "127.0.0.1"]), ("::1", ["::1"])], ids=str)
+async def test_every_transport_works_over_ipv6(tmp_path, listen_host, hosts):
+    settings = {"listen_host": listen_host, "store": {"backend": "etcd"}, "gateway": {"tls_enabled": True}}
+    async with run_cluster(tmp_path, settings=settings) as running:
+        [port] = list_ports(running[0])
+        for host in hosts:
+            phone = Phone(*running, host)
+            phone.tls_context.check_hostname = False
+            await phone.fetch_ticket(port)
+            with DatagramSocket(port, host, host) as client:  # The ticket from HTTPS names this address.
+                assert len((await client.send_request(phone.ticket, phone.encode_sync())).message) > 3600
+                assert await phone.fetch_receipt(client, phone.encode_upload())
+            with contextlib.closing(
+                await WebSocketConnection.open(port, phone.tls_context, None, host)
+            ) as session:
+                assert (await session.send_request(SYNC_PATH, phone.encode_sync())).status == 200
+
+
+@contextlib.contextmanager
+def run_balancer(directory, port, ports):
+    """Run the files of deploy/ on loopback. Yield the path of the upstream's servers."""
+    servers_path, nginx_command = directory / "servers.conf", f"nginx -p {directory} -c nginx.conf -e stderr"
     directives = (
         (REPOSITORY / "deploy/nginx.conf").read_text().replace("listen 443", f"listen 127.0.0.1:{port}")
     )
-    directives = re.sub(
-        r"10\.0\.0\.(\d):7400", lambda match: f"127.0.0.1:{ports[int(match[1]) - 1]}", directives
-    )
-    modules = [
-        root / "usr/lib/nginx/modules/ngx_stream_module.so"
-        for root in (REPOSITORY / ".tools/nginx/debian", Path("/"))
-    ]
+    directives = directives.replace("/etc/nginx/splitrank-servers.conf", str(servers_path))
+    roots = Path(shutil.which("nginx")).resolve().parents[1] / "nginx/debian", Path("/")
+    modules = [root / "usr/lib/nginx/modules/ngx_stream_module.so" for root in roots]
     prelude = next((f"load_module {path};" for path in modules if path.exists()), "")
-    (tmp_path / "nginx.conf").write_text(
+    (directory / "nginx.conf").write_text(
         f"{prelude} daemon off; pid pid; events {{}} stream {{\n{directives}}}"
     )
+    environment = os.environ | {
+        "SERVERS_PATH": str(servers_path),
+        "RELOAD_COMMAND": f"{nginx_command} -s reload",
+    }
+    nodes = [f"127.0.0.1:{each}" for each in ports]
+    servers_path.write_text("".join(f"server {node};\n" for node in nodes))
     with (
-        reservation,
-        subprocess.Popen(["nginx", "-p", tmp_path, "-c", "nginx.conf", "-e", "stderr"]) as nginx,
+        subprocess.Popen(nginx_command.split()) as nginx,
+        subprocess.Popen([REPOSITORY / "deploy/nginx-check-nodes", *nodes], env=environment) as checker,
     ):
         try:
-            await phone.fetch_ticket(port)
-            for _ in ports:
-                with DatagramSocket(port, source_host="127.0.0.2") as client:
-                    assert len((await phone.send_request(client, phone.encode_sync())).message) > 3600
-                    response = await phone.send_request(client, phone.encode_upload(), RequestKind.UPLOAD)
-                    assert decode_response(response.message, UploadResponse).receipt
-            assert (await phone.post_message(port, UPLOADS_PATH, phone.encode_upload())).status == 200
+            yield servers_path
         finally:
+            checker.terminate()
             nginx.terminate()
+
+
+@pytest.mark.skipif(not shutil.which("nginx"), reason="nginx is not on PATH; `make test` installs it")
+async def test_balancer_serves_everything_on_one_port_and_avoids_a_silent_node(running, tmp_path):
+    phone, ports, (port, reservation) = Phone(*running), list_ports(running[0]), reserve_port_block()
+
+    async def count_answers():
+        """Send two datagrams for each node, each from a new socket, as devices do."""
+        with contextlib.ExitStack() as stack:
+            clients = [stack.enter_context(DatagramSocket(port)) for _ in range(2 * len(ports))]
+            requests = [
+                asyncio.create_task(phone.send_request(each, phone.encode_sync())) for each in clients
+            ]
+            answered, _ = await asyncio.wait(requests, timeout=2)
+            for request in requests:
+                request.cancel()
+            await asyncio.wait(requests)
+            return len(answered)
+
+    async def is_every_datagram_answered():
+        return await count_answers() == 2 * len(ports)
+
+    with reservation, run_balancer(tmp_path, port, ports) as servers_path:
+        await phone.fetch_ticket(port)
+        for _ in ports:
+            with DatagramSocket(port, source_host="127.0.0.2") as client:
+                assert (await phone.send_until_answered(client, phone.encode_sync(), SyncResponse)).model
+                assert await phone.fetch_receipt(client, phone.encode_upload())
+        running[0].nodes[2].send_signal(signal.SIGSTOP)
+        try:
+            await wait_until(is_every_datagram_answered, 60)
+        finally:
+            running[0].nodes[2].send_signal(signal.SIGCONT)
+        await wait_until(lambda: servers_path.read_text().count("server") == len(ports))
 
 
 async def test_tickets_survive_a_restart_and_a_rotation_of_token_keys_until_theirs_is_retired(tmp_path):

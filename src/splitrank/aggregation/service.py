@@ -91,7 +91,7 @@ async def run_aggregator(config: NodeConfig, stores: Stores, versions: VersionSo
         tasks.create_task(service.follow_topology())
         tasks.create_task(authenticator.run())
         server = AppendServer(config, service.submit_uploads, tasks, authenticator.verify_credential)
-        address = config.listen_host, config.address.aggregator_port
+        address = config.cluster_listen_host, config.address.aggregator_port
         await server.serve(
             await asyncio.start_server(server.accept_connection, *address, ssl=context, backlog=1024)
         )

@@ -22,7 +22,7 @@ import msgspec
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_environment, get_monotonic_time, get_random, get_unix_time
 from splitrank.errors import SplitRankError
-from splitrank.runtime.resources import get_available_cores
+from splitrank.runtime.resources import get_core_count
 from splitrank.store.interface import (
     MAX_COMMIT_BYTES,
     CorruptRecordError,
@@ -119,7 +119,7 @@ class BlobStore:
     @classmethod
     def pace_downloads(cls) -> None:
         """Slow down every download of this process, because gateway workers serve devices on its cores."""
-        cls._download_rate = _PACED_BYTES_PER_CORE_SECOND * len(get_available_cores())
+        cls._download_rate = _PACED_BYTES_PER_CORE_SECOND * get_core_count()
 
     def __init__(self, store: Store, cache_directory: Path) -> None:
         self._store = store

@@ -26,7 +26,7 @@ from splitrank.cli.common import (
 from splitrank.config.node import DEFAULT_BASE_PORT, NodeAddress, load_node_config
 from splitrank.errors import SplitRankError
 from splitrank.runtime.logs import configure_logging
-from splitrank.runtime.resources import get_available_cores
+from splitrank.runtime.resources import get_core_count
 from splitrank.runtime.signals import run_until_terminated
 
 if TYPE_CHECKING:
@@ -213,7 +213,7 @@ def start_gateway_node(
         store_nodes,
         join_credential,
         parse_address(f"{host}={public_host}", f"gateway-{host}-{base_port}", base_port),
-        core_count=len(get_available_cores()),
+        core_count=get_core_count(),
         settings=parse_settings(settings or ()),
         tls_directory=tls_directory,
     )

@@ -201,7 +201,7 @@ def simulate_seeds(
 
     Example: splitrank simulate-seeds 1 200
     """
-    from splitrank.runtime.resources import get_available_cores
+    from splitrank.runtime.resources import get_core_count
     from splitrank.simulation.scenarios.campaign import run_seeds
 
     seeds = range(first_seed, (first_seed if last_seed is None else last_seed) + 1)
@@ -209,7 +209,7 @@ def simulate_seeds(
         raise SplitRankError(f"LAST_SEED must be at least FIRST_SEED, got {last_seed} and {first_seed}")
     results = []
     for result in run_seeds(
-        seeds, 1 if prints_log else process_count or len(get_available_cores()), prints_log=prints_log
+        seeds, 1 if prints_log else process_count or get_core_count(), prints_log=prints_log
     ):
         results.append(result)
         if not is_json and (result.violations or len(seeds) == 1):

@@ -12,7 +12,7 @@ from typing import IO, NamedTuple
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_environment
 from splitrank.protocol.digests import compute_digest
-from splitrank.runtime.resources import get_worker_count
+from splitrank.runtime.resources import CORE_CAPACITY_VARIABLE, get_core_capacity, get_worker_count
 
 ROLE_INDEX_VARIABLE = "SPLITRANK_ROLE_INDEX"
 SINGLE_THREADED_NUMPY = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
@@ -104,6 +104,8 @@ async def start_child(
     A supervisor leads a new process group, which its own children join.
     """
     defaults = _HUGE_PAGE_HEAP if role is Role.GATEWAY else {}
+    if role is not Role.SUPERVISOR:  # A node's processes must agree, also after its CPU quota has changed.
+        environment = {CORE_CAPACITY_VARIABLE: str(get_core_capacity()), **environment}
     return await asyncio.create_subprocess_exec(
         *command_prefix,
         *(sys.executable, "-P", "-m", "splitrank.cluster.entry", role, config_path),

@@ -110,7 +110,6 @@ async def _run_role(
             shared_readiness=shared_readiness if len(readiness_paths) > 1 else None,
             admin_readiness=AdminReadiness(get_admin_progress_path(config)),
             unsaved_keys_path=get_unsaved_keys_path(config),
-            signature_directory=get_metrics_directory(config) / "check-signatures",
             redirections_path=get_metrics_directory(config) / "redirections",
         )
         gc.freeze()  # Imported modules are permanent; excluding them shortens every full collection.

@@ -51,7 +51,7 @@ from splitrank.gateway.certificate import find_identity_error, read_certificates
 from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key
 from splitrank.membership.topology import Topology, get_topology, save_topology
 from splitrank.runtime.files import write_atomically
-from splitrank.runtime.resources import get_available_cores
+from splitrank.runtime.resources import get_core_count
 from splitrank.runtime.secrets import (
     SecretFiles,
     compute_receipt_key_digest,
@@ -149,7 +149,7 @@ def _admit_node(config: NodeConfig, request: _JoinRequest, node_credential: byte
     return _JoinResponse(
         settings=msgspec.to_builtins(settings, enc_hook=str),
         # A weight below 1 keeps devices off this store node, so gateway nodes must not inherit it.
-        weight_per_core=max(config.address.weight, 1.0) / len(get_available_cores()),
+        weight_per_core=max(config.address.weight, 1.0) / get_core_count(),
         topology=topology,
         secret_files={path.name: content for path, content in contents.items()},
     )

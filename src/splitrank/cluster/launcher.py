@@ -31,7 +31,7 @@ from splitrank.membership.probes import is_gateway_ready
 from splitrank.membership.topology import get_topology
 from splitrank.protocol.messages import GatewayAddress
 from splitrank.runtime.processes import stop_process
-from splitrank.runtime.resources import get_available_cores
+from splitrank.runtime.resources import get_core_count
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.interface import StoreFormatError
 
@@ -239,7 +239,7 @@ class LocalCluster:
             [node.config.address for node in self.store_nodes],
             format_join_credential(self.secret_files),
             self._reserve_address(directory.name, host),
-            core_count=core_count or len(self.nodes[0].cores or get_available_cores()),
+            core_count=core_count or len(self.nodes[0].cores) or get_core_count(),
             settings={"gateway": {"worker_count": self.config.gateway.worker_count}},
         )
         self.nodes.append(node := self.node_type(config_path))

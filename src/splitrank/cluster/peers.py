@@ -48,7 +48,7 @@ async def serve_peers(config: NodeConfig, routes: Iterable[web.RouteDef]) -> Asy
         context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=True)
         context.verify_mode = ssl.CERT_OPTIONAL  # A certificate that is presented must still be valid.
         await web.TCPSite(
-            runner, config.listen_host, config.address.store_report_port, ssl_context=context
+            runner, config.cluster_listen_host, config.address.store_report_port, ssl_context=context
         ).start()
         yield
     finally:

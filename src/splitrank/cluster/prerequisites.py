@@ -9,6 +9,7 @@ from splitrank.config.node import PORTS_PER_NODE, NodeConfig
 from splitrank.environment import get_environment
 from splitrank.errors import SplitRankError
 from splitrank.membership.placement import get_supervised_groups
+from splitrank.runtime.sockets import create_tcp_server, create_udp_socket
 
 
 def lock_data_directory(config: NodeConfig) -> IO[str]:
@@ -31,11 +32,16 @@ def check_prerequisites(config: NodeConfig) -> None:
         find_etcd()
     address = config.address
     for port in range(address.base_port, address.base_port + PORTS_PER_NODE):
-        host = config.admin_listen_host if port == address.admin_port else config.listen_host
+        hosts = {
+            address.gateway_port: config.gateway_listen_hosts,
+            address.health_port: config.gateway_listen_hosts,
+            address.admin_port: (config.admin_listen_host,),
+        }
         try:
-            socket.create_server((host, port)).close()
+            for host in hosts.get(port, (config.cluster_listen_host,)):
+                create_tcp_server(host, port).close()
             if port == address.gateway_port and config.gateway.datagrams_enabled:
-                with socket.socket(type=socket.SOCK_DGRAM) as probe:
+                with create_udp_socket(host := config.listen_host, socket.socket) as probe:
                     probe.bind((host, port))
         except OSError as error:
             raise SplitRankError(

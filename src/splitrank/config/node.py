@@ -16,7 +16,6 @@ from splitrank.protocol.messages import GatewayAddress
 
 DEFAULT_BASE_PORT = 7400
 PORTS_PER_NODE = 20
-NODE_PROBE_QUERY = "source=node"  # Tells a node's health check on `gateway_port` from a load balancer's.
 MIN_WEIGHT, MAX_WEIGHT = 0.001, 1000.0
 
 
@@ -32,9 +31,10 @@ class NodeAddress(Section, frozen=True):
         "127.0.0.1"  # How other nodes reach it.
     )
     base_port: Annotated[int, msgspec.Meta(ge=1, le=65536 - PORTS_PER_NODE)] = DEFAULT_BASE_PORT
-    public_host: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._-]*$")] = (
-        ""  # How devices reach it, if not by `host`.
-    )
+    # How devices reach it, if not by `host`. It may be an IPv6 address, without brackets.
+    public_host: Annotated[
+        str, msgspec.Meta(pattern=r"^([A-Za-z0-9._-]*|[0-9A-Fa-f]*(:[0-9A-Fa-f]*){2,7})$")
+    ] = ""
     weight: Annotated[float, msgspec.Meta(ge=MIN_WEIGHT, le=MAX_WEIGHT)] = 1.0  # Its share of the devices.
 
     @property
@@ -43,13 +43,7 @@ class NodeAddress(Section, frozen=True):
 
     @property
     def health_port(self) -> int:
-        """For health checks. It serves like `gateway_port`, because devices of 0.2.0 may have stored it."""
         return self.base_port + 1
-
-    @property
-    def alias_port(self) -> int:
-        """It serves like `gateway_port`, and is never announced. Devices of 0.2.0 may have stored it."""
-        return self.base_port + PORTS_PER_NODE - 1
 
     @property
     def admin_port(self) -> int:
@@ -81,7 +75,7 @@ class NodeConfig(Section, frozen=True):
     # How long the node keeps serving after SIGTERM. Default: 0 for a store node, and for a gateway node
     # long enough for every scrolling device to sync.
     drain_seconds: Annotated[float, msgspec.Meta(ge=0, le=86400)] | None = None
-    listen_host: str = "127.0.0.1"
+    listen_host: str = "127.0.0.1"  # With "::", devices may use IPv4 and IPv6.
     admin_listen_host: str = "127.0.0.1"
     time_scale: PositiveFloat = 1.0  # Accelerates retention and cadence policies, for simulations.
     store: StoreConfig = StoreConfig()
@@ -96,8 +90,8 @@ class NodeConfig(Section, frozen=True):
         endpoints = [(node.host, node.base_port) for node in nodes]
         if len(set(endpoints)) != len(endpoints):
             raise ValueError(f"nodes must differ in host or base_port, got {endpoints}")
-        for host in (self.listen_host, self.admin_listen_host):
-            ipaddress.IPv4Address(host)
+        ipaddress.ip_address(self.listen_host)
+        ipaddress.IPv4Address(self.admin_listen_host)
         if self.store.backend == "sqlite" and len(names) > 1:
             raise ValueError(f'{len(names)} nodes cannot share SQLite; set store.backend = "etcd"')
 
@@ -108,6 +102,21 @@ class NodeConfig(Section, frozen=True):
     @property
     def is_gateway_node(self) -> bool:
         return self.gateway_node is not None
+
+    @property
+    def cluster_listen_host(self) -> str:
+        """Where the ports for other nodes listen. Nodes reach each other over IPv4."""
+        address = ipaddress.ip_address(self.listen_host)
+        if address.version == 4:
+            return self.listen_host
+        return "127.0.0.1" if address.is_loopback else "0.0.0.0"
+
+    @property
+    def gateway_listen_hosts(self) -> tuple[str, ...]:
+        """For TCP. Nodes check each other's gateways, so one IPv6 address is not enough."""
+        if ipaddress.ip_address(self.listen_host).is_unspecified:
+            return (self.listen_host,)
+        return tuple(dict.fromkeys((self.listen_host, self.cluster_listen_host)))
 
     @property
     def format_error_path(self) -> Path:
@@ -141,8 +150,8 @@ class NodeConfig(Section, frozen=True):
         return f"http://{self.admin_listen_host}:{node.admin_port}"
 
     def get_gateway_address(self, node: NodeAddress) -> GatewayAddress:
-        origin = f"{self.gateway_scheme}://{node.public_host or node.host}"
-        return GatewayAddress(f"{origin}:{node.gateway_port}")
+        host = f"[{node.public_host}]" if ":" in node.public_host else node.public_host or node.host
+        return GatewayAddress(f"{self.gateway_scheme}://{host}:{node.gateway_port}")
 
     def list_gateway_addresses(self) -> list[GatewayAddress]:
         return list(map(self.get_gateway_address, self.nodes))

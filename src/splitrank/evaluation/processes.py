@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from typing import Any, TypeVar
 
-from splitrank.runtime.resources import get_available_cores
+from splitrank.runtime.resources import get_core_count
 
 _CHUNK_LENGTH = 32
 _MIN_ELEMENTS_PER_PROCESS = 120
@@ -43,7 +43,7 @@ def map_in_processes(
     function: Callable[[ElementT], ResultT], elements: Sequence[ElementT]
 ) -> Iterator[ResultT]:
     """Yield the results in order. The side effects of `function` may be lost."""
-    count = min(len(get_available_cores()), len(elements) // _MIN_ELEMENTS_PER_PROCESS, _MAX_PROCESS_COUNT)
+    count = min(get_core_count(), len(elements) // _MIN_ELEMENTS_PER_PROCESS, _MAX_PROCESS_COUNT)
     if count < 2 or sys.platform != "linux":  # The system libraries of macOS do not support a fork.
         yield from map(function, elements)
         return

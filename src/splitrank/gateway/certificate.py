@@ -2,8 +2,10 @@
 
 import datetime
 import ipaddress
+import logging
 from pathlib import Path
 
+import utls
 from cryptography import x509
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
@@ -17,6 +19,8 @@ from splitrank.gateway.https.tls import TlsTerminator, create_gateway_tls_contex
 from splitrank.runtime.secrets import SecretFiles, read_secret
 
 _MAX_NOTICE = datetime.timedelta(days=14)
+
+logger = logging.getLogger(__name__)
 
 
 def read_certificates(path: Path) -> list[x509.Certificate]:
@@ -79,6 +83,13 @@ def _find_algorithm_error(certificate: x509.Certificate) -> str:
     return ""
 
 
+def _has_slow_key(certificate: x509.Certificate) -> bool:
+    try:
+        return not isinstance(getattr(certificate.public_key(), "curve", None), ec.SECP256R1)
+    except (UnsupportedAlgorithm, ValueError):
+        return False
+
+
 def find_identity_error(certificate: x509.Certificate, host: str | None) -> str:
     names = x509.GeneralNames([])
     for value in (extension.value for extension in certificate.extensions):
@@ -102,8 +113,9 @@ class GatewayCertificate:
         # Which name a load balancer expects of its backends, if any, is its own setting.
         address = config.address
         self._host = None if config.gateway.load_balancer_url else address.public_host or address.host
-        self.terminator = TlsTerminator(create_gateway_tls_context(self._files))
+        self._reported_certificates: set[x509.Certificate] = set()
         self.chain = read_certificates(self._files.gateway_certificate)
+        self.terminator = TlsTerminator(self._create_context(self.chain[0]))
         self._identity_error = find_identity_error(self.chain[0], self._host)
 
     def find_error(self) -> str:
@@ -118,8 +130,20 @@ class GatewayCertificate:
         errors = [*map(_find_validity_error, chain), find_identity_error(chain[0], self._host)]
         if any(errors):
             raise SplitRankError(self._format_error("; ".join(filter(None, errors))))
-        self.terminator.context = create_gateway_tls_context(self._files)
+        self.terminator.context = self._create_context(chain[0])
         self.chain, self._identity_error = chain, ""
+
+    def _create_context(self, certificate: x509.Certificate) -> utls.SSLContext:
+        has_slow_key = _has_slow_key(certificate)
+        context = create_gateway_tls_context(self._files, allows_resumption=has_slow_key)
+        if has_slow_key and certificate not in self._reported_certificates:
+            self._reported_certificates.add(certificate)
+            logger.warning(
+                "%s has no ECDSA P-256 key, so a full TLS handshake takes several times the CPU time; "
+                "request the certificate for such a key",
+                self._files.gateway_certificate.name,
+            )
+        return context
 
     def _format_error(self, cause: str) -> str:
         return cause and f"devices refuse {self._files.gateway_certificate.name}: {cause}"

@@ -5,7 +5,7 @@ from enum import StrEnum
 import aiohttp
 import msgspec
 
-from splitrank.config.node import NODE_PROBE_QUERY, NodeAddress, NodeConfig
+from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.protocol.refusals import Refusal
 
 _TIMEOUT_SECONDS = 2.0
@@ -37,7 +37,7 @@ async def probe_gateway(config: NodeConfig, node: NodeAddress) -> GatewayHealth 
     The certificate is not verified: the probe sends no secret, and it may name only the shop's public host.
     """
     port = node.health_port if node.name == config.name else node.gateway_port
-    url = f"{config.gateway_scheme}://{node.host}:{port}/readyz?{NODE_PROBE_QUERY}"
+    url = f"{config.gateway_scheme}://{node.host}:{port}/readyz"
     timeout = aiohttp.ClientTimeout(total=_TIMEOUT_SECONDS)
     try:
         async with (

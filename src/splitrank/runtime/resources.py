@@ -1,11 +1,18 @@
 """Operating system resources of this process."""
 
+import functools
+import math
 import os
 import resource
 import sys
 
 from splitrank.config.gateway import GatewayConfig
 from splitrank.environment import get_environment
+from splitrank.runtime.cgroups import read_cpu_quota
+
+CORE_CAPACITY_VARIABLE = "SPLITRANK_CORE_CAPACITY"
+
+_get_cpu_quota = functools.cache(read_cpu_quota)
 
 
 def get_available_cores() -> list[int]:
@@ -15,6 +22,17 @@ def get_available_cores() -> list[int]:
     if sys.platform == "linux":
         return sorted(os.sched_getaffinity(0))
     return list(range(os.cpu_count() or 1))
+
+
+def get_core_capacity() -> float:
+    """Return the CPU seconds that this process may use in a second, within its container's quota."""
+    if get_environment().is_virtual:
+        return 1.0
+    return float(os.environ.get(CORE_CAPACITY_VARIABLE) or min(len(get_available_cores()), _get_cpu_quota()))
+
+
+def get_core_count() -> int:
+    return math.ceil(get_core_capacity())
 
 
 def raise_open_file_limit() -> int:
@@ -27,4 +45,4 @@ def raise_open_file_limit() -> int:
 
 def get_worker_count(config: GatewayConfig) -> int:
     """Return the number of gateway workers on this machine."""
-    return config.get_worker_count(len(get_available_cores()), raise_open_file_limit())
+    return config.get_worker_count(get_core_count(), raise_open_file_limit())

@@ -37,7 +37,7 @@ from splitrank.runtime.checksummed_json import encode_checksummed, is_corrupt
 from splitrank.runtime.files import get_file_stamp, sync_directory, write_atomically
 from splitrank.runtime.processes import stop_process
 from splitrank.runtime.progress import wait_for_stall
-from splitrank.runtime.resources import get_available_cores
+from splitrank.runtime.resources import get_core_count
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.etcd import WRITE_BARRIER_KEY, EtcdStore, has_corrupt_record
 from splitrank.store.etcd_client import EtcdClient, MemberConnection, RpcError
@@ -256,7 +256,7 @@ class EtcdProcess:
 
     async def start(self, peer_urls: Mapping[str, str], new_group_token: str = "") -> None:
         """Start serving. etcd reads the arguments only if it has no log."""
-        address, listen_host = self._config.address, self._config.listen_host
+        address, listen_host = self._config.address, self._config.cluster_listen_host
         files = SecretFiles(self._config.secrets_directory)
         tls_flags = {
             "cert-file": files.node_certificate,
@@ -385,7 +385,7 @@ class EtcdProcess:
         # An orphaned member would run on while the next supervisor takes it for stopped.
         prefix: Sequence[str] = ("setpriv", "--pdeathsig=KILL") if sys.platform == "linux" else ()
         environment = {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
-        thread_count = min(len(get_available_cores()), _MAX_THREAD_COUNT)
+        thread_count = min(get_core_count(), _MAX_THREAD_COUNT)
         self._process = await asyncio.create_subprocess_exec(
             *prefix,
             find_etcd(),

@@ -8,11 +8,13 @@ import mmap
 import socket
 import struct
 import sys
-from typing import Any
+from typing import Any, NamedTuple
 
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
+from splitrank.gateway.sources import pack_address, unmap_source
 from splitrank.protocol.datagrams import MAX_DATAGRAM_BYTES, MAX_PART_COUNT, RequestKind
+from splitrank.runtime.sockets import create_udp_socket
 
 # A datagram, its source as `pack_address` returns it, and what the socket needs to reply.
 Packet = tuple[bytes, bytes, Any]
@@ -26,14 +28,10 @@ _VECTOR_LENGTH = 256
 # Linux's constants and structures, which Python 3.11 does not export.
 _IP_PKTINFO = 8
 _IP_MTU_DISCOVER, _IP_PMTUDISC_PROBE = 10, 3
+_IPV6_MTU_DISCOVER, _IPV6_RECVPKTINFO, _IPV6_PKTINFO = 23, 49, 50
 _UDP_SEGMENT = 103
 _SO_ATTACH_FILTER, _SO_DETACH_FILTER = 26, 27
-_PKTINFO_HEADER = struct.pack("@Nii", 28, socket.IPPROTO_IP, _IP_PKTINFO)  # cmsghdr
 _MESSAGE_HEADER = struct.Struct("@PIPNPNi4xI4x")  # mmsghdr
-_NAME_BYTES, _CONTROL_BYTES = 16, 32  # sockaddr_in; cmsghdr and in_pktinfo
-# Without `ipi_ifindex`, so that a reply keeps the local address and routing selects the interface.
-_RECEIVED_SLOT = struct.Struct("2x6s28x4s24x")
-_SENT_SLOT = struct.Struct("@H6s8x16s4x4s8xPN")  # The name, the control message and an iovec.
 _BACKGROUND_FILTER = (  # Classic BPF: opcode, jump if true, jump if false, operand.
     (0x30, 0, 0, 8 + 1),  # Load `kind`, which follows the UDP header and the version.
     (0x25, 0, 1, RequestKind.DELAYED_SYNC),  # If it is greater,
@@ -41,12 +39,41 @@ _BACKGROUND_FILTER = (  # Classic BPF: opcode, jump if true, jump if false, oper
     (0x06, 0, 0, 0),  # and otherwise drop it.
 )
 
+# The interface lacks checksum offload, or the socket or the route does not permit segmentation.
+_SEGMENTATION_ERRORS = errno.EIO, errno.EINVAL, errno.EMSGSIZE
+
 logger = logging.getLogger(__name__)
 
 
-def pack_address(address: tuple[str, int]) -> bytes:
-    """Return the port and the IPv4 host, as in a `sockaddr_in`."""
-    return address[1].to_bytes(2) + socket.inet_aton(address[0])
+class _SlotLayout(NamedTuple):
+    """The start of a message's slot: a socket address, a control message with the local host, and an iovec.
+
+    The interface's index is omitted, so that a reply keeps the local host and routing selects the interface.
+    """
+
+    name_bytes: int
+    control_bytes: int
+    control_header: bytes  # cmsghdr
+    received_fields: struct.Struct  # The peer and the local host.
+    sent_fields: struct.Struct  # The family, the peer, `control_header`, the local host and the iovec.
+
+
+_SLOT_LAYOUTS = {
+    socket.AF_INET: _SlotLayout(
+        16,
+        32,
+        struct.pack("@Nii", 28, socket.IPPROTO_IP, _IP_PKTINFO),
+        struct.Struct("2x6s28x4s24x"),
+        struct.Struct("@H6s8x16s4x4s8xPN"),
+    ),
+    socket.AF_INET6: _SlotLayout(
+        32,
+        40,
+        struct.pack("@Nii", 36, socket.IPPROTO_IPV6, _IPV6_PKTINFO),
+        struct.Struct("2x26s20x16s24x"),
+        struct.Struct("@H26s4x16s16s8xPN"),
+    ),
+}
 
 
 class UdpSocket(socket.socket):
@@ -76,8 +103,10 @@ class UdpSocket(socket.socket):
 class _MessageVector:
     """The argument of `recvmmsg` or `sendmmsg`. Each header points to a slot: name, control, iovec, data."""
 
-    def __init__(self, data_bytes: int) -> None:
-        slot_bytes = _SENT_SLOT.size + data_bytes
+    def __init__(self, family: socket.AddressFamily, data_bytes: int) -> None:
+        self._family, self.layout = int(family), _SLOT_LAYOUTS[family]
+        name_bytes, control_bytes = self.layout.name_bytes, self.layout.control_bytes
+        slot_bytes = self.layout.sent_fields.size + data_bytes
         headers_end = _VECTOR_LENGTH * _MESSAGE_HEADER.size
         self.buffer = mmap.mmap(-1, headers_end + _VECTOR_LENGTH * slot_bytes)  # Its slices are `bytes`.
         self.slot_offsets = range(headers_end, len(self.buffer), slot_bytes)
@@ -85,22 +114,16 @@ class _MessageVector:
         self._address = ctypes.addressof(ctypes.c_char.from_buffer(self.buffer))
         for index, offset in enumerate(self.slot_offsets):
             name = self._address + offset
-            control, vector = name + _NAME_BYTES, name + _NAME_BYTES + _CONTROL_BYTES
-            fields = name, _NAME_BYTES, vector, 1, control, _CONTROL_BYTES, 0, 0
+            control, vector = name + name_bytes, name + name_bytes + control_bytes
+            fields = name, name_bytes, vector, 1, control, control_bytes, 0, 0
             _MESSAGE_HEADER.pack_into(self.buffer, index * _MESSAGE_HEADER.size, *fields)
             self.write_slot(offset, b"", b"", bytes(data_bytes))
 
     def write_slot(self, offset: int, peer: bytes, local_host: bytes, data: bytes) -> None:
-        start, length = offset + _SENT_SLOT.size, len(data)
-        _SENT_SLOT.pack_into(
-            self.buffer,
-            offset,
-            socket.AF_INET,
-            peer,
-            _PKTINFO_HEADER,
-            local_host,
-            self._address + start,
-            length,
+        fields, header = self.layout.sent_fields, self.layout.control_header
+        start, length = offset + fields.size, len(data)
+        fields.pack_into(
+            self.buffer, offset, self._family, peer, header, local_host, self._address + start, length
         )
         self.buffer[start : start + length] = data
 
@@ -114,12 +137,16 @@ class LinuxUdpSocket(UdpSocket):
     def __init__(self, family: int, kind: int) -> None:
         super().__init__(family, kind)
         self._libc = ctypes.CDLL(None, use_errno=True)
-        self._received = _MessageVector(_RECEIVE_BYTES)
-        self._sent = _MessageVector(MAX_PART_COUNT * MAX_DATAGRAM_BYTES)
+        self._received = _MessageVector(self.family, _RECEIVE_BYTES)
+        self._sent = _MessageVector(self.family, MAX_PART_COUNT * MAX_DATAGRAM_BYTES)
         # A reply must come from the address that the request was sent to, of the several that a host has.
-        self.setsockopt(socket.IPPROTO_IP, _IP_PKTINFO, 1)
+        self.setsockopt(socket.IPPROTO_IP, _IP_PKTINFO, family == socket.AF_INET)
         # Never fragment, and ignore ICMP's reports of the path MTU, which anyone can forge.
         self.setsockopt(socket.IPPROTO_IP, _IP_MTU_DISCOVER, _IP_PMTUDISC_PROBE)
+        self._is_ipv6 = family == socket.AF_INET6
+        if self._is_ipv6:  # IPv4 peers then have mapped addresses, and IPV6_PKTINFO too.
+            self.setsockopt(socket.IPPROTO_IPV6, _IPV6_RECVPKTINFO, 1)
+            self.setsockopt(socket.IPPROTO_IPV6, _IPV6_MTU_DISCOVER, _IP_PMTUDISC_PROBE)
         self._set_segment_size(MAX_DATAGRAM_BYTES)
 
     def set_background_filter(self, is_enabled: bool) -> None:
@@ -141,41 +168,53 @@ class LinuxUdpSocket(UdpSocket):
     def receive_packets(self, max_count: int) -> list[Packet]:
         packets: list[Packet] = []
         vector, buffer, count = self._received, self._received.buffer, _VECTOR_LENGTH
+        fields = vector.layout.received_fields
         while count == _VECTOR_LENGTH and len(packets) < max_count:
             count = self._libc.recvmmsg(self.fileno(), vector.get_header_pointer(0), _VECTOR_LENGTH, 0, None)
             for offset, length in zip(vector.slot_offsets, vector.lengths[: max(count, 0)], strict=False):
-                source, local_host = _RECEIVED_SLOT.unpack_from(buffer, offset)
-                start = offset + _RECEIVED_SLOT.size
-                packets.append((buffer[start : start + length], source, local_host))
+                route, start = fields.unpack_from(buffer, offset), offset + fields.size
+                # A `sockaddr_in6` has the flow label between the port and the host.
+                source = unmap_source(route[0][:2] + route[0][6:22]) if self._is_ipv6 else route[0]
+                packets.append((buffer[start : start + length], source, route))
         return packets
 
     def send_datagrams(self, transmissions: list[Transmission]) -> None:
+        if rejected := self._send_batches(transmissions):
+            sent_byte_count = metrics.BYTES.counts["sent"]
+            self._set_segment_size(0)
+            self._send_batches(rejected)
+            if (
+                metrics.BYTES.counts["sent"] == sent_byte_count
+            ):  # A forged source port of 0 causes EINVAL too.
+                self._set_segment_size(MAX_DATAGRAM_BYTES)
+
+    def _send_batches(self, transmissions: list[Transmission]) -> list[Transmission]:
+        """Return those that may have failed because of segmentation."""
         if not self._has_segmentation:
             transmissions = [([each], packet) for datagrams, packet in transmissions for each in datagrams]
-        vector = self._sent
+        vector, rejected = self._sent, []
         for start in range(0, len(transmissions), _VECTOR_LENGTH):
             batch, index = transmissions[start : start + _VECTOR_LENGTH], 0
             for offset, (datagrams, packet) in zip(vector.slot_offsets, batch, strict=False):
-                vector.write_slot(offset, packet[1], packet[2], b"".join(datagrams))
+                vector.write_slot(offset, packet[2][0], packet[2][1], b"".join(datagrams))
             while index < len(batch):
                 count = self._libc.sendmmsg(
                     self.fileno(), vector.get_header_pointer(index), len(batch) - index, 0
                 )
                 if count > 0:
                     metrics.BYTES.counts["sent"] += sum(vector.lengths[index : index + count])
-                elif ctypes.get_errno() == errno.EIO and self._has_segmentation:
-                    self._set_segment_size(0)  # The interface lacks checksum offload.
-                    self.send_datagrams(transmissions[start + index :])
-                    return
+                elif self._has_segmentation and ctypes.get_errno() in _SEGMENTATION_ERRORS:
+                    rejected.append(batch[index])
                 else:
                     metrics.DATAGRAMS.counts["send_failed"] += 1
                 index += max(count, 1)
+        return rejected
 
 
 def open_udp_socket(host: str, port: int) -> UdpSocket:
     """Return a socket that shares its port with the node's other workers. A source stays with one."""
     is_linux_64 = sys.platform == "linux" and sys.maxsize > 2**32
-    udp_socket = (LinuxUdpSocket if is_linux_64 else UdpSocket)(socket.AF_INET, socket.SOCK_DGRAM)
+    udp_socket = create_udp_socket(host, LinuxUdpSocket if is_linux_64 else UdpSocket)
     udp_socket.setblocking(False)
     udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
     udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES)
@@ -185,7 +224,10 @@ def open_udp_socket(host: str, port: int) -> UdpSocket:
     except OSError as error:
         udp_socket.close()
         raise SplitRankError(f"cannot listen on UDP {host}:{port}: {error.strerror}") from error
-    if udp_socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) < _BUFFER_BYTES and host != "127.0.0.1":
+    if udp_socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) < _BUFFER_BYTES and host not in (
+        "127.0.0.1",
+        "::1",
+    ):
         logger.warning(
             "bursts of datagrams may be lost; set net.core.rmem_max and wmem_max to %d", _BUFFER_BYTES
         )

@@ -9,10 +9,8 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from enum import IntEnum
 
-from splitrank.config.node import NODE_PROBE_QUERY
 from splitrank.gateway import metrics
 from splitrank.gateway.https.connection_table import ConnectionTable, EvictionPool
-from splitrank.gateway.https.health_checks import HEALTH_CHECK_PATHS, CheckSignatures, compute_signature
 from splitrank.gateway.https.messages import (
     HttpCodec,
     RequestHandler,
@@ -24,6 +22,7 @@ from splitrank.gateway.https.poller import READABLE, WRITABLE
 from splitrank.gateway.https.tcp_info import get_queue_delay
 from splitrank.gateway.https.tls import TlsTerminator
 from splitrank.gateway.https.websocket import WebSocketCodec, encode_upgrade_response
+from splitrank.gateway.sources import get_source_prefix
 from splitrank.protocol.refusals import RefusalError
 
 # Between two requests with a valid token, each read costs 1 and each other response costs more.
@@ -52,7 +51,6 @@ class ConnectionContext:
     table: ConnectionTable
     tls: TlsTerminator | None
     handle_request: RequestHandler
-    check_signatures: CheckSignatures
 
 
 class Connection:
@@ -67,7 +65,6 @@ class Connection:
         "_polled_events",
         "_progress",
         "_record_sent",
-        "_signature",
         "_socket",
         "_source_host",
         "_tls_session",
@@ -89,7 +86,6 @@ class Connection:
         self._context = context
         self._socket = client_socket
         self._source_host = source_host
-        self._signature: int | None = None  # Of the first bytes, until the first request.
         self._tls_session = context.tls and context.tls.create_session()
         self._is_handshaking = context.tls is not None
         self._progress = _Progress.ACCEPTED
@@ -115,8 +111,6 @@ class Connection:
                 if not received:
                     self.close()
                     return
-                if self._signature is None and self._progress is _Progress.ACCEPTED:
-                    self._signature = compute_signature(self._source_host, received)
             yield
             plaintext = b"" if self._is_closing else received
             if plaintext and self._is_handshaking:
@@ -197,13 +191,6 @@ class Connection:
             self._is_closing = codec.is_closed
             return codec.interim_response
         head, body = request
-        if (
-            self._signature is not None
-            and head.path in HEALTH_CHECK_PATHS
-            and NODE_PROBE_QUERY not in head.query
-        ):
-            self._context.check_signatures.record_signature(self._signature)
-        self._signature = None
         if head.websocket_key:
             self._codec = WebSocketCodec()
             return encode_upgrade_response(head)
@@ -305,7 +292,7 @@ class Connection:
         self._enter_pool(self._progress, self._context.table.limits.transfer_timeout_seconds)
 
     def _enter_pool(self, state: object, timeout_seconds: float) -> None:
-        source_bucket = zlib.crc32(self._source_host.encode()) % _SOURCE_BUCKET_COUNT
+        source_bucket = zlib.crc32(get_source_prefix(self._source_host)) % _SOURCE_BUCKET_COUNT
         self._context.table.enter_pool(self, (source_bucket, state), timeout_seconds)
 
     def _poll_events(self, events: int) -> None:

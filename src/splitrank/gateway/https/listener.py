@@ -8,6 +8,7 @@ from typing import NamedTuple
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
 from splitrank.gateway.rounds import select_queue_end
+from splitrank.runtime.sockets import create_tcp_server
 
 BACKLOG = 4096  # The default of net.core.somaxconn, to which the kernel lowers it.
 _SEND_BUFFER_BYTES = 1 << 16  # Holds a whole sync response, and bounds the kernel memory of a slow reader.
@@ -50,20 +51,14 @@ class AdmissionQueue(deque[QueuedSocket]):
         return self.pop() if select_queue_end(now - self[0].accept_time) else self.popleft()
 
     def shed_sockets(self, min_accept_time: float) -> None:
-        for queued in self.take_late_sockets(min_accept_time):
-            shed_connection(queued)
-
-    def take_late_sockets(self, min_accept_time: float) -> list[QueuedSocket]:
-        late_sockets = []
         while len(self) > _MIN_QUEUE_LENGTH and self[0].accept_time < min_accept_time:
-            late_sockets.append(self.popleft())
-        return late_sockets
+            shed_connection(self.popleft())
 
 
 def create_listening_socket(host: str, port: int) -> socket.socket:
     """Return a socket that shares its port with the other workers of the node."""
     try:
-        listening = socket.create_server((host, port), backlog=BACKLOG, reuse_port=True)
+        listening = create_tcp_server(host, port, backlog=BACKLOG, reuse_port=True)
     except OSError as error:
         raise SplitRankError(f"cannot listen on {host}:{port}: {error.strerror}") from error
     listening = _ListeningSocket(fileno=listening.detach())

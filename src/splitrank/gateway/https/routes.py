@@ -13,11 +13,10 @@ from splitrank.candidates.packs import PackStore
 from splitrank.environment import get_unix_time
 from splitrank.gateway.admission import LoadMonitor
 from splitrank.gateway.datagram.tickets import TicketSealer
-from splitrank.gateway.datagram.udp import pack_address
 from splitrank.gateway.https.downloads import DownloadService
-from splitrank.gateway.https.health_checks import HEALTH_CHECK_PATHS, answer_health_check
 from splitrank.gateway.https.messages import RequestHead, Response, format_head, format_refusal
 from splitrank.gateway.service import DeviceRequest, MessageHandler, Reply, convert_error
+from splitrank.gateway.sources import pack_address
 from splitrank.gateway.witnesses import HEAD_REPORT_PATH, HeadReport
 from splitrank.protocol.datagrams import (
     MAX_TICKET_COUNT,
@@ -43,6 +42,7 @@ from splitrank.versions.follower import VersionFollower
 _REQUEST_TYPES: dict[str, type[DeviceRequest]] = {SYNC_PATH: SyncRequest, UPLOADS_PATH: UploadRequest}
 _MODEL_PATH_PATTERN = re.compile(re.escape(MODELS_PATH) + r"([1-9][0-9]{0,9}|latest)")
 _PREVIEW_PATH_PATTERN = re.compile(re.escape(PREVIEWS_PATH) + r"([0-9a-f]{16}\.(?:json|pack))")
+_CHECK_PATHS = ("/healthz", "/readyz", HEAD_REPORT_PATH)
 _PROTOCOL_1_PATHS = ("/v1/sync", "/v1/uploads")
 _PROTOCOL_1_RETRY_MS = 3_600_000
 _MAX_PENDING_MODEL_READS = 32
@@ -52,6 +52,9 @@ _MANIFEST_HEAD = format_head(
     HTTPStatus.OK, f"Content-Type: {CONTENT_TYPE}", "Cache-Control: public, max-age=31536000, immutable"
 )
 _LATEST_MANIFEST_HEAD = format_head(HTTPStatus.OK, f"Content-Type: {CONTENT_TYPE}", "Cache-Control: no-store")
+_HEALTHY = Response(
+    format_head(HTTPStatus.OK, "Content-Type: text/plain", "Cache-Control: no-store"), b"ok\n"
+)
 _REPORT_HEAD = format_head(HTTPStatus.OK, "Content-Type: application/json", "Cache-Control: no-store")
 _PREFLIGHT = Response(
     format_head(
@@ -108,6 +111,16 @@ class HttpRoutes:
             return self._format_reply(head, source_host, reply)
         return self._loop.create_task(self._finish_reply(head, source_host, reply))
 
+    def handle_check(self, head: RequestHead, *_: object) -> Response:
+        """Answer a request on `health_port`. A failed check is no refused device, so no metric counts it."""
+        if head.path not in _CHECK_PATHS:
+            message = "this port serves only /healthz and /readyz; devices use the port below it"
+            return format_refusal(Refusal(RefusalCode.NOT_FOUND, message))
+        if head.path == HEAD_REPORT_PATH:
+            return Response(_REPORT_HEAD, msgspec.json.encode(self._get_head_report()))
+        reason = self._get_unready_reason() if head.path == "/readyz" else ""
+        return format_refusal(Refusal(RefusalCode.RETRY_ELSEWHERE, reason)) if reason else _HEALTHY
+
     async def _finish_reply(
         self, head: RequestHead, source_host: str, reply: asyncio.Future[Reply]
     ) -> Response:
@@ -118,7 +131,7 @@ class HttpRoutes:
             return format_refusal(reply.content, is_authenticated=reply.is_admitted)
         response_head = _FRAME_HEAD
         if TICKETS_QUERY in head.query:
-            address = pack_address((source_host, 0))
+            address = self._sealer.reduce_address(pack_address((source_host, 0)))
             if tickets := self._sealer.issue_tickets(MAX_TICKET_COUNT, address, int(get_unix_time())):
                 response_head += f"{TICKETS_HEADER}: {format_tickets(tickets)}\r\n".encode()
         return Response(response_head, reply.content, reply.is_authenticated, None, self.closes_connections)
@@ -133,10 +146,8 @@ class HttpRoutes:
             except EncodingPendingError as error:
                 return self._loop.create_task(self._finish_pack(head, error.future))
         if head.method in ("GET", "HEAD"):
-            if head.path in HEALTH_CHECK_PATHS:
-                return answer_health_check(head.path, self._get_unready_reason)
-            if head.path == HEAD_REPORT_PATH:
-                return Response(_REPORT_HEAD, msgspec.json.encode(self._get_head_report()))
+            if head.path in _CHECK_PATHS:
+                return self.handle_check(head)
             if match := _PREVIEW_PATH_PATTERN.fullmatch(head.path):
                 try:
                     content = (self._preview_directory / match[1]).read_bytes()

@@ -10,14 +10,16 @@ from splitrank.runtime.secrets import SecretFiles
 _MIN_READ_BYTES = 1024
 
 
-def create_gateway_tls_context(secret_files: SecretFiles) -> utls.SSLContext:
+def create_gateway_tls_context(
+    secret_files: SecretFiles, *, allows_resumption: bool = False
+) -> utls.SSLContext:
     context = utls.SSLContext(utls.PROTOCOL_TLS_SERVER)
     context.set_ciphers("ECDHE+AESGCM:ECDHE+CHACHA20")
     # Android 7.0 offers only P-256. A client that could select P-384 would cost five times as much.
     context.set_ecdh_curve("X25519:P-256")
     context.set_alpn_protocols(["http/1.1"])
-    # A resumed TLS 1.3 handshake repeats the key exchange, and costs as much as a full one without tickets.
-    context.num_tickets = 0
+    # A resumed TLS 1.3 handshake skips only the signature, which with P-256 costs as much as a ticket.
+    context.num_tickets = int(allows_resumption)
     try:
         context.load_cert_chain(secret_files.gateway_certificate, secret_files.gateway_key, password="")
     except (OSError, ValueError) as error:
