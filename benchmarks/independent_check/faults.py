@@ -20,6 +20,7 @@ from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalNode
 from splitrank.cluster.ports import reserve_port_block
 from splitrank.errors import SplitRankError
+from splitrank.store.interface import StoreUnavailableError
 
 RECOVERY_TIMEOUT_SECONDS = 90
 ABSENCE_SECONDS = 8
@@ -406,10 +407,20 @@ class Nemesis:
             await self._kill(nodes := [each for each in self._cluster.store_nodes if each.is_running])
             await self._start(nodes)
 
+    async def _remove_store_node(self, node):
+        """The nodes have just restarted, so the store gets RECOVERY_TIMEOUT_SECONDS, as after any fault."""
+        deadline = asyncio.get_running_loop().time() + RECOVERY_TIMEOUT_SECONDS
+        try:
+            await self._cluster.remove_node(node)
+        except StoreUnavailableError:  # The command's own timeout is shorter.
+            async with asyncio.timeout_at(deadline):
+                await wait_for_next(self._recorder.acknowledged)
+            await self._cluster.remove_node(node)
+
     async def _replace_store_node(self):
         replaced, other = self._choose_nodes(2)
         await self._add_store_node(other, "replace-node", replaced.config.name)
-        await self._cluster.remove_node(replaced)
+        await self._remove_store_node(replaced)
 
     async def _add_and_remove_store_node(self):
         """One of the remaining nodes returns with a disk from before both changes."""
@@ -421,4 +432,4 @@ class Nemesis:
             await self._kill(nodes := self._cluster.store_nodes)
             await self._damage_disks([damaged], "old")
             await self._start(nodes)
-            await self._cluster.remove_node(removed)
+            await self._remove_store_node(removed)
