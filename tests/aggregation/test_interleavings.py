@@ -54,7 +54,7 @@ def create_unreliable_network(random, late_calls):
     return intercept
 
 
-@pytest.mark.parametrize("seed", list_seeds(12))
+@pytest.mark.parametrize("seed", list_seeds(12, regression_seeds=(236, 438)))
 async def test_every_acknowledged_upload_has_one_position_and_one_outcome(start_harness, monkeypatch, seed):
     for module in (log_module, shard_module):  # Seals would otherwise take a thousand batches.
         monkeypatch.setattr(module, "MAX_SEGMENT_BATCH_COUNT", 5)
@@ -76,9 +76,13 @@ async def test_every_acknowledged_upload_has_one_position_and_one_outcome(start_
         sent.append((random.choice(device_ids), request))
         return sent[-1]
 
+    def count_acknowledged_uploads():
+        return sum(any(isinstance(answer, LogPosition) for answer in each) for each in answers.values())
+
     async def run_gateway():
         answer_count = 0
-        while answer_count < 20:
+        # Frequent rollbacks can make nearly all of the first uploads stale.
+        while answer_count < 20 or (answer_count < 200 and count_acknowledged_uploads() <= 10):
             uploads = [choose_upload() for _ in range(random.randint(1, 6))]
             reply = await random.choice(aggregators).submit_uploads(create_table(uploads))
             answer_count += not reply.error
