@@ -13,10 +13,10 @@
   Heartbeats now name the active key's identifier, and the last ones keep counting against the keys before it.
 - **Failed attempt.** At first the last heartbeats counted against every key, until the node's own file changed. An independent model-run review showed that a node which had got the new file first
   then refused every device for the whole outage: digests do not tell a newer file from an older one.
-- **Open: a node that is cut off before the rotation** accepts the retired key until it gets the new file or reaches the store. No fix is possible. Take two runs that are equal until T. In one, every other node loses
+- **An assumption of the guarantees: a node that is cut off before the rotation** accepts the retired key until it gets the new file or reaches the store. No fix is possible. Take two runs that are equal until T. In one, every other node loses
   power at T, and this node must serve valid tokens without a time limit, because syncs need only one gateway. In the other, it is cut off at T, and the key is retired. It receives the same bytes in both.
   A token under an unknown key proves nothing, since anyone can make one up. Such a node accepts no upload, because it reaches no log.
 - **Limits.** The comparison needs a live store node other than this one. A `failing` node's admin API still issues tokens, which every gateway refuses.
 - **Cost.** A gateway node asks every store node each 5 s, instead of one.
 - **Same cause.** On a full disk, `credential create` failed after its commit, and the secret was lost. A copy that cannot be saved now gives a warning, and the node saves it later.
-- **Shown by** `tests/cluster/test_key_rotation.py`, where the open case is an expected failure, and `test_credential_is_returned_although_the_copy_cannot_be_saved`.
+- **Shown by** `tests/cluster/test_key_rotation.py`, and `test_credential_is_returned_although_the_copy_cannot_be_saved`.

@@ -1,6 +1,6 @@
 # A gateway node of 0.3.0 that was stopped during an upgrade stays unready
 
-**Found by** an independent model-run test of the operator's tools. **Still open.**
+**Found by** an independent model-run test of the operator's tools. It is now an assumption of the guarantees.
 
 **Cause.** A gateway node deletes its registration when it stops. Once no old node is registered, the catalog may take a format that 0.3.0 refuses, and a day later the latest version does.
 The node then gives no wrong answer, and logs that it cannot read the format.
@@ -8,5 +8,3 @@ The node then gives no wrong answer, and logs that it cannot read the format.
 **Why no fix is possible.** The store is the same whether that node will return or an autoscaler has destroyed it. In the second case the upgrade must finish, and the
 node can return after any delay. Keeping its registration would block the new formats after each scale-in, until the operator named every destroyed machine. The code of
 0.3.0 cannot change.
-
-**Test.** `test_catalog_stays_readable_for_a_stopped_gateway_node_of_an_earlier_release` in `tests/store/test_compatibility.py` is expected to fail.

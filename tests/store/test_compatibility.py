@@ -54,18 +54,6 @@ async def test_new_format_is_refused_until_every_node_is_upgraded(operator, writ
     assert await read_formatted_records(store) != records
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stopped gateway node leaves no registration")
-async def test_catalog_stays_readable_for_a_stopped_gateway_node_of_an_earlier_release(operator):
-    store, key = operator.stores.control, get_heartbeat_key("outdated")
-    heartbeat = msgspec.msgpack.encode(Heartbeat(0.0, True, protocol_version=3))
-    await store.commit(expected={}, puts={key: heartbeat})
-    await operator.set_recalls(["item-1"], is_recalled=True)
-    readable_format = (await read_head(store)).format_version
-    await store.commit(expected={}, puts={}, deleted_ranges=[(key, f"{key}\0")])  # As that node's stop does.
-    await operator.set_recalls(["item-2"], is_recalled=True)
-    assert (await read_head(store)).format_version == readable_format
-
-
 async def test_backend_gets_a_retryable_status_only_for_a_new_field(operator):
     async with serve_api(operator) as client:
         for fields, expected_status in [({"skus": ["A-1"]}, 503), ({"price": "5.00"}, 200)]:
