@@ -18,7 +18,7 @@ from granian.server.embed.asyncio import Server as GranianServer
 
 from splitrank.config.node import load_node_config
 from splitrank.gateway.https.connection_table import ServerLimits
-from splitrank.gateway.https.messages import HttpCodec, RequestHandler, RequestHead, Response
+from splitrank.gateway.https.messages import HttpCodec, Request, RequestHandler, RequestHead, Response
 from splitrank.gateway.https.server import HttpServer
 from splitrank.gateway.https.tls import TlsTerminator, create_gateway_tls_context
 from splitrank.gateway.worker import GatewayWorker
@@ -28,9 +28,9 @@ from splitrank.runtime.resources import raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles
 
 
-def answer_request(handle_request: RequestHandler, method: str, path: str, body: bytes) -> Response:
-    response = handle_request(
-        RequestHead(method, path, len(body), is_persistent=True), body, 0.0, "127.0.0.1"
+def answer_request(handle_requests: RequestHandler, method: str, path: str, body: bytes) -> Response:
+    [response] = handle_requests(
+        [Request(RequestHead(method, path, len(body), is_persistent=True), body, "127.0.0.1")], 0.0
     )
     assert isinstance(response, Response), "only requests that are answered at once are compared"
     return response
@@ -39,8 +39,8 @@ def answer_request(handle_request: RequestHandler, method: str, path: str, body:
 class HttptoolsProtocol(asyncio.Protocol):
     """The fastest prototype: uvloop's transports, with one httptools parser for each connection."""
 
-    def __init__(self, handle_request: RequestHandler) -> None:
-        self._handle_request = handle_request
+    def __init__(self, handle_requests: RequestHandler) -> None:
+        self._handle_requests = handle_requests
         self._parser = httptools.HttpRequestParser(self)
         self._path = self._body = b""
 
@@ -58,7 +58,7 @@ class HttptoolsProtocol(asyncio.Protocol):
 
     def on_message_complete(self) -> None:
         method, is_persistent = self._parser.get_method().decode(), self._parser.should_keep_alive()
-        response = answer_request(self._handle_request, method, self._path.decode(), self._body)
+        response = answer_request(self._handle_requests, method, self._path.decode(), self._body)
         self._path = self._body = b""
         self._transport.writelines(HttpCodec.encode_response(response, method, is_persistent=is_persistent))
         if not is_persistent:
@@ -68,14 +68,14 @@ class HttptoolsProtocol(asyncio.Protocol):
 async def serve_shipped(worker: GatewayWorker, port: int, files: SecretFiles | None) -> None:
     limits = ServerLimits(max_connections=raise_open_file_limit() - 200, idle_timeout_seconds=150)
     tls = TlsTerminator(create_gateway_tls_context(files)) if files else None
-    server = HttpServer(worker.routes.handle_request, worker.load_monitor, limits, tls)
+    server = HttpServer(worker.routes.handle_requests, worker.admission, limits, tls)
     server.listen("127.0.0.1", port)
     await server.run()
 
 
 async def serve_httptools(worker: GatewayWorker, port: int, files: SecretFiles | None) -> None:
     server = await asyncio.get_running_loop().create_server(
-        lambda: HttptoolsProtocol(worker.routes.handle_request),
+        lambda: HttptoolsProtocol(worker.routes.handle_requests),
         "127.0.0.1",
         port,
         ssl=create_gateway_tls_context(files) if files else None,
@@ -86,7 +86,7 @@ async def serve_httptools(worker: GatewayWorker, port: int, files: SecretFiles |
 async def serve_uvicorn(worker: GatewayWorker, port: int, files: SecretFiles | None) -> None:
     async def serve_request(scope: Any, receive: Any, send: Any) -> None:
         request_body = (await receive())["body"]
-        response = answer_request(worker.routes.handle_request, scope["method"], scope["path"], request_body)
+        response = answer_request(worker.routes.handle_requests, scope["method"], scope["path"], request_body)
         head, body = response.head, response.body
         headers = [(b"content-type", CONTENT_TYPE.encode()), (b"content-length", b"%d" % len(body))]
         await send({"type": "http.response.start", "status": int(head[9:12]), "headers": headers})
@@ -110,7 +110,7 @@ async def serve_uvicorn(worker: GatewayWorker, port: int, files: SecretFiles | N
 async def serve_granian(worker: GatewayWorker, port: int, files: SecretFiles | None) -> None:
     async def serve_request(scope: Any, protocol: Any) -> None:
         response = answer_request(
-            worker.routes.handle_request, scope.method, scope.path, await protocol.read()
+            worker.routes.handle_requests, scope.method, scope.path, await protocol.read()
         )
         protocol.write_bytes(int(response.head[9:12]), [("content-type", CONTENT_TYPE)], response.body)
 
@@ -134,7 +134,7 @@ async def main(server_name: str, config_name: str, port: str, tls: str = "") -> 
     worker = GatewayWorker(config, await open_stores(config))
     async with asyncio.TaskGroup() as group:
         group.create_task(worker.run_services())
-        while b" 200 " not in answer_request(worker.routes.handle_request, "GET", "/readyz", b"").head:
+        while b" 200 " not in answer_request(worker.routes.handle_requests, "GET", "/readyz", b"").head:
             await asyncio.sleep(0.1)
         gc.freeze()
         await SERVERS[server_name](worker, int(port), SecretFiles(config.secrets_directory) if tls else None)

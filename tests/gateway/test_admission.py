@@ -1,14 +1,18 @@
+from random import Random
+
 import pytest
 
-from splitrank.gateway.admission import EXCHANGE_BYTES, DeviceRateLimiter, LoadMonitor, ShedLevel
+from fixtures.seeds import list_seeds
+from splitrank.gateway.admission import AdmissionController, RoundBudget, ShedLevel
+from splitrank.gateway.rate_limits import EXCHANGE_BYTES, DeviceRateLimiter
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 
 
-def record_window(monitor, delays):
+def record_window(admission, delays):
     for delay in delays:
-        monitor.record_delay(delay)
-    monitor.end_window()
-    return monitor.shed_level
+        admission.record_requests(1, delay)
+    admission.end_window()
+    return admission.shed_level
 
 
 @pytest.mark.parametrize(
@@ -23,20 +27,20 @@ def record_window(monitor, delays):
     ],
 )
 def test_shed_level_follows_the_standing_delay(delays, expected_level):
-    assert record_window(LoadMonitor(), delays) is expected_level
+    assert record_window(AdmissionController(), delays) is expected_level
 
 
 def test_shed_level_falls_one_step_for_each_window():
-    monitor = LoadMonitor()
-    record_window(monitor, [3.0] * 10)
-    assert [record_window(monitor, []) for _ in range(4)] == [2, 1, 0, 0]
+    admission = AdmissionController()
+    record_window(admission, [3.0] * 10)
+    assert [record_window(admission, []) for _ in range(4)] == [2, 1, 0, 0]
 
 
 def test_short_queue_that_never_drains_sheds_uploads():
-    monitor = LoadMonitor()
-    assert [record_window(monitor, [0.004] * 10) for _ in range(7)] == [0] * 5 + [ShedLevel.UPLOADS] * 2
-    monitor.has_drained = True
-    assert record_window(monitor, [0.004] * 10) is ShedLevel.NONE
+    admission = AdmissionController()
+    assert [record_window(admission, [0.004] * 10) for _ in range(7)] == [0] * 5 + [ShedLevel.UPLOADS] * 2
+    admission.record_connection_round(1, has_backlog=False)
+    assert record_window(admission, [0.004] * 10) is ShedLevel.NONE
 
 
 def test_request_limit_applies_to_one_device_for_one_window():
@@ -63,13 +67,13 @@ def test_byte_limit_allows_one_burst_and_then_a_low_rate():
 
 
 def test_drops_and_a_queue_of_connections_raise_the_level_although_served_requests_have_no_delay():
-    monitor = LoadMonitor()
+    admission = AdmissionController()
     for expected_level in [ShedLevel.NONE] * 5 + [ShedLevel.UPLOADS]:
-        monitor.record_dropped_syncs()
-        assert record_window(monitor, [0.0] * 10) is expected_level
+        admission.record_dropped_syncs()
+        assert record_window(admission, [0.0] * 10) is expected_level
     for _ in range(10):
-        monitor.record_accept_delay(0.5)
-    assert record_window(monitor, [0.0] * 10) is ShedLevel.SLATE_REFRESHES
+        admission.record_accept_delay(0.5)
+    assert record_window(admission, [0.0] * 10) is ShedLevel.SLATE_REFRESHES
 
 
 def test_device_gets_a_small_response_after_two_downloads_of_very_large_items():
@@ -93,3 +97,34 @@ def test_reserve_of_a_full_bucket_is_bounded(byte_count, expected_count):
                 admitted_count += 1
         limiter.end_window()
     assert admitted_count == expected_count
+
+
+@pytest.mark.parametrize("seed", list_seeds(20))
+def test_budget_is_flat_always_serves_syncs_and_returns_to_idle_after_any_load(seed):
+    admission, rng = AdmissionController(), Random(seed)
+    draw_flag = lambda: rng.random() < 0.5  # noqa: E731
+    observations = [
+        lambda now: admission.record_requests(rng.randrange(10), rng.choice([0.0, 0.06, 0.2, 3.0])),
+        lambda now: admission.record_accept_delay(rng.random()),
+        lambda now: admission.record_dropped_syncs(),
+        lambda now: admission.record_urgent_datagrams(are_queued=draw_flag()),
+        lambda now: admission.record_datagram_round(now, rng.randrange(500), has_backlog=True),
+        lambda now: admission.record_connection_round(rng.randrange(3), has_backlog=draw_flag()),
+        lambda now: admission.record_utilization(rng.random()),
+        lambda now: admission.record_worker_state(is_starting=draw_flag(), has_download_capacity=draw_flag()),
+        lambda now: admission.end_window(),
+    ]
+    for step in range(300):
+        rng.choice(observations)(step / 10)
+        budget = admission.budget
+        assert list(map(type, budget)) == list(map(type, RoundBudget()))
+        assert budget.datagram_count > budget.background_count > 0 and budget.handshake_count > 0
+        assert budget.is_personalized or budget.upload_retry_ms  # Uploads are shed first.
+    admission.record_urgent_datagrams(are_queued=False)
+    admission.record_connection_round(0, has_backlog=False)
+    admission.record_datagram_round(30.0, 0, has_backlog=False)
+    admission.record_utilization(0.0)
+    admission.record_worker_state(is_starting=False, has_download_capacity=True)
+    for _ in range(40):
+        admission.end_window()
+    assert admission.budget == RoundBudget()

@@ -1,6 +1,7 @@
 import pytest
 
-from splitrank.gateway.admission import LoadMonitor, ShedLevel
+from fixtures.overload import start_shedding_uploads
+from splitrank.gateway.admission import AdmissionController
 from splitrank.gateway.https.downloads import DownloadService
 from splitrank.gateway.https.messages import HttpCodec
 from splitrank.protocol.refusals import RefusalError
@@ -28,17 +29,19 @@ def create_head(byte_range):
     ids=lambda value: str(value)[:20],
 )
 def test_range_selects_the_bytes(byte_range, expected_status, expected_range, expected_body):
-    response = DownloadService(LoadMonitor(), 1e6).answer_download(create_head(byte_range), b"0123456789")
+    response = DownloadService(AdmissionController(), 1e6).answer_download(
+        create_head(byte_range), b"0123456789"
+    )
     assert (int(response.head.split()[1]), response.body) == (expected_status, expected_body)
     assert response.head.partition(b"\nContent-Range: bytes ")[2].strip() == expected_range
 
 
 def test_downloads_are_refused_under_overload_and_beyond_the_egress_limit():
-    downloads = DownloadService(monitor := LoadMonitor(), bytes_per_second=1)
-    monitor.shed_level = ShedLevel.UPLOADS
+    downloads = DownloadService(admission := AdmissionController(), bytes_per_second=1)
+    start_shedding_uploads(admission)
     with pytest.raises(RefusalError, match="shed"):
         downloads.answer_download(create_head(""), bytes(1000))
-    monitor.shed_level = ShedLevel.NONE
+    admission.end_window()
     unread = [downloads.answer_download(create_head(""), bytes(1000)) for _ in range(10)]
     unread[0].record_sent(1000)
     with pytest.raises(RefusalError, match="download_bytes_per_second"):

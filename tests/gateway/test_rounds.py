@@ -2,21 +2,21 @@ import asyncio
 import socket
 
 from fixtures.waiting import wait_until
-from splitrank.gateway.admission import LoadMonitor
+from splitrank.gateway.admission import AdmissionController
 from splitrank.gateway.rounds import RoundScheduler
 
 
 async def test_starting_worker_pauses_between_rounds_until_it_is_ready():
-    monitor, round_times, loop = LoadMonitor(), [], asyncio.get_running_loop()
-    monitor.is_starting = True
+    admission, round_times, loop = AdmissionController(), [], asyncio.get_running_loop()
+    admission.record_worker_state(is_starting=True, has_download_capacity=True)
     with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
         rounds = RoundScheduler(
-            udp_socket.fileno(), lambda: not round_times.append(loop.time()), monitor, 0.005
+            udp_socket.fileno(), lambda: not round_times.append(loop.time()), admission, 0.005
         )
         rounds.recent_sources |= {"first", "second"}
         rounds.update_mode()
         await wait_until(lambda: len(round_times) >= 3)
         assert round_times[2] - round_times[0] > 0.3
-        monitor.is_starting = False
+        admission.record_worker_state(is_starting=False, has_download_capacity=True)
         await wait_until(lambda: len(round_times) >= 10_000)
         rounds.close()

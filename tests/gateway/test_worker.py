@@ -13,6 +13,7 @@ import pytest_asyncio
 
 from fixtures.clocks import override_clock
 from fixtures.http_client import HttpConnection
+from fixtures.overload import start_shedding_uploads
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.aggregation.version_records import LATEST_KEY
@@ -20,9 +21,10 @@ from splitrank.catalog.head import read_head
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.feed_settings.records import SETTINGS_KEY
-from splitrank.gateway.admission import EXCHANGE_BYTES, ShedLevel
+from splitrank.gateway.admission import RoundBudget
 from splitrank.gateway.https.messages import RequestHead
-from splitrank.gateway.service import Reply
+from splitrank.gateway.rate_limits import EXCHANGE_BYTES
+from splitrank.gateway.service import Reply, RequestBatch
 from splitrank.gateway.worker import GatewayWorker
 from splitrank.membership.heartbeats import CONTROLS_KEY, Heartbeat, get_heartbeat_key, send_heartbeat
 from splitrank.protocol.datagrams import PROBE_QUERY
@@ -257,7 +259,9 @@ async def test_device_over_its_byte_limit_still_gets_a_removal(gateway):
     async with asyncio.TaskGroup() as group:
         services = group.create_task(worker.run_services())
         await wait_until(lambda: not worker.get_unready_reason())
-        reply = worker.service.handle_message(SyncRequest, request, 0.0, 1 << 20)
+        [reply] = worker.service.answer_batch(
+            RequestBatch([SyncRequest], [request], [1 << 20]), RoundBudget()
+        )
         content = (reply if isinstance(reply, Reply) else await reply).content
         services.cancel()
     assert isinstance(content, bytes) and len(content) <= EXCHANGE_BYTES
@@ -272,7 +276,9 @@ async def test_response_that_exceeds_its_datagrams_does_not_use_up_the_byte_limi
         await wait_until(lambda: not worker.get_unready_reason())
         request, byte_count = encode_message(SyncRequest(token=gateway.issue_token())), 0
         while byte_count < 1.5 * BYTE_LIMIT:
-            reply = worker.service.handle_message(SyncRequest, request, 0.0, 10_000)
+            [reply] = worker.service.answer_batch(
+                RequestBatch([SyncRequest], [request], [10_000]), RoundBudget()
+            )
             content = (reply if isinstance(reply, Reply) else await reply).content
             assert isinstance(content, bytes), content
             byte_count += len(content)
@@ -284,7 +290,7 @@ async def test_response_that_exceeds_its_datagrams_does_not_use_up_the_byte_limi
 async def test_refused_uploads_with_valid_tokens_count_as_authenticated(gateway):
     """Only connections without a token are served last, so a carrier's NAT keeps its priority."""
     worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)
-    worker.load_monitor.shed_level = ShedLevel.UPLOADS
+    start_shedding_uploads(worker.admission)
     for token, expected in [(gateway.issue_token(), (b"503", True)), (bytes(126), (b"401", False))]:
         body = encode_message(UploadRequest(token, os.urandom(16), 1, UploadKind.DELTA, b"\1"))
         response = worker.routes.handle_request(RequestHead("POST", UPLOADS_PATH, len(body), True), body)
@@ -307,10 +313,10 @@ async def test_node_behind_a_balancer_keeps_no_connection_while_its_lease_has_ex
 async def test_probe_is_refused_only_while_datagrams_were_recently_dropped(gateway):
     worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)
     head, statuses = RequestHead("POST", SYNC_PATH, 0, True, query=(PROBE_QUERY,)), []
-    worker.load_monitor.record_dropped_syncs()
+    worker.admission.record_dropped_syncs()
     for _ in range(41):
         statuses.append(worker.routes.handle_request(head, b"").head.split()[1])
-        worker.load_monitor.end_window()
+        worker.admission.end_window()
     assert statuses == [b"503"] * 40 + [b"400"]
 
 
@@ -373,7 +379,7 @@ async def test_reported_age_covers_the_version_the_settings_and_the_switches(gat
     worker._update_release()
     await worker._catalog.check_withdrawals()
     request = encode_message(SyncRequest(token=gateway.issue_token()))
-    reply = worker.service.handle_message(SyncRequest, request, 0.0, BYTE_LIMIT)
+    [reply] = worker.service.answer_batch(RequestBatch([SyncRequest], [request], [BYTE_LIMIT]), RoundBudget())
     reply = reply if isinstance(reply, Reply) else await reply
     assert decode_sync_body(reply.content).response.catalog_age_seconds >= 600
 
@@ -452,7 +458,9 @@ async def test_worker_that_was_paused_during_a_recall_serves_it_in_its_first_ans
         with ThreadPoolExecutor(1) as executor:  # The worker's event loop is blocked from here on.
             revision = executor.submit(asyncio.run, recall_item()).result()
             executor.submit(time.sleep, 1).result()
-        reply = worker.service.handle_message(SyncRequest, request, 0.0, 1 << 20)
+        [reply] = worker.service.answer_batch(
+            RequestBatch([SyncRequest], [request], [1 << 20]), RoundBudget()
+        )
         content = (reply if isinstance(reply, Reply) else await reply).content
         assert decode_sync_body(content).response.catalog_revision >= revision
     finally:

@@ -1,7 +1,6 @@
 """Runs a workload in virtual time, and keeps its history and what its server received."""
 
 import tempfile
-from itertools import repeat
 from pathlib import Path
 from unittest import mock
 
@@ -25,23 +24,17 @@ class VirtualRun:
 
     def __init__(self, workload, is_overloaded=lambda offset_seconds: False):
         self.start_time, self.received_requests = float("inf"), []
-        handle_message = DeviceService.handle_message
+        answer_batch = DeviceService.answer_batch
 
-        def record_message(service, request_type, message, *arguments):
-            self.received_requests.append((get_unix_time(), bytes(message)))
+        def record_batch(service, batch, budget):
+            self.received_requests += [(get_unix_time(), bytes(message)) for message in batch.messages]
             if is_overloaded(get_unix_time() - self.start_time):
-                return Reply(Refusal(RefusalCode.OVERLOADED, "injected", 1000), True)
-            return handle_message(service, request_type, message, *arguments)
-
-        def record_messages(service, request_types, messages, queue_delay, byte_limits):
-            return list(
-                map(service.handle_message, request_types, messages, repeat(queue_delay), byte_limits)
-            )
+                return [Reply(Refusal(RefusalCode.OVERLOADED, "injected", 1000), True)] * len(batch.messages)
+            return answer_batch(service, batch, budget)
 
         with (
             tempfile.TemporaryDirectory() as directory,
-            mock.patch.object(DeviceService, "handle_message", record_message),
-            mock.patch.object(DeviceService, "handle_messages", record_messages),
+            mock.patch.object(DeviceService, "answer_batch", record_batch),
             spy_on(HarnessConnection, "connect") as connect,
             spy_on(HarnessConnection, "_resume_reading") as resume_reading,
         ):

@@ -3,13 +3,10 @@
 import asyncio
 from collections.abc import Callable
 
-from splitrank.gateway.admission import LoadMonitor
+from splitrank.gateway.admission import AdmissionController
 
 DRAIN_TIMEOUT_SECONDS = 5.0  # For the requests in progress when a worker stops.
 _LATE_SECONDS = 0.03  # A device repeats a sync at another gateway after 40 ms more than its round trip.
-_COALESCING_UTILIZATION = 0.3
-_COALESCING_HOST_COUNT = 16
-_STARTING_PAUSE_SECONDS = 0.2  # Refusing every device would take the time that loading the catalog needs.
 
 
 def select_queue_end(oldest_delay: float) -> int:
@@ -18,16 +15,13 @@ def select_queue_end(oldest_delay: float) -> int:
 
 
 class RoundScheduler:
-    """Starts a round as soon as `descriptor` is readable. A busy worker instead starts one in each period.
-
-    That suits many independent clients, but would throttle a few in a closed loop.
-    """
+    """Starts a round as soon as `descriptor` is readable. A busy worker instead starts one in each period."""
 
     def __init__(
         self,
         descriptor: int,
         serve_round: Callable[[], bool],
-        load_monitor: LoadMonitor,
+        admission: AdmissionController,
         period_seconds: float,
     ) -> None:
         """`serve_round` returns whether work remains."""
@@ -36,7 +30,7 @@ class RoundScheduler:
         self._next_round: asyncio.Handle | None = None
         self._descriptor = descriptor
         self._serve_round = serve_round
-        self._load_monitor = load_monitor
+        self._admission = admission
         self._period_seconds = period_seconds
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(descriptor, self._run_round)
@@ -46,12 +40,8 @@ class RoundScheduler:
 
     def update_mode(self) -> None:
         """Call it every second."""
-        min_utilization = _COALESCING_UTILIZATION / (2 if self.is_coalescing else 1)
-        was_coalescing = self.is_coalescing
-        self.is_coalescing = (
-            len(self.recent_sources) >= _COALESCING_HOST_COUNT
-            and self._load_monitor.utilization >= min_utilization
-        ) or (self._load_monitor.is_starting and len(self.recent_sources) > 1)
+        was_coalescing, source_count = self.is_coalescing, len(self.recent_sources)
+        self.is_coalescing = self._admission.should_coalesce(source_count, is_coalescing=was_coalescing)
         self.recent_sources.clear()
         if self.is_coalescing:
             self._loop.remove_reader(self._descriptor)
@@ -76,9 +66,9 @@ class RoundScheduler:
         try:
             self.has_work = self._serve_round()
         finally:
-            if self.is_coalescing and self._load_monitor.is_starting:
+            if self.is_coalescing and (pause_seconds := self._admission.budget.pause_seconds):
                 self._cancel_round()
-                self._next_round = self._loop.call_later(_STARTING_PAUSE_SECONDS, self._run_round)
+                self._next_round = self._loop.call_later(pause_seconds, self._run_round)
             elif self.has_work:
                 self.request_round()
             elif self.is_coalescing and not self._next_round:

@@ -6,13 +6,16 @@ import socket
 import ssl
 import zlib
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
+from itertools import zip_longest
 
 from splitrank.gateway import metrics
-from splitrank.gateway.https.connection_table import ConnectionTable, EvictionPool
+from splitrank.gateway.https.connection_table import ConnectionTable, EvictionPool, TableEntry
 from splitrank.gateway.https.messages import (
     HttpCodec,
+    PendingResponse,
+    Request,
     RequestHandler,
     RequestHead,
     Response,
@@ -50,7 +53,20 @@ class ConnectionContext:
 
     table: ConnectionTable
     tls: TlsTerminator | None
-    handle_request: RequestHandler
+    handle_requests: RequestHandler
+    # Connections append to `requests` in one stage, and read `responses` at the same index in the next.
+    requests: list[Request] = field(default_factory=list)
+    responses: list[PendingResponse] = field(default_factory=list)
+
+    def run_in_stages(self, connections: list[TableEntry]) -> None:
+        """Run each stage for all connections in turn. The processor's caches hold only one stage's code."""
+        try:
+            for _ in zip_longest(*[connection.serve() for connection in connections]):
+                if self.requests and not self.responses:
+                    self.responses.extend(self.handle_requests(self.requests, self.table.queue_delay))
+        finally:
+            self.requests.clear()
+            self.responses.clear()
 
 
 class Connection:
@@ -100,7 +116,7 @@ class Connection:
 
     def serve(self) -> Iterator[None]:
         """Do at most one read and one request. Yield between stages; see `run_in_stages`."""
-        tls, session, received = self._context.tls, self._tls_session, b""
+        context, tls, session, received = self._context, self._context.tls, self._tls_session, b""
         self.anonymous_cost += 1
         try:
             if self.is_awaiting_handler and not self._unsent:
@@ -119,12 +135,17 @@ class Connection:
             if plaintext and tls and session:
                 plaintext = tls.decrypt(session, plaintext)
             yield
-            response = b""
+            request: Request | bytes = b""
             if plaintext or (self._codec.has_next_request and not self._unsent):
-                response = self._answer_request(plaintext)
+                request = self._read_request(plaintext)
+            if isinstance(request, Request):
+                index = len(context.requests)
+                context.requests.append(request)
             yield
-            if response:
-                self._queue_bytes(response)
+            if isinstance(request, Request):
+                self._start_response(request.head, context.responses[index])
+            elif request:
+                self._queue_bytes(request)
             yield
             if self._unsent:
                 self._send_queued_bytes()
@@ -178,8 +199,8 @@ class Connection:
             raise ssl.SSLError(error)
         return remainder or b""
 
-    def _answer_request(self, plaintext: bytes) -> bytes:
-        """Return the plaintext to send now."""
+    def _read_request(self, plaintext: bytes) -> Request | bytes:
+        """Return a request for the handler, or otherwise the plaintext to send now."""
         codec = self._codec
         try:
             request = codec.read_request(plaintext)
@@ -195,13 +216,13 @@ class Connection:
             self._codec = WebSocketCodec()
             return encode_upgrade_response(head)
         self._is_discarding = head.is_chunked and not head.is_persistent
-        response = self._context.handle_request(
-            head, body, self._context.table.queue_delay, self._source_host
-        )
+        return Request(head, body, self._source_host)
+
+    def _start_response(self, head: RequestHead, response: PendingResponse) -> None:
         if isinstance(response, Response):
-            return self._encode_response(head, response)
-        self._await_response(head, response)
-        return b""
+            self._queue_bytes(self._encode_response(head, response))
+        else:
+            self._await_response(head, response)
 
     def _await_response(self, head: RequestHead, future: asyncio.Future[Response]) -> None:
         def send_result(_: object) -> None:

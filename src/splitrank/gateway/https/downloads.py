@@ -6,7 +6,7 @@ from http import HTTPStatus
 from msgspec.structs import replace
 
 from splitrank.environment import get_monotonic_time
-from splitrank.gateway.admission import LoadMonitor, ShedLevel
+from splitrank.gateway.admission import AdmissionController
 from splitrank.gateway.https.messages import RequestHead, Response, format_head
 from splitrank.protocol.messages import CONTENT_TYPE
 from splitrank.protocol.refusals import RefusalCode, RefusalError
@@ -42,8 +42,8 @@ def _select_range(byte_range: bytes, content: bytes | memoryview) -> Response:
 class DownloadService:
     """Downloads are shed together with uploads, before any sync is affected."""
 
-    def __init__(self, load_monitor: LoadMonitor, bytes_per_second: float) -> None:
-        self._load_monitor = load_monitor
+    def __init__(self, admission: AdmissionController, bytes_per_second: float) -> None:
+        self._admission = admission
         self._bytes_per_second = bytes_per_second
         self._refill_time = 0.0  # When the token bucket of bytes will be full again.
 
@@ -53,7 +53,7 @@ class DownloadService:
 
     def answer_download(self, head: RequestHead, content: bytes | memoryview) -> Response:
         """Return the requested part of `content` without copying it, or raise the `overloaded` refusal."""
-        if self._load_monitor.shed_level >= ShedLevel.UPLOADS:
+        if not self._admission.budget.serves_downloads:
             raise RefusalError(RefusalCode.OVERLOADED, "downloads are being shed", _RETRY_AFTER_MS)
         if self._refill_time > get_monotonic_time() + _BURST_SECONDS:
             raise RefusalError(

@@ -7,10 +7,10 @@ from typing import NamedTuple
 
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
+from splitrank.gateway.admission import MAX_ACCEPT_BACKLOG
 from splitrank.gateway.rounds import select_queue_end
 from splitrank.runtime.sockets import create_tcp_server
 
-BACKLOG = 4096  # The default of net.core.somaxconn, to which the kernel lowers it.
 _SEND_BUFFER_BYTES = 1 << 16  # Holds a whole sync response, and bounds the kernel memory of a slow reader.
 _MIN_QUEUE_LENGTH = 8  # These are served however late, since no newer connection replaces them.
 
@@ -58,7 +58,7 @@ class AdmissionQueue(deque[QueuedSocket]):
 def create_listening_socket(host: str, port: int) -> socket.socket:
     """Return a socket that shares its port with the other workers of the node."""
     try:
-        listening = create_tcp_server(host, port, backlog=BACKLOG, reuse_port=True)
+        listening = create_tcp_server(host, port, backlog=MAX_ACCEPT_BACKLOG, reuse_port=True)
     except OSError as error:
         raise SplitRankError(f"cannot listen on {host}:{port}: {error.strerror}") from error
     listening = _ListeningSocket(fileno=listening.detach())

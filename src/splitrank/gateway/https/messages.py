@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import lru_cache
 from http import HTTPStatus
 
@@ -44,8 +44,15 @@ class Response(msgspec.Struct, frozen=True, gc=False):
     closes_connection: bool = False  # Behind a load balancer, only a new connection reaches another node.
 
 
-# It takes the head, the body, the queueing delay and the source host. Neither it nor its future raises.
-RequestHandler = Callable[[RequestHead, bytes, float, str], Response | asyncio.Future[Response]]
+class Request(msgspec.Struct, gc=False):
+    head: RequestHead
+    body: bytes
+    source_host: str
+
+
+PendingResponse = Response | asyncio.Future[Response]
+# It takes the requests of a round and their queueing delay. Neither it nor a future of it raises.
+RequestHandler = Callable[[Sequence[Request], float], list[PendingResponse]]
 
 
 def format_head(status: HTTPStatus, *header_lines: str) -> bytes:

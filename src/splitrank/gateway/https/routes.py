@@ -2,7 +2,7 @@
 
 import asyncio
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from http import HTTPStatus
 from pathlib import Path
 
@@ -11,11 +11,25 @@ import msgspec
 from splitrank.candidates.encoding_budget import EncodingPendingError
 from splitrank.candidates.packs import PackStore
 from splitrank.environment import get_unix_time
-from splitrank.gateway.admission import LoadMonitor
+from splitrank.gateway.admission import AdmissionController
 from splitrank.gateway.datagram.tickets import TicketSealer
 from splitrank.gateway.https.downloads import DownloadService
-from splitrank.gateway.https.messages import RequestHead, Response, format_head, format_refusal
-from splitrank.gateway.service import DeviceRequest, MessageHandler, Reply, convert_error
+from splitrank.gateway.https.messages import (
+    PendingResponse,
+    Request,
+    RequestHead,
+    Response,
+    format_head,
+    format_refusal,
+)
+from splitrank.gateway.service import (
+    BatchHandler,
+    DeviceRequest,
+    PendingReply,
+    Reply,
+    RequestBatch,
+    convert_error,
+)
 from splitrank.gateway.sources import pack_address
 from splitrank.gateway.witnesses import HEAD_REPORT_PATH, HeadReport
 from splitrank.protocol.datagrams import (
@@ -72,9 +86,9 @@ class HttpRoutes:
     def __init__(
         self,
         *,
-        handle_message: MessageHandler,
+        answer_batch: BatchHandler,
         sealer: TicketSealer,
-        load_monitor: LoadMonitor,
+        admission: AdmissionController,
         downloads: DownloadService,
         preview_directory: Path,
         versions: VersionFollower,
@@ -83,9 +97,9 @@ class HttpRoutes:
         get_head_report: Callable[[], HeadReport | None],
     ) -> None:
         self.closes_connections = False  # After each answer, so that a load balancer picks a node again.
-        self._handle_message = handle_message
+        self._answer_batch = answer_batch
         self._sealer = sealer
-        self._load_monitor = load_monitor
+        self._admission = admission
         self._downloads = downloads
         self._preview_directory = preview_directory
         self._versions = versions
@@ -95,24 +109,48 @@ class HttpRoutes:
         self._model_reads: set[asyncio.Task[Response]] = set()
         self._loop = asyncio.get_running_loop()
 
-    def handle_request(
-        self, head: RequestHead, body: bytes, queue_delay: float = 0.0, source_host: str = "0.0.0.0"
-    ) -> Response | asyncio.Future[Response]:
+    def handle_requests(self, requests: Sequence[Request], queue_delay: float) -> list[PendingResponse]:
+        """Answer the requests of a round, those of WebSockets included. Syncs and uploads form one batch."""
+        responses = [self._answer_locally(request.head) for request in requests]
+        device_requests = [each for each, response in zip(requests, responses, strict=True) if not response]
+        replies: list[PendingReply] = []
+        if device_requests:
+            batch = RequestBatch(
+                [_REQUEST_TYPES[request.head.path] for request in device_requests],
+                [request.body for request in device_requests],
+                [MAX_RESPONSE_BYTES] * len(device_requests),
+            )
+            self._admission.record_requests(len(device_requests), queue_delay)
+            replies = self._answer_batch(batch, self._admission.budget)
+        device_responses = map(self._convert_reply, device_requests, replies)
+        return [response or next(device_responses) for response in responses]
+
+    def handle_request(self, head: RequestHead, body: bytes, source_host: str = "0.0.0.0") -> PendingResponse:
+        """For a server without rounds."""
+        return self.handle_requests([Request(head, body, source_host)], 0.0)[0]
+
+    def handle_checks(self, requests: Sequence[Request], queue_delay: float) -> list[PendingResponse]:
+        """Answer the requests on `health_port`."""
+        return [self._answer_check(request.head) for request in requests]
+
+    def _answer_locally(self, head: RequestHead) -> PendingResponse | None:
+        """Return None for a request that the device service answers."""
         try:
-            if head.method != "POST" or not (request_type := _REQUEST_TYPES.get(head.path)):
+            if head.method != "POST" or head.path not in _REQUEST_TYPES:
                 return self._handle_public_request(head)
-            if PROBE_QUERY in head.query and self._load_monitor.has_recently_dropped_syncs:
-                # An answer would make the device conclude that its network blocks UDP.
+            if PROBE_QUERY in head.query and not self._admission.budget.answers_probes:
                 raise RefusalError(RefusalCode.OVERLOADED, "datagrams are being shed")
         except Exception as error:
             return format_refusal(convert_error(error))
-        reply = self._handle_message(request_type, body, queue_delay, MAX_RESPONSE_BYTES)
-        if isinstance(reply, Reply):
-            return self._format_reply(head, source_host, reply)
-        return self._loop.create_task(self._finish_reply(head, source_host, reply))
+        return None
 
-    def handle_check(self, head: RequestHead, *_: object) -> Response:
-        """Answer a request on `health_port`. A failed check is no refused device, so no metric counts it."""
+    def _convert_reply(self, request: Request, reply: PendingReply) -> PendingResponse:
+        if isinstance(reply, Reply):
+            return self._format_reply(request.head, request.source_host, reply)
+        return self._loop.create_task(self._finish_reply(request.head, request.source_host, reply))
+
+    def _answer_check(self, head: RequestHead) -> Response:
+        """A failed check is no refused device, so no metric counts it."""
         if head.path not in _CHECK_PATHS:
             message = "this port serves only /healthz and /readyz; devices use the port below it"
             return format_refusal(Refusal(RefusalCode.NOT_FOUND, message))
@@ -136,7 +174,7 @@ class HttpRoutes:
                 response_head += f"{TICKETS_HEADER}: {format_tickets(tickets)}\r\n".encode()
         return Response(response_head, reply.content, reply.is_authenticated, None, self.closes_connections)
 
-    def _handle_public_request(self, head: RequestHead) -> Response | asyncio.Future[Response]:
+    def _handle_public_request(self, head: RequestHead) -> PendingResponse:
         if head.method == "OPTIONS":
             return _PREFLIGHT
         # A Python app with its own I/O may POST every request.
@@ -147,7 +185,7 @@ class HttpRoutes:
                 return self._loop.create_task(self._finish_pack(head, error.future))
         if head.method in ("GET", "HEAD"):
             if head.path in _CHECK_PATHS:
-                return self.handle_check(head)
+                return self._answer_check(head)
             if match := _PREVIEW_PATH_PATTERN.fullmatch(head.path):
                 try:
                     content = (self._preview_directory / match[1]).read_bytes()
