@@ -20,3 +20,7 @@ HTTPS and WebSocket requests used to reach the service one at a time. Connection
 
 | Normal load | Code | Syncs answered in the surge, of 6,000 possible | Waiting 120 s later | Probes |
 |---|---|--:|--:|--:|
+| 25% | Before | 5,787 | 8,281 | 1,178 |
+| 25% | After | 5,787 | 8,281 | 1,178 |
+| 60% | Before | 5,787 | 11,343 | 3,465 |
+| 60% | After | 5,787 | 11,343 | 3,465 |
