@@ -6,8 +6,9 @@ import { UploadQueue } from "../src/device/uploads.js";
 import { FeedRules, UploadRequest } from "../src/protocol/messages.js";
 import { decodeMessage } from "../src/protocol/wire.js";
 import type { Records } from "../src/index.js";
-import { createRange, createSlate, encodePlanes, selectSlots } from "./gateway.js";
+import { createSlate, encodePlanes, selectSlots } from "./gateway.js";
 import { phone, runFor } from "./phone.js";
+import { listSeeds } from "./seeds.js";
 import { toHex } from "./support.js";
 
 const GATEWAYS = ["https://a.test", "https://b.test"].map((url) => ({
@@ -186,7 +187,7 @@ test("a checksum changes when a run of equal words is zeroed", () => {
   expect(computeChecksum(record.slice().fill(0, 64, 128))).not.toBe(computeChecksum(record));
 });
 
-test.each(createRange(0, 80))(
+test.each(listSeeds(80))(
   "consent, budget and queue hold with a fault at any await, seed %i",
   async (seed) => {
     let state = 7919 * seed + 1;
@@ -222,7 +223,7 @@ test.each(createRange(0, 80))(
     }
     /** It reaches the awaits between two commits or requests, each of which resumes in a microtask. */
     async function interruptMicrotask() {
-      if (seed < 56) return;
+      if (seed % 80 < 56) return;
       for (let count = draw(40); count > 0; count--) await undefined;
       await interrupt();
     }
@@ -231,7 +232,7 @@ test.each(createRange(0, 80))(
       await interrupt();
       if (isFaulty && remainingFailureCount-- > 0) await failCommit();
     });
-    const interruptsOnlyCommits = seed < 40;
+    const interruptsOnlyCommits = seed % 80 < 40;
     function interruptInstalls() {
       const { runner } = phone.device["client"];
       const { runInstallSteps } = runner;

@@ -14,6 +14,7 @@ import {
   selectSlots,
 } from "./gateway.js";
 import { Phone, QuotaStorage, countBytes, failNetwork, phone, runFor } from "./phone.js";
+import { listSeeds } from "./seeds.js";
 import { toSnakeCase } from "./support.js";
 
 vi.setConfig({ testTimeout: 60_000 });
@@ -99,7 +100,7 @@ test("a library fills across restarts, and an overlay then writes a few kilobyte
   });
 });
 
-test.each([1, 2, 3])("random overlays give the tiles of a plain map (seed %i)", async (seed) => {
+test.each(listSeeds(3, 1))("random overlays give the tiles of a plain map (seed %i)", async (seed) => {
   const drawBelow = (limit: number) => (seed = (seed * 48271) % 2147483647) % limit;
   const expected = createRange(0, 256 * BLOCK_COUNT).map(() => ({ price: "20.00", availability: 1 }));
   await fillLibrary();
