@@ -19,4 +19,8 @@ training events. Applying one empties the stored log instead, because the edit's
 Cost, only while an older tab is open: `Device.open` takes one or two commits longer (200 to 420 ms against 80 to 240 ms, on a loaded machine). A newer tab that closes discards the events that wait for training. The key takes one of the 32 counters of
 impressions. An older tab that saves without having read any commit since the first newer tab opened erases the key, and so the newer tabs' changes.
 
+A design review proposed deleting this key and the commit's identifier, because both pose as impressions. They stay while apps of 0.3.0 are supported: such a tab keeps only the
+history's own fields when it saves, and erases only them at a logout. Without the identifier, it would again overwrite hidden items, and without the key, its logout would leave readable edits.
+The code that reads both must stay anyway for what 0.4.0 stored, so the deletion would save about 45 lines.
+
 Tests: `tests/upgrade/test_older_tabs.py` runs the real bundle, and decodes everything that the storage holds.

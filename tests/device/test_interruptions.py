@@ -80,7 +80,7 @@ class FaultyApp:
         self.phone.device.set_consent(True)
 
 
-@pytest.mark.parametrize("seed", list_seeds(60, regression_seeds=(92, 116, 221)))
+@pytest.mark.parametrize("seed", list_seeds(60, regression_seeds=(92, 116, 221, 420)))
 def test_consent_budget_and_queue_hold_and_the_device_converges(seed, tmp_path):
     app = FaultyApp(SqliteStorage(tmp_path / "feed.db") if seed % 3 == 0 else MemoryStorage(), seed)
     phone = app.phone

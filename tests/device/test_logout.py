@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from fixtures.scripted_gateway import FIRST_INLINE_NUMBER, QuotaStorage, VirtualPhone, create_token
-from splitrank.device import PrivacyLimits, SqliteStorage
+from splitrank.device import PrivacyLimits, SqliteStorage, StorageError
 from splitrank.device.exchange import Response
 from splitrank.device.storage import PENDING_LOGOUT_KEY
 from splitrank.model.weights import create_initial_weights
@@ -217,3 +217,21 @@ def test_tile_loses_the_label_of_a_withdrawn_campaign():
     phone.gateway.response_overrides["rules"] = FeedRules(digest=b"none", revision=1)
     phone.sync_again()
     assert phone.device.refresh_tile(tile).label == ""
+
+
+def test_no_upload_is_queued_that_a_repeated_logout_would_delete(monkeypatch):
+    def commit_without_history(changes):
+        if "history" in changes:
+            raise StorageError("the disk is full")
+        commit(changes)
+
+    phone = log_in()
+    commit = phone.storage.commit
+    with monkeypatch.context() as patch:
+        patch.setattr(phone.storage, "commit", commit_without_history)
+        phone.device.reset()
+        phone.run_session()
+    assert PENDING_LOGOUT_KEY in phone.storage.records and not phone.observer.trained
+    phone.run_session()
+    phone.restart()
+    assert len(phone.device.client.uploader.queue.queued) == len(phone.observer.trained) == 1

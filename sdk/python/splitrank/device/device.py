@@ -314,6 +314,9 @@ class Device:
             self._learning = self._learning._replace(
                 feature_space=examples.feature_space, log=examples.extend_log()
             )
+        if self._pending_erasures:
+            self._save_behaviour()
+        self.client.uploader.has_unsaved_erasure = bool(self._pending_erasures)
         if self.client.can_train():
             is_trial = self.client.uploader.is_trial_due(self.client.cache.model)
             log = self._learning.log.count_upload(is_trial=is_trial)

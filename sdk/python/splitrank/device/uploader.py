@@ -42,7 +42,17 @@ def _train_or_default(train: Callable[[], ResultT], default: ResultT) -> ResultT
 class Uploader:
     """Every change is committed to storage before it takes effect in memory."""
 
-    __slots__ = ("_clock", "_commit", "_limits", "_observer", "_random", "_secret_random", "budget", "queue")
+    __slots__ = (
+        "_clock",
+        "_commit",
+        "_limits",
+        "_observer",
+        "_random",
+        "_secret_random",
+        "budget",
+        "has_unsaved_erasure",
+        "queue",
+    )
 
     def __init__(
         self,
@@ -62,6 +72,8 @@ class Uploader:
         self._random = random_source
         self._secret_random = secret_random_source
         self._observer = observer
+        # The next start would repeat that logout or withdrawal, and so delete an upload queued meanwhile.
+        self.has_unsaved_erasure = False
         # If the queue is lost, the device may already have compared for the cohort of `stored_model`.
         empty_queue = UploadQueue(b"", cohort_seed=stored_model.cohort_seed if stored_model else b"")
         self.queue = read_record(records, UPLOADS_KEY, UploadQueue) or empty_queue
@@ -94,6 +106,7 @@ class Uploader:
             or cache.weights is None
             or not cache.state.is_training_enabled
             or self.queue.is_full
+            or self.has_unsaved_erasure
         ):
             return False
         if model.feature_schema != FEATURE_SCHEMA or any(model.dimensions):
