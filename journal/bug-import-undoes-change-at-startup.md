@@ -4,11 +4,7 @@ An independent model-run test of the catalog removed an item 0.2 s after startin
 
 **Cause.** Changes were journaled only once the import had loaded its modules, connected and registered.
 
-**Fix.** The journal always keeps the last one to two minutes of changes, with their times, and an import replays those since its
-process began. If they are no longer all there, or a later import has finished, it fails. The first version compared two nodes'
-clocks, which was [a bug of its own](bug-clock-skew-overrides-import.md).
+**Fix of 0.4.0.** The journal always kept the last one to two minutes of changes, with their times, and an import replayed those since its
+process began. Every change was also written to the journal, and one that changed no item committed too.
 
-**Cost.** Every change is also written to the journal, and one that changes no item now commits too. Up to a few MiB of the store
-hold it.
-
-**Test.** `test_changes_while_the_process_starts_take_precedence` and `test_import_fails_if_it_registers_too_late`.
+**Withdrawn.** That order needs clocks, which let [earlier changes override an import](bug-clock-skew-overrides-import.md). An import is now ordered at its registration.

@@ -12,7 +12,6 @@ import pytest
 from fixtures.catalog import IndexClient, create_item, create_items, open_catalog, pause_build
 from fixtures.seeds import list_seeds
 from fixtures.waiting import wait_until
-from splitrank.catalog.change_times import ChangeObserver, read_observations
 from splitrank.catalog.head import read_head
 from splitrank.catalog.item import CatalogBusyError, Offer
 from splitrank.catalog.patches import ItemPatch
@@ -94,83 +93,40 @@ async def test_changes_while_the_file_is_read_take_precedence_too(tmp_path):
     assert {item_id: item.offer.price for item_id, item in served.items()} == {"item-1": "1.00"}
 
 
-@pytest.fixture
-def set_journal_time(monkeypatch):
-    return lambda unix_time: monkeypatch.setattr("splitrank.catalog.journal.get_unix_time", lambda: unix_time)
-
-
-@pytest.mark.parametrize("startup_seconds", [1, 50])
-async def test_changes_while_the_process_starts_take_precedence(tmp_path, set_journal_time, startup_seconds):
-    start_time = time.time() + 1000
-    async with open_catalog(tmp_path, create_items(30)) as catalog:
-        for index, offset in enumerate([*range(-200, 0, 20), 0.5, startup_seconds]):
-            set_journal_time(start_time + offset)
-            await catalog.writer.apply_changes([], [f"item-{index}"])
-        assert (await read_head(catalog.store)).journal_length <= 7
-        async with catalog.writer.start_import(start_time):
-            await catalog.writer.import_items(create_items(30))
-        assert {*ITEM_IDS[:30]} - (await catalog.writer.find_items(ITEM_IDS)).keys() == {"item-10", "item-11"}
-
-
-@pytest.mark.parametrize("skew_seconds", [-30, 30])
-@pytest.mark.parametrize(
-    "is_observed",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="only the writer's clock dates a change that no observation bounds",
-            ),
-        ),
-    ],
-)
-async def test_precedence_does_not_depend_on_the_clock_of_the_writer(
-    tmp_path, monkeypatch, skew_seconds, is_observed
-):
-    monkeypatch.setattr("splitrank.catalog.journal._MAX_CLOCK_SKEW_SECONDS", 60)
-    directory = tmp_path / ("writer" if is_observed else "other-machine")
-
-    async def wait_for_observation():
-        unix_time = time.time()
-        await wait_until(
-            lambda: any(each.last_time > unix_time + 0.1 for each in read_observations(directory))
-        )
-
+@pytest.mark.parametrize("skew_seconds", [-3600, -30, 30, 3600])
+async def test_precedence_does_not_depend_on_the_clock_of_the_writer(tmp_path, monkeypatch, skew_seconds):
     async def remove_item(item_id):
         with monkeypatch.context() as patch:
             patch.setattr("splitrank.catalog.journal.get_unix_time", lambda: time.time() + skew_seconds)
             await CatalogWriter(catalog.store, tmp_path).apply_changes([], [item_id])
 
     async with open_catalog(tmp_path, create_items(3)) as catalog:
-        observer = asyncio.create_task(ChangeObserver(catalog.store, directory).run())
         await remove_item("item-0")
-        await wait_for_observation()
-        start_time = time.time()
-        await wait_for_observation()
-        observer.cancel()
-        await asyncio.wait([observer])
-        await remove_item("item-1")
-        async with catalog.writer.start_import(start_time):
+        assert not (await read_head(catalog.store)).journal
+        async with catalog.writer.start_import():
+            await remove_item("item-1")
             await catalog.writer.import_items(create_items(3))
         assert (await catalog.writer.find_items(ITEM_IDS)).keys() == {"item-0", "item-2"}
 
 
-@pytest.mark.parametrize("cause", ["import", "changes"])
-async def test_import_fails_if_it_registers_too_late(tmp_path, set_journal_time, cause):
-    async with open_catalog(tmp_path, create_items(4)) as catalog:
-        start_time = time.time()
-        for index in range(3):
-            set_journal_time(start_time + 1 + 100 * index)
-            if cause == "changes":
-                await catalog.writer.apply_changes([], [f"item-{index}"])
-        if cause == "import":
-            await catalog.writer.import_items(create_items(3))
-        with pytest.raises(CatalogBusyError, match="repeat it"):
-            async with catalog.writer.start_import(start_time):
-                pass
+@pytest.mark.parametrize("change_count", [1, 150], ids=["small", "large"])
+async def test_result_says_whether_the_change_of_an_absent_item_will_apply(tmp_path, change_count):
+    absent_ids = ITEM_IDS[3 : 3 + change_count]
+
+    def change_prices(price):
+        return catalog.writer.apply_changes(
+            [ItemPatch(each, {"price": price}) for each in absent_ids], ["new"]
+        )
+
+    async with open_catalog(tmp_path, create_items(3)) as catalog:
+        result = await change_prices("1.00")
+        assert (result.unknown_item_ids, result.pending_item_ids) == (["new", *absent_ids], [])
+        async with catalog.writer.start_import():
+            result = await change_prices("2.00")
+            assert (result.unknown_item_ids, result.pending_item_ids) == ([], ["new", *absent_ids])
+            await catalog.writer.import_items([*create_items(4), create_item(4, item_id="new")])
+        items = await catalog.writer.find_items([*absent_ids, "new"])
+        assert {item_id: item.price for item_id, item in items.items()} == {"item-3": "2.00"}
 
 
 async def test_import_fails_if_its_journal_was_discarded(tmp_path, monkeypatch):

@@ -78,7 +78,12 @@ def _list_recalled_entries(outcomes: Sequence[_Outcome]) -> list[SourceEntry]:
 
 
 def _create_results(outcomes: Sequence[_Outcome], head: CatalogHead) -> list[ChangeResult | Exception]:
-    return [each.create_result(head.revision) if isinstance(each, Differences) else each for each in outcomes]
+    return [
+        each.create_result(head.revision, is_journaled=bool(head.imports))
+        if isinstance(each, Differences)
+        else each
+        for each in outcomes
+    ]
 
 
 def _mark_refreshes(head: CatalogHead, changes: Sequence[Change]) -> CatalogHead:

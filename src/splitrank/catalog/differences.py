@@ -23,6 +23,7 @@ class ChangeResult(msgspec.Struct, frozen=True, kw_only=True):
     removed_count: int
     unchanged_count: int
     unknown_item_ids: list[str]  # Removals and partial upserts that were skipped.
+    pending_item_ids: list[str]  # Those that apply if a running import adds the item.
     recalled_item_ids: list[str]  # The request's items that stay hidden until their recall is lifted.
 
 
@@ -78,14 +79,16 @@ class Differences:
     def list_entries(self, first_new_number: int) -> list[SourceEntry]:
         return self.removals + self.updates + number_items(self.added_items, first_new_number)
 
-    def create_result(self, revision: int) -> ChangeResult:
+    def create_result(self, revision: int, *, is_journaled: bool = False) -> ChangeResult:
+        """`is_journaled` says that a running import will replay the change on its own items."""
         return ChangeResult(
             revision=revision,
             added_count=len(self.added_items),
             updated_count=len(self.updates),
             removed_count=len(self.removals),
             unchanged_count=self.unchanged_count,
-            unknown_item_ids=self.unknown_item_ids,
+            unknown_item_ids=[] if is_journaled else self.unknown_item_ids,
+            pending_item_ids=self.unknown_item_ids if is_journaled else [],
             recalled_item_ids=self.recalled_item_ids,
         )
 

@@ -41,17 +41,8 @@ class Space(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 class RunningImport(msgspec.Struct, frozen=True, kw_only=True):
     import_id: bytes
-    start_time: float  # Unix time.
+    start_time: float  # Unix time. It only limits how long the import stays registered.
     journal_start: int  # The index in the journal of the first record since then.
-
-
-class JournalWindow(msgspec.Struct, frozen=True, array_like=True):
-    """The journal has an older and a newer part, so that the older can be dropped unread."""
-
-    start_time: float = 0.0  # Unix time. Earlier changes may be missing.
-    split_time: float = 0.0
-    older_blob_count: int = 0
-    older_record_count: int = 0
 
 
 class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
@@ -73,11 +64,8 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
     # The last with a removal, recall or passed date. Gateways adopt it at once. Earlier releases reset it.
     withdrawal_revision: int = 0
     imports: tuple[RunningImport, ...] = ()
-    journal: tuple[BlobReference, ...] = ()  # Recent changes, and all since the oldest of `imports`.
+    journal: tuple[BlobReference, ...] = ()  # The changes since the oldest of `imports`.
     journal_length: int = 0  # In records.
-    journal_window: JournalWindow = JournalWindow()  # Earlier releases reset it, and the next fields.
-    last_import_time: float = 0.0  # The `start_time` of the last import that finished.
-    last_commit_time: float = 0.0  # Of the last record of `journal`. See change_times.py.
     file_layout: FileLayout = FileLayout()  # Of the last import with prices or groups.
     has_sku_index: bool = False  # Earlier releases index no SKUs, and reset it with each write.
 

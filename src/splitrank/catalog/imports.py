@@ -44,7 +44,6 @@ from splitrank.catalog.sequence_delta import SequenceDelta
 from splitrank.catalog.source import SourceEntry, find_skus, select_entries
 from splitrank.catalog.validation import check_unique_ids
 from splitrank.catalog.view import CatalogView
-from splitrank.environment import get_unix_time
 from splitrank.store.interface import Store
 
 _MAX_NEW_FRACTION = 1 / 3  # An import that adds more is a new catalog, whose items do not count as new.
@@ -93,16 +92,9 @@ class Importer:
         self._journal = journal
 
     @asynccontextmanager
-    async def start_import(self, start_time: float | None = None) -> AsyncIterator[None]:
-        """Give later changes precedence over an `import_items` in the body, which may first read a file.
-
-        They count from the Unix time `start_time`, by default from now.
-        """
-        async with (
-            self._journal.register_import(start_time)
-            if await read_head(self._store)
-            else _mark_first_import()
-        ):
+    async def start_import(self) -> AsyncIterator[None]:
+        """Give later changes precedence over an `import_items` in the body, which may first read a file."""
+        async with self._journal.register_import() if await read_head(self._store) else _mark_first_import():
             yield
 
     async def import_items(
@@ -217,7 +209,6 @@ class Importer:
             item_count=count_listing_changes({}, entries),
             next_item_number=len(entries),
             source=(),
-            last_import_time=get_unix_time(),
             spaces=((await self._rebuilder.create_space(entries, report_progress))[0],),
         )
         if not await commit_head(

@@ -1,23 +1,21 @@
 """The journal: the changes that were accepted while an import ran, which the import replays on its items.
 
 Stored items cannot replace it: the removal of an absent item, or a write of the stored value, changes none.
-An import registers only after its process has started, so recent changes are kept without one too.
+The order of commits decides whether a change follows the registration of an import, and no clock does.
 """
 
 import asyncio
 import dataclasses
 import zlib
 from collections import defaultdict
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from contextvars import ContextVar
-from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-from splitrank.catalog.change_times import Observation, bound_earlier_count, read_observations
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.differences import Change
 from splitrank.catalog.head import (
@@ -25,7 +23,6 @@ from splitrank.catalog.head import (
     RELEASE_0_3_FORMAT_VERSION,
     RELEASE_0_4_FORMAT_VERSION,
     CatalogHead,
-    JournalWindow,
     RunningImport,
     raise_format,
 )
@@ -40,11 +37,6 @@ from splitrank.errors import SplitRankError
 # Past either limit, the journal is discarded, so that a killed import cannot fill the store.
 IMPORT_TIMEOUT_SECONDS = 6 * 3600.0
 MAX_JOURNAL_BYTES = 32 << 20
-# Without an import, each part of the journal ends at one of these limits.
-RECENT_SECONDS = 60.0
-_MAX_RECENT_BYTES = 1 << 20
-_MAX_RECENT_ITEM_COUNT = 25_000
-_MAX_CLOCK_SKEW_SECONDS = 5.0  # A time that lies further in the future came from a wrong clock.
 _OUTDATED_IMPORT = (
     "a later import has finished, or the changes made during this import are no longer recorded;"
     " repeat it with a current file"
@@ -62,23 +54,14 @@ class _Record(msgspec.Struct, array_like=True):
     items: list[CatalogItem]
     patches: list[ItemPatch]
     removed_item_ids: list[str]
-    unix_time: float | None = None  # Release 0.3.0 neither writes nor reads them.
-    commit_time: float = 0.0
+    unix_time: float | None = None  # Release 0.3.0 neither writes nor reads it.
 
 
-class _RecordTime(msgspec.Struct, array_like=True):
-    items: msgspec.Raw
-    patches: msgspec.Raw
-    removed_item_ids: msgspec.Raw
-    unix_time: float | None = None
-    commit_time: float = 0.0
-
-
-def _encode_change(change: Change, unix_time: float, commit_time: float) -> bytes:
+def _encode_change(change: Change, unix_time: float) -> bytes:
     items = [upsert for upsert in change.upserts if isinstance(upsert, CatalogItem)]
     patches = [upsert for upsert in change.upserts if isinstance(upsert, ItemPatch)]
     return zlib.compress(
-        msgspec.msgpack.encode(_Record(items, patches, [*change.removed_item_ids], unix_time, commit_time)), 1
+        msgspec.msgpack.encode(_Record(items, patches, [*change.removed_item_ids], unix_time)), 1
     )
 
 
@@ -111,83 +94,33 @@ def _list_records(blobs: Sequence[bytes | memoryview]) -> list[bytes]:
     return [record for blob in blobs for record in msgspec.msgpack.decode(blob, type=list[bytes])]
 
 
-def _clear_journal(head: CatalogHead) -> CatalogHead:
-    window = JournalWindow(start_time=get_unix_time(), split_time=get_unix_time())
-    return replace(head, imports=(), journal=(), journal_length=0, journal_window=window)
-
-
-def _trim_journal(head: CatalogHead) -> CatalogHead:
-    """Drop the changes that no running or starting import needs."""
-    window, unix_time = head.journal_window, get_unix_time()
-    newer_blobs = head.journal[window.older_blob_count :]
-    newer_size = sum(blob.size for blob in newer_blobs)
-    if head.imports or (
-        abs(unix_time - window.split_time) < RECENT_SECONDS and newer_size < _MAX_RECENT_BYTES
-    ):
-        return head
-    if newer_size > 4 * _MAX_RECENT_BYTES:
-        return _clear_journal(head)
-    length = head.journal_length - window.older_record_count
-    start_time = window.split_time if window.older_blob_count else window.start_time
-    window = JournalWindow(start_time, unix_time, len(newer_blobs), length)
-    return replace(head, journal=newer_blobs, journal_length=length, journal_window=window)
-
-
-def _is_since(unix_time: float, start_time: float) -> bool:
-    return start_time < unix_time < get_unix_time() + _MAX_CLOCK_SKEW_SECONDS
-
-
-def _find_journal_start(
-    blobs: Sequence[bytes | memoryview], start_time: float, observations: Sequence[Observation]
-) -> int:
-    """Return the index of the first record that was committed after `start_time`.
-
-    The writers' clocks decide only between the bounds that `observations` give.
-    """
-    records = _list_records(blobs)
-    times = [msgspec.msgpack.decode(zlib.decompress(each), type=_RecordTime).commit_time for each in records]
-    min_index, max_index = bound_earlier_count(observations, times, start_time)
-    return next(
-        (each for each in range(min_index, max_index) if _is_since(times[each], start_time)), max_index
-    )
+def _keep_imports(head: CatalogHead, imports: Iterable[RunningImport]) -> CatalogHead:
+    """The journal ends with the last running import."""
+    head = replace(head, imports=tuple(imports))
+    return head if head.imports else replace(head, journal=(), journal_length=0)
 
 
 class Journal:
-    def __init__(self, builder: RevisionBuilder, committer: Committer, cache_directory: Path) -> None:
-        self._cache_directory = cache_directory
+    def __init__(self, builder: RevisionBuilder, committer: Committer) -> None:
         self._builder = builder
         self._committer = committer
 
     @asynccontextmanager
-    async def register_import(self, start_time: float | None = None) -> AsyncIterator[None]:
-        """Keep the changes since the Unix time `start_time`, or from now on, for `read_operations`.
-
-        A nested call has no effect.
-        """
+    async def register_import(self) -> AsyncIterator[None]:
+        """Keep the changes from now on for `read_operations`. A nested call has no effect."""
         if _import_id.get():
             yield
             return
         import_id = get_random().randbytes(8)
-        observations = [] if start_time is None else read_observations(self._cache_directory)
 
         async def add_import(head: CatalogHead) -> CatalogHead:
-            journal_start = head.journal_length
-            if start_time is not None:
-                if any(
-                    _is_since(each, start_time)
-                    for each in (head.journal_window.start_time, head.last_import_time)
-                ):
-                    raise CatalogBusyError(_OUTDATED_IMPORT)
-                blobs = [await self._builder.blobs.get_blob(blob) for blob in head.journal]
-                journal_start = await asyncio.to_thread(_find_journal_start, blobs, start_time, observations)
             running = RunningImport(
-                import_id=import_id, start_time=start_time or get_unix_time(), journal_start=journal_start
+                import_id=import_id, start_time=get_unix_time(), journal_start=head.journal_length
             )
             return replace(head, imports=(*head.imports, running))
 
         async def remove_import(head: CatalogHead) -> CatalogHead:
-            imports = tuple(each for each in head.imports if each.import_id != import_id)
-            return _trim_journal(replace(head, imports=imports))
+            return _keep_imports(head, (each for each in head.imports if each.import_id != import_id))
 
         await self._committer.update_head(add_import)
         token = _import_id.set(import_id)
@@ -210,32 +143,21 @@ class Journal:
         self, head: CatalogHead, changes: Sequence[Change], unix_time: float
     ) -> CatalogHead:
         """`unix_time` is that of the rules by which `changes` were applied."""
-        commit_time = get_unix_time()
-        imports = tuple(
-            each for each in head.imports if each.start_time > commit_time - IMPORT_TIMEOUT_SECONDS
-        )
-        head = replace(head, imports=imports)
-        if sum(blob.size for blob in head.journal) >= MAX_JOURNAL_BYTES:
-            return _clear_journal(head)
+        min_start_time = get_unix_time() - IMPORT_TIMEOUT_SECONDS
+        imports = head.imports if sum(blob.size for blob in head.journal) < MAX_JOURNAL_BYTES else ()
+        head = _keep_imports(head, (each for each in imports if each.start_time > min_start_time))
         changes = [change for change in changes if change.upserts or change.removed_item_ids]
-        if not changes or (not head.imports and head.format_version < RELEASE_0_3_FORMAT_VERSION):
+        if not (changes and head.imports):
             return head
-        if not head.imports and sum(change.item_count for change in changes) > _MAX_RECENT_ITEM_COUNT:
-            return _clear_journal(head)
-        head = _trim_journal(head)
         content = await asyncio.to_thread(
-            lambda: msgspec.msgpack.encode([_encode_change(each, unix_time, commit_time) for each in changes])
+            lambda: msgspec.msgpack.encode([_encode_change(each, unix_time) for each in changes])
         )
-        split_index = head.journal_window.older_blob_count
-        newer_blobs = await self._builder.append_delta(
-            head.journal[split_index:], content, lambda blobs: msgspec.msgpack.encode(_list_records(blobs))
-        )
-        upserts = [each for change in changes for each in change.upserts] if head.imports else []
         return replace(
-            raise_format(head, _find_record_format(upserts)),
-            journal=(*head.journal[:split_index], *newer_blobs),
+            raise_format(head, _find_record_format([each for change in changes for each in change.upserts])),
+            journal=await self._builder.append_delta(
+                head.journal, content, lambda blobs: msgspec.msgpack.encode(_list_records(blobs))
+            ),
             journal_length=head.journal_length + len(changes),
-            last_commit_time=commit_time,
         )
 
     async def read_operations(self, head: CatalogHead) -> dict[str, list[Operation]]:
@@ -262,9 +184,7 @@ def _find_import_index(head: CatalogHead) -> int:
 
 def cancel_earlier_imports(head: CatalogHead) -> CatalogHead:
     """Make the imports that began before the current one fail, because their files are older."""
-    current, *later = head.imports[_find_import_index(head) :]
-    imports = (current, *(each for each in later if each.start_time >= current.start_time))
-    return replace(head, imports=imports, last_import_time=current.start_time)
+    return replace(head, imports=head.imports[_find_import_index(head) :])
 
 
 def replay_operations(

@@ -7,7 +7,6 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 
 from splitrank.catalog.blobs import COMMITTED, MARKER_PREFIX, BlobStore, delete_blob, get_cache_directory
-from splitrank.catalog.change_times import ChangeObserver
 from splitrank.catalog.compaction import find_compaction_start
 from splitrank.catalog.head import (
     FORMAT_VERSION,
@@ -151,7 +150,6 @@ async def run_catalog_maintenance(
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(_repeat_step(prune_cache))
         if not config.is_gateway_node:
-            tasks.create_task(ChangeObserver(store, get_cache_directory(config)).run())
             tasks.create_task(_repeat_step(prefetch_source))
             tasks.create_task(_repeat_step(migrate_catalog))
             tasks.create_task(_repeat_step(lead_maintenance))

@@ -41,7 +41,7 @@ class CatalogWriter:
         self._store = store
         self._builder = builder = RevisionBuilder(store, cache_directory)
         self._committer = committer = Committer(store, builder)
-        journal = Journal(builder, committer, cache_directory)
+        journal = Journal(builder, committer)
 
         rebuilder = Rebuilder(store, builder, committer)
         self.load_view = rebuilder.load_view

@@ -37,7 +37,6 @@ from splitrank.cli.common import (
     run_operator,
     show_progress,
 )
-from splitrank.environment import get_unix_time
 from splitrank.tables.delimited import DEFAULT_ENCODING
 
 if TYPE_CHECKING:
@@ -92,6 +91,11 @@ def _print_result(result: "ChangeResult") -> None:
         console.print(f"Nothing changed; the catalog stays at revision {result.revision}.")
     if result.recalled_item_ids:
         console.print(f"Recalled, so stored but not shown: {_describe_ids(result.recalled_item_ids)}")
+    if result.pending_item_ids:
+        console.print(
+            f"Not in the catalog, and applied if the running import adds them: "
+            f"{_describe_ids(result.pending_item_ids)}"
+        )
 
 
 def _print_skipped_ids(item_ids: list[str]) -> None:
@@ -164,7 +168,6 @@ def check_catalog(
 @app.command("import")
 @add_catalog_options
 def import_catalog(
-    context: typer.Context,
     path: FileArgument,
     allow_shrink: Annotated[
         bool, typer.Option("--allow-shrink", help="Accept a file with under half of the current item count.")
@@ -196,8 +199,7 @@ def import_catalog(
 
         if is_new_cluster and await operator.get_latest_version():
             raise CatalogError("--new-cluster is only for a cluster's first import; repeat this without it")
-        start_time = context.obj and context.obj + (get_unix_time() - time.time())  # On the command's clock.
-        async with (await operator.start_command()).catalog.start_import(start_time):
+        async with (await operator.start_command()).catalog.start_import():
             catalog = await asyncio.to_thread(_read_file, path, catalog_options, report_progress)
             items, previous_count = catalog.items + catalog.unavailable_items, len(catalog.items)
             result = await operator.import_catalog(

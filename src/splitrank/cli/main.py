@@ -53,10 +53,9 @@ def _declare_options(
     pass
 
 
-def main(start_time: float | None = None) -> None:
-    """`start_time` is the Unix time at which the process began. Commands get it as their context's `obj`."""
+def main() -> None:
     try:
-        app(obj=start_time)
+        app()
     except (SplitRankError, OSError) as error:
         error_console.print(f"error: {error}")
         sys.exit(1)
