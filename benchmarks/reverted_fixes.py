@@ -31,15 +31,15 @@ REVERSIONS = {
         "        if not (await records.read_record(name)).revision: await records.merge_record(",
     ),
     "import-overrides-changes": (
-        "catalog/imports.py",
+        "catalog/imported_files.py",
         "replay_operations(imported_item, operations.get(item_id, ()), item, rules)",
-        "item if item != getattr(base.entries.get(item_id), 'item', None) else imported_item",
+        "item if item != getattr(self.base.entries.get(item_id), 'item', None) else imported_item",
     ),
     "import-lifts-recall": (
         "catalog/imports.py",
-        "rules = await self._builder.load_rules(base.head)",
+        "rules = await self._builder.load_rules(base.head, may_raise_format=True)",
         "rules = ChangeRules(requires_description=True); "
-        "self._builder.load_rules = lambda _: asyncio.sleep(0, rules)",
+        "self._builder.load_rules = lambda *_, **__: asyncio.sleep(0, rules)",
     ),
     "erasure-blocks-syncs": (
         "admin/operator.py",

@@ -10,11 +10,12 @@ from msgspec import UNSET, UnsetType
 
 from splitrank.admin.operator import Operator
 from splitrank.admin.routes import MAX_BODY_BYTES, RouteTable, Scope, decode_body
-from splitrank.catalog.differences import ChangeResult, RecallResult
+from splitrank.catalog.differences import Change, ChangeResult, RecallResult, create_change
 from splitrank.catalog.item import CatalogBusyError
 from splitrank.catalog.orders import RelationCounts
 from splitrank.catalog.patches import ItemPatch, describe_item
 from splitrank.catalog.product_pages import describe_related_items
+from splitrank.catalog.source_versions import MAX_SOURCE_VERSION, Operation
 from splitrank.catalog.validation import validate_patch
 from splitrank.protocol.related_item import RelatedItem
 from splitrank.runtime.authorization import check_authorization
@@ -26,6 +27,14 @@ _SMALL_BODY_BYTES = 8192  # Such requests are limited by their number alone.
 
 _Text = str | UnsetType | None
 _Time = Annotated[datetime, msgspec.Meta(tz=True)] | int | UnsetType | None
+
+_SourceVersion = Annotated[
+    Annotated[int, msgspec.Meta(ge=0, le=MAX_SOURCE_VERSION)] | None,
+    msgspec.Meta(
+        description="A number that grows with each change of the item in the shop's own system. Changes then"
+        " have the result of that order, in whatever order and however often they arrive."
+    ),
+]
 
 
 class OfferBody(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
@@ -47,6 +56,7 @@ class OfferBody(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
 
 class UpsertBody(OfferBody, kw_only=True):
     item_id: str
+    source_version: _SourceVersion = None
     title: _Text = UNSET
     category: _Text = UNSET
     brand: _Text = UNSET
@@ -64,7 +74,7 @@ class UpsertBody(OfferBody, kw_only=True):
 
     def create_patch(self) -> ItemPatch:
         values = self.get_present_values()
-        del values["is_recalled"]
+        del values["is_recalled"], values["source_version"]
         if isinstance(self.offers, dict):
             values["offers"] = {
                 region: offer and offer.get_present_values() for region, offer in self.offers.items()
@@ -72,9 +82,29 @@ class UpsertBody(OfferBody, kw_only=True):
         return validate_patch(values.pop("item_id"), values)
 
 
+class RemovalBody(msgspec.Struct, forbid_unknown_fields=True):
+    item_id: str
+    source_version: _SourceVersion = None
+
+
 class CatalogChangesBody(msgspec.Struct, forbid_unknown_fields=True):
+    """Its own `source_version` applies to each upsert and removal that has none."""
+
     upserts: list[UpsertBody] = []
-    removed_item_ids: list[str] = []
+    removals: list[RemovalBody] = []
+    removed_item_ids: Annotated[list[str], msgspec.Meta(description="Removals, by item_id alone.")] = []
+    source_version: _SourceVersion = None
+
+    def create_change(self) -> Change:
+        def choose_version(body: UpsertBody | RemovalBody) -> int | None:
+            return self.source_version if body.source_version is None else body.source_version
+
+        removals = (*map(RemovalBody, self.removed_item_ids), *self.removals)
+        operations = [Operation(each.item_id, None, choose_version(each)) for each in removals]
+        for each in self.upserts:
+            patch = each.create_patch()
+            operations.append(Operation(patch.item_id, patch, choose_version(each)))
+        return create_change(operations, allows_skus=True)
 
 
 class OrderBody(msgspec.Struct, forbid_unknown_fields=True):
@@ -110,7 +140,11 @@ def create_catalog_routes(operator: Operator) -> RouteTable:
 
     @routes.add("POST", "/v1/catalog/changes", body_type=CatalogChangesBody)
     async def apply_changes(request: web.Request) -> ChangeResult:
-        """Upsert and remove items, all or none. An upsert changes only the fields that it has."""
+        """Upsert and remove items, all or none. An upsert changes only the fields that it has.
+
+        A variant's SKU names its product, unless the upsert has a title, category or image. Prices and stock
+        then apply to that variant.
+        """
         nonlocal pending_bytes, pending_count
         content = bytearray()
         pending_count += 1
@@ -128,9 +162,9 @@ def create_catalog_routes(operator: Operator) -> RouteTable:
             body = decode_body(content, CatalogChangesBody)
             if body.upserts and pending_count > MAX_PENDING_REQUEST_COUNT:  # Before it costs a store read.
                 raise CatalogBusyError(f"{pending_count} requests with changes are pending; try again")
-            patches = map(UpsertBody.create_patch, body.upserts)
-            upserts = await asyncio.to_thread(list, patches) if size > _SMALL_BODY_BYTES else [*patches]
-            return await operator.apply_catalog_changes(upserts, body.removed_item_ids)
+            is_small = size <= _SMALL_BODY_BYTES
+            change = body.create_change() if is_small else await asyncio.to_thread(body.create_change)
+            return await operator.submit_catalog_change(change)
         finally:
             pending_bytes -= len(content)
             pending_count -= 1

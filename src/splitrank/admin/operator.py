@@ -18,11 +18,11 @@ from splitrank.admin.preloading import wait_for_preloading
 from splitrank.admin.status import ClusterStatus, StatusReader
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.blobs import get_cache_directory
-from splitrank.catalog.differences import ChangeResult, RecallResult
+from splitrank.catalog.differences import Change, ChangeResult, RecallResult, create_change, list_operations
 from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.head import read_served_space, read_space_condition
 from splitrank.catalog.held_out import Source, build_validation_set, refresh_validation_set
-from splitrank.catalog.imports import CreatePatch
+from splitrank.catalog.imported_files import CreatePatch
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.orders import RelatedItems, RelationCounts, Sequences
 from splitrank.catalog.patches import Upsert
@@ -105,12 +105,17 @@ class Operator:
         check_replacement: Callable[[int], None] | None = None,
         may_start_cluster: bool = True,
         file_layout: FileLayout | None = None,
+        source_version: int | None = None,
     ) -> ChangeResult:
         """See `Importer.import_items`. With `may_start_cluster`, a first import publishes version 1."""
         async with self.run_command("catalog import", f"{len(items)} items") as (stores, catalog, _):
             await require_restored_store(self.config, stores.control, may_start_cluster=may_start_cluster)
             result = await catalog.import_items(
-                items, report_progress, create_patch=create_patch, check_replacement=check_replacement
+                items,
+                report_progress,
+                create_patch=create_patch,
+                check_replacement=check_replacement,
+                source_version=source_version,
             )
             if file_layout:
                 await catalog.set_file_layout(file_layout)
@@ -121,16 +126,32 @@ class Operator:
             return result
 
     async def apply_catalog_changes(
-        self, upserts: Sequence[Upsert] = (), removed_item_ids: Sequence[str] = ()
+        self,
+        upserts: Sequence[Upsert] = (),
+        removed_item_ids: Sequence[str] = (),
+        *,
+        source_version: int | None = None,
+        allows_skus: bool = False,
     ) -> ChangeResult:
+        operations = list_operations(upserts, removed_item_ids, source_version)
+        return await self.submit_catalog_change(create_change(operations, allows_skus=allows_skus))
+
+    async def submit_catalog_change(self, change: Change) -> ChangeResult:
         stores, catalog, _ = await self.start_command()
-        result = await catalog.apply_changes(upserts, removed_item_ids)
-        changes = {"upsert": [upsert.item_id for upsert in upserts], "remove": removed_item_ids}
+        result = await catalog.submit_change(change)
+        changes = {
+            "upsert": [each.item_id for each in change.operations if each.upsert],
+            "remove": [each.item_id for each in change.operations if not each.upsert],
+        }
         detail = "; ".join(
             f"{verb} {_join_names(item_ids)}" for verb, item_ids in changes.items() if item_ids
         )
         await self.change_log.record_item_change(stores.control, detail)
         return result
+
+    async def reset_source_versions(self) -> None:
+        async with self.run_command("catalog reset-source-versions") as (_, catalog, _):
+            await catalog.reset_source_versions()
 
     async def set_recalls(self, item_ids: Sequence[str], *, is_recalled: bool) -> RecallResult:
         action = "catalog recall" if is_recalled else "catalog lift-recall"

@@ -1,10 +1,12 @@
 """Committing changes of some items: upserts, removals, recalls and expirations."""
 
 import asyncio
+import dataclasses
 import math
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
+from itertools import compress
 
 import msgspec
 import numpy as np
@@ -20,28 +22,34 @@ from splitrank.catalog.differences import (
     ChangeResult,
     Differences,
     RecallResult,
+    ResolvedBatch,
+    StoredItems,
     count_listing_changes,
     create_change,
+    list_operations,
     resolve_batch,
 )
 from splitrank.catalog.head import CatalogHead
 from splitrank.catalog.identifiers import normalize_sku
 from splitrank.catalog.item import CatalogBusyError, CatalogError, CatalogItem
-from splitrank.catalog.journal import Journal
+from splitrank.catalog.journal import Journal, keep_imports
 from splitrank.catalog.patches import Upsert
 from splitrank.catalog.prepared import prepare_delta
 from splitrank.catalog.rebuilds import RebuildBase, Rebuilder, is_rebuilt
 from splitrank.catalog.recalls import ItemFinder
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.segments import Segment
-from splitrank.catalog.source import SourceEntry, find_entries, find_skus, select_entries
+from splitrank.catalog.sku_changes import find_sku_owners
+from splitrank.catalog.source import SourceEntry, compute_item_keys, find_entries, find_skus, select_entries
 from splitrank.catalog.unlisted_variants import may_unlist_variants
 from splitrank.catalog.validation import clean_item_id
 from splitrank.catalog.view import (
     EXPIRATION_DTYPE,
     EXPIRATIONS,
     ITEMS,
+    KEYS,
     PASSED_DATES,
+    REVISION_DTYPE,
     SINGLE_KEY,
     CatalogView,
     ItemNumbers,
@@ -61,8 +69,14 @@ _MAX_REFRESHED_VARIANT_COUNT = 1000  # Likewise. Their price schedules delay the
 _Outcome = Differences | CatalogError
 
 
-def _list_accepted(changes: Sequence[Change], outcomes: Sequence[_Outcome]) -> list[Change]:
-    return [change for change, each in zip(changes, outcomes, strict=True) if isinstance(each, Differences)]
+def _list_accepted(outcomes: Sequence[_Outcome]) -> list[Change]:
+    return [each.change for each in outcomes if isinstance(each, Differences)]
+
+
+def _list_names(changes: Sequence[Change], entries: Mapping[str, SourceEntry]) -> set[str]:
+    """Return the items whose histories `changes` may read, if `entries` are the stored ones."""
+    names = (name for change in changes for name in (*change.list_item_ids(), *change.list_stated_skus()))
+    return {*entries, *names}
 
 
 def _may_unlist_variants(changes: Sequence[Change]) -> bool:
@@ -140,9 +154,22 @@ class ChangeWriter:
 
     async def apply_changes(self, upserts: Sequence[Upsert], removed_item_ids: Iterable[str]) -> ChangeResult:
         """Add or change `upserts`, and remove the others. Repeating it is harmless."""
-        change = create_change(upserts, removed_item_ids)
+        return await self.submit_change(create_change(list_operations(upserts, removed_item_ids)))
+
+    async def submit_change(self, change: Change) -> ChangeResult:
         is_small = change.item_count <= MAX_SMALL_CHANGE_ITEM_COUNT
         return await (self._small_changes if is_small else self._large_changes).submit_change(change)
+
+    async def reset_source_versions(self) -> None:
+        """Accept every version again. The items keep their fields, and a running import fails."""
+
+        async def clear_histories(head: CatalogHead, _: object) -> CatalogHead:
+            return replace(keep_imports(head, ()), histories=(), min_source_version=0)
+
+        await self._rebuilder.migrate()
+        async with self._rebuilder.hold_rebuild_lease():
+            base = RebuildBase(*await self._rebuilder.load_view(), {})
+            await self._rebuilder.commit_rebuild(base, clear_histories)
 
     async def expire_items(self) -> None:
         """Apply the dates that have passed since an item's last write, and undo those of a wrong clock."""
@@ -170,7 +197,7 @@ class ChangeWriter:
                 item_ids[item.item_id] = None
             if item_ids:
                 with allow_reserved_space():
-                    await self._commit_large_changes([Change((), (), [*item_ids])])
+                    await self._commit_large_changes([Change((), [*item_ids])])
             if not products:
                 return
 
@@ -196,7 +223,7 @@ class ChangeWriter:
                 head = await builder.save_recalls(head, new)
             matched_ids = old.match_items(names, entries)
             refreshed_ids = dict.fromkeys(each for matches in matched_ids.values() for each in matches)
-            head, (outcome,) = await self._append_changes(head, [Change((), (), refreshed_ids)])
+            head, (outcome,) = await self._append_changes(head, [Change((), refreshed_ids)])
             assert isinstance(outcome, Differences)
             tables = await builder.load_tables(head.source)
             stored = await asyncio.to_thread(find_entries, tables, refreshed_ids)
@@ -221,36 +248,43 @@ class ChangeWriter:
             await self._committer.update_head(change_recalls)
         return results[0]
 
+    async def _load_items(self, head: CatalogHead, changes: Sequence[Change]) -> StoredItems:
+        tables, view = await self._builder.load_tables(head.source), await self._builder.load_view(head)
+
+        def find_items() -> tuple[dict[str, SourceEntry], set[str]]:
+            entries = find_entries(tables, {item_id for each in changes for item_id in each.list_item_ids()})
+            names = {each.name for change in changes for each in change.operations if each.name}
+            if not (names := names - entries.keys()):
+                return entries, set()
+            revisions = view.get_chain(KEYS).get_rows(compute_item_keys(names), REVISION_DTYPE)["revision"]
+            return entries | find_sku_owners(view, tables, names), {*compress(names, revisions.tolist())}
+
+        entries, removed_ids = await asyncio.to_thread(find_items)
+        names = _list_names(changes, entries) if head.histories else ()
+        return StoredItems(entries, await self._builder.load_histories(head, names), removed_ids)
+
     async def _append_changes(
         self, head: CatalogHead, changes: Sequence[Change]
     ) -> tuple[CatalogHead, list[_Outcome]]:
         builder = self._builder
-        tables, view = await builder.load_tables(head.source), await builder.load_view(head)
+        stored, view = await self._load_items(head, changes), await builder.load_view(head)
         encoders = await builder.load_encoders(head)
         rules = await builder.load_rules(head, may_raise_format=_may_unlist_variants(changes))
 
-        def index_changes() -> tuple[CatalogHead, Segment, list[SourceEntry], list[_Outcome]]:
-            stored = find_entries(
-                tables, {item_id for change in changes for item_id in change.list_item_ids()}
-            )
-            outcomes, entries, next_number = resolve_batch(stored, changes, head.next_item_number, rules)
-            item_count = head.item_count + count_listing_changes(stored, entries)
-            segment = indexing.index_changes(view, encoders, indexing.list_changes(stored, entries))
-            return (
-                replace(head, item_count=item_count, next_item_number=next_number),
-                segment,
-                entries,
-                outcomes,
-            )
+        def index_changes() -> tuple[ResolvedBatch, Segment]:
+            batch = resolve_batch(stored, changes, head.next_item_number, rules)
+            item_changes = indexing.list_changes(stored.entries, batch.entries)
+            return batch, indexing.index_changes(view, encoders, item_changes)
 
-        new_head, segment, entries, outcomes = await asyncio.to_thread(index_changes)
+        (outcomes, entries, histories, next_number), segment = await asyncio.to_thread(index_changes)
+        item_count = head.item_count + count_listing_changes(stored.entries, entries)
+        new_head = replace(head, item_count=item_count, next_item_number=next_number)
         if recalled := _list_recalled_entries(outcomes):
             new_head = await builder.bind_recalls(new_head, recalled)
         if entries:
             head = _mark_refreshes(await builder.append_revision(new_head, segment, entries), changes)
-        return await self._journal.append_changes(
-            head, _list_accepted(changes, outcomes), rules.unix_time
-        ), outcomes
+        head = await builder.append_histories(head, histories.values())
+        return await self._journal.append_changes(head, _list_accepted(outcomes), rules.unix_time), outcomes
 
     async def _commit_small_changes(self, changes: Sequence[Change]) -> list[ChangeResult | Exception]:
         outcomes: list[_Outcome] = []
@@ -279,45 +313,58 @@ class ChangeWriter:
         """The results count the differences from the catalog as it was before the preparation."""
         builder = self._builder
         base_head, view = await self._rebuilder.load_view()
-        tables, may_raise_format = await builder.load_tables(base_head.source), _may_unlist_variants(changes)
+        stored, may_raise_format = await self._load_items(base_head, changes), _may_unlist_variants(changes)
         base_rules = await builder.load_rules(base_head, may_raise_format=may_raise_format)
-        item_ids = {item_id for change in changes for item_id in change.list_item_ids()}
-        stored = await asyncio.to_thread(find_entries, tables, item_ids)
-        outcomes, entries, added_count = await asyncio.to_thread(
-            resolve_batch, stored, changes, 0, base_rules
-        )
-        if added_count:
-            first_number = await self._committer.reserve_item_numbers(added_count)
-            outcomes, entries, _ = await asyncio.to_thread(
-                resolve_batch, stored, changes, first_number, base_rules
-            )
-        accepted = _list_accepted(changes, outcomes)
+        batch = await asyncio.to_thread(resolve_batch, stored, changes, 0, base_rules)
+        if batch.next_number:
+            first_number = await self._committer.reserve_item_numbers(batch.next_number)
+            batch = await asyncio.to_thread(resolve_batch, stored, changes, first_number, base_rules)
+        outcomes, entries, accepted = batch.outcomes, batch.entries, _list_accepted(batch.outcomes)
+        item_ids = {item_id for change in accepted for item_id in change.list_item_ids()}
+        names = await asyncio.to_thread(_list_names, changes, stored.entries)
+        unknown_skus = frozenset(map(normalize_sku, item_ids - stored.entries.keys()))
         recalled = await asyncio.to_thread(_list_recalled_entries, outcomes)
-        delta = await prepare_delta(self._store, builder, RebuildBase(base_head, view, stored), entries)
+        base = RebuildBase(base_head, view, dict(stored.entries))
+        delta = await prepare_delta(self._store, builder, base, entries)
 
         async def append_delta(head: CatalogHead) -> CatalogHead:
             if is_rebuilt(base_head, head):
                 raise CatalogBusyError("the catalog was rebuilt during the preparation")
             later, rules = (
-                await builder.load_later_entries(base_head, stored, head),
+                await builder.load_later_entries(base_head, stored.entries, head),
                 await builder.load_rules(head, may_raise_format=may_raise_format),
             )
+            later_histories = await builder.load_later_histories(base_head, stored.histories, head, names)
+            if batch.histories and head.import_count != base_head.import_count:
+                raise CatalogBusyError("an import began during the preparation")
+            if later_histories.keys() - item_ids or find_skus(later.values(), unknown_skus):
+                raise CatalogBusyError("a concurrent change named the same SKU during the preparation")
             changed_recalls = rules.recalled_item_ids ^ base_rules.recalled_item_ids
             conflict_ids = item_ids & {
                 *later,
+                *later_histories,
                 *changed_recalls,
                 *find_skus([*entries, *recalled], changed_recalls),
             }
-            current = select_entries(sorted(conflict_ids), later, stored)
+            current = select_entries(sorted(conflict_ids), later, stored.entries)
+            histories = {key: entry for key, entry in batch.histories.items() if key not in conflict_ids}
+            current_histories = dataclasses.replace(
+                stored.histories,
+                entries={**stored.histories.entries, **later_histories, **histories},
+                import_count=head.import_count,
+            )
             parts = [change.select_items(conflict_ids) for change in accepted]
-            part_outcomes, changed, _ = await asyncio.to_thread(resolve_batch, current, parts, 0, rules)
-            if len(_list_accepted(parts, part_outcomes)) < len(parts):
+            part_outcomes, changed, changed_histories, _ = await asyncio.to_thread(
+                resolve_batch, StoredItems(current, current_histories, item_ids), parts, 0, rules
+            )
+            if len(_list_accepted(part_outcomes)) < len(parts):
                 raise CatalogBusyError("a concurrent change made an item invalid during the preparation")
             final = select_entries(conflict_ids, {entry.item_id: entry for entry in changed}, current)
             conflicts = {key: final[key].item if key in final else None for key in sorted(conflict_ids)}
             if entries or changed:
                 head = await builder.bind_recalls(head, recalled)
                 head = _mark_refreshes(await delta.append_revision(head, current, conflicts), accepted)
+            head = await builder.append_histories(head, (histories | changed_histories).values())
             return await self._journal.append_changes(head, accepted, base_rules.unix_time)
 
         return _create_results(outcomes, await self._committer.commit_next_head(append_delta))

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from splitrank.catalog.blobs import BlobStore
 from splitrank.catalog.head import CatalogHead
+from splitrank.catalog.histories import merge_history_blobs
 from splitrank.catalog.revisions import (
     SMALL_DELTA_BYTES,
     Chain,
@@ -43,14 +44,16 @@ def find_compaction_start(chain: Chain) -> int | None:
     return start if (start := find_merge_start(sizes)) < len(sizes) - 1 else None
 
 
-async def merge_chains(blobs: BlobStore, head: CatalogHead, is_full: bool) -> tuple[MergedChain, MergedChain]:
-    """Return the source and the index. Only a merge that includes the snapshot drops removed items."""
+async def merge_chains(blobs: BlobStore, head: CatalogHead, is_full: bool) -> tuple[MergedChain, ...]:
+    """Return the source, the index and the histories. Only a merge with the snapshot drops removed items."""
     # Changes soon replace the small deltas, so they are read before any long download or merge.
-    small_blobs = [blob for blob in (*head.source, *head.index) if blob.size < SMALL_DELTA_BYTES]
+    small_blobs = [
+        blob for blob in (*head.source, *head.index, *head.histories) if blob.size < SMALL_DELTA_BYTES
+    ]
     loaded = {blob: await blobs.get_blob(blob) for blob in small_blobs}
 
     async def merge_chain(chain: Chain, merge_deltas: Merge, merge_all: Merge) -> MergedChain:
-        start = 0 if is_full else find_compaction_start(chain)
+        start = 0 if is_full and chain else find_compaction_start(chain)
         if start is None:
             return MergedChain(chain, chain)
         contents = [loaded.get(blob) or await blobs.get_blob(blob) for blob in chain[start:]]
@@ -65,4 +68,9 @@ async def merge_chains(blobs: BlobStore, head: CatalogHead, is_full: bool) -> tu
             head.source, merge_source_blobs, lambda each: compact_sources([*map(decode_source, each)])
         ),
         await merge_chain(head.index, merge_index_blobs, compact_index),
+        await merge_chain(
+            head.histories,
+            merge_history_blobs,
+            lambda each: merge_history_blobs(each, head.min_source_version),
+        ),
     )

@@ -43,6 +43,7 @@ class RunningImport(msgspec.Struct, frozen=True, kw_only=True):
     import_id: bytes
     start_time: float  # Unix time. It only limits how long the import stays registered.
     journal_start: int  # The index in the journal of the first record since then.
+    number: int = 0  # The head's `import_count` after its registration.
 
 
 class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
@@ -66,6 +67,9 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
     imports: tuple[RunningImport, ...] = ()
     journal: tuple[BlobReference, ...] = ()  # The changes since the oldest of `imports`.
     journal_length: int = 0  # In records.
+    import_count: int = 0  # Of registrations. Earlier releases reset it.
+    histories: tuple[BlobReference, ...] = ()  # A snapshot, then deltas; see histories.py. It needs format 7.
+    min_source_version: int = 0  # The last import with a version holds the lower ones. Likewise.
     file_layout: FileLayout = FileLayout()  # Of the last import with prices or groups.
     has_sku_index: bool = False  # Earlier releases index no SKUs, and reset it with each write.
 
@@ -78,7 +82,8 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
 
     def list_blobs(self) -> list[BlobReference]:
         space_blobs = (blob for space in self.spaces for blob in (space.encoder, *space.segments))
-        return [*self.source, *self.index, *space_blobs, *self.journal, *filter(None, [self.recalls])]
+        chains = (*self.source, *self.index, *self.journal, *self.histories)
+        return [*chains, *space_blobs, *filter(None, [self.recalls])]
 
 
 def raise_format(head: CatalogHead, format_version: int) -> CatalogHead:

@@ -1,22 +1,26 @@
 """Imports: replacing the whole catalog, its order history, its view log or its related items."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
+import dataclasses
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager
 from contextvars import ContextVar
 from functools import partial
+
+from msgspec.structs import replace
 
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.differences import (
     ChangeResult,
     Differences,
+    StoredItems,
     count_listing_changes,
-    resolve_changes,
 )
-from splitrank.catalog.head import FORMAT_VERSION, CatalogHead, commit_head, read_head
+from splitrank.catalog.head import FORMAT_VERSION, CatalogHead, commit_head, raise_format, read_head
 from splitrank.catalog.held_out import Source, invalidate_validation_set
+from splitrank.catalog.imported_files import CreatePatch, ImportedFile, LaterChanges, PreparedImport
 from splitrank.catalog.item import CatalogError, CatalogItem
-from splitrank.catalog.journal import Journal, cancel_earlier_imports, replay_operations
+from splitrank.catalog.journal import Journal, cancel_earlier_imports, get_import_number
 from splitrank.catalog.orders import (
     RelatedItems,
     RelationCounts,
@@ -24,7 +28,6 @@ from splitrank.catalog.orders import (
     index_related_items,
     index_sequences,
 )
-from splitrank.catalog.patches import ItemPatch, Upsert
 from splitrank.catalog.planner import Planner
 from splitrank.catalog.prepared import prepare_delta
 from splitrank.catalog.rebuilds import (
@@ -41,7 +44,8 @@ from splitrank.catalog.segments import (
     Segment,
 )
 from splitrank.catalog.sequence_delta import SequenceDelta
-from splitrank.catalog.source import SourceEntry, find_skus, select_entries
+from splitrank.catalog.source import SourceEntry
+from splitrank.catalog.source_versions import check_source_version
 from splitrank.catalog.validation import check_unique_ids
 from splitrank.catalog.view import CatalogView
 from splitrank.store.interface import Store
@@ -50,7 +54,6 @@ _MAX_NEW_FRACTION = 1 / 3  # An import that adds more is a new catalog, whose it
 _MAX_UNVALIDATED_FRACTION = 0.1  # An import that changes more of the items replaces the validation set.
 _LATE_FIRST_IMPORT = "another import finished first; repeat this one to replace its items"
 
-CreatePatch = Callable[[CatalogItem, CatalogItem | None], ItemPatch]  # From an imported and the stored item.
 CheckDifferences = Callable[[Mapping[str, SourceEntry], Differences], None]  # With the stored entries.
 
 _is_first_import: ContextVar[bool] = ContextVar("is_first_import", default=False)
@@ -64,14 +67,6 @@ async def _mark_first_import() -> AsyncIterator[None]:
         yield
     finally:
         _is_first_import.reset(token)
-
-
-def _create_upserts(
-    items: Sequence[CatalogItem], create_patch: CreatePatch | None, stored: Mapping[str, SourceEntry]
-) -> Iterable[Upsert]:
-    for item in items:
-        entry = stored.get(item.item_id)
-        yield create_patch(item, entry.item if entry else None) if create_patch else item
 
 
 class Importer:
@@ -105,14 +100,18 @@ class Importer:
         create_patch: CreatePatch | None = None,
         check_replacement: Callable[[int], None] | None = None,
         check_differences: CheckDifferences | None = None,
+        source_version: int | None = None,
     ) -> ChangeResult:
         """Make `items` the whole catalog. Only the first import builds a feature space.
 
         With `create_patch`, a stored item keeps the fields that its patch lacks. `check_replacement` gets the
         item count of the catalog that would be replaced, and may raise. So may `check_differences`, which is
         also called for the first import. Changes that are committed during the import take precedence over
-        it, and it fails if an import that began later finishes first.
+        it, and it fails if an import that began later finishes first. With `source_version`, `items` hold
+        all changes up to that version, and those with a higher one take precedence.
         """
+        check_source_version(source_version)
+        file = ImportedFile(items=items, create_patch=create_patch, source_version=source_version)
         report_progress = report_progress or ignore_progress
         if not any(item.is_listed for item in items):
             raise CatalogError("a catalog must have at least 1 item that is available, got 0")
@@ -121,9 +120,7 @@ class Importer:
         if await read_head(self._store) is None:
             async with self._rebuilder.hold_rebuild_lease():
                 if await read_head(self._store) is None:
-                    return await self._import_first_items(
-                        items, create_patch, check_differences, report_progress
-                    )
+                    return await self._import_first_items(file, check_differences, report_progress)
         if _is_first_import.get():
             raise CatalogError(_LATE_FIRST_IMPORT)
         report_progress("Comparing with the live catalog", 0.0)
@@ -132,13 +129,14 @@ class Importer:
             if check_replacement:
                 check_replacement(base.head.item_count)
             rules = await self._builder.load_rules(base.head, may_raise_format=True)
-            differences = await asyncio.to_thread(
-                resolve_changes,
-                base.entries,
-                _create_upserts(items, create_patch, base.entries),
-                base.entries.keys() - {item.item_id for item in items},
-                rules,
-            )
+            if source_version is not None and file.min_source_version < base.head.min_source_version:
+                raise CatalogError(
+                    f"source_version {source_version} is below {base.head.min_source_version - 1}, that of an"
+                    " earlier import; import a current file, or run `splitrank catalog reset-source-versions`"
+                )
+            file = dataclasses.replace(file, number=get_import_number(base.head))
+            stored = StoredItems(base.entries, await self._builder.load_histories(base.head))
+            differences = await asyncio.to_thread(file.resolve_items, stored, rules)
             if (unknown_ids := differences.unknown_item_ids) and not any(map(has_description, items)):
                 raise CatalogError(
                     f"{len(unknown_ids)} new items, such as {unknown_ids[0]!r}, would be blank tiles: the "
@@ -146,10 +144,10 @@ class Importer:
                 )
             if check_differences:
                 await asyncio.to_thread(check_differences, base.entries, differences)
-            if not differences.change_count:
+            if not differences.change_count and file.min_source_version <= base.head.min_source_version:
                 await self._journal.confirm_unchanged_import()
                 return differences.create_result(base.head.revision)
-            await self._import_differences(base, rules, differences, report_progress)
+            await self._import_differences(file, base, stored, rules, differences, report_progress)
         report_progress("Planning the libraries", 0.0)
         await self._planner.plan_libraries()
         head = await self._planner.relate_items()
@@ -191,15 +189,12 @@ class Importer:
 
     async def _import_first_items(
         self,
-        items: Sequence[CatalogItem],
-        create_patch: CreatePatch | None,
+        file: ImportedFile,
         check_differences: CheckDifferences | None,
         report_progress: ReportProgress,
     ) -> ChangeResult:
-        rules = ChangeRules(requires_description=any(map(has_description, items)))
-        differences = await asyncio.to_thread(
-            resolve_changes, {}, _create_upserts(items, create_patch, {}), (), rules
-        )
+        rules = ChangeRules(requires_description=any(map(has_description, file.items)))
+        differences = await asyncio.to_thread(file.resolve_items, StoredItems({}), rules)
         if check_differences:
             await asyncio.to_thread(check_differences, {}, differences)
         entries = await asyncio.to_thread(differences.list_entries, 0)
@@ -209,6 +204,7 @@ class Importer:
             item_count=count_listing_changes({}, entries),
             next_item_number=len(entries),
             source=(),
+            min_source_version=file.min_source_version,
             spaces=((await self._rebuilder.create_space(entries, report_progress))[0],),
         )
         if not await commit_head(
@@ -219,7 +215,9 @@ class Importer:
 
     async def _import_differences(
         self,
+        file: ImportedFile,
         base: RebuildBase,
+        stored: StoredItems,
         base_rules: ChangeRules,
         differences: Differences,
         report_progress: ReportProgress,
@@ -228,27 +226,23 @@ class Importer:
         first_number = await self._committer.reserve_item_numbers(added_count)
         entries = await asyncio.to_thread(differences.list_entries, first_number)
         delta = await prepare_delta(self._store, self._builder, base, entries, report_progress)
+        prepared = PreparedImport(
+            file=file, base=stored, entries=delta.entries, histories=differences.histories
+        )
 
         async def append_entries(head: CatalogHead, later: Mapping[str, SourceEntry]) -> CatalogHead:
-            operations, rules = (
-                await self._journal.read_operations(head),
-                await self._builder.load_rules(head, may_raise_format=True),
+            rules = await self._builder.load_rules(head, may_raise_format=True)
+            changes = LaterChanges(
+                later,
+                await self._builder.load_later_histories(base.head, stored.histories, head),
+                rules.recalled_item_ids ^ base_rules.recalled_item_ids,
+                await self._journal.read_entries(head),
             )
-            changed_recalls = rules.recalled_item_ids ^ base_rules.recalled_item_ids
-            item_ids = sorted({*operations, *later, *changed_recalls, *find_skus(entries, changed_recalls)})
-            current = select_entries(item_ids, later, base.entries)
-            imported = select_entries(item_ids, delta.entries, base.entries)
-
-            def replay_item(item_id: str) -> CatalogItem | None:
-                imported_item, item = (
-                    each[item_id].item if item_id in each else None for each in (imported, current)
-                )
-                return replay_operations(imported_item, operations.get(item_id, ()), item, rules)
-
-            conflicts = await asyncio.to_thread(
-                lambda: {item_id: replay_item(item_id) for item_id in item_ids}
-            )
+            current, conflicts, histories = await asyncio.to_thread(prepared.replay_changes, changes, rules)
             head = await delta.append_revision(cancel_earlier_imports(head), current, conflicts)
+            head = await self._builder.append_histories(head, histories.values())
+            if file.min_source_version > head.min_source_version:
+                head = replace(raise_format(head, FORMAT_VERSION), min_source_version=file.min_source_version)
             return forget_new_items(head) if added_count > _MAX_NEW_FRACTION * head.item_count else head
 
         await self._rebuilder.commit_rebuild(base, append_entries)

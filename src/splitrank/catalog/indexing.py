@@ -16,6 +16,7 @@ from splitrank.catalog.price_schedules import compute_schedules, has_later_perio
 from splitrank.catalog.related_items import find_sequence_items
 from splitrank.catalog.returning_items import find_previous_numbers, index_removals
 from splitrank.catalog.segments import Segment, assign_revision, create_table, merge_segments
+from splitrank.catalog.sku_index import index_sku_changes
 from splitrank.catalog.source import SourceEntry, compute_item_keys
 from splitrank.catalog.validation import MAX_ITEM_DISPLAY_BYTES, MAX_REGION_COUNT
 from splitrank.catalog.view import (
@@ -344,6 +345,7 @@ def _index_batch(
         segment |= index_descriptions(view.display_dictionary, described, item_ids)
     if ranked := select_changes(_get_prior_inputs):
         segment |= index_priors(view, next(iter(encoders.values())), ranked)
+    segment |= index_sku_changes(changes)
     return segment | index_removals([entry for _, entry in changes if entry.item is None])
 
 

@@ -7,17 +7,16 @@ The order of commits decides whether a change follows the registration of an imp
 import asyncio
 import dataclasses
 import zlib
-from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
 from contextvars import ContextVar
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from splitrank.catalog.committer import Committer
-from splitrank.catalog.differences import Change
+from splitrank.catalog.differences import Change, list_operations
 from splitrank.catalog.head import (
     FORMAT_VERSION,
     RELEASE_0_3_FORMAT_VERSION,
@@ -30,6 +29,7 @@ from splitrank.catalog.item import CatalogBusyError, CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch, Upsert
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.rules import ChangeRules
+from splitrank.catalog.source_versions import Operation, restore_tuples
 from splitrank.catalog.validation import check_item
 from splitrank.environment import get_random, get_unix_time
 from splitrank.errors import SplitRankError
@@ -45,8 +45,8 @@ _OUTDATED_IMPORT = (
 _import_id: ContextVar[bytes] = ContextVar("import_id", default=b"")
 
 
-class Operation(NamedTuple):
-    upsert: Upsert | None  # None removes the item.
+class JournalEntry(NamedTuple):
+    operation: Operation
     unix_time: float | None  # When it was accepted.
 
 
@@ -55,14 +55,19 @@ class _Record(msgspec.Struct, array_like=True):
     patches: list[ItemPatch]
     removed_item_ids: list[str]
     unix_time: float | None = None  # Release 0.3.0 neither writes nor reads it.
+    commit_time: float = 0.0  # Only release 0.4.0 uses it.
+    possible_skus: list[str] = []  # The identifiers that may be SKUs of the import's products.
 
 
-def _encode_change(change: Change, unix_time: float) -> bytes:
-    items = [upsert for upsert in change.upserts if isinstance(upsert, CatalogItem)]
-    patches = [upsert for upsert in change.upserts if isinstance(upsert, ItemPatch)]
-    return zlib.compress(
-        msgspec.msgpack.encode(_Record(items, patches, [*change.removed_item_ids], unix_time)), 1
+def _encode_record(operations: Sequence[Operation], unix_time: float) -> bytes:
+    record = _Record(
+        items=[each.upsert for each in operations if isinstance(each.upsert, CatalogItem)],
+        patches=[each.upsert for each in operations if isinstance(each.upsert, ItemPatch)],
+        removed_item_ids=[each.item_id for each in operations if each.upsert is None],
+        unix_time=unix_time,
+        possible_skus=[each.name for each in operations if each.name == each.item_id],
     )
+    return zlib.compress(msgspec.msgpack.encode(record), 1)
 
 
 def _find_record_format(upserts: Sequence[Upsert]) -> int:
@@ -72,29 +77,21 @@ def _find_record_format(upserts: Sequence[Upsert]) -> int:
     return RELEASE_0_4_FORMAT_VERSION if needs_format_6 else RELEASE_0_3_FORMAT_VERSION
 
 
-def _restore_tuples(patch: ItemPatch) -> ItemPatch:
-    def convert_lists(values: Mapping[str, Any]) -> dict[str, Any]:
-        return {name: tuple(each) if isinstance(each, list) else each for name, each in values.items()}
-
-    variants = tuple(map(_restore_tuples, patch.variants))
-    return replace(
-        patch, values=convert_lists(patch.values), fallbacks=convert_lists(patch.fallbacks), variants=variants
-    )
-
-
-def _decode_operations(encoded: bytes) -> dict[str, Operation]:
+def _decode_record(encoded: bytes) -> list[JournalEntry]:
     record = msgspec.msgpack.decode(zlib.decompress(encoded), type=_Record)
-    upserts: dict[str, Upsert | None] = dict.fromkeys(record.removed_item_ids)
-    upserts.update((item.item_id, item) for item in record.items)
-    upserts.update((patch.item_id, _restore_tuples(patch)) for patch in record.patches)
-    return {item_id: Operation(upsert, record.unix_time) for item_id, upsert in upserts.items()}
+    upserts: list[Upsert] = [*record.items, *map(restore_tuples, record.patches)]
+    names = {name: name for name in record.possible_skus}
+    return [
+        JournalEntry(each._replace(name=names.get(each.item_id, "")), record.unix_time)
+        for each in list_operations(upserts, record.removed_item_ids)
+    ]
 
 
 def _list_records(blobs: Sequence[bytes | memoryview]) -> list[bytes]:
     return [record for blob in blobs for record in msgspec.msgpack.decode(blob, type=list[bytes])]
 
 
-def _keep_imports(head: CatalogHead, imports: Iterable[RunningImport]) -> CatalogHead:
+def keep_imports(head: CatalogHead, imports: Iterable[RunningImport]) -> CatalogHead:
     """The journal ends with the last running import."""
     head = replace(head, imports=tuple(imports))
     return head if head.imports else replace(head, journal=(), journal_length=0)
@@ -107,7 +104,7 @@ class Journal:
 
     @asynccontextmanager
     async def register_import(self) -> AsyncIterator[None]:
-        """Keep the changes from now on for `read_operations`. A nested call has no effect."""
+        """Keep the changes from now on for `read_entries`. A nested call has no effect."""
         if _import_id.get():
             yield
             return
@@ -115,12 +112,15 @@ class Journal:
 
         async def add_import(head: CatalogHead) -> CatalogHead:
             running = RunningImport(
-                import_id=import_id, start_time=get_unix_time(), journal_start=head.journal_length
+                import_id=import_id,
+                start_time=get_unix_time(),
+                journal_start=head.journal_length,
+                number=head.import_count + 1,
             )
-            return replace(head, imports=(*head.imports, running))
+            return replace(head, imports=(*head.imports, running), import_count=running.number)
 
         async def remove_import(head: CatalogHead) -> CatalogHead:
-            return _keep_imports(head, (each for each in head.imports if each.import_id != import_id))
+            return keep_imports(head, (each for each in head.imports if each.import_id != import_id))
 
         await self._committer.update_head(add_import)
         token = _import_id.set(import_id)
@@ -145,34 +145,33 @@ class Journal:
         """`unix_time` is that of the rules by which `changes` were applied."""
         min_start_time = get_unix_time() - IMPORT_TIMEOUT_SECONDS
         imports = head.imports if sum(blob.size for blob in head.journal) < MAX_JOURNAL_BYTES else ()
-        head = _keep_imports(head, (each for each in imports if each.start_time > min_start_time))
-        changes = [change for change in changes if change.upserts or change.removed_item_ids]
-        if not (changes and head.imports):
+        head = keep_imports(head, (each for each in imports if each.start_time > min_start_time))
+        # A change with a source version is in its item's history instead.
+        records = [[each for each in change.operations if each.source_version is None] for change in changes]
+        if not ((records := [*filter(None, records)]) and head.imports):
             return head
         content = await asyncio.to_thread(
-            lambda: msgspec.msgpack.encode([_encode_change(each, unix_time) for each in changes])
+            lambda: msgspec.msgpack.encode([_encode_record(each, unix_time) for each in records])
         )
         return replace(
             raise_format(head, _find_record_format([each for change in changes for each in change.upserts])),
             journal=await self._builder.append_delta(
                 head.journal, content, lambda blobs: msgspec.msgpack.encode(_list_records(blobs))
             ),
-            journal_length=head.journal_length + len(changes),
+            journal_length=head.journal_length + len(records),
         )
 
-    async def read_operations(self, head: CatalogHead) -> dict[str, list[Operation]]:
-        """Return each item's operations since `register_import`, in order."""
+    async def read_entries(self, head: CatalogHead) -> list[JournalEntry]:
+        """Return the operations since `register_import`, in order."""
         start = head.imports[_find_import_index(head)].journal_start
         blobs = [await self._builder.blobs.get_blob(blob) for blob in head.journal]
+        return await asyncio.to_thread(
+            lambda: [entry for record in _list_records(blobs)[start:] for entry in _decode_record(record)]
+        )
 
-        def group_operations() -> dict[str, list[Operation]]:
-            operations = defaultdict(list)
-            for record in _list_records(blobs)[start:]:
-                for item_id, operation in _decode_operations(record).items():
-                    operations[item_id].append(operation)
-            return operations
 
-        return await asyncio.to_thread(group_operations)
+def get_import_number(head: CatalogHead) -> int:
+    return head.imports[_find_import_index(head)].number
 
 
 def _find_import_index(head: CatalogHead) -> int:
@@ -189,7 +188,7 @@ def cancel_earlier_imports(head: CatalogHead) -> CatalogHead:
 
 def replay_operations(
     imported: CatalogItem | None,
-    operations: Sequence[Operation],
+    operations: Sequence[JournalEntry],
     current: CatalogItem | None,
     rules: ChangeRules,
 ) -> CatalogItem | None:
@@ -200,7 +199,8 @@ def replay_operations(
     """
     item = imported and rules.restrict_item(imported)
     try:
-        for upsert, unix_time in operations:
+        for operation, unix_time in operations:
+            upsert = operation.upsert
             original_rules = dataclasses.replace(rules, unix_time=unix_time or rules.unix_time)
             item = None if upsert is None else original_rules.apply_upsert(item, upsert)
         return item and (check_item(rules.restrict_item(item)) if imported else current)

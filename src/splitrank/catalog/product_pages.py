@@ -4,15 +4,12 @@ from typing import Any
 
 import numpy as np
 
-from splitrank.catalog.source import compute_item_keys
+from splitrank.catalog.sku_index import find_item_number
 from splitrank.catalog.view import (
     AVAILABILITIES,
     ITEMS,
-    KEY_DTYPE,
-    KEYS,
     PRICE_DTYPE,
     PRICES,
-    REVISION_DTYPE,
     Availability,
     CatalogView,
 )
@@ -20,13 +17,12 @@ from splitrank.environment import get_unix_time
 from splitrank.protocol.displays import decode_display
 from splitrank.protocol.related_item import RelatedItem
 
-_KEY_REVISION_DTYPE = np.dtype(KEY_DTYPE.descr + REVISION_DTYPE.descr)
-
 
 def describe_related_items(view: CatalogView, item_id: str, region: str = "") -> list[RelatedItem]:
-    """Return those that are available in `region`, best first. An unknown `item_id` has none."""
-    keys = view.get_chain(KEYS).get_rows(compute_item_keys([item_id]), _KEY_REVISION_DTYPE)
-    item_numbers = view.get_related_items(keys["item_number"][keys["revision"] > 0]).ravel()
+    """Return those that are available in `region`, best first. `item_id` may be a SKU, or unknown."""
+    if (number := find_item_number(view, item_id)) is None:
+        return []
+    item_numbers = view.get_related_items(np.array([number], np.uint32)).ravel()
     item_numbers = item_numbers[view.get_availabilities(region, item_numbers) == Availability.AVAILABLE]
     offers = view.get_regional_rows(PRICES, region, item_numbers, PRICE_DTYPE)
     contents, items = view.get_chain(ITEMS).get_contents(item_numbers), []

@@ -26,8 +26,9 @@ from splitrank.catalog.segments import (
     encode_segment,
     merge_segments,
 )
+from splitrank.catalog.sku_index import index_sku_changes, repair_sku_index
 from splitrank.catalog.source import SourceEntry, apply_entries, encode_source, sample_entries
-from splitrank.catalog.view import PRIORS, CatalogView
+from splitrank.catalog.view import PRIORS, SKUS, CatalogView
 from splitrank.environment import get_random, get_unix_time
 from splitrank.store.interface import Store
 from splitrank.store.leases import hold_lease
@@ -175,13 +176,14 @@ class Rebuilder:
         async with self.hold_rebuild_lease():
             _, base_head = await self._committer.require_head()
             with allow_reserved_space():  # It frees more than it writes.
-                source, index = await merge_chains(self._blobs, base_head, is_full)
+                source, index, histories = await merge_chains(self._blobs, base_head, is_full)
 
             async def replace_blobs(head: CatalogHead) -> CatalogHead:
                 return replace(
                     _count_rebuild(base_head, head),
                     source=source.append_later_deltas(head.source),
                     index=index.append_later_deltas(head.index),
+                    histories=histories.append_later_deltas(head.histories),
                 )
 
             await self._committer.update_head(replace_blobs)
@@ -204,12 +206,14 @@ class Rebuilder:
                 return indexing.index_descriptions(view.display_dictionary, outdated, item_ids)
 
             segment = await asyncio.to_thread(index_outdated, base.entries)
+            segment |= await asyncio.to_thread(repair_sku_index, view, entries)
 
             async def append_rows(head: CatalogHead, later: Mapping[str, SourceEntry]) -> CatalogHead:
                 head = replace(head, has_sku_index=True)
-                if not outdated_ids:
+                if not (outdated_ids or SKUS in segment):
                     return head
-                rows = merge_segments([segment, index_outdated(later)])
+                later_skus = index_sku_changes(indexing.list_changes(base.entries, later.values()))
+                rows = merge_segments([segment, index_outdated(later), later_skus])
                 return await self._builder.append_revision(head, rows)
 
             await self.commit_rebuild(base, append_rows)

@@ -1,7 +1,7 @@
 """Preparing the next head. Each method uploads pending blobs, invisible until the head is committed."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -17,6 +17,7 @@ from splitrank.catalog.head import (
     can_raise_format,
     raise_format,
 )
+from splitrank.catalog.histories import Histories, HistoryEntry, find_histories, merge_history_blobs
 from splitrank.catalog.plans import complete_delta
 from splitrank.catalog.recalls import (
     ItemFinder,
@@ -167,6 +168,32 @@ class RevisionBuilder:
             for item_id, entry in entries.items()
             if (entry if entry.item else None) != base_entries.get(item_id)
         }
+
+    async def load_histories(self, head: CatalogHead, item_ids: Collection[str] | None = None) -> Histories:
+        """Return those of `item_ids`, or all."""
+        # The newest blobs are loaded first, because they are soon replaced.
+        tables = (await self.load_tables(head.histories[::-1]))[::-1]
+        entries = await asyncio.to_thread(find_histories, tables, item_ids) if tables else {}
+        return Histories(entries, head.min_source_version, head.import_count)
+
+    async def load_later_histories(
+        self,
+        base_head: CatalogHead,
+        base: Histories,
+        head: CatalogHead,
+        item_ids: Collection[str] | None = None,
+    ) -> dict[str, HistoryEntry]:
+        """Return those of `item_ids`, or all, that were written since `base_head` and differ from `base`."""
+        blobs = tuple(blob for blob in head.histories if blob not in base_head.histories)
+        entries = (await self.load_histories(replace(head, histories=blobs), item_ids)).entries
+        return {item_id: entry for item_id, entry in entries.items() if entry != base.entries.get(item_id)}
+
+    async def append_histories(self, head: CatalogHead, entries: Collection[HistoryEntry]) -> CatalogHead:
+        if not entries:
+            return head
+        content = await asyncio.to_thread(encode_source, entries)
+        histories = await self.append_delta(head.histories, content, merge_history_blobs)
+        return replace(raise_format(head, FORMAT_VERSION), histories=histories)
 
     async def append_revision(
         self, head: CatalogHead, segment: Segment, entries: Sequence[SourceEntry] = ()

@@ -4,6 +4,7 @@ import zlib
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import chain, islice
+from typing import Protocol
 
 import msgspec
 import numpy as np
@@ -28,8 +29,17 @@ class SourceEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.item is not None and self.item.is_listed
 
 
+class _Entry(Protocol):
+    """A struct that is encoded as an EncodedEntry."""
+
+    @property
+    def item_id(self) -> str: ...
+
+
+EncodedEntry = tuple[str, int, msgspec.Raw]
+
 _BATCH_DECODER = msgspec.msgpack.Decoder(list[SourceEntry])
-_LAZY_BATCH_DECODER = msgspec.msgpack.Decoder(list[tuple[str, int, msgspec.Raw]])
+_LAZY_BATCH_DECODER = msgspec.msgpack.Decoder(list[EncodedEntry])
 _ITEM_DECODER = msgspec.msgpack.Decoder(CatalogItem | None)
 
 
@@ -49,7 +59,7 @@ def compute_item_keys(item_ids: Iterable[str]) -> NDArray[np.uint64]:
     return np.frombuffer(b"".join(map(compute_item_key, item_ids)), "<u8")
 
 
-def encode_source(entries: Iterable[SourceEntry]) -> bytes:
+def encode_source(entries: Iterable[_Entry]) -> bytes:
     batches, encoded_keys, remaining = [], bytearray(), iter(entries)
     while batch := list(islice(remaining, _BATCH_SIZE)):
         batches.append(memoryview(zlib.compress(msgspec.msgpack.encode(batch), 1)))
@@ -86,10 +96,15 @@ def sample_entries(table: SourceTable, batch_count: int) -> list[SourceEntry]:
     return list(table.read_entries(range(0, len(table.batches), len(table.batches) // batch_count + 1)))
 
 
-def find_entries(tables: Sequence[SourceTable], item_ids: Collection[str]) -> dict[str, SourceEntry]:
-    """Return the last entry of each of `item_ids` that `tables` hold and that is not removed."""
-    missing_keys = dict(zip(item_ids, compute_item_keys(item_ids).tolist(), strict=True))
-    entries = {}
+def read_encoded_entries(tables: Iterable[SourceTable]) -> Iterator[EncodedEntry]:
+    for table in tables:
+        for batch in table.batches:
+            yield from _LAZY_BATCH_DECODER.decode(zlib.decompress(batch))
+
+
+def find_encoded_entries(tables: Sequence[SourceTable], item_ids: Collection[str]) -> Iterator[EncodedEntry]:
+    """Yield the last entry of each of `item_ids` that `tables` hold."""
+    missing_keys = dict(zip(item_ids, compute_item_keys(item_ids).tolist(), strict=True)) if tables else {}
     for table in reversed(tables):
         keys, batch_indexes = table.item_keys.cast("Q"), table.batch_indexes.cast("I")
         indexes = {
@@ -98,10 +113,18 @@ def find_entries(tables: Sequence[SourceTable], item_ids: Collection[str]) -> di
             if (index := bisect_left(keys, key)) < len(keys) and keys[index] == key
         }
         for index in indexes:
-            for item_id, number, encoded in _LAZY_BATCH_DECODER.decode(zlib.decompress(table.batches[index])):
-                if missing_keys.pop(item_id, None) is not None and (item := _ITEM_DECODER.decode(encoded)):
-                    entries[item_id] = SourceEntry(item_id, number, item)
-    return entries
+            for entry in _LAZY_BATCH_DECODER.decode(zlib.decompress(table.batches[index])):
+                if missing_keys.pop(entry[0], None) is not None:
+                    yield entry
+
+
+def find_entries(tables: Sequence[SourceTable], item_ids: Collection[str]) -> dict[str, SourceEntry]:
+    """Return the last entry of each of `item_ids` that `tables` hold and that is not removed."""
+    return {
+        item_id: SourceEntry(item_id, number, item)
+        for item_id, number, encoded in find_encoded_entries(tables, item_ids)
+        if (item := _ITEM_DECODER.decode(encoded))
+    }
 
 
 def find_skus(entries: Iterable[SourceEntry], skus: frozenset[str]) -> dict[str, frozenset[str]]:

@@ -37,6 +37,7 @@ LOST_RELATIVES = "lost_relatives"  # Without columns. Rewritten when a related i
 REMOVALS = "removals"  # The item key that the number had, for returning_items.py.
 # Other tables.
 KEYS = "keys"  # By the item key that tokens carry.
+SKUS = "skus"  # Likewise; see sku_index.py.
 PLANS = "plans/"  # By slot.
 RETIREMENTS = "retirements/"  # One row, set while the region has returned from its own plan to the default.
 PAGES = "pages/"  # One row, whose content is a PageSets.
@@ -59,6 +60,7 @@ REVISION_DTYPE = np.dtype([("revision", "<u8")])
 EDIT_DTYPE = np.dtype([("base_revision", "<u8"), ("kept_length", "<u2")])
 # A regional row without `is_set` records that the default applies again.
 OVERRIDE_DTYPE = np.dtype([("is_set", "?")])
+SKU_DTYPE = np.dtype([("is_set", "?"), ("item_number", "<u4")])
 PRICE_BUCKET_DTYPE = np.dtype([("is_set", "?"), ("price_bucket", "u1")])
 PRICE_DTYPE = np.dtype(
     [
@@ -291,6 +293,8 @@ def compact_segments(segments: Sequence[Segment], feature_spaces: Collection[byt
             merged[name] = table.select_rows(np.isin(table.keys, related_numbers))
         elif name == PRIORS or name in IMPORTED_RELATIONS:
             merged[name] = table.select_rows(np.isin(table.keys, np.append(stored_numbers, related_numbers)))
+        elif name == SKUS:
+            merged[name] = table.select_rows(table.columns["is_set"] > 0)
         elif name == KEYS:
             merged[name] = table.select_rows(np.isin(table.columns["item_number"], stored_numbers))
         elif (

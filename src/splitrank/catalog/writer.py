@@ -8,9 +8,6 @@ from msgspec.structs import replace
 
 from splitrank.catalog.changes import ChangeWriter
 from splitrank.catalog.committer import Committer
-from splitrank.catalog.differences import (
-    create_change,
-)
 from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.head import EPOCH_SHIFT, CatalogHead, encode_head, read_head
 from splitrank.catalog.imports import Importer
@@ -21,8 +18,10 @@ from splitrank.catalog.rebuilds import (
     Rebuilder,
 )
 from splitrank.catalog.revisions import RevisionBuilder
+from splitrank.catalog.sku_changes import SkuOwners, find_sku_owners
 from splitrank.catalog.source import find_entries, find_owner_ids
 from splitrank.catalog.spaces import SpaceWriter
+from splitrank.catalog.validation import clean_item_id
 from splitrank.environment import get_random
 from splitrank.store.interface import Store
 
@@ -52,6 +51,8 @@ class CatalogWriter:
 
         changes = ChangeWriter(store, builder, committer, rebuilder, journal)
         self.apply_changes = changes.apply_changes
+        self.submit_change = changes.submit_change
+        self.reset_source_versions = changes.reset_source_versions
         self.expire_items = changes.expire_items
         self.list_recalls = changes.list_recalls
         self.set_recalls = changes.set_recalls
@@ -93,11 +94,15 @@ class CatalogWriter:
         if file_layout != await self.get_file_layout():
             await self._committer.update_head(replace_layout)
 
-    async def find_items(self, item_ids: Iterable[str]) -> dict[str, CatalogItem]:
+    async def find_items(self, names: Iterable[str]) -> dict[str, CatalogItem]:
+        """Return the item that each of `names` is the identifier of, or else the SKU."""
         _, head = await self._committer.require_head()
-        tables = await self._builder.load_tables(head.source)
-        entries = find_entries(tables, create_change((), item_ids).removed_item_ids)
-        return {item_id: entry.item for item_id, entry in entries.items() if entry.item}
+        tables, names = await self._builder.load_tables(head.source), dict.fromkeys(map(clean_item_id, names))
+        items = {item_id: entry.item for item_id, entry in find_entries(tables, names).items()}
+        if skus := [name for name in names if name not in items]:
+            entries = find_sku_owners(await self._builder.load_view(head), tables, skus)
+            items |= zip(skus, map(SkuOwners(skus, entries.values()).find_product, skus), strict=True)
+        return {name: item for name, item in items.items() if item}
 
     async def find_products(self, item_ids: Collection[str], skus: Collection[str]) -> list[CatalogItem]:
         """Return the items with one of `item_ids`, or that one of `skus` names. Only `skus` need a scan."""

@@ -53,6 +53,10 @@ app = typer.Typer(
 app.add_typer(previews.app)
 
 FileArgument = Annotated[Path, typer.Argument(help="A catalog file; see docs/backend/catalog-files.md.")]
+SourceVersionOption = Annotated[
+    int | None,
+    typer.Option(metavar="N", help="The version in the shop's own system. Higher ones take precedence."),
+]
 
 _SAMPLE_SIZE = 10
 _SAMPLE_COLUMNS = ("item_id", "title", "category", "brand", "price")
@@ -93,9 +97,15 @@ def _print_result(result: "ChangeResult") -> None:
         console.print(f"Recalled, so stored but not shown: {_describe_ids(result.recalled_item_ids)}")
     if result.pending_item_ids:
         console.print(
-            f"Not in the catalog, and applied if the running import adds them: "
-            f"{_describe_ids(result.pending_item_ids)}"
+            f"Not in the catalog yet: {_describe_ids(result.pending_item_ids)}. The change applies if a"
+            " running import adds them or, with --source-version, once they are added."
         )
+    if result.outdated_item_ids:
+        console.print(
+            f"Skipped the fields that a newer change has set: {_describe_ids(result.outdated_item_ids)}"
+        )
+    if result.item_ids_by_sku:
+        console.print(f"Named by a SKU: {_describe_ids(sorted({*result.item_ids_by_sku.values()}))}")
 
 
 def _print_skipped_ids(item_ids: list[str]) -> None:
@@ -175,6 +185,7 @@ def import_catalog(
     is_new_cluster: Annotated[
         bool, typer.Option("--new-cluster", help="Required for the first import, and refused for any other.")
     ] = False,
+    source_version: SourceVersionOption = None,
     config: ConfigOption = DEFAULT_CONFIG_PATH,
     *,
     catalog_options: CatalogOptions,
@@ -209,6 +220,7 @@ def import_catalog(
                 check_replacement=check_replacement,
                 may_start_cluster=is_new_cluster,
                 file_layout=catalog.find_layout(),
+                source_version=source_version,
             )
         return catalog, result, previous_count
 
@@ -232,6 +244,7 @@ def import_catalog(
 @add_catalog_options
 def update_items(
     path: FileArgument,
+    source_version: SourceVersionOption = None,
     config: ConfigOption = DEFAULT_CONFIG_PATH,
     *,
     catalog_options: CatalogOptions,
@@ -246,7 +259,12 @@ def update_items(
         report_progress("Applying the changes", 0)
         patches = catalog.create_patches()
         removed_ids = catalog.list_removed_ids()
-        result = run_operator(config, lambda operator: operator.apply_catalog_changes(patches, removed_ids))
+        result = run_operator(
+            config,
+            lambda operator: operator.apply_catalog_changes(
+                patches, removed_ids, source_version=source_version
+            ),
+        )
     _print_result(result)
     categories = {
         each.item_id: each.fallbacks["category"] for each in patches if "category" in each.fallbacks
@@ -275,15 +293,36 @@ def update_items(
 
 
 @app.command("remove")
-def remove_items(item_ids: list[str], config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
+def remove_items(
+    item_ids: list[str],
+    source_version: SourceVersionOption = None,
+    config: ConfigOption = DEFAULT_CONFIG_PATH,
+) -> None:
     """Remove items until a file or a change adds them again. For a lasting removal, see `catalog recall`.
+
+    A variant's SKU removes its whole product.
 
     Example: splitrank catalog remove sku-1 sku-2
     """
-    result = run_operator(config, lambda operator: operator.apply_catalog_changes(removed_item_ids=item_ids))
+    result = run_operator(
+        config,
+        lambda operator: operator.apply_catalog_changes(
+            (), item_ids, source_version=source_version, allows_skus=True
+        ),
+    )
     _print_result(result)
     if result.unknown_item_ids:
         console.print(f"Not in the catalog: {_describe_ids(result.unknown_item_ids)}")
+
+
+@app.command("reset-source-versions")
+def reset_source_versions(config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
+    """Forget every source version, so that the shop can number its changes anew. The items stay as they are.
+
+    Example: splitrank catalog reset-source-versions
+    """
+    run_operator(config, lambda operator: operator.reset_source_versions())
+    console.print("Forgot the source versions; the next change of each item is accepted with any.")
 
 
 @app.command("recall")

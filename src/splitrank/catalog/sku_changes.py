@@ -1,0 +1,88 @@
+"""Requests that name a product by the SKU of a variant. An `item_id` takes precedence over a SKU."""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from splitrank.catalog.identifiers import normalize_sku
+from splitrank.catalog.item import CatalogItem, Offer
+from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, Upsert
+from splitrank.catalog.sku_index import SkuIndex
+from splitrank.catalog.source import SourceEntry, SourceTable, compute_item_keys, find_entries
+from splitrank.catalog.source_versions import Operation
+from splitrank.catalog.variants import AVAILABILITY_FIELDS, VARIANT_FIELDS
+from splitrank.catalog.view import ITEMS, SKUS, CatalogView
+from splitrank.protocol.displays import decode_display
+
+_CLEARED_OFFER = dict.fromkeys(("price", "currency", "sale_price", *AVAILABILITY_FIELDS))
+
+
+def can_name_sku(upsert: Upsert | None) -> bool:
+    """An upsert that describes an item adds it, even if its `item_id` is another product's SKU."""
+    return upsert is None or (
+        isinstance(upsert, ItemPatch)
+        and upsert == ItemPatch(upsert.item_id, upsert.values)
+        and not any(map(upsert.values.get, DESCRIPTIVE_FIELDS))
+    )
+
+
+def find_sku_owners(
+    view: CatalogView, tables: Sequence[SourceTable], names: Iterable[str]
+) -> dict[str, SourceEntry]:
+    """Return the products that have one of `names` as a SKU, but at most two for each."""
+    index = SkuIndex(reversed(view.get_chain(SKUS).tables))
+    keys = compute_item_keys(map(normalize_sku, names)).tolist()
+    numbers = np.array([number for key in keys for number in index.find_item_numbers(key)], np.uint32)
+    displays = filter(None, view.get_chain(ITEMS).get_contents(numbers))
+    return find_entries(tables, {decode_display(each, view.display_dictionary).item_id for each in displays})
+
+
+class SkuOwners:
+    """The products that have some names as a SKU."""
+
+    def __init__(self, names: Collection[str], entries: Iterable[SourceEntry]) -> None:
+        self._skus = frozenset(map(normalize_sku, names))
+        self._item_ids: dict[str, set[str]] = {}
+        self._items: dict[str, CatalogItem | None] = {}
+        self.update_entries(entries)
+
+    def update_entries(self, entries: Iterable[SourceEntry]) -> None:
+        for entry in entries if self._skus else ():
+            skus = self._skus.intersection(entry.item.skus if entry.item else ())
+            if skus or entry.item_id in self._items:
+                self._items[entry.item_id] = entry.item
+            for sku in skus:
+                self._item_ids.setdefault(sku, set()).add(entry.item_id)
+
+    def find_product(self, name: str) -> CatalogItem | None:
+        """A SKU of several products names none."""
+        items = map(self._items.get, self._item_ids.get(sku := normalize_sku(name), ()))
+        products = [item for item in items if item and sku in item.skus]
+        return products[0] if len(products) == 1 else None
+
+
+def redirect_operation(operation: Operation, product: CatalogItem) -> Operation:
+    """Return the operation on `product` that its SKU in `operation.item_id` stands for.
+
+    Prices and stock apply to that variant if it is stored. All else applies to the product.
+    """
+    upsert, sku = operation.upsert, normalize_sku(operation.item_id)
+    if not isinstance(upsert, ItemPatch):
+        return operation._replace(item_id=product.item_id)
+    values, variants = dict(upsert.values), list[ItemPatch]()
+    variant = next(
+        (each for each in (*product.variants, *product.unlisted_variants) if sku in each.skus), None
+    )
+    if variant and (own_values := {name: values.pop(name) for name in VARIANT_FIELDS if name in values}):
+        if "offers" in own_values:
+            own_values["offers"] = _expand_cleared_offers(own_values["offers"], variant.offers)
+        variants.append(ItemPatch(product.item_id, own_values | {"skus": (sku,)}))
+    patch = ItemPatch(product.item_id, values, variants=tuple(variants))
+    return operation._replace(item_id=product.item_id, upsert=patch)
+
+
+def _expand_cleared_offers(offers: Mapping[str, Any] | None, stored: Iterable[Offer]) -> dict[str, Any]:
+    """A variant's patch clears fields, and not whole offers."""
+    offers = dict.fromkeys(offer.region for offer in stored) if offers is None else offers
+    return {region: _CLEARED_OFFER if values is None else values for region, values in offers.items()}
