@@ -23,7 +23,7 @@ async def test_paced_download_follows_the_rate_up_to_a_time_limit(
         with monkeypatch.context() as patch:
             patch.setattr(BlobStore, "_download_rate", None)  # Restored after the test.
             patch.setattr(blobs, "_PACED_BYTES_PER_CORE_SECOND", bytes_per_second)
-            patch.setattr(blobs, "get_available_cores", lambda: [0, 1])
+            patch.setattr(blobs, "get_core_count", lambda: 2)
             patch.setattr(asyncio, "sleep", record_delay)
             BlobStore.pace_downloads()
             assert await BlobStore(store, tmp_path / "reader").get_blob(reference) == content

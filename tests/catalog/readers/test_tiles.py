@@ -60,7 +60,7 @@ def check_tiles(directory, gateways):
         "rug\tDE\t\t\t\t\t\tout_of_stock\n"
         "vase\t\tVase\t\t12 USD\t10 USD\t\tout_of_stock\n"
     )
-    run_command("catalog", "import", path, "--new-cluster", "--time-zone", TIME_ZONE)
+    run_command("catalog", "import", path, "--time-zone", TIME_ZONE)
 
     device = sync_device("US", lambda tiles: tiles.keys() == {"lamp", "rug"})
     lamp = list_tiles(device)["lamp"]
