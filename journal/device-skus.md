@@ -44,7 +44,8 @@ SKUs: at the same rate of false matches they take 11 KB, and an inline item must
 
 ## On the device
 
-Each install stores the codes of a block beside its display fields, 4 bytes a SKU, and a lookup scans them. Decoding the library at each call would take 0.2 to 0.3 s in Python, at 7 to 15 µs an item.
+Each install stores the codes of a block beside its display fields, 4 bytes a SKU, and a lookup scans them. With 22,000 items of five SKUs, Python took 0.35 ms for that on a busy core, against 0.04 ms without SKUs.
+Decoding the library at each call would take 0.2 to 0.3 s in Python, at 7 to 15 µs an item.
 A block that an earlier SDK stored gets its codes in the next install, rather than at the app's start.
 
 A name that matches nothing is kept with its code. Each selected tile's SKUs are compared with those codes, and a match replaces the name by the product and repeats the ranking.
@@ -52,6 +53,9 @@ That covers a product that arrives later, and tiles of items that the device no 
 
 A SKU that is another product's `item_id` is left out of the list, because the device may not hold that product and could not apply the precedence. If that product is added later, the
 list is corrected after the next compaction of the snapshot. The same step gives the lists to a catalog that an earlier release stored.
+
+In a trial, a real node of 0.4.0 imported 400 products, and a device of 0.4.0 stored them. After the node's upgrade that device still showed all 400 with the same attributes, and
+after its own upgrade it left out a product that was ordered by SKU.
 
 ## The bundle
 
