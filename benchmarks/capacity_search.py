@@ -1,4 +1,4 @@
-"""Finds the most well-served devices per core, for this release and for release 0.2.0.
+"""Finds the most well-served devices per core, for this release and for release 0.4.0.
 
 Usage: python -m benchmarks.capacity_search --release PYTHON [--transports NAME...] [--directory PATH]
 
@@ -23,8 +23,8 @@ from benchmarks.fleet.scenarios import TRANSPORTS, Scenario
 from benchmarks.serving.cluster import describe_machine
 from splitrank.runtime.resources import get_available_cores
 
-_INITIAL_COUNTS = {"reference": 41_000, "datagram": 48_000, "fallback": 19_000, "websocket": 19_000}
-_INITIAL_HTTPS_COUNT = 15_000
+_INITIAL_COUNTS = {"reference": 41_000, "reference-websocket": 41_000, "datagram": 48_000}
+_INITIAL_TCP_COUNT = 15_000
 _STEP_FACTOR = 1.2
 _RESOLUTION_FACTOR = 1.14
 _PASS_COUNT = 3
@@ -84,7 +84,7 @@ class CapacitySearch:
             release_python=release_python,
         )
         self._transport = transport
-        self._initial_count = _INITIAL_COUNTS.get(transport, _INITIAL_HTTPS_COUNT)
+        self._initial_count = _INITIAL_COUNTS.get(transport, _INITIAL_TCP_COUNT)
         self._trials_path = self.benchmark.directory / "trials.json"
         self.trials = json.loads(self._trials_path.read_text()) if self._trials_path.exists() else []
 
@@ -133,10 +133,10 @@ async def search_capacities(
     deadline: float,
     node_count: int = 4,
 ) -> list[CapacitySearch]:
-    """Return this release's search for each of `transports`, and then that of 0.2.0."""
+    """Return this release's search for each of `transports`, and then that of 0.4.0."""
     searches = [CapacitySearch(directory, item_count, node_count, transport) for transport in transports]
     if release_python:
-        searches.append(CapacitySearch(directory, item_count, node_count, "https", release_python))
+        searches.append(CapacitySearch(directory, item_count, node_count, "reference", release_python))
     await asyncio.gather(*(search.benchmark.prepare_cluster() for search in searches))
     while time.monotonic() + _ROUND_SECONDS < deadline and (
         pending := [each for each in searches if each.next_count]
@@ -151,7 +151,7 @@ async def search_capacities(
 async def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument(
-        "--release", type=Path, required=True, help="the interpreter of an installation of 0.2.0"
+        "--release", type=Path, required=True, help="the interpreter of an installation of 0.4.0"
     )
     parser.add_argument("--transports", choices=TRANSPORTS, nargs="+", default=["reference"])
     parser.add_argument("--nodes", type=int, default=4)

@@ -6,7 +6,7 @@ Each stage takes under 15 minutes on 32 cores. A run with the same `--directory`
 
 prepare   Counts the bytes on the wire, and prepares the clusters of `capacity`.
 rates     Slates and uploads per server CPU second. A ratio is SplitRank's median rate divided by the peer's.
-capacity  Continues the search for the most well-served devices per core, beside that of release 0.2.0.
+capacity  Continues the search for the most well-served devices per core, beside that of release 0.4.0.
 """
 
 import argparse
@@ -44,7 +44,7 @@ from splitrank.protocol.digests import compute_item_key
 
 _RESULTS_PATH = REPOSITORY / "benchmarks" / "results" / "latest.json"
 _FLOWER_PYTHON = REPOSITORY / ".venv-peers" / "flower" / "bin" / "python"
-_RELEASE_PYTHON = REPOSITORY / "build" / "release-0.2.0" / "venv" / "bin" / "python"
+_RELEASE_PYTHON = REPOSITORY / "build" / "release-0.4.0" / "venv" / "bin" / "python"
 _STAGE_SECONDS = 890
 _TRANSPORTS = ("reference", "fallback")
 _RATIOS = {
@@ -133,20 +133,13 @@ async def measure_capacities(directory: Path, arguments: argparse.Namespace) -> 
     deadline = time.monotonic() + _STAGE_SECONDS
     searches = await search_capacities(directory, arguments.items, arguments.release, _TRANSPORTS, deadline)
     counts = {search.name: find_confirmed_count(search.trials) for search in searches}
-    # Without a confirmed load of 0.2.0, its lowest failed load makes each ratio a lower bound.
+    # Without a confirmed load of 0.4.0, its lowest failed load makes each ratio a lower bound.
     release_count = counts.get("release") or (
         find_bounds(searches[-1].trials)[1] if arguments.release else math.inf
     )
-    names = {
-        "devices_per_core_vs_release": "reference",
-        "devices_per_core_without_udp_vs_release": "fallback",
-    }
+    ratio = round(counts["reference"] / release_count, 3)
     return {
-        "ratios": {
-            name: round(counts[key] / release_count, 3)
-            for name, key in names.items()
-            if release_count < math.inf
-        },
+        "ratios": {"devices_per_core_vs_release": ratio} if release_count < math.inf else {},
         "devices_per_core": counts,
         "trials": {search.name: search.list_results() for search in searches},
     }
@@ -165,7 +158,7 @@ async def main() -> None:
     stages = {"prepare": prepare_and_count_bytes, "rates": measure_rates, "capacity": measure_capacities}
     parser = argparse.ArgumentParser(add_help=False)
     parser.add_argument("--stages", choices=stages, nargs="+", default=[*stages, "capacity"])
-    parser.add_argument("--release", type=Path, default=_RELEASE_PYTHON, help="the interpreter of 0.2.0")
+    parser.add_argument("--release", type=Path, default=_RELEASE_PYTHON, help="the interpreter of 0.4.0")
     arguments = parse_arguments(__doc__, parser)
     if not arguments.release.exists():
         print(f"{arguments.release} is missing; `make bench-setup` needs the Git history", file=sys.stderr)

@@ -6,6 +6,7 @@
 import argparse
 import asyncio
 import json
+import os
 import sys
 import tempfile
 import time
@@ -15,10 +16,11 @@ import msgspec
 
 from benchmarks.fleet.history import check_histories, fetch_lineage
 from benchmarks.fleet.load import COMPLETION_SECONDS, run_load
-from benchmarks.fleet.local import LocalBenchmark
+from benchmarks.fleet.local import LocalBenchmark, add_cluster_arguments
 from benchmarks.fleet.population import OperatorCommands, Population, prepare_population
 from benchmarks.fleet.results import LoadResult
-from benchmarks.fleet.scenarios import Scenario, add_scenario_arguments, summarize_run
+from benchmarks.fleet.scenarios import Scenario, add_scenario_arguments, format_summary, summarize_run
+from benchmarks.fleet.shop import SHOPS
 from benchmarks.serving.cluster import describe_machine
 from benchmarks.serving.history import CatalogChanger
 from splitrank.protocol.versions import Manifest
@@ -45,27 +47,32 @@ async def run_locally(arguments: argparse.Namespace) -> None:
     """Start a cluster on this host, run the scenario with its faults, and print the report."""
     print(describe_machine(), file=sys.stderr)
     with tempfile.TemporaryDirectory() as temporary_name:
-        benchmark = LocalBenchmark(
-            directory=(arguments.directory or Path(temporary_name)).absolute(),
-            item_count=arguments.items,
-            node_count=arguments.nodes,
-            release_python=arguments.release and arguments.release.absolute(),
+        benchmark = LocalBenchmark.from_arguments(
+            arguments,
+            arguments.directory or Path(temporary_name),
+            arguments.shop,
+            run_name=arguments.run_name,
             slowdown=arguments.slowdown,
         )
         await benchmark.prepare_cluster()
-        print(json.dumps(await benchmark.run_scenario(msgspec.convert(vars(arguments), Scenario))))
+        if benchmark.client_cores:  # This process must not take a server's core.
+            os.sched_setaffinity(0, benchmark.client_cores)
+        report = await benchmark.run_scenario(msgspec.convert(vars(arguments), Scenario))
+    print(json.dumps(report), flush=True)
+    print(format_summary(report), file=sys.stderr)
 
 
 async def prepare_cluster(arguments: argparse.Namespace) -> None:
     """On a store node of an empty cluster: import the catalog, and write the file for the generators."""
-    population = await prepare_population(OperatorCommands(arguments.config), arguments.items)
+    population = await prepare_population(OperatorCommands(arguments.config), arguments.items, arguments.shop)
     arguments.output.write_bytes(msgspec.json.encode(population))
 
 
 async def operate_cluster(arguments: argparse.Namespace) -> None:
     """On a store node that survives: change prices, cause the release, and publish the last uploads."""
     scenario, commands = msgspec.convert(vars(arguments), Scenario), OperatorCommands(arguments.config)
-    changes = asyncio.create_task(CatalogChanger(commands.config, arguments.items).run())
+    changer = CatalogChanger(commands.config, arguments.items, SHOPS[arguments.shop].create_offers)
+    changes = asyncio.create_task(changer.run())
     if scenario.name == "capacity":
         await asyncio.sleep(
             arguments.start_time + scenario.event_time - _REENCODING_LEAD_SECONDS - time.time()
@@ -132,15 +139,18 @@ def main() -> None:
     for each in (local, operate, load):
         add_scenario_arguments(each)
     for each in (local, prepare, operate):
-        each.add_argument("--items", type=int, default=1_000_000)
+        each.add_argument("--shop", choices=SHOPS, default="reference")
     for each in (prepare, operate):
+        each.add_argument("--items", type=int, default=1_000_000)
         each.add_argument("--config", type=Path, required=True, help="this node's node.toml")
     for each in (operate, load):
         each.add_argument("--start-time", type=float, required=True, help="Unix time, equal on all machines")
     for each in (prepare, load):
         each.add_argument("--output", type=Path, required=True)
-    local.add_argument("--nodes", type=int, default=4, help="each has one core")
-    local.add_argument("--release", type=Path, help="the interpreter of 0.2.0, with --transport https")
+    add_cluster_arguments(local)
+    local.add_argument(
+        "--run-name", default="run", help="the subdirectory for this run's copy of the cluster"
+    )
     local.add_argument("--slowdown", type=float, default=1.0, help="slows the workers by this factor")
     local.add_argument("--directory", type=Path, help="keeps the prepared cluster between runs")
     load.add_argument("--population", type=Path, required=True, help="the output of `prepare`")

@@ -1,8 +1,11 @@
 """The reference fleet's catalog, and what its returning devices hold."""
 
 import asyncio
+import base64
 import contextlib
 import csv
+import itertools
+import os
 import sys
 import tempfile
 import time
@@ -11,41 +14,64 @@ from collections.abc import Iterable, Iterator, Sequence
 from operator import attrgetter
 from pathlib import Path
 
-import aiohttp
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
+from benchmarks.fleet.audiences import (
+    FIRST_SYNC,
+    Audience,
+    HeldLibrary,
+    fetch_tickets,
+    fill_library,
+    record_audiences,
+)
+from benchmarks.fleet.shop import SHOPS, Shop
 from benchmarks.serving.cluster import ITEM_FIELDS, list_items_by_rank, pin_command
-from benchmarks.serving.history import CHANGE_INTERVAL_SECONDS, CatalogChanger, record_history
+from benchmarks.serving.history import CHANGE_INTERVAL_SECONDS, CatalogChanger
 from splitrank.catalog.item import CatalogItem
 from splitrank.config.node import NodeConfig, load_node_config
-from splitrank.membership.probes import is_gateway_ready
-from splitrank.protocol.datagrams import TICKETS_HEADER, TICKETS_QUERY, parse_tickets
-from splitrank.protocol.digests import compute_item_key
-from splitrank.protocol.messages import MAX_PACK_BYTES, SYNC_PATH, SyncRequest
-from splitrank.protocol.token_format import parse_token
-from splitrank.protocol.tokens import issue_token
+from splitrank.protocol.datagrams import Ticket, parse_tickets
+from splitrank.protocol.digests import compute_digest, compute_item_key
 from splitrank.protocol.wire import encode_message
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
 
 _RELATED_ITEM_COUNT = 16
+_MEAN_ABSENCE_DAYS = 1 / 5
+
+
+class ArmTable(msgspec.Struct, rename="pascal"):
+    """With it, the generator assigns a device to an arm of one experiment."""
+
+    name: str
+    bucket_arms: bytes
+    arm_count: int
 
 
 class Population(msgspec.Struct, kw_only=True, rename="pascal"):
+    shop_name: str
     gateway_urls: list[str]  # Those that the app is configured with.
     authority_certificate: bytes
     token_key_id: int
     token_key: bytes
     item_keys: bytes  # By sales rank.
     first_sync: bytes  # The SyncRequest of a new installation.
-    full_library_sync: bytes
+    audiences: list[Audience]
+    arm_tables: list[ArmTable]
+    revoked_device_ids: list[bytes]
+    device_records: dict[str, dict[str, bytes]]  # The storage of a returning SDK device, by region.
     revisions: list[int]  # Evenly spread over the last day, newest first.
     revisions_per_sync: int
     sync_interval_seconds: float
-    tickets_query: str  # Empty if the cluster offers no datagrams.
     tickets: bytes  # They name the address of the preparing machine, and so make a device's address new.
     ticket_unix_time: float
+
+    def list_tickets(self) -> list[Ticket]:
+        return parse_tickets(base64.urlsafe_b64encode(self.tickets).decode())
+
+
+def get_tools_environment(python: Path) -> dict[str, str]:
+    """Return the variables that select the etcd of the checkout whose `.venv` has `python`, if it has one."""
+    return {"PATH": f"{python.parents[2] / '.tools' / 'bin'}{os.pathsep}{os.environ['PATH']}"}
 
 
 async def run_command(*command: object, cores: Sequence[int] = ()) -> None:
@@ -59,11 +85,10 @@ async def run_command(*command: object, cores: Sequence[int] = ()) -> None:
 
 
 class OperatorCommands:
-    """Runs the `splitrank` command of this installation, or of release 0.2.0 at `python`."""
+    """Runs the `splitrank` command of this installation, or of the one with the interpreter `python`."""
 
     def __init__(self, config_path: Path, python: Path | None = None, cores: Sequence[int] = ()) -> None:
         self.config = load_node_config(config_path)
-        self.is_release = python is not None
         self._config_path = config_path
         self._executable = Path(python or sys.executable).with_name("splitrank")
         self._cores = cores
@@ -84,12 +109,12 @@ class OperatorCommands:
                 process.kill()
 
     async def import_rows(
-        self, command: str, header: Sequence[str], rows: Iterable[Sequence[object]]
+        self, command: str, header: Sequence[str], rows: Iterable[Sequence[object]], *options: str
     ) -> None:
         with tempfile.NamedTemporaryFile("w", newline="", suffix=".csv") as file:
-            csv.writer(file).writerows([header, *rows])
+            csv.writer(file).writerows(itertools.chain([header], rows))
             file.flush()
-            await self.run("catalog", command, file.name)
+            await self.run("catalog", command, file.name, *options)
 
 
 def _draw_related_pairs(items: Sequence[CatalogItem]) -> Iterator[tuple[str, str]]:
@@ -105,54 +130,71 @@ def _draw_related_pairs(items: Sequence[CatalogItem]) -> Iterator[tuple[str, str
                 yield items[source].item_id, items[target].item_id
 
 
-async def prepare_population(commands: OperatorCommands, item_count: int) -> Population:
-    """Import the catalog into an empty cluster, and apply a day of changes."""
-    items = list_items_by_rank(item_count)
-    await commands.import_rows("import", ITEM_FIELDS, map(attrgetter(*ITEM_FIELDS), items))
+async def _import_items(commands: OperatorCommands, shop: Shop, items: Sequence[CatalogItem]) -> None:
+    offer_columns = [
+        f"offers.{region}.{name}" for region, offer in shop.create_offers(items[0]).items() for name in offer
+    ]
+    get_fields = attrgetter(*ITEM_FIELDS)
+    rows = (
+        [*get_fields(item), *itertools.chain(*map(dict.values, shop.create_offers(item).values()))]
+        for item in items
+    )
+    await commands.import_rows("import", [*ITEM_FIELDS, *offer_columns], rows, "--new-cluster")
+
+
+async def prepare_population(commands: OperatorCommands, item_count: int, shop_name: str) -> Population:
+    """Import the shop into an empty cluster, and apply a day of changes."""
+    config, shop, items = commands.config, SHOPS[shop_name], list_items_by_rank(item_count)
+    await _import_items(commands, shop, items)
     await commands.import_rows("import-related", ("item_id", "related_item_id"), _draw_related_pairs(items))
-    revisions = await CatalogChanger(commands.config, item_count).apply_past_day()
+    changer = CatalogChanger(config, item_count, shop.create_offers)
+    revisions = await changer.apply_past_changes(remaining_days=_MEAN_ABSENCE_DAYS)
+    libraries = await asyncio.gather(
+        *(fill_library(config, each, None, revisions[0]) for each in shop.regions)
+    )
+    await shop.apply_settings(config, items, frozen_version=libraries[0].state.model_version)
     await commands.run("publish")  # A returning device holds the previous version.
-    while not await is_gateway_ready(commands.config):
-        await asyncio.sleep(0.2)
-    return await record_population(commands.config, items, revisions, is_release=commands.is_release)
-
-
-async def _fetch_tickets(config: NodeConfig, request: SyncRequest) -> bytes:
-    """A new cluster answers syncs a moment before it has a ticket key."""
-    url = f"{config.get_gateway_address(config.address).url}{SYNC_PATH}?{TICKETS_QUERY}"
-    async with asyncio.timeout(60), aiohttp.ClientSession() as session:
-        while True:
-            async with session.post(url, data=encode_message(request), ssl=False) as response:
-                if header := response.headers.get(TICKETS_HEADER):
-                    return b"".join(map(b"".join, parse_tickets(header)))
-            await asyncio.sleep(0.2)
+    revisions = await changer.apply_past_changes(remaining_days=0) + revisions
+    return await record_population(config, items, shop_name, revisions, libraries)
 
 
 async def record_population(
     config: NodeConfig,
     items: Sequence[CatalogItem],
-    revisions: list[int] | None = None,
-    *,
-    is_release: bool = False,
+    shop_name: str = "simple",
+    revisions: Sequence[int] = (),
+    earlier_libraries: Sequence[HeldLibrary] = (),
 ) -> Population:
-    """`is_release` means a cluster of 0.2.0, which has neither datagrams nor compact syncs."""
-    history, files = await record_history(config, revisions), SecretFiles(config.secrets_directory)
+    """Without `revisions` and `earlier_libraries`, by region, devices return with the current revision."""
+    shop, files = SHOPS[shop_name], SecretFiles(config.secrets_directory)
+    libraries = await asyncio.gather(
+        *(
+            fill_library(config, region, earlier, max(revisions, default=0))
+            for region, earlier in itertools.zip_longest(shop.regions, earlier_libraries)
+        )
+    )
+    audiences = []
+    for region, library in zip(shop.regions, libraries, strict=True):
+        audiences += await record_audiences(config, shop, region, library.state)
     token_keys = load_token_keys(files.token_keys)
-    cursor = replace(history.fill_cursors[-1], token=parse_token(issue_token(token_keys, "population")))
-    tickets = b"" if is_release else await _fetch_tickets(config, cursor)
-    capabilities = {} if is_release else {"accepts_compact": True, "max_pack_bytes": MAX_PACK_BYTES}
     return Population(
+        shop_name=shop_name,
         gateway_urls=[config.get_gateway_address(node).url for node in config.nodes],
         authority_certificate=files.ca_certificate.read_bytes(),
         token_key_id=token_keys.active_key_id,
         token_key=token_keys.keys[token_keys.active_key_id],
         item_keys=b"".join(compute_item_key(item.item_id) for item in items),
-        first_sync=encode_message(SyncRequest(token=b"", **capabilities)),
-        full_library_sync=encode_message(replace(cursor, **capabilities)),
-        revisions=history.revisions,
+        first_sync=encode_message(FIRST_SYNC),
+        audiences=audiences,
+        arm_tables=[ArmTable(each.name, each.bucket_arms, len(each.arms)) for each in shop.experiments],
+        revoked_device_ids=[compute_digest(name.encode()) for name in shop.list_revoked_devices()],
+        device_records={
+            region.name: dict(library.records)
+            for region, library in zip(shop.regions, earlier_libraries or libraries, strict=True)
+        },
+        revisions=list(revisions) or [libraries[0].state.catalog_revision],
         revisions_per_sync=int(config.gateway.sync_interval_seconds / CHANGE_INTERVAL_SECONDS),
         sync_interval_seconds=config.gateway.sync_interval_seconds,
-        tickets_query=f"?{TICKETS_QUERY}" if tickets else "",
-        tickets=tickets,
+        tickets=await fetch_tickets(config),
         ticket_unix_time=time.time(),
     )

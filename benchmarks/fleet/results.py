@@ -27,6 +27,15 @@ class LoadResult(msgspec.Struct):
     def merge(self, other: "LoadResult") -> None:
         _add_counts(msgspec.structs.asdict(self), msgspec.structs.asdict(other))
 
+    def add_count(self, event: str, second: int, count: int) -> None:
+        _add_counts(self.counts, {event: {second: count}})
+
+    def add_latency(self, kind: str, second: int, latency_seconds: float) -> None:
+        _add_counts(self.latencies, {kind: {second: {1000 * math.ceil(1000 * latency_seconds): 1}}})
+
+    def add_wrong_answer(self, violation: str) -> None:
+        _add_counts(self.wrong_answers, {violation: 1})
+
     def get_latency_ms(self, kind: str, seconds: range, fraction: float = 0.99) -> float:
         """Return the quantile, rounded up to two significant digits; NaN if there was no request."""
         counts: Counter[int] = Counter()
@@ -39,6 +48,10 @@ class LoadResult(msgspec.Struct):
 
     def get_rate(self, event: str, seconds: range) -> float:
         return sum(self.counts.get(event, {}).get(second, 0) for second in seconds) / len(seconds)
+
+    def get_fraction(self, event: str, total_event: str, seconds: range) -> float:
+        """Return NaN if there was no `total_event`."""
+        return self.get_rate(event, seconds) / (self.get_rate(total_event, seconds) or math.nan)
 
     def get_adoption_seconds(self) -> float:
         """Return the time from the first scrolling device's change of feature space until that of 99%."""

@@ -2,7 +2,8 @@
 
 import argparse
 import math
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import msgspec
@@ -25,14 +26,19 @@ DESCRIPTIONS = {
 }
 TRANSPORTS = {
     "reference": {},
+    "reference-websocket": {"uses_web_sockets": True},
     "datagram": {"udp_fraction": 1.0},
     "fallback": {"udp_fraction": 0.0},
-    "websocket": {"udp_fraction": 0.0, "reconnect_fraction": 1.0},
-    "https": {"udp_fraction": 0.0, "uses_web_sockets": False},
+    "fallback-websocket": {"udp_fraction": 0.0, "uses_web_sockets": True},
+    "websocket": {"udp_fraction": 0.0, "uses_web_sockets": True, "reconnect_fraction": 1.0},
 }
 MAX_SLATE_P99_MS = 100
 POWER_LOSS_SECONDS = 5
 WINDOW_SECONDS = 10
+_MAX_WINDOW_P99_MS = 250
+_MIN_VALID_TILE_FRACTION = 0.97
+_MAX_FALLBACK_TILE_FRACTION = 0.01
+_SDK_DEVICE_COUNT = 100
 _MAX_ADOPTION_SECONDS = 120
 _MIN_ADOPTION_WINDOW_SECONDS = 80  # By then every scrolling device has had a sync.
 _MAX_REFILL_MINUTES = 20
@@ -55,7 +61,12 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True):
         return LoadPlan(device_count=0).warmup_seconds + WINDOW_SECONDS
 
     def create_plan(self) -> LoadPlan:
-        plan = LoadPlan(device_count=self.device_count, measured_seconds=130, **TRANSPORTS[self.transport])
+        plan = LoadPlan(
+            device_count=self.device_count,
+            measured_seconds=130,
+            sdk_device_count=_SDK_DEVICE_COUNT,
+            **TRANSPORTS[self.transport],
+        )
         start, end = self.event_time, self.event_time + _SURGE_SECONDS
         match self.name:
             case "capacity":
@@ -94,6 +105,21 @@ def _split_windows(seconds: range) -> Iterable[range]:
     return (seconds[index : index + WINDOW_SECONDS] for index in range(0, len(seconds), WINDOW_SECONDS))
 
 
+def _find_worst_window(scenario: Scenario, result: LoadResult, seconds: range) -> tuple[float, int]:
+    """Return the highest slate p99 in ms of any WINDOW_SECONDS after the warm-up, and their first second."""
+    starts = range(scenario.create_plan().warmup_seconds, seconds.stop - WINDOW_SECONDS + 1)
+    windows = ((result.get_latency_ms("sync", range(each, each + WINDOW_SECONDS)), each) for each in starts)
+    return max(windows, default=(math.nan, 0))
+
+
+def _get_tile_fractions(result: LoadResult, seconds: range) -> tuple[float, float]:
+    """Return the share of demanded tiles that are fresh, unrepeated and re-ranked, and that of fallbacks."""
+    return (
+        result.get_fraction("valid_tile", "demanded_tile", seconds),
+        result.get_fraction("fallback_tile", "displayed_tile", seconds),
+    )
+
+
 def _get_recovery_seconds(result: LoadResult, seconds: range, kind: str = "sync") -> float:
     """Return the time until new syncs meet the latency bound in each of ten consecutive seconds."""
     is_normal = [result.get_latency_ms(kind, range(each, each + 1)) <= MAX_SLATE_P99_MS for each in seconds]
@@ -103,8 +129,6 @@ def _get_recovery_seconds(result: LoadResult, seconds: range, kind: str = "sync"
 
 def _estimate_refill_minutes(result: LoadResult, seconds: range) -> float:
     """Return the scrolling time in which a device gets all new vectors, at the measured rate of refills."""
-    if "pack" not in result.counts:  # Release 0.2.0 sends a part of them with every sync instead.
-        return 0.0
     sync_count = result.get_rate("slate_lacking_vectors", seconds) / (
         result.get_rate("refill", seconds) or 1e-9
     )
@@ -114,8 +138,12 @@ def _estimate_refill_minutes(result: LoadResult, seconds: range) -> float:
 def _list_misses(scenario: Scenario, result: LoadResult, verdict: Verdict, seconds: range) -> list[str]:
     """Return the conditions of being well served that the run misses. Shedding is no way to meet them."""
     shed_rate = sum(result.get_rate(event, seconds) for event in ("degraded_slate", "outdated_slate"))
+    valid_fraction, fallback_fraction = _get_tile_fractions(result, seconds)
     conditions = {
         "slate_p99": result.get_latency_ms("sync", seconds) <= MAX_SLATE_P99_MS,
+        "window_p99": _find_worst_window(scenario, result, seconds)[0] <= _MAX_WINDOW_P99_MS,
+        "valid_tiles": valid_fraction >= _MIN_VALID_TILE_FRACTION,
+        "fallback_tiles": fallback_fraction <= _MAX_FALLBACK_TILE_FRACTION,
         "full_slates": shed_rate <= 0.01 * result.get_rate("slate", seconds),
         "upload_p99": not result.get_latency_ms("upload", seconds) > _MAX_BACKGROUND_P99_MS,
         "pack_p99": not result.get_latency_ms("pack", seconds) > _MAX_BACKGROUND_P99_MS,
@@ -188,6 +216,8 @@ def summarize_run(scenario: Scenario, result: LoadResult, verdict: Verdict, seco
             kind: [result.get_latency_ms(kind, seconds, fraction) for fraction in (0.5, 0.99, 0.999)]
             for kind in sorted(result.latencies)
         },
+        "worst_window_p99_ms_and_start_s": _find_worst_window(scenario, result, seconds),
+        "valid_and_fallback_tile_fractions": _get_tile_fractions(result, seconds),
         "checked_upload_count": verdict.details["acknowledged_upload_count"],
         "violations": {name: check.examples[:2] for name, check in verdict.checks.items() if check.examples},
         "wrong_answers": result.wrong_answers,
@@ -195,3 +225,29 @@ def summarize_run(scenario: Scenario, result: LoadResult, verdict: Verdict, seco
         "misses": misses,
         "is_well_served": not misses,
     }
+
+
+def _format_utilization(utilizations: Sequence[dict[str, float]]) -> str:
+    """Return each role's mean percentage of a node's core."""
+    totals = sum(map(Counter, utilizations), Counter())
+    return " ".join(f"{role[:4]}={100 * used / len(utilizations):.0f}" for role, used in totals.most_common())
+
+
+def format_summary(report: dict[str, Any]) -> str:
+    """Return the main figures of a report of one host, in three short lines."""
+    p99_ms = {kind: quantiles[1] for kind, quantiles in report["p50_p99_p999_ms"].items()}
+    rates = report["rates_per_s"]
+    verdict = "PASS" if report["is_well_served"] else f"MISS({','.join(report['misses'])})"
+    worst_ms, worst_second = report["worst_window_p99_ms_and_start_s"]
+    valid_fraction, fallback_fraction = report["valid_and_fallback_tile_fractions"]
+    window_ms = " ".join(f"{each:g}" for each in report["p99_ms_by_window"].get("sync", ()))
+    return (
+        f"{verdict} p99={p99_ms.get('sync', math.nan):g}ms worst={worst_ms:g}ms@{worst_second}s"
+        f" tiles={valid_fraction:.2%} fallback={fallback_fraction:.2%}"
+        f" lag={p99_ms.get('generator_lag', math.nan):g}ms release={report.get('release_s')}s"
+        f" refill={report.get('refill_minutes')}min syncs={rates.get('slate', 0):.0f}/s"
+        f" handshakes={rates.get('handshake', 0):.0f}/s {report['memory_mib_per_node']}MiB\n"
+        f"  p99 by 10 s: {window_ms} {str(report['wrong_answers'] or report['violations'] or '')[:150]}\n"
+        f"  CPU% before: {_format_utilization(report['utilization_before'])}"
+        f"; after: {_format_utilization(report['utilization_after'])}"
+    )

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import math
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
+from typing import Any
 
 import aiohttp
 import msgspec
@@ -13,6 +15,7 @@ from msgspec.structs import replace
 
 from benchmarks.serving.cluster import FIRST_ITEM_ID, ITEM_FIELDS, REPOSITORY, create_catalog
 from benchmarks.serving.verification import advance_cursor, draw_token, verify_sync_response
+from splitrank.catalog.item import CatalogItem
 from splitrank.config.node import NodeConfig
 from splitrank.protocol.messages import SYNC_PATH, SyncRequest
 from splitrank.protocol.wire import encode_message
@@ -30,11 +33,25 @@ class CursorHistory:
     revisions: list[int]  # Evenly spread over the last day, newest first.
 
 
+async def call_admin_api(config: NodeConfig, method: str, path: str, body: object) -> Any:
+    headers = {
+        "Authorization": f"Bearer {SecretFiles(config.secrets_directory).admin_credential.read_text()}"
+    }
+    async with (
+        aiohttp.ClientSession(headers=headers, raise_for_status=True) as session,
+        session.request(method, config.admin_url + path, json=body, ssl=False) as response,
+    ):
+        return await response.json(content_type=None)
+
+
 class CatalogChanger:
     """Makes the changes of workloads/reference-fleet.toml through the admin API."""
 
-    def __init__(self, config: NodeConfig, item_count: int) -> None:
+    def __init__(
+        self, config: NodeConfig, item_count: int, create_offers: Callable[[CatalogItem], dict[str, Any]]
+    ) -> None:
         self.config = config
+        self._create_offers = create_offers
         workload = load_workload(REPOSITORY / "workloads" / "reference-fleet.toml")
         self._editor = CatalogEditor(create_catalog(item_count), workload)
         self._weights = msgspec.structs.asdict(workload.catalog.churn_weights)
@@ -50,24 +67,23 @@ class CatalogChanger:
         upserts, removed_indexes, _ = self._editor.create_changes(Counter(kinds), "random")
         return {
             "upserts": [
-                {name: getattr(item, name) for name in (*ITEM_FIELDS, "available")} for item in upserts
+                {name: getattr(item, name) for name in (*ITEM_FIELDS, "available")}
+                | ({"offers": offers} if (offers := self._create_offers(item)) else {})
+                for item in upserts
             ],
             "removed_item_ids": [str(FIRST_ITEM_ID + index) for index in removed_indexes],
         }
 
     async def _apply_changes(self, changes: dict[str, list[object]]) -> int:
-        credential = SecretFiles(self.config.secrets_directory).admin_credential.read_text()
-        async with (
-            aiohttp.ClientSession(
-                headers={"Authorization": f"Bearer {credential}"}, raise_for_status=True
-            ) as session,
-            session.post(f"{self.config.admin_url}/v1/catalog/changes", json=changes, ssl=False) as response,
-        ):
-            return int((await response.json())["revision"])
+        return int((await call_admin_api(self.config, "POST", "/v1/catalog/changes", changes))["revision"])
 
-    async def apply_past_day(self) -> list[int]:
-        """Apply the changes that precede those of `run`, and return their revisions, newest first."""
-        return [await self._apply_changes(changes) for changes in self._past_changes][::-1]
+    async def apply_past_changes(self, remaining_days: float) -> list[int]:
+        """Apply the day of changes that precedes those of `run`, except for its last `remaining_days`.
+
+        Return their revisions, newest first. The next call continues from there.
+        """
+        count = len(self._past_changes) - round(remaining_days * _DAILY_REVISION_COUNT)
+        return [await self._apply_changes(self._past_changes.pop(0)) for _ in range(count)][::-1]
 
     async def run(self) -> None:
         while True:

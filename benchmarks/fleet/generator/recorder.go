@@ -92,6 +92,9 @@ func (r *recorder) addWrongAnswer(violation wrongAnswer) {
 // recordExchange adds every upload attempt to the history, and the syncs of a sample of the devices.
 func (r *recorder) recordExchange(sent *request, isSuccess bool, response []byte) {
 	d := sent.device
+	if d.isRevoked { // If the cluster counted its upload, the checker reports that one as unknown.
+		return
+	}
 	if sent.requestType == uploadRequest || sent.requestType == syncRequest && d.index%r.syncSampleInterval == 0 {
 		r.exchanges <- &recordedExchange{d.index, sent.path, sent.body, sent.dueTime, d.now, isSuccess, response}
 	}

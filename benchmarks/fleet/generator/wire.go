@@ -84,8 +84,10 @@ func (m message) iterateFields() iter.Seq2[uint64, field] {
 	}
 }
 
-// decodeFields returns the last value of each field, by its number.
-func (m message) decodeFields() (fields [48]field) {
+// fieldArray has the last value of each field, by its number.
+type fieldArray [48]field
+
+func (m message) decodeFields() (fields fieldArray) {
 	for number, value := range m.iterateFields() {
 		if number < uint64(len(fields)) {
 			fields[number] = value
