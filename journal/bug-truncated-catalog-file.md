@@ -8,6 +8,22 @@ removed the missing items.
 **Fix.** A file without a final line break is also refused if its last cell is the start of the form of the 20 cells above it, or
 of the stored price. So is a file that grows while it is read. A plain file that is cut exactly after a row equals a valid one
 byte for byte: 30 rows that are cut after row 25 must be refused, and the export of a shop that deleted its last five products must be
-accepted. The stored catalog is the same too, so no reader can tell them apart; only `--allow-shrink` guards against that.
+accepted. The stored catalog is the same too, so no reader can tell them apart, and 0.4.0 accepted both.
 
-**Test.** `tests/catalog/readers/test_file_changes.py`.
+**Second fix.** Both are now refused, and `--allow-shrink` confirms the deletion. A refusal costs a repeated command, whereas a cut removes products
+and their relations. The head stores keys of the last 32 rows of each imported table (`readers/file_tail.py`). A file is refused if its last row is one of
+them and the later ones are missing, or if all 32 are missing and it ends in a stored product. The keys are of rows, because a cut can also take
+only variants, or the regional rows of a file that is sorted by region.
+
+| Option | Result |
+|---|---|
+| Refuse if the previous last row is missing | Rejected on paper. It also refuses a file in another order, and one whose new products replace the last ones |
+| Require all removed items to be the tail | Rejected on paper. One ordinary deletion on the same day would hide the cut |
+| Store the order of all rows | Rejected on paper. It takes a blob of 8 bytes a row, and decides otherwise only for a reordered file that lacks the last 32 |
+| The last 32 rows | Chosen: 256 bytes |
+
+No confirmation is needed if the missing rows are drafts or were already removed, or for a `.gz` or XML file.
+A cut directly after a product that the previous file lacked is not recognized: it equals a shop that deleted its last products and appended a new one.
+Neither is one in the first import after the upgrade.
+
+**Test.** `tests/catalog/readers/test_file_changes.py` and `test_import_review.py`.

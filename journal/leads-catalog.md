@@ -30,6 +30,15 @@ A later model-run test of the connectors saw these once:
 | A WooCommerce variation that is in stock without a price gives a tile without one | [Fixed](bug-unpriced-variation-on-sale.md) |
 | An update with only `sku` and `price` skips a variant's row, and is not refused | It changes nothing, and names the row. The manual now says so |
 
+Model-run reviews of 0.4.0 listed these. All four reproduced:
+
+| Lead | Result |
+|---|---|
+| A gift card's row voids a purchase | [Fixed](bug-gift-card-voids-purchase.md) |
+| Identifiers that a spreadsheet rewrites add duplicate products | [Fixed](bug-spreadsheet-identifiers.md) |
+| A draft that its own row publishes has no price | [Fixed](bug-published-draft-without-price.md) |
+| A device file's `variant` column is ignored | [Fixed](bug-unread-values-not-named.md) |
+
 ## Checks of the readers
 
 Nine third-party catalogs, with 125,519 items, give the same items and exclusions as with 0.3.0. The only difference is the new internal flag

@@ -271,6 +271,23 @@ def test_import_advises_reencoding_when_most_items_are_new(tmp_path, base_port):
             assert ("catalog reencode" in result.stdout) == is_advised
 
 
+def test_import_prints_the_counts_of_the_stored_catalog(tmp_path, base_port):
+    def apply_file(command, lines, *options):
+        (tmp_path / "file.csv").write_text("".join(lines))
+        return run_command(tmp_path, "catalog", command, "file.csv", *options)
+
+    lines = ["item_id,title,price,cost\n", "untitled,,5,1\n", *(f"00{n},A,5,1\n" for n in range(6))]
+    output = apply_file("check", lines).stdout
+    assert "6 items" in output and "1 without description" in output and "columns 'cost'" in output
+    with run_up(tmp_path, "--base-port", base_port, "--catalog", "file.csv"):
+        assert_one_line_error(apply_file("import", [lines[0], *lines[2:-1]]), "truncated", "--allow-shrink")
+        output = apply_file("import", lines[:-1], "--allow-shrink").stdout
+        assert "Imported 5 items (revision 2); left out 1" in output and "columns 'cost'" in output
+        assert_one_line_error(apply_file("update", [lines[0], "1,A,4,1\n"]), "'001'", "--allow-similar-ids")
+        assert "added 1" in apply_file("update", [lines[0], "1,A,4,1\n"], "--allow-similar-ids").stdout
+        assert "'region'" in apply_file("import-orders", "order_id,item_id,region\n1,001,DE\n").stderr
+
+
 def test_partial_files_and_a_repeated_up_keep_the_other_data(tmp_path, base_port):
     def apply_file(command, text):
         (tmp_path / "partial.csv").write_text(text)
@@ -279,7 +296,7 @@ def test_partial_files_and_a_repeated_up_keep_the_other_data(tmp_path, base_port
     header = "item_id,title,brand,price,regions,stock\n"
     (tmp_path / "all.csv").write_text(header + "knife,Knife,Acme,40,US,1\nmug,Mug,Acme,5,,0\ncup,Cup,,3,,1\n")
     with run_up(tmp_path, "--base-port", base_port, "--catalog", "all.csv"):
-        assert "removed 1" in apply_file("import", "item_id,price\nknife,38\nmug,5\n")
+        assert "removed 1" in apply_file("import", "item_id,price\nmug,5\nknife,38\n")
         assert "Skipped 'cup'" in apply_file("update", "item_id,price\nknife,35\ncup,2\n")
         assert "updated 1" in apply_file("update", "item_id,stock,brand\nmug,7,\n")
     with run_up(tmp_path, "--catalog", "all.csv"):

@@ -23,6 +23,7 @@ from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.head import read_served_space, read_space_condition
 from splitrank.catalog.held_out import Source, build_validation_set, refresh_validation_set
 from splitrank.catalog.imported_files import CreatePatch
+from splitrank.catalog.imports import CheckDifferences
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.orders import RelatedItems, RelationCounts, Sequences
 from splitrank.catalog.patches import Upsert
@@ -103,6 +104,7 @@ class Operator:
         *,
         create_patch: CreatePatch | None = None,
         check_replacement: Callable[[int], None] | None = None,
+        check_differences: CheckDifferences | None = None,
         may_start_cluster: bool = True,
         file_layout: FileLayout | None = None,
         source_version: int | None = None,
@@ -115,6 +117,7 @@ class Operator:
                 report_progress,
                 create_patch=create_patch,
                 check_replacement=check_replacement,
+                check_differences=check_differences,
                 source_version=source_version,
             )
             if file_layout:

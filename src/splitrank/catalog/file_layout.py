@@ -3,6 +3,13 @@
 import msgspec
 
 
+class FileTail(msgspec.Struct, frozen=True, array_like=True):
+    """The last rows of a table. See readers/file_tail.py."""
+
+    columns_hash: int = 0  # Of the columns that identify a row.
+    row_keys: bytes = b""
+
+
 class FileLayout(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Normalized names that can stand for `price`, but were not the selling price.
     other_price_columns: tuple[str, ...] = ()
@@ -13,3 +20,5 @@ class FileLayout(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     parent_fields: tuple[str, ...] = ()  # The descriptive fields that every group took from such a row.
     # The fields and names of a shop export's columns that can unpublish a product.
     status_columns: tuple[tuple[str, str], ...] = ()
+    lacks_prices: bool = False  # Whether most products had none.
+    tail: FileTail = FileTail()  # Of the last import, even one without prices and groups.

@@ -7,12 +7,12 @@ from numpy.typing import NDArray
 
 from splitrank.catalog.item import CatalogItem
 from splitrank.protocol.digests import normalize_text
+from splitrank.protocol.sku_lists import strip_sku_marks
 from splitrank.tables.rows import strip_zero_fraction
 
 
 def normalize_sku(text: str) -> str:
-    """Shopify exports a numeric SKU after an apostrophe."""
-    return strip_zero_fraction(normalize_text(text).removeprefix("'"))
+    return strip_sku_marks(normalize_text(text))
 
 
 def find_item_indexes(items: Iterable[CatalogItem], identifiers: Sequence[str]) -> NDArray[np.intp]:

@@ -43,6 +43,8 @@ def patch_product(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Cata
         return patch_item(item, patch, unix_time)
     if patch.variants:
         patch, unlisted_variants = _separate_rows(item, patch, unix_time)
+        if not patch.variants:
+            return None
         check_variant_count(item.item_id, len(unlisted_variants))
     else:
         values = drop_restated_prices(item, patch).values

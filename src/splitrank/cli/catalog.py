@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Callable, Collection
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -20,8 +21,10 @@ from splitrank.cli.catalog_options import (
     ValidStatusesOption,
     VoidStatusesOption,
     add_catalog_options,
+    describe_counts,
     parse_columns,
     parse_time_zone,
+    print_warning,
     print_warnings,
     read_catalog_file,
 )
@@ -57,6 +60,10 @@ SourceVersionOption = Annotated[
     int | None,
     typer.Option(metavar="N", help="The version in the shop's own system. Higher ones take precedence."),
 ]
+SimilarIdsOption = Annotated[
+    bool,
+    typer.Option("--allow-similar-ids", help="Accept a new identifier such as 123 beside a stored 00123."),
+]
 
 _SAMPLE_SIZE = 10
 _SAMPLE_COLUMNS = ("item_id", "title", "category", "brand", "price")
@@ -81,8 +88,9 @@ def _read_partial_file(path: Path, options: CatalogOptions, config: Path) -> "Ca
     return catalog
 
 
-def _describe_counts(counts: Counter[str]) -> str:
-    return ", ".join(f"{count} {name.replace('_', ' ')}" for name, count in counts.most_common()) or "none"
+def _print_ignored_columns(catalog: "CatalogFile") -> None:
+    if catalog.ignored_columns:
+        console.print(f"Ignored the columns {', '.join(map(repr, catalog.ignored_columns))}; see --column.")
 
 
 def _print_result(result: "ChangeResult") -> None:
@@ -134,31 +142,30 @@ def check_catalog(
     Example: splitrank catalog check products.csv --json
     """
     from splitrank.catalog.patches import describe_item
-    from splitrank.catalog.rules import ChangeRules
-    from splitrank.catalog.validation import check_item
+    from splitrank.catalog.readers.import_review import ImportReview
 
     with show_progress() as report_progress:
         catalog = _read_file(path, catalog_options, report_progress)
-        rules = ChangeRules(requires_description=False)
-        for item in catalog.items + catalog.unavailable_items:
-            check_item(rules.apply_upsert(None, catalog.create_import_patch(item, None)) or item)
-    exclusion_counts = Counter(map(str, catalog.exclusions.values()))
+        review = ImportReview(catalog)
+        review.check_first_import()
+    items = [item for item in catalog.items if item.item_id not in review.exclusions]
+    exclusion_counts = review.count_exclusions()
     missing_counts = +Counter(
-        {name: sum(not getattr(item, name) for item in catalog.items) for name in (*_SAMPLE_COLUMNS, "image")}
+        {name: sum(not getattr(item, name) for item in items) for name in (*_SAMPLE_COLUMNS, "image")}
     )
     sample = [
         {name: getattr(item, name) for name in (*_SAMPLE_COLUMNS, "image", "sales_rank", "regions")}
         | {name: value for name, value in describe_item(item).items() if name != "vector"}
         | {"price": get_current_price(item, time.time()), "regular_price": item.price}
         | {"vector_dimension": len(item.vector) // 4}
-        for item in catalog.items[:_SAMPLE_SIZE]
+        for item in items[:_SAMPLE_SIZE]
     ]
     if as_json:
         print_json(
             {
                 "format": catalog.format,
-                "item_count": len(catalog.items),
-                "excluded_count": catalog.excluded_count,
+                "item_count": review.item_count,
+                "excluded_count": len(review.exclusions),
                 "exclusion_counts": exclusion_counts,
                 "missing_counts": missing_counts,
                 "columns": catalog.columns,
@@ -167,11 +174,12 @@ def check_catalog(
             }
         )
         return
-    console.print(f"{path}: {len(catalog.items)} items, read as {catalog.format}")
-    console.print(f"Left out: {_describe_counts(exclusion_counts)}")
-    console.print(f"Empty fields: {_describe_counts(missing_counts)}")
+    console.print(f"{path}: {review.item_count} items, read as {catalog.format}")
+    console.print(f"Left out: {describe_counts(exclusion_counts)}")
+    console.print(f"Empty fields: {describe_counts(missing_counts)}")
     if catalog.columns:
         console.print("Columns: " + ", ".join(f"{field}={name!r}" for field, name in catalog.columns.items()))
+    _print_ignored_columns(catalog)
     print_table(_SAMPLE_COLUMNS, ([item[name] for name in _SAMPLE_COLUMNS] for item in sample))
 
 
@@ -180,8 +188,13 @@ def check_catalog(
 def import_catalog(
     path: FileArgument,
     allow_shrink: Annotated[
-        bool, typer.Option("--allow-shrink", help="Accept a file with under half of the current item count.")
+        bool,
+        typer.Option(
+            "--allow-shrink",
+            help="Accept a file that halves the catalog, or lacks the last import's last rows.",
+        ),
     ] = False,
+    allow_similar_ids: SimilarIdsOption = False,
     is_new_cluster: Annotated[
         bool, typer.Option("--new-cluster", help="Required for the first import, and refused for any other.")
     ] = False,
@@ -194,49 +207,47 @@ def import_catalog(
 
     Example: splitrank catalog import products.csv
     """
+    from splitrank.catalog.file_layout import FileLayout
+    from splitrank.catalog.readers.import_review import ImportReview
+    from splitrank.catalog.readers.listings import Exclusion
+
     lower_priority(config)
 
-    async def import_file(operator: "Operator") -> tuple["CatalogFile", "ChangeResult", int]:
-        previous_count: int
-
-        def check_replacement(item_count: int) -> None:
-            nonlocal previous_count
-            previous_count = item_count
-            if 2 * len(catalog.items) < item_count and not allow_shrink:
-                raise CatalogError(
-                    f"{path} has {len(catalog.items)} items and would replace {item_count}; use "
-                    "`splitrank catalog update` for a partial file, or pass --allow-shrink"
-                )
-
+    async def import_file(operator: "Operator") -> tuple[ImportReview, "ChangeResult"]:
         if is_new_cluster and await operator.get_latest_version():
             raise CatalogError("--new-cluster is only for a cluster's first import; repeat this without it")
-        async with (await operator.start_command()).catalog.start_import():
+        writer = (await operator.start_command()).catalog
+        async with writer.start_import():
             catalog = await asyncio.to_thread(_read_file, path, catalog_options, report_progress)
-            items, previous_count = catalog.items + catalog.unavailable_items, len(catalog.items)
+            layout = await writer.get_file_layout() if await writer.get_summary() else FileLayout()
+            review = ImportReview(catalog, layout, allow_shrink, allow_similar_ids)
             result = await operator.import_catalog(
-                items,
+                catalog.items + catalog.unavailable_items,
                 report_progress,
                 create_patch=catalog.create_import_patch,
-                check_replacement=check_replacement,
+                check_differences=review.check_differences,
                 may_start_cluster=is_new_cluster,
-                file_layout=catalog.find_layout(),
+                file_layout=catalog.create_layout(layout),
                 source_version=source_version,
             )
-        return catalog, result, previous_count
+        return review, result
 
     with show_progress() as report_progress:
-        catalog, result, previous_count = run_operator(config, import_file)
+        review, result = run_operator(config, import_file)
     console.print(
-        f"Imported {len(catalog.items)} items (revision {result.revision}); left out {catalog.excluded_count}"
+        f"Imported {review.item_count} items (revision {result.revision}); left out {len(review.exclusions)}"
     )
+    if review.exclusions:
+        console.print(f"Left out: {describe_counts(review.count_exclusions())}")
     _print_result(result)
     _print_skipped_ids(result.unknown_item_ids)
-    if unavailable_count := len(catalog.unavailable_items):
+    if unavailable_count := review.count_exclusions()[Exclusion.OUT_OF_STOCK]:
         console.print(f"The revision includes {unavailable_count} out of stock, stored but not shown.")
-    if len(catalog.items) > 2 * previous_count:
+    _print_ignored_columns(review.catalog)
+    if 0 < 2 * review.previous_count < review.item_count:
         console.print(
-            f"The catalog grew from {previous_count} items, and its feature space predates the new ones:"
-            " run `splitrank catalog reencode`."
+            f"The catalog grew from {review.previous_count} items, and its feature space predates the new"
+            " ones: run `splitrank catalog reencode`."
         )
 
 
@@ -244,6 +255,7 @@ def import_catalog(
 @add_catalog_options
 def update_items(
     path: FileArgument,
+    allow_similar_ids: SimilarIdsOption = False,
     source_version: SourceVersionOption = None,
     config: ConfigOption = DEFAULT_CONFIG_PATH,
     *,
@@ -255,7 +267,9 @@ def update_items(
     """
     with show_progress() as report_progress:
         report_progress(f"Reading {path}", 0)
-        catalog = _read_partial_file(path, catalog_options, config)
+        catalog = _read_partial_file(
+            path, replace(catalog_options, allows_similar_ids=allow_similar_ids), config
+        )
         report_progress("Applying the changes", 0)
         patches = catalog.create_patches()
         removed_ids = catalog.list_removed_ids()
@@ -288,8 +302,7 @@ def update_items(
     _print_skipped_ids([item_id for item_id in unknown_ids if item_id not in unlisted_ids])
     if absent_ids := [item_id for item_id in unknown_ids if item_id in unlisted_ids]:
         console.print(f"Left out, and not in the catalog: {_describe_ids(absent_ids)}")
-    if catalog.ignored_columns:
-        console.print(f"Ignored the columns {_describe_ids(catalog.ignored_columns)}; see --column.")
+    _print_ignored_columns(catalog)
 
 
 @app.command("remove")
@@ -420,6 +433,7 @@ def import_orders(
         encoding=encoding,
         valid_statuses=valid_statuses or (),
         void_statuses=void_statuses or (),
+        report_warning=print_warning,
     )
     orders = read_purchases(path, options)
     _print_relation_counts(run_operator(config, lambda operator: operator.import_orders(orders)))
@@ -451,6 +465,7 @@ def import_views(
         timestamp_format=timestamp_format,
         time_zone=parse_time_zone(time_zone),
         tap_events=view_events or VIEW_EVENTS,
+        report_warning=print_warning,
     )
     with show_progress() as report_progress:
         report_progress("Reading", 0)
@@ -475,7 +490,10 @@ def import_related_items(
     from splitrank.tables.rows import TableOptions
 
     related_items = read_related_items(
-        path, TableOptions(columns=parse_columns("--column", columns), encoding=encoding)
+        path,
+        TableOptions(
+            columns=parse_columns("--column", columns), encoding=encoding, report_warning=print_warning
+        ),
     )
     _print_relation_counts(
         run_operator(config, lambda operator: operator.import_related_items(related_items))

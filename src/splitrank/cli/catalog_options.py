@@ -2,6 +2,7 @@
 
 import functools
 import inspect
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
@@ -111,6 +112,10 @@ def read_catalog_file(path: Path, options: CatalogOptions) -> "CatalogFile":
 def print_warnings(catalog: "CatalogFile", *, is_partial: bool) -> None:
     for warning in catalog.list_warnings(is_partial=is_partial):
         print_warning(warning)
+
+
+def describe_counts(counts: Counter[str]) -> str:
+    return ", ".join(f"{count} {name.replace('_', ' ')}" for name, count in counts.most_common()) or "none"
 
 
 def print_warning(warning: str) -> None:

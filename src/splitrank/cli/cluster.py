@@ -11,6 +11,7 @@ import typer
 from splitrank.catalog.readers.options import CatalogOptions
 from splitrank.cli.catalog_options import (
     add_catalog_options,
+    describe_counts,
     read_catalog_file,
 )
 from splitrank.cli.common import (
@@ -53,6 +54,8 @@ SettingsOption = Annotated[
 async def _import_first_catalog(
     operator: "Operator", catalog: "CatalogFile", report_progress: "ProgressCallback"
 ) -> None:
+    from splitrank.catalog.readers.import_review import ImportReview
+
     if await operator.get_latest_version():
         console.print(
             "The cluster keeps its catalog and the changes made to it, so --catalog was not imported;"
@@ -66,14 +69,18 @@ async def _import_first_catalog(
             "and run `splitrank catalog import FILE` to replace them"
         )
 
-    items = catalog.items + catalog.unavailable_items
+    items, review = catalog.items + catalog.unavailable_items, ImportReview(catalog)
     await operator.import_catalog(
         items,
         report_progress,
         create_patch=catalog.create_import_patch,
         check_replacement=refuse_replacement,
         may_start_cluster=True,
-        file_layout=catalog.find_layout(),
+        check_differences=review.check_differences,
+        file_layout=catalog.create_layout(review.layout),
+    )
+    console.print(
+        f"Imported {review.item_count} items; left out {describe_counts(review.count_exclusions())}."
     )
 
 

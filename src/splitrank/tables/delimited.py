@@ -172,11 +172,15 @@ def _check_last_cell(line_number: int, last_cells: Sequence[str]) -> None:
         )
 
 
+def is_compressed(path: Path) -> bool:
+    return path.suffix.lower() == ".gz"
+
+
 @contextmanager
 def open_bytes(path: Path) -> Iterator[io.BufferedReader | gzip.GzipFile]:
     """Open `path`, decompressing it if its name ends in `.gz`. A read error becomes a TableError."""
     try:
-        with gzip.open(path) if path.suffix.lower() == ".gz" else path.open("rb") as file:
+        with gzip.open(path) if is_compressed(path) else path.open("rb") as file:
             status = os.fstat(file.fileno())
             yield file
             if stat.S_ISREG(status.st_mode) and os.fstat(file.fileno()).st_size != status.st_size:

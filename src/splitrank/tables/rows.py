@@ -17,7 +17,7 @@ IGNORED_FIELD = "ignore"  # In `TableOptions.columns`, it lists the columns that
 _MISSING_VALUES = frozenset({"", "null", "none", "nan", "na", "n/a", "#n/a", "\\n", "-", "(not set)"})
 _NIL_UUID = "00000000-0000-0000-0000-000000000000"
 _GUEST_NAMES = frozenset({"0", "-1", "-1.0", "guest", "gast", "anonymous", "undefined", "unknown", _NIL_UUID})
-_SCIENTIFIC_NOTATION = re.compile(r"[0-9][.,][0-9]+E\+[0-9]+")
+_SCIENTIFIC_NOTATION = re.compile(r"[0-9]([.,][0-9]+)?[Ee]\+[0-9]+")
 
 _Value = TypeVar("_Value")
 
@@ -103,7 +103,7 @@ def clean_cell(text: str) -> str:
 
 
 def check_precision(field_name: str, identifier: str) -> str:
-    if "E+" in identifier and _SCIENTIFIC_NOTATION.fullmatch(identifier):
+    if "+" in identifier and _SCIENTIFIC_NOTATION.fullmatch(identifier):
         raise TableError(
             f"{field_name} {identifier!r} was rounded by a spreadsheet; export the column as text"
         )

@@ -592,14 +592,6 @@ def test_update_names_an_unpublished_row_that_matches_no_variant(
     assert catalog.list_prices() == {"a": expected_price}
 
 
-@pytest.mark.xfail(strict=True, reason="A plain file that is cut after a row equals a complete one.")
-def test_file_that_is_cut_exactly_after_a_row_is_refused(catalog):
-    lines = ["id,title,price\n", *(f"item-{index},A,5.00\n" for index in range(30))]
-    catalog.import_file("".join(lines))
-    with pytest.raises(CatalogError):
-        catalog.import_file("".join(lines[:-5]))
-
-
 @pytest.mark.parametrize("other_row", ["", "a,M,A,55\n"])
 def test_unknown_variant_without_a_price_is_skipped_and_named(catalog, other_row):
     catalog.import_file("id,sku,title,price\na,S,A,50\n" + other_row)
@@ -721,11 +713,17 @@ def test_variation_of_no_stored_variable_product_changes_nothing(catalog, parent
     assert not catalog.update_file(f"{VARIATION_HEADER}13,variation,L,Other,1,1,5,,{parent}\n").change_count
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.3.0 did not store which column supplied a category")
-def test_update_replaces_a_fallback_category_of_release_0_3(catalog):
+def test_fallback_category_of_release_0_3_is_replaced_by_an_option_or_after_an_import(catalog):
+    """That release stored the same item for either column, so an update alone must keep the category."""
+    content = "id,title,google_product_category\na,A,{}\n".format
     catalog.entries["a"] = SourceEntry("a", 0, CatalogItem("a", "A", "Coats"))
-    catalog.update_file("id,title,google_product_category\na,A,Hats\n")
+    catalog.update_file(content("Hats"))
+    assert catalog["a"].category == "Coats"
+    catalog.update_file(content("Hats"), columns={"category": "google_product_category"})
     assert catalog["a"].category == "Hats"
+    catalog.import_file(content("Hats"))
+    catalog.update_file(content("Caps"))
+    assert catalog["a"].category == "Caps"
 
 
 @pytest.mark.parametrize("region", ["", "DE"])

@@ -133,6 +133,13 @@ def test_published_variant_without_a_price_is_named(catalog):
     assert catalog.update_file("id,sku,published\na,M,1\n").unknown_item_ids == ["M"]
 
 
+@pytest.mark.parametrize("price", ["", "n/a"])
+def test_product_whose_only_priced_variation_is_unpublished_is_left_out(catalog, price):
+    variants = {"10": {"price": price, "published": "1"}, "11": {"price": "20", "published": "0"}}
+    catalog.import_file(format_woocommerce_rows(variants, ["price", "published"], True))
+    assert not catalog.entries
+
+
 def test_supplemental_feed_adds_no_product_for_a_paused_variant(catalog):
     catalog.import_file("id,item_group_id,title,price,pause\nS,a,A,30,\nM,a,A,20,all\n")
     catalog.update_file("id,title,price\nM,A,5\n", format="merchant_tsv")

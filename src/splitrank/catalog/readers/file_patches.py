@@ -182,6 +182,23 @@ class PatchBuilder:
             parent_fields=_list_parent_fields(rows),
         )
 
+    def may_omit_prices(self, item: CatalogItem, *, has_parent_rows: bool) -> bool:
+        """Whether the rows of a new `item` may publish a draft whose prices are in other rows or columns.
+
+        A backend's file without a status equals a request, which may add a product without a price.
+        """
+        if item.price or item.sale_price or any(offer.price for offer in item.offers):
+            return False
+        listings = [variant.listing for variant in self.get_rows(item).variants]
+        fields = self._find_fields(_join_row_fields(listings))
+        if self._format not in SHOP_FORMATS and not fields.has_status:
+            return False
+        if "price" not in fields.variant_names:
+            return True
+        if self._format in SHOP_FORMATS:
+            return listings[0].may_have_variants
+        return has_parent_rows and not any(each.has_parent for each in listings)
+
     def get_invalid_price_lines(self) -> Mapping[str, int]:
         return self._price_table.invalid_lines
 

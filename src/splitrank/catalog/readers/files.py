@@ -2,17 +2,21 @@
 
 import dataclasses
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from splitrank.catalog.file_layout import FileLayout
+from msgspec.structs import replace
+
+from splitrank.catalog.file_layout import FileLayout, FileTail
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
 from splitrank.catalog.parent_fields import PARENT_FIELDS
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers import flat, merchant_xml
 from splitrank.catalog.readers.context import ReadContext, list_path_columns, normalize_path
+from splitrank.catalog.readers.dropped_values import DroppedValues
 from splitrank.catalog.readers.file_patches import PatchBuilder
+from splitrank.catalog.readers.file_tail import RowOrder
 from splitrank.catalog.readers.folding import fold_listings
 from splitrank.catalog.readers.formats import (
     ITEM_ID_NAMES,
@@ -26,7 +30,7 @@ from splitrank.catalog.readers.pricing import PriceTable
 from splitrank.catalog.readers.synonym_columns import SynonymColumns
 from splitrank.catalog.readers.woocommerce_columns import check_unknown_columns
 from splitrank.tables.columns import Row, select_columns
-from splitrank.tables.delimited import TableError, normalize_name, open_table
+from splitrank.tables.delimited import TableError, is_compressed, normalize_name, open_table
 
 _MAX_UNRANKED_ITEM_COUNT = 20_000  # A device holds all of a smaller catalog within a day.
 _MAX_NAME_COUNT = 10
@@ -36,6 +40,7 @@ _MARKET_COLUMN = re.compile(r"\s*(price|included) / ", re.IGNORECASE)
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class CatalogFile:
+    path: Path = dataclasses.field(compare=False)
     format: CatalogFormat
     items: list[CatalogItem]
     unavailable_items: list[CatalogItem]  # Out of stock in every region. They are in `exclusions` too.
@@ -45,6 +50,9 @@ class CatalogFile:
     ignored_columns: list[str]
     has_assumed_utc: bool
     patch_builder: PatchBuilder = dataclasses.field(compare=False)
+    dropped_values: DroppedValues = dataclasses.field(compare=False)
+    row_order: RowOrder | None = dataclasses.field(default=None, compare=False)  # Of a table.
+    has_checked_end: bool = True  # Whether the format itself shows a truncation, as XML and gzip do.
     unterminated_price: tuple[str, str] | None = (
         None  # The item_id and the text, if the file ends in a price.
     )
@@ -52,6 +60,7 @@ class CatalogFile:
     orphan_ids: tuple[str, ...] = ()  # The new products that an update skips for lack of their own rows.
     draft_ids: tuple[str, ...] = ()  # Those that it skips for lack of `missing_status_column`.
     missing_status_column: str = ""
+    unpriced_ids: tuple[str, ...] = ()  # Those that it skips for lack of a price.
     excluded_parents: Sequence[CatalogItem] = ()
     missing_parents: frozenset[str] = frozenset()  # Keys for `CatalogOptions.stored_parent_ids`.
 
@@ -76,10 +85,16 @@ class CatalogFile:
         is_table = self.format != CatalogFormat.MERCHANT_XML
         return normalize_name(self.columns.get("item_group_id", "")) if is_table else ""
 
-    def find_layout(self) -> FileLayout | None:
-        """Return None for a file without prices and groups, such as a stock feed."""
+    def lacks_tail(self, previous: FileLayout, stored_ids: Collection[str]) -> bool:
+        """Whether the file looks like the last imported one, cut after a row."""
+        rows = None if self.has_checked_end else self.row_order
+        return rows is not None and rows.lacks_tail(previous.tail, stored_ids)
+
+    def create_layout(self, previous: FileLayout) -> FileLayout:
+        """A file without prices and groups, such as a stock feed, replaces only the tail of `previous`."""
+        tail = self.row_order.create_tail() if self.row_order else FileTail()
         if self.columns.keys().isdisjoint(("price", "item_group_id")):
-            return None
+            return replace(previous, tail=tail)
         names = self.ignored_columns + ["regular_price"] * ("compare_at_price" in self.columns)
         synonyms = set(map(normalize_name, ("price", *flat.COLUMN_NAMES["price"])))
         synonyms.discard(normalize_name(self.columns.get("price", "")))
@@ -107,6 +122,8 @@ class CatalogFile:
                 for field, name in self.columns.items()
                 if self.format in SHOP_FORMATS and field in _STATUS_FIELDS
             ),
+            lacks_prices=2 * sum(bool(each.price or each.offers) for each in self.items) < len(self.items),
+            tail=tail,
         )
 
     def list_unlisted_ids(self) -> list[str]:
@@ -144,6 +161,12 @@ class CatalogFile:
                 f"Skipped {_join_names(self.draft_ids)}, which may be unpublished: a new product needs the"
                 f" column {self.missing_status_column!r}."
             )
+        if self.unpriced_ids:
+            warnings.append(
+                f"Skipped {_join_names(self.unpriced_ids)}: drafts are not stored, so a new product needs its"
+                " price, or its variants' rows with theirs, in the same file."
+            )
+        warnings += self.dropped_values.list_warnings()
         if "region" not in self.columns and "region" in map(normalize_name, self.ignored_columns):
             warnings.append(
                 "Ignored the region column, which has no country codes; see --column region=NAME."
@@ -218,7 +241,7 @@ def _read_feed(path: Path, options: CatalogOptions, overrides: dict[str, str]) -
             yield line_number, row
 
     listings = flat.read_listings(read_rows(), context)
-    return _create_catalog(listings, context, options, feed.ignored_names)
+    return _create_catalog(path, listings, context, options, feed.ignored_names)
 
 
 def _read_table(path: Path, options: CatalogOptions, overrides: dict[str, str]) -> CatalogFile:
@@ -257,8 +280,14 @@ def _read_table(path: Path, options: CatalogOptions, overrides: dict[str, str]) 
                     last_line, last_item_id = listing.line_number, listing.item.item_id
                 yield listing
 
-        catalog = _create_catalog(record_last_item(), context, options, ignored_names)
-        catalog = dataclasses.replace(catalog, stock_warning=synonyms.warning)
+        row_order = RowOrder(columns)
+        catalog = _create_catalog(
+            path, row_order.record_listings(record_last_item()), context, options, ignored_names
+        )
+        row_order.finish(catalog.list_unlisted_ids())
+        catalog = dataclasses.replace(
+            catalog, stock_warning=synonyms.warning, row_order=row_order, has_checked_end=is_compressed(path)
+        )
         ends_in_price = any(
             name.endswith("price") and indexes[name] == len(table.header) - 1 for name in indexes
         )
@@ -268,17 +297,23 @@ def _read_table(path: Path, options: CatalogOptions, overrides: dict[str, str]) 
 
 
 def _create_catalog(
-    listings: Iterable[Listing], context: ReadContext, options: CatalogOptions, ignored_names: Iterable[str]
+    path: Path,
+    listings: Iterable[Listing],
+    context: ReadContext,
+    options: CatalogOptions,
+    ignored_names: Iterable[str],
 ) -> CatalogFile:
     header_code = context.find_header_currency()
     currencies = ({"": header_code} if header_code else {}) | dict(options.currencies)
     price_table = PriceTable(options.decimal_separator, currencies)
     products = fold_listings(listings, price_table, context.times.current_time)
     return CatalogFile(
+        path=path,
         format=context.format,
         items=products.items,
         unavailable_items=products.unavailable_items,
         exclusions=products.exclusions,
+        dropped_values=products.dropped_values,
         excluded_parents=products.excluded_parents,
         regional_count=sum(
             bool(rows.variants) and all(each.listing.region for each in rows.variants)

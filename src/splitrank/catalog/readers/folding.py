@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem, Offer
+from splitrank.catalog.readers.dropped_values import DroppedValues
 from splitrank.catalog.readers.listings import MAX_ROW_COUNT, Exclusion, Listing
 from splitrank.catalog.readers.pricing import PriceTable
 from splitrank.catalog.readers.values import convert_units_sold
@@ -37,6 +38,7 @@ class Products:
     exclusions: dict[str, Exclusion] = field(default_factory=dict)
     # Not of a product whose item says all that its one row does, which saves memory.
     rows: dict[str, ProductRows] = field(default_factory=dict)
+    dropped_values: DroppedValues = field(default_factory=DroppedValues)
     excluded_parents: list[CatalogItem] = field(default_factory=list)  # Own rows that exclude a group.
 
 
@@ -66,7 +68,7 @@ def fold_listings(listings: Iterable[Listing], price_table: PriceTable, unix_tim
         if listing.exclusion is None and item_id not in groups:
             products.items.append(item := price_table.create_item(listing))
             has_symbol = not item.currency and price_table.list_currency_candidates(listing.item, "", "")
-            if listing.identifiers or listing.row_fields or has_symbol:
+            if listing.identifiers or listing.row_fields or has_symbol or listing.may_have_variants:
                 products.rows[item_id] = ProductRows([Variant(listing, item)], [], [])
             continue
         group = groups.pop(item_id, [listing])
@@ -96,6 +98,10 @@ def fold_listings(listings: Iterable[Listing], price_table: PriceTable, unix_tim
             product = _fold_product(rows, unix_time)
         except CatalogError as error:
             raise CatalogError(f"line {listing.line_number}: {error}") from None
+        if len(group) > 1:
+            products.dropped_values.compare_rows(
+                product, (each for each in group if each.exclusion in _LISTED)
+            )
         if product.is_listed:
             products.items.append(product)
         else:

@@ -55,6 +55,7 @@ class Listing(msgspec.Struct, gc=False):
     has_quantity: bool = False  # Whether its availability is a number.
     units_sold: int | None = None
     statuses: tuple[tuple[str, bool], ...] = ()  # As in ItemPatch.
+    may_have_variants: bool = False  # Of a product's own row, whose prices are then in other rows.
     is_sold_out: bool = False  # Of a row that has another `exclusion`.
 
 

@@ -32,6 +32,7 @@ class CatalogOptions:
     time_zone: tzinfo | None = None  # Of dates that name none. None is UTC.
     currencies: Mapping[str, str] = field(default_factory=dict)  # Of prices that name none, by region or "".
     url_template: str = ""  # Of items without a URL.
+    allows_similar_ids: bool = False  # Whether a new identifier may look like a rewritten, stored one.
     # In an update, the `item_id` by a WooCommerce `Parent` without a row, or a Merchant `id` without a group.
     stored_parent_ids: Mapping[str, str] | None = None
     # In an update, those of the last import's `FileLayout`, by its format.

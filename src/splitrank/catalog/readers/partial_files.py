@@ -6,6 +6,8 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem
 from splitrank.catalog.parent_fields import PARENT_PRICE_MARK
@@ -14,6 +16,7 @@ from splitrank.catalog.readers.file_patches import omits_parent_row
 from splitrank.catalog.readers.files import CatalogFile, read_catalog
 from splitrank.catalog.readers.options import MERCHANT_FORMATS, CatalogFormat, CatalogOptions
 from splitrank.catalog.rules import has_description
+from splitrank.catalog.spreadsheet_ids import check_similar_ids, list_spreadsheet_keys
 from splitrank.tables.delimited import normalize_name
 
 _PRODUCT_ID_NAMES = frozenset(map(normalize_name, ("item_id", "product_id", "handle")))
@@ -21,16 +24,67 @@ _PRODUCT_ID_NAMES = frozenset(map(normalize_name, ("item_id", "product_id", "han
 
 class FindItems(Protocol):
     def __call__(self, item_ids: Collection[str], skus: Collection[str] = ()) -> Sequence[CatalogItem]:
-        """Return at least the stored items with one of `item_ids` or `skus`. Only `skus` need a scan."""
+        """Return at least the stored items with one of `item_ids` or `skus`. Only `skus` need a scan.
+
+        Also return those with an `item_id` or a SKU that shares a spreadsheet key with one of `skus`.
+        """
 
 
 def read_partial_catalog(
     path: Path, options: CatalogOptions, find_items: FindItems, layout: FileLayout
 ) -> CatalogFile:
-    """Read `path` a second time if it has variants whose products only the stored catalog identifies.
+    """Leave out or refuse the rows that are wrong beside the stored items. `layout` is the last import's."""
+    catalog = _read_rows(path, options, find_items, layout)
+    items = catalog.items + catalog.unavailable_items
+    stored_items = {item.item_id: item for item in find_items({item.item_id for item in items})}
+    if not options.allows_similar_ids:
+        _check_similar_ids(path, catalog, stored_items, find_items)
+    for item in items:
+        if (stored := stored_items.get(item.item_id)) and "regions" not in stored.implied_fields:
+            _record_regional_description(catalog, item, stored)
+    unpriced_ids = {
+        item.item_id
+        for item in (items if layout.format and not layout.lacks_prices else ())
+        if item.item_id not in stored_items
+        and has_description(item)
+        and catalog.patch_builder.may_omit_prices(item, has_parent_rows=layout.has_parent_rows)
+    }
+    return dataclasses.replace(_drop_items(catalog, unpriced_ids), unpriced_ids=tuple(sorted(unpriced_ids)))
 
-    `layout` is that of the last import.
-    """
+
+def _record_regional_description(catalog: CatalogFile, item: CatalogItem, stored: CatalogItem) -> None:
+    """Without a default row, a regional row only fills the fields that `stored` lacks."""
+    rows = catalog.patch_builder.get_rows(item)
+    listings = [*rows.parents, *(variant.listing for variant in rows.variants)]
+    if all(each.region for each in listings):
+        names = {*catalog.patch_builder.create_update_patch(item).fallbacks} - {*stored.implied_fields}
+        kept_values = {name: value for name in names if (value := getattr(stored, name))}
+        catalog.dropped_values.compare_rows(replace(item, **kept_values), [replace(listings[0], item=item)])
+
+
+def _check_similar_ids(
+    path: Path, catalog: CatalogFile, stored_items: Mapping[str, CatalogItem], find_items: FindItems
+) -> None:
+    """Refuse a row that would add a second product or variant, and leave the first at its old price."""
+    items = catalog.items + catalog.unavailable_items
+    for item in items:
+        if (stored := stored_items.get(item.item_id)) and item.skus and stored.skus:
+            check_similar_ids(path, {*item.skus} - {*stored.skus}, sorted({*stored.skus} - {*item.skus}))
+    new_ids = {item.item_id for item in items if item.item_id not in stored_items and has_description(item)}
+    if not (new_ids := set(filter(list_spreadsheet_keys, new_ids))):
+        return
+    may_name_skus = catalog.format in MERCHANT_FORMATS or "sku" in catalog.columns.get("item_id", "").lower()
+    other_items = (
+        item
+        for item in find_items((), new_ids)
+        if item.item_id not in stored_items and item.item_id not in catalog.exclusions
+    )
+    names = (name for item in other_items for name in (item.item_id, *item.skus * may_name_skus))
+    check_similar_ids(path, new_ids, sorted(names))
+
+
+def _read_rows(path: Path, options: CatalogOptions, find_items: FindItems, layout: FileLayout) -> CatalogFile:
+    """Read `path` a second time if it has variants whose products only the stored catalog identifies."""
     if "item_id" not in options.columns:
         options = dataclasses.replace(options, parent_fields={layout.format: layout.parent_fields})
     catalog = read_catalog(path, dataclasses.replace(options, stored_parent_ids={}))

@@ -14,6 +14,7 @@ from splitrank.catalog.readers.woocommerce_columns import COLUMN_NAMES
 from splitrank.catalog.validation import clean_image, clean_skus, clean_text, clean_url
 from splitrank.tables.columns import Row
 from splitrank.tables.delimited import normalize_name
+from splitrank.tables.prices import is_unknown_price
 
 _FORMULA_ESCAPE = re.compile(r"^'(?=[=+\-@])")
 _LIST_SEPARATOR = re.compile(r"(?<!\\),")
@@ -43,9 +44,11 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         product_id = _ZERO_FRACTION.sub("", cells["item_id"])
         item_id = parse_item_id(product_id or cells["sku"], "ID")
         item_ids.update({cells["sku"]: item_id, f"id:{product_id}": item_id})
-        if kind.startswith(("simple", "external", "grouped")):
+        listing = _create_listing(line_number, item_id, False, cells, context)
+        listing.may_have_variants = not kind.startswith(("simple", "external", "grouped"))
+        if not listing.may_have_variants:
             simple_ids.add(item_id)
-        return [_create_listing(line_number, item_id, False, cells, context)]
+        return [listing]
 
     for listing in context.convert_rows(rows, convert_row):
         if listing.is_variant:
@@ -54,10 +57,11 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             yield listing
     # A product's own row replaces all of its variants, so a partial match of them would remove the others.
     listed_ids = set(item_ids.values())
-    priced_references = {each.item.item_id for each in variations if each.item.price}
+    priced_references = {each.item.item_id for each in variations if not is_unknown_price(each.item.price)}
     for variation in variations:
         reference = variation.item.item_id
-        if reference in priced_references and not (variation.item.price or variation.item.sale_price):
+        prices = (variation.item.price, variation.item.sale_price)
+        if reference in priced_references and all(map(is_unknown_price, prices)):
             variation.exclusion = Exclusion.HIDDEN  # WooCommerce does not sell it.
         if not (item_id := item_ids.get(reference)) and variation.identifiers:
             stored_id = context.find_stored_parent(reference)

@@ -1,0 +1,74 @@
+"""Recognizing a file that is cut exactly after a row, by the last rows of the previously imported file."""
+
+import zlib
+from array import array
+from collections.abc import Collection, Iterable, Iterator, Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.catalog.file_layout import FileTail
+from splitrank.catalog.readers.listings import Exclusion, Listing
+from splitrank.tables.delimited import normalize_name
+
+_TAIL_ROW_COUNT = 32  # The head stores 8 bytes for each.
+_IDENTIFYING_FIELDS = ("item_id", "variant_id", "sku", "item_group_id", "region", "option_value")
+
+
+def _hash_item_ids(item_ids: Iterable[str]) -> NDArray[np.uint64]:
+    return np.fromiter((zlib.crc32(item_id.encode()) for item_id in item_ids), np.uint64)
+
+
+class RowOrder:
+    """A key for each row of a table: the hash of its `item_id`, then that of its variant and region."""
+
+    def __init__(self, columns: Mapping[str, str]) -> None:
+        names = (normalize_name(columns.get(field, "")) for field in _IDENTIFYING_FIELDS)
+        self._columns_hash = zlib.crc32(",".join(names).encode())
+        self._keys = array("Q")
+        self._line_numbers = array("I")  # 0 for a row that is left out.
+        self._stored_keys = np.zeros(0, np.uint64)  # The last ones of the other rows, in file order.
+
+    def record_listings(self, listings: Iterable[Listing]) -> Iterator[Listing]:
+        for listing in listings:
+            key = zlib.crc32(listing.item.item_id.encode()) << 32
+            if listing.identifiers or listing.region:
+                key |= zlib.crc32("\n".join((listing.region, *listing.identifiers)).encode())
+            self._keys.append(key)
+            is_stored = listing.exclusion is None or listing.exclusion is Exclusion.OUT_OF_STOCK
+            self._line_numbers.append(listing.line_number if is_stored else 0)
+            yield listing
+
+    def finish(self, unlisted_ids: Iterable[str]) -> None:
+        """Call this after the last listing, with the products that are left out whole."""
+        keys, line_numbers = np.asarray(self._keys), np.asarray(self._line_numbers)
+        is_stored = (line_numbers > 0) & ~np.isin(keys >> np.uint64(32), _hash_item_ids(unlisted_ids))
+        keys = keys[is_stored][line_numbers[is_stored].argsort(kind="stable")]
+        first_indexes = np.sort(np.unique(keys, return_index=True)[1])  # Further images repeat a key.
+        self._stored_keys = keys[first_indexes[-_TAIL_ROW_COUNT:]]
+        self._line_numbers = array("I")
+
+    def create_tail(self) -> FileTail:
+        return FileTail(self._columns_hash, self._stored_keys.astype("<u8").tobytes())
+
+    def lacks_tail(self, previous: FileTail, stored_ids: Collection[str]) -> bool:
+        """Whether the file ends at a row of the previous one, and lacks that file's later, stored rows."""
+        tail = np.frombuffer(previous.row_keys, "<u8")
+        if previous.columns_hash != self._columns_hash or not (len(tail) and len(self._stored_keys)):
+            return False
+        is_present, last_key = np.isin(tail, np.asarray(self._keys)), self._stored_keys[-1]
+        if is_present[-1]:
+            return False
+        if last_key in tail:
+            is_later = np.arange(len(tail)) > np.flatnonzero(tail == last_key)[0]
+            if np.isin(tail[is_later], self._stored_keys).any():  # The rows are in another order.
+                return False
+            missing_keys = tail[is_later & ~is_present]
+        elif len(tail) == _TAIL_ROW_COUNT and not is_present.any():
+            missing_keys = tail
+        else:
+            return False
+        missing_hashes, stored_hashes = missing_keys >> np.uint64(32), _hash_item_ids(stored_ids)
+        return last_key >> np.uint64(32) in stored_hashes and bool(
+            np.isin(missing_hashes, stored_hashes).any()
+        )
