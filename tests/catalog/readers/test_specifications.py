@@ -127,7 +127,7 @@ def test_full_woocommerce_export_is_read_in_any_language(check_file, has_gtin):
         {0: "3", 1: "variation", 25: "40", 24: "25", 9: "2001-01-01 0:00:00", 32: "lamp"},
         {0: "4", 4: "-1"},
         {0: "5", 6: "hidden"},
-        {0: "6", 13: "0"},
+        {0: "6", 3: "Sold out", 13: "0"},
     ]
     rows = [header, *([(default | cells).get(index, "") for index in range(39)] for cells in products)]
     report = check_file("\n".join(",".join(row[:3] + ["GTIN"] * has_gtin + row[3:]) for row in rows))
