@@ -37,3 +37,8 @@ models and stopped their aggregators, because its record has more fields. An upg
 been alive for a minute.
 
 The preferences for upgraded nodes are gone, because 0.1.0 has no rolling upgrade to this release.
+
+## One cluster format
+
+Each feature asked for the list of nodes that lacked its own protocol version, and 0.4.0 had two such versions. Writers now compare one value, the `ClusterFormat` of the earliest registered release.
+A stored record that only a finished upgrade raises was rejected on paper: it needs a writer, a migration and a rule for restores, and the heartbeats already determine its value.

@@ -39,7 +39,7 @@ from splitrank.protocol.receipts import LogPosition, parse_receipt, parse_upload
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.wire import decode_content
 from splitrank.runtime.secrets import SecretFiles
-from splitrank.store.compatibility import ProtocolVersion
+from splitrank.store.compatibility import OWN_FORMAT, ClusterFormat
 from splitrank.store.fencing import require_recovery
 from splitrank.store.interface import StoreUnavailableError, get_prefix_range
 from splitrank.versions.erasure import erase_uploads
@@ -403,19 +403,16 @@ async def test_replaced_batch_is_recognized_after_its_digests_expired(operator, 
     assert await fetch_statuses(operator, receipt_key, lost_id, receipts[1:]) == [OutcomeStatus.LOST]
 
 
-@pytest.mark.parametrize("protocol_version", [ProtocolVersion.RELEASE_0_3, ProtocolVersion.RELEASE_0_4])
-async def test_receipts_get_tags_after_the_upgrade_and_a_retry_keeps_its_receipt(operator, protocol_version):
+async def test_receipts_get_tags_after_the_upgrade_and_a_retry_keeps_its_receipt(operator):
     receipt_key = SecretFiles(operator.config.secrets_directory).receipt_key.read_bytes()
     control, device_id = operator.stores.control, create_device_id(0)
-    await register_node(control, protocol_version)
+    await register_node(control, ClusterFormat.RELEASE_0_3)
     await publish_initial_version(operator.config, operator.stores, FEATURE_SPACE)
     # Release 0.3.0 reads only format 1.
-    assert ((await control.get_value(LATEST_KEY))[0] == 1) == (
-        protocol_version == ProtocolVersion.RELEASE_0_3
-    )
+    assert (await control.get_value(LATEST_KEY))[0] == 1
     receipts = [await fetch_receipt(operator, upload := create_upload(device_id=device_id))]
     outdated_format = (await control.get_value(LATEST_KEY))[0]
-    await register_node(control, max(ProtocolVersion))  # The outdated node may merely be cut off.
+    await register_node(control, OWN_FORMAT)  # The outdated node may merely be cut off.
     await advance_cluster_time(control, DAY_SECONDS - 60)
     await operator.publish()
     assert (await control.get_value(LATEST_KEY))[0] == outdated_format

@@ -23,7 +23,7 @@ from splitrank.catalog.source import apply_entries
 from splitrank.catalog.validation import validate_patch
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.membership.heartbeats import Heartbeat
-from splitrank.store.compatibility import HEARTBEAT_PREFIX, OutdatedNodeError, ProtocolVersion
+from splitrank.store.compatibility import HEARTBEAT_PREFIX, ClusterFormat, OutdatedNodeError
 
 ITEM_IDS = [f"item-{index}" for index in range(6)]
 REGIONS = ("", "DE", "FR")
@@ -410,12 +410,12 @@ async def test_version_is_refused_until_every_node_can_keep_it(tmp_path):
     async with open_catalog(tmp_path, create_items(2)) as catalog:
         head = msgspec.structs.replace(await read_head(catalog.store), format_version=6)
         await catalog.store.commit(expected={}, puts={HEAD_KEY: encode_head(head)})
-        await register_node(ProtocolVersion.UPLOAD_TAGS)
+        await register_node(ClusterFormat.RELEASE_0_4)
         await send_change(catalog.writer, removed_item_ids=["item-1"])
         with pytest.raises(OutdatedNodeError, match="node-2"):
             await send_events(catalog.writer, create_event(1, price="1.00"))
         assert (await read_head(catalog.store)).format_version == 6
         assert await catalog.writer.find_items(ITEM_IDS) == {"item-0": create_item(0)}
-        await register_node(ProtocolVersion.RELEASE_0_5)
+        await register_node(ClusterFormat.RELEASE_0_5)
         assert (await send_events(catalog.writer, create_event(1, price="1.00"))).updated_count == 1
         assert (await read_head(catalog.store)).format_version == 7

@@ -9,6 +9,7 @@ from splitrank.admin.operator import open_operator
 from splitrank.catalog.head import HEAD_KEY, encode_head, read_head
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key, send_heartbeat
+from splitrank.store.compatibility import OWN_FORMAT, ClusterFormat, read_cluster_format
 from splitrank.store.interface import StoreUnavailableError
 
 REGIONS = ["DE", "FR", "IT", "ES", "NL", "BE", "AT", "PL", "SE"]
@@ -73,3 +74,18 @@ async def test_regional_plans_are_retired_only_after_the_upgrade(operator):
     await operator.catalog.plan_libraries()
     head, view = await operator.catalog.load_view()
     assert (head.format_version, view.planned_regions) == (5, {""})
+
+
+async def test_cluster_format_is_that_of_the_earliest_registered_release(operator):
+    store = operator.stores.control
+    await send_heartbeat(store, "current", is_ready=True)
+    expected_formats = {
+        2: ClusterFormat.EARLIER,
+        3: ClusterFormat.RELEASE_0_3,
+        5: ClusterFormat.RELEASE_0_4,
+        99: OWN_FORMAT,
+    }
+    for version, expected in expected_formats.items():
+        heartbeat = msgspec.msgpack.encode(Heartbeat(0.0, True, protocol_version=version))
+        await store.commit(expected={}, puts={get_heartbeat_key("outdated"): heartbeat})
+        assert await read_cluster_format(store) is expected

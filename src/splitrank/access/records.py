@@ -19,7 +19,7 @@ from splitrank.access.formats import get_content_format
 from splitrank.environment import get_unix_time
 from splitrank.runtime.files import get_file_stamp, write_atomically
 from splitrank.runtime.secrets import SecretFiles, compute_receipt_key_digest
-from splitrank.store.compatibility import ProtocolVersion, require_upgraded_nodes
+from splitrank.store.compatibility import ClusterFormat, require_cluster_format
 from splitrank.store.follower import KeyFollower
 from splitrank.store.interface import CorruptRecordError, Store, StoreFormatError, StoreReader
 from splitrank.store.records import decode_record, encode_record
@@ -155,7 +155,7 @@ class AccessRecords:
         self, name: str, update_content: Callable[[bytes, int], bytes], *merged_records: AccessRecord
     ) -> None:
         """Store `update_content(content, next_revision)`. The node's copy gets it too, if the disk allows."""
-        await require_upgraded_nodes(self.store, ProtocolVersion.RELEASE_0_3, "this change of access")
+        await require_cluster_format(self.store, ClusterFormat.RELEASE_0_3, "this change of access")
         while True:
             revisions_value = await self.store.get_value(REVISIONS_KEY)
             await confirm_authorization()  # A later revocation fails the commit's comparison.

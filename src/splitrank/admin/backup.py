@@ -27,7 +27,7 @@ from splitrank.protocol.versions import Manifest
 from splitrank.runtime.files import sync_directory
 from splitrank.runtime.secrets import SecretFiles, compute_receipt_key_digest
 from splitrank.runtime.staging import create_staging_directory
-from splitrank.store.compatibility import ProtocolVersion, require_upgraded_nodes
+from splitrank.store.compatibility import OWN_FORMAT, require_cluster_format
 from splitrank.store.fencing import (
     FENCE_PREFIX,
     INCARNATION_BYTES,
@@ -242,7 +242,7 @@ async def restore_backup(
         epoch = trial_epoch or await choose_epoch(
             backup, parent.manifest, load_saved_epoch(config), get_unix_time()
         )
-        await require_upgraded_nodes(operator.stores.control, max(ProtocolVersion), "a restore")
+        await require_cluster_format(operator.stores.control, OWN_FORMAT, "a restore")
         await _merge_settings(operator.stores.control, backup)  # Raises while commands can still remove some.
         if (stores := await start_incarnation(operator.stores, {LATEST_KEY: None})) is None:
             raise SplitRankError(_HAS_VERSIONS_MESSAGE)

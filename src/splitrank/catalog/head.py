@@ -9,7 +9,7 @@ from splitrank.catalog.blobs import COMMITTED, PENDING, BlobReference
 from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.item import CatalogError
 from splitrank.environment import get_random
-from splitrank.store.compatibility import ProtocolVersion, list_outdated_nodes, require_upgraded_nodes
+from splitrank.store.compatibility import ClusterFormat, read_cluster_format, require_cluster_format
 from splitrank.store.interface import Store, StoreReader
 from splitrank.versions.manifests import require_manifest
 
@@ -24,10 +24,10 @@ RELEASE_0_4_FORMAT_VERSION = 6
 RELEASE_0_3_FORMAT_VERSION = 5
 _COMPATIBLE_FORMAT_VERSION = 4
 # The first release that reads each later format.
-_PROTOCOL_VERSION_BY_FORMAT = {
-    5: ProtocolVersion.RELEASE_0_3,
-    6: ProtocolVersion.RELEASE_0_4,
-    7: ProtocolVersion.RELEASE_0_5,
+_CLUSTER_FORMATS = {
+    5: ClusterFormat.RELEASE_0_3,
+    6: ClusterFormat.RELEASE_0_4,
+    7: ClusterFormat.RELEASE_0_5,
 }
 EPOCH_SHIFT = 21  # An epoch is at most 2**31, and a revision must fit the protocol's 53 bits.
 _MIGRATED_FORMAT_VERSION = 3  # Its head decodes as one without an index, which the next writer builds.
@@ -92,8 +92,9 @@ def raise_format(head: CatalogHead, format_version: int) -> CatalogHead:
 
 async def can_raise_format(store: StoreReader, head: CatalogHead, format_version: int) -> bool:
     """Whether `head` has `format_version` already, or every registered node reads it."""
-    return head.format_version >= format_version or not await list_outdated_nodes(
-        store, _PROTOCOL_VERSION_BY_FORMAT[format_version]
+    return (
+        head.format_version >= format_version
+        or await read_cluster_format(store) >= _CLUSTER_FORMATS[format_version]
     )
 
 
@@ -135,9 +136,9 @@ async def commit_head(
 ) -> bool:
     """Replace `stored_head`, unless it, a new blob or the served space that `new_head` rests on changed."""
     old_head = decode_head(stored_head) if stored_head else None
-    version = _PROTOCOL_VERSION_BY_FORMAT.get(new_head.format_version)
+    version = _CLUSTER_FORMATS.get(new_head.format_version)
     if version and not (old_head and old_head.format_version >= new_head.format_version):
-        await require_upgraded_nodes(store, version, "this change of the catalog")
+        await require_cluster_format(store, version, "this change of the catalog")
     old_blobs = set(old_head.list_blobs() if old_head else ())
     new_blobs = [blob for blob in new_head.list_blobs() if blob not in old_blobs]
     marker_keys = [blob.marker_key for blob in new_blobs if not blob.content]

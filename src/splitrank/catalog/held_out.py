@@ -17,7 +17,7 @@ from splitrank.model.arrays import MaskArray, count_earlier_occurrences
 from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT
 from splitrank.protocol.items import NO_ITEM_NUMBER
 from splitrank.protocol.tables import NO_SLOT
-from splitrank.store.compatibility import ProtocolVersion, list_outdated_nodes
+from splitrank.store.compatibility import ClusterFormat, read_cluster_format
 from splitrank.store.interface import Store
 from splitrank.versions.validation_records import read_validation_head, save_validation_set
 from splitrank.versions.validation_set import RegionalValidationSet, ValidationSet
@@ -142,7 +142,7 @@ async def refresh_validation_set(
     is_due = abs(get_unix_time() - head.created_at) * time_scale > _REFRESH_INTERVAL_SECONDS
     if is_due or head.feature_space != feature_space or revision >= head.held_out_revision:
         library_count = (
-            1 if await list_outdated_nodes(store, ProtocolVersion.RELEASE_0_4) else _MAX_LIBRARY_COUNT
+            1 if await read_cluster_format(store) < ClusterFormat.RELEASE_0_4 else _MAX_LIBRARY_COUNT
         )
         validation_set = await asyncio.to_thread(
             build_validation_set, view, feature_space, library_count, store.quota_bytes

@@ -30,7 +30,7 @@ from splitrank.catalog.view import (
 )
 from splitrank.environment import get_unix_time
 from splitrank.model.weights import Weights
-from splitrank.store.compatibility import ProtocolVersion, list_outdated_nodes
+from splitrank.store.compatibility import ClusterFormat, read_cluster_format
 from splitrank.store.interface import Store
 from splitrank.store.quota import allow_reserved_space, wait_for_space
 
@@ -48,7 +48,7 @@ class Planner:
 
     async def plan_libraries(self, swap_count: int = 0, stock_revision: int = 0) -> CatalogHead | None:
         """See `plans.plan_libraries`. Return None if concurrent commits invalidated every attempt."""
-        is_upgraded = not await list_outdated_nodes(self._store, ProtocolVersion.RELEASE_0_3)
+        is_upgraded = await read_cluster_format(self._store) >= ClusterFormat.RELEASE_0_3
         return await self._append_plans(
             lambda view, revision: plan_libraries(
                 view, revision, swap_count, None, stock_revision, allows_retirement=is_upgraded

@@ -18,7 +18,8 @@ from splitrank.runtime.secrets import is_later_key_id
 from splitrank.store.compatibility import (
     HEARTBEAT_PREFIX,
     MAX_NODE_COUNT,
-    ProtocolVersion,
+    OWN_FORMAT,
+    ClusterFormat,
 )
 from splitrank.store.follower import DECODING_ERRORS
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError, get_prefix_range
@@ -134,7 +135,7 @@ async def send_heartbeat(
             is_ready,
             address,
             load,
-            max(ProtocolVersion),
+            OWN_FORMAT,
             health,
             token_key_digests,
             active_key_id,
@@ -203,7 +204,7 @@ class MembershipFollower:
     def has_outdated_node(self) -> bool:
         """Return whether a node has run a release before 0.3.0 within the last minute."""
         return any(
-            heartbeat.protocol_version < ProtocolVersion.RELEASE_0_3
+            heartbeat.protocol_version < ClusterFormat.RELEASE_0_3
             for name, heartbeat in self._heartbeats.items()
             if self._missed_counts[name] < _OUTDATED_MISSED_HEARTBEATS
         )

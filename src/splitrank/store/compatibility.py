@@ -1,4 +1,4 @@
-"""Keeps a format out of the store while a registered node runs a release that cannot read it.
+"""The cluster format: the latest that every registered node reads. No writer commits a later one.
 
 A store node stays registered while it is stopped, because it can return with its earlier release.
 """
@@ -15,13 +15,16 @@ HEARTBEAT_PREFIX = "membership/heartbeats/"
 MAX_NODE_COUNT = 4096
 
 
-class ProtocolVersion(IntEnum):
+class ClusterFormat(IntEnum):
     """A heartbeat's `protocol_version`. A node reads every format up to that of its release."""
 
+    EARLIER = 0
     RELEASE_0_3 = 3
-    RELEASE_0_4 = 4
-    UPLOAD_TAGS = 5  # Also release 0.4.0, whose first builds lack them.
+    RELEASE_0_4 = 5
     RELEASE_0_5 = 6
+
+
+OWN_FORMAT = max(ClusterFormat)
 
 
 class OutdatedNodeError(StoreUnavailableError):
@@ -36,20 +39,27 @@ class _HeartbeatPrefix(msgspec.Struct, array_like=True):
     protocol_version: int = 1
 
 
-async def list_outdated_nodes(store: StoreReader, version: ProtocolVersion) -> list[str]:
-    return [
-        key.removeprefix(HEARTBEAT_PREFIX)
+async def _read_node_formats(store: StoreReader) -> dict[str, int]:
+    return {
+        key.removeprefix(HEARTBEAT_PREFIX): msgspec.msgpack.decode(
+            value, type=_HeartbeatPrefix
+        ).protocol_version
         for key, value in await store.get_range(*get_prefix_range(HEARTBEAT_PREFIX), MAX_NODE_COUNT)
-        if msgspec.msgpack.decode(value, type=_HeartbeatPrefix).protocol_version < version
-    ]
+    }
 
 
-async def require_upgraded_nodes(store: StoreReader, version: ProtocolVersion, subject: str) -> None:
-    """Call this before committing `subject` in a format that was introduced with `version`.
+async def read_cluster_format(store: StoreReader) -> ClusterFormat:
+    """For a writer that can fall back to an earlier format."""
+    min_version = min((await _read_node_formats(store)).values(), default=OWN_FORMAT)
+    return max(each for each in ClusterFormat if each <= max(min_version, 0))
+
+
+async def require_cluster_format(store: StoreReader, min_format: ClusterFormat, subject: str) -> None:
+    """Call this before committing `subject`, which exists only in `min_format` and later ones.
 
     A recovery is exempt: until its epoch starts, an outdated node could issue receipts that were used before.
     """
-    names = await list_outdated_nodes(store, version)
+    names = [name for name, version in (await _read_node_formats(store)).items() if version < min_format]
     if names and await store.get_value(RECOVERY_PLAN_KEY) is None:
         raise OutdatedNodeError(
             f"{subject} needs a format that the earlier release on {', '.join(names)} cannot read; "

@@ -37,7 +37,7 @@ from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.receipts import HISTORY_ID_SIZE
 from splitrank.protocol.versions import Manifest, Mechanism, Model, ModelShape, TrainingState, VersionKind
-from splitrank.store.compatibility import ProtocolVersion, list_outdated_nodes, require_upgraded_nodes
+from splitrank.store.compatibility import ClusterFormat, read_cluster_format, require_cluster_format
 from splitrank.store.fencing import RESTORING_KEY, read_staged_writes
 from splitrank.store.interface import Store, get_prefix_range
 from splitrank.versions.clock import CLOCK_KEY, ClusterTime
@@ -210,7 +210,7 @@ def _create_record(
 
 
 async def require_manifest_readers(store: Store) -> None:
-    await require_upgraded_nodes(store, ProtocolVersion.RELEASE_0_3, "publishing a version")
+    await require_cluster_format(store, ClusterFormat.RELEASE_0_3, "publishing a version")
 
 
 async def _encode_latest_record(store: Store, record: VersionRecord) -> dict[str, bytes]:
@@ -221,10 +221,10 @@ async def _encode_latest_record(store: Store, record: VersionRecord) -> dict[str
     """
     puts, encoded_version = {}, b"%d" % record.version
     if not (is_tagged := await store.get_value(FIRST_TAGGED_VERSION_KEY) is not None):
-        if record.version == 1 and not await list_outdated_nodes(store, ProtocolVersion.RELEASE_0_4):
+        has_outdated_node = await read_cluster_format(store) < ClusterFormat.RELEASE_0_4
+        if record.version == 1 and not has_outdated_node:
             puts[HISTORY_ID_KEY] = get_random().randbytes(HISTORY_ID_SIZE)
         upgrade_version = int(await store.get_value(_UPGRADE_VERSION_KEY) or 0)
-        has_outdated_node = bool(await list_outdated_nodes(store, ProtocolVersion.UPLOAD_TAGS))
         is_tagged = not has_outdated_node and (
             record.version == 1 or 0 < upgrade_version <= record.aged_version
         )
