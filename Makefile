@@ -62,7 +62,7 @@ bench: bench-setup
 	.venv/bin/python -m benchmarks.run $(ARGS)
 
 bench-setup: .venv/installed .venv-peers/installed etcd nginx build/fleet-generator
-	-@$(MAKE) build/release-0.2.0/installed
+	-@$(MAKE) build/release-0.4.0/installed
 	@scripts/install-program wrk wrk wrk libluajit-5.1-2
 
 build/fleet-generator: $(wildcard benchmarks/fleet/generator/*) | go
