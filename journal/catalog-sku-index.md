@@ -11,7 +11,7 @@ A sync cannot scan, and a backend can issue tokens without the catalog, so gatew
 | A table by SKU, in which the last writer wins | Shops give many products one SKU, such as `N/A`. A removal would hit any of them. If one drops the SKU, the others lose it |
 | **A table by 48 bits of the SKU's key and 16 of the product's** | Chosen. A change writes only its own rows, so prepared deltas need no new correction. A lookup reads a range, and stops at the second product |
 
-A row has at most 13 bytes, and its revision. With 50 million SKUs, about four pairs share their 48 bits and name no product. Two products with one SKU look like one
+With 50,000 items of three SKUs each, the index grew from 5.7 to 7.6 MB, including the SKUs for devices. With 50 million SKUs, about four pairs share their 48 bits and name no product. Two products with one SKU look like one
 in 1 of 65,536 cases. A writer confirms each match against the stored item. The table is searched only for a name that is no stored item's identifier.
 
 Release 0.4.0 neither writes nor keeps the table, and resets `has_sku_index` in the head. Once no such node is registered, maintenance writes the rows that differ.

@@ -50,4 +50,15 @@ The histories have a chain of their own. Inside the items, they would have compr
 history alone would have made a revision. A catalog that never gets a version has no such chain. The first version raises the catalog to format 7, and is refused with status 503 while a node of 0.4.0,
 which would drop the chain, is registered.
 
+## Cost
+
+CPU seconds of one writer on SQLite, with 50,000 items of three SKUs each. Each is one run on a busy machine, so they give only the order of magnitude.
+
+| Operation | 0.4.0 | Without versions | With versions |
+|---|---|---|---|
+| One price | 0.0048 | 0.0051 | 0.0077 |
+| 50,000 prices in one request | 2.5 | 3.0 | 5.0 for the first version, 7.6 for the second, and 9.7 for a late one |
+
+After those three requests, the histories have 70 bytes for each item.
+
 **Tests.** `tests/catalog/test_source_versions.py`.

@@ -10,6 +10,7 @@ from splitrank.candidates.encoding_budget import EncodingPendingError
 from splitrank.candidates.replica import ADOPTION_INTERVAL_SECONDS, CatalogReplica
 from splitrank.catalog.head import HEAD_KEY, decode_head
 from splitrank.catalog.patches import ItemPatch
+from splitrank.environment import get_monotonic_time
 
 
 async def test_replica_skips_the_older_head_that_precedes_a_new_epoch(tmp_path):
@@ -26,16 +27,17 @@ async def test_replica_skips_the_older_head_that_precedes_a_new_epoch(tmp_path):
         assert replica.get_index(feature_space).revision > lost_revision
 
 
+@pytest.mark.virtual_time
 async def test_stream_of_changes_is_read_at_multiples_of_the_interval(tmp_path):
     async with open_catalog(tmp_path, list(map(create_item, range(50)))) as catalog:
         replica = CatalogReplica(catalog.store, tmp_path)
         for _ in range(20):
             await replica.refresh()
-        start_time, offset_seconds = time.monotonic(), 100 * ADOPTION_INTERVAL_SECONDS - 1
         await catalog.writer.apply_changes([ItemPatch("item-1", {"available": False})], [])
-        with override_clock(get_unix_time=lambda: time.monotonic() - start_time + offset_seconds):
+        start_time = get_monotonic_time()
+        with override_clock(get_unix_time=lambda: 100 * ADOPTION_INTERVAL_SECONDS - 1):
             await replica._wait_until_read_due()
-        assert 0.98 < time.monotonic() - start_time < ADOPTION_INTERVAL_SECONDS / 2
+        assert get_monotonic_time() - start_time == pytest.approx(1, abs=0.01)
 
 
 @pytest.mark.parametrize("kind", ["recall", "removal", "import", "date"])

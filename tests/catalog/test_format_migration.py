@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from fixtures.catalog import open_catalog
+from splitrank.catalog.differences import create_change, list_operations
 from splitrank.catalog.head import HEAD_KEY
 from splitrank.catalog.maintenance import GarbageCollector
 from splitrank.catalog.patches import ItemPatch
@@ -43,4 +44,24 @@ async def test_catalog_of_0_2_0_keeps_its_format_until_it_needs_the_next(tmp_pat
         assert (await catalog.store.get_value(HEAD_KEY))[0] == (5 if values else 6)
         served = await catalog.get_served_items(region="DE")
     expected = {"item-1": "11.00"} | {f"item-{index}": "9.00" for index in range(3, 12)}
+    assert {item_id: item.offer.price for item_id, item in served.items()} == expected
+
+
+async def test_catalog_of_0_4_0_keeps_its_format_until_it_gets_a_source_version(tmp_path):
+    """records-0.4.0.msgpack holds 6 products with two variants, a removal, a recall, and a journal."""
+    records = msgspec.msgpack.decode(Path(__file__).with_name("records-0.4.0.msgpack").read_bytes())
+
+    async def change_price(sku, price, source_version):
+        operations = list_operations([ItemPatch(sku, {"price": price})], [], source_version)
+        await catalog.writer.submit_change(create_change(operations, allows_skus=True))
+        return (await catalog.store.get_value(HEAD_KEY))[0]
+
+    async with open_catalog(tmp_path) as catalog:
+        await catalog.store.commit(expected={}, puts=records)
+        await catalog.writer.index_skus()
+        assert await change_price("3-S", "3.00", None) == 6
+        assert [await change_price("4-S", f"{version}.00", version) for version in (4, 1)] == [7, 7]
+        await catalog.writer.compact()
+        served = await catalog.get_served_items(region="DE")
+    expected = {"item-1": "9.00", "item-3": "3.00", "item-4": "4.00", "item-5": "10.00"}
     assert {item_id: item.offer.price for item_id, item in served.items()} == expected

@@ -87,8 +87,13 @@ class CampaignResult(msgspec.Struct, omit_defaults=True):
     warnings: list[str] = []
 
 
-def list_conflicts(name: str, campaign: Campaign, campaigns: Mapping[str, Campaign]) -> list[str]:
-    """Describe each of `campaigns` that overrides a part of `campaign`, or that it overrides."""
+def list_conflicts(
+    name: str, campaign: Campaign, campaigns: Mapping[str, Campaign], product_ids: Mapping[str, str]
+) -> list[str]:
+    """Describe each of `campaigns` that overrides a part of `campaign`, or that it overrides.
+
+    `product_ids` has the `item_id` by each SKU of the products of `campaign`.
+    """
     conflicts = []
     for other_name, other in campaigns.items():
         if other_name == name or not campaign.overlaps_campaign(other):
@@ -98,7 +103,10 @@ def list_conflicts(name: str, campaign: Campaign, campaigns: Mapping[str, Campai
                 f"campaign {other_name!r} also pins position {', '.join(map(str, positions))};"
                 f" {min(name, other_name)!r} takes precedence"
             )
-        item_ids = sorted({*campaign.item_ids} & {*other.item_ids})
+        own_ids, other_ids = (
+            {product_ids.get(key, key) for key in each.item_ids} for each in (campaign, other)
+        )
+        item_ids = sorted(own_ids & other_ids)
         if item_ids and (campaign.action == "bury") != (other.action == "bury"):
             action = "pin" if "pin" in (campaign.action, other.action) else "bury"
             conflicts.append(
