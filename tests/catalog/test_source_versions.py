@@ -263,6 +263,14 @@ async def test_older_change_is_skipped_and_named(tmp_path):
     assert {key: each.offer.price for key, each in served.items()} == {"item-0": "12.00", "item-2": "5.00"}
 
 
+@pytest.mark.parametrize("step", [1, -1])
+async def test_removal_beats_an_upsert_with_the_same_version(tmp_path, step):
+    async with open_catalog(tmp_path, create_items(2)) as catalog:
+        for event in 2 * [create_event(5, title="Deleted"), create_event(5, is_removal=True)][::step]:
+            await send_events(catalog.writer, event)
+        assert await read_item(catalog.writer) is None
+
+
 async def test_late_change_sets_the_fields_that_no_newer_one_has(tmp_path):
     async with open_catalog(tmp_path, create_items(1)) as catalog:
         result = await send_events(

@@ -80,6 +80,23 @@ def test_every_command_has_an_example_of_itself():
         assert " ".join(["Example: splitrank", *path]) in " ".join(command.help.split()), path
 
 
+def test_catalog_commands_take_a_source_version(tmp_path, base_port):
+    def run_catalog_command(*arguments):
+        return run_command(tmp_path, "catalog", *arguments, check=True).stdout
+
+    (tmp_path / "price.csv").write_text("item_id,price\nsku-1,1.00\n")
+    with run_up(tmp_path, "--base-port", base_port, "--catalog", write_catalog(tmp_path / "all.csv", 5)):
+        run_catalog_command("remove", "sku-2", "--source-version", 9)
+        assert "newer change has set: 'sku-2'" in run_catalog_command(
+            "import", "all.csv", "--source-version", 8
+        )
+        assert "newer change has set: 'sku-1'" in run_catalog_command(
+            "update", "price.csv", "--source-version", 7
+        )
+        run_catalog_command("reset-source-versions")
+        assert "updated 1" in run_catalog_command("update", "price.csv", "--source-version", 7)
+
+
 def test_operator_commands_on_a_running_cluster(tmp_path, base_port):
     with run_up(tmp_path, "--base-port", base_port):
         assert "no catalog" in run_command(tmp_path, "status").stdout

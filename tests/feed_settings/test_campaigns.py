@@ -200,7 +200,7 @@ def test_every_promoted_item_of_the_largest_size_reaches_the_device(shop):
 def test_campaigns_conflict_only_for_a_common_audience_and_period(fields, expected_text):
     pin = {"item_ids": ("item-1",), "action": "pin", "positions": (3,)}
     other = Campaign(**pin, regions=("DE",), arms=("test/a",), end=datetime(2090, 1, 1, tzinfo=UTC))
-    conflicts = list_conflicts("b", Campaign(**pin | fields), {"a": other})
+    conflicts = list_conflicts("b", Campaign(**pin | fields), {"a": other}, {})
     assert len(conflicts) == bool(expected_text) and expected_text in "".join(conflicts)
 
 

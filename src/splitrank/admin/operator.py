@@ -314,7 +314,9 @@ class Operator:
         """See `SettingsEditor.set_campaign`. The result names what keeps items from being placed."""
         campaign = await self.feed.set_campaign(name, **fields)
         items = await self.catalog.find_items(campaign.item_ids) if await self.catalog.get_summary() else {}
-        warnings = list_conflicts(name, campaign, (await self.feed.read_settings()).campaigns)
+        product_ids = {sku: item.item_id for item in items.values() for sku in item.skus}
+        product_ids |= {key: item.item_id for key, item in items.items()}
+        warnings = list_conflicts(name, campaign, (await self.feed.read_settings()).campaigns, product_ids)
 
         def is_available(item: CatalogItem) -> bool:
             offers = map(item.resolve_offer, campaign.regions)

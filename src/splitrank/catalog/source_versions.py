@@ -219,40 +219,48 @@ def _end_relabeled_sales(item: CatalogItem, patch: ItemPatch) -> ItemPatch:
     return replace(patch, values=values)
 
 
-def _insert_change(
-    item: CatalogItem | None, history: History, index: int, change: AcceptedChange, rules: ChangeRules
-) -> tuple[CatalogItem | None, History]:
-    is_last = item is not None and index == len(history.changes)
-    history = _restore_base(item, history, rules, not is_last)
-    changes = [*history.changes[:index], change, *history.changes[index:]]
-    base, older_count = history.base, history.older_count
-    if index < older_count:
-        older_count += 1
-        base = _apply_upserts(base, changes[index if base else 0 : older_count], rules)
-    draft = (
-        _apply_upserts(item, [change], rules)
-        if is_last
-        else _apply_upserts(base, changes[older_count:], rules)
-    )
-    new_item = draft and rules.apply_upsert(item if is_last else None, check_item(draft))
+def _shorten_recent_changes(history: History, rules: ChangeRules) -> History:
+    changes, base, older_count = [*history.changes], history.base, history.older_count
     while older_count < len(changes) and (
         len(changes) - older_count > MAX_RECENT_COUNT
         or changes[older_count].unix_time < rules.unix_time - RECENT_SECONDS
     ):
         if base and (patch := changes[older_count].patch):
             changes[older_count] = replace(changes[older_count], patch=_end_relabeled_sales(base, patch))
-        base = _apply_upserts(base, [changes[older_count]], rules)
+        try:
+            base, older_count = _apply_upserts(base, [changes[older_count]], rules), older_count + 1
+        except CatalogError:  # An outdated `base` must not refuse the item's later changes.
+            base, older_count = None, len(changes)
+    if older_count == history.older_count:
+        return history
+    history = History(tuple(changes), history.min_version, len(changes) - older_count, base)
+    return _drop_overwritten_changes(history)
+
+
+def _insert_change(
+    item: CatalogItem | None, history: History, index: int, change: AcceptedChange, rules: ChangeRules
+) -> tuple[CatalogItem | None, History]:
+    is_last = item is not None and index == len(history.changes)
+    history = _restore_base(item, history, rules, not is_last)
+    changes = (*history.changes[:index], change, *history.changes[index:])
+    base, older_count = history.base, history.older_count
+    if is_older := index < older_count:
         older_count += 1
+        base = _apply_upserts(base, changes[index if base else 0 : older_count], rules)
+    if is_last:
+        draft = _apply_upserts(item, [change], rules)
+    else:
+        draft = _apply_upserts(base, changes[older_count:], rules)
+    new_item = draft and rules.apply_upsert(item if is_last else None, check_item(draft))
     if item or new_item:
-        changes = [replace(each, is_pending=False) for each in changes]
-    new_history = History(tuple(changes), history.min_version, len(changes) - older_count, base)
-    return new_item, _drop_overwritten_changes(
-        new_history
-    ) if older_count > history.older_count else new_history
+        changes = tuple(replace(each, is_pending=False) for each in changes)
+    history = History(changes, history.min_version, len(changes) - older_count, base)
+    return new_item, _shorten_recent_changes(
+        _drop_overwritten_changes(history) if is_older else history, rules
+    )
 
 
 def _find_index(history: History, source_version: int) -> int:
-    """Of equal versions, the first to arrive wins."""
     return bisect_left(history.changes, source_version, key=attrgetter("source_version"))
 
 
@@ -270,12 +278,16 @@ def is_superseded(history: History, operation: Operation) -> bool:
 def apply_change(
     item: CatalogItem | None, history: History, operation: Operation, rules: ChangeRules, import_count: int
 ) -> Outcome:
-    """An operation without a version follows all that have arrived, of which `history` must have one."""
+    """An operation without a version follows all that have arrived, of which `history` must have one.
+
+    Of two upserts with one version, the first to arrive wins. A removal beats both, because it often has the
+    version of the row that was deleted.
+    """
     if is_superseded(history, operation):
         return Outcome(item, history, True)
     upsert, changes = operation.upsert, history.changes
     if (version := operation.source_version) is not None:
-        index = _find_index(history, version)
+        index = _find_index(history, version if upsert else version + 1)
     elif upsert and item is None and not rules.apply_upsert(None, upsert):
         return Outcome(None, history)
     else:
@@ -324,9 +336,8 @@ def apply_import(
     except CatalogError:  # The file is not refused for fields that are invalid only with those of a change.
         imported = replay_changes(item, [change], rules)
         new_item = item if later and item else imported
-    if index and new_item != item:
-        changes = (*changes[:index], change, *changes[index:])
     if new_item != item:
+        changes = (*changes[:index], change, *changes[index:]) if index else changes
         changes = tuple(replace(each, is_pending=False) for each in changes)
         history = _drop_overwritten_changes(History(changes, history.min_version))
     return Outcome(new_item, history, bool(later))
