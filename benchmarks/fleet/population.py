@@ -69,13 +69,15 @@ class Population(msgspec.Struct, kw_only=True, rename="pascal"):
         return parse_tickets(base64.urlsafe_b64encode(self.tickets).decode())
 
 
-def get_tools_environment(python: Path) -> dict[str, str]:
-    """Return the variables that select the etcd of the checkout whose `.venv` has `python`, if it has one."""
-    return {"PATH": f"{python.parents[2] / '.tools' / 'bin'}{os.pathsep}{os.environ['PATH']}"}
+def get_tools_environment(executable: Path) -> dict[str, str]:
+    """Return the variables that select the etcd of the checkout whose `.venv` has `executable`, if any."""
+    return {"PATH": f"{executable.parents[2] / '.tools' / 'bin'}{os.pathsep}{os.environ['PATH']}"}
 
 
-async def run_command(*command: object, cores: Sequence[int] = ()) -> None:
-    process = await asyncio.create_subprocess_exec(*pin_command(command, cores), stdout=sys.stderr)
+async def run_command(executable: Path, *arguments: object, cores: Sequence[int] = ()) -> None:
+    command = pin_command([executable, *arguments], cores)
+    environment = os.environ | get_tools_environment(executable)
+    process = await asyncio.create_subprocess_exec(*command, stdout=sys.stderr, env=environment)
     try:
         if await process.wait():
             raise RuntimeError(f"{command} exited with code {process.returncode}")
