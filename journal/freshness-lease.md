@@ -26,7 +26,9 @@ and answers it when it returns with the same `slate_counter`. Released apps do t
 **Assumption.** A refused connection counts as a gateway that is not running. A firewall that rejects, instead of dropping, every connection to most nodes therefore looks like an outage.
 Counting it as silence would redirect each device of the last node after every ordinary stop of the others.
 
-**Cost.** A node reads the head 2.5 times a second also while the catalog is idle; under a stream of changes it already did. When most nodes lose power, a device's first sync at a survivor is refused once.
+**Cost.** A node reads the head 2.5 times a second also while the catalog is idle; under a stream of changes it already did. When most nodes lose power, a device's first sync at a survivor is refused once, and the device tries every other gateway before it returns: by calculation, up to 70 s with three nodes.
+Answering datagrams of `kind` 1 at once would shorten that, but an early retry has that kind too, and would get a recalled item although a current node was only 40 ms late.
 In return, nodes behind a balancer no longer close every connection during an outage of the store, which tripled TLS handshakes.
 
 **Tests.** `tests/gateway/test_freshness.py` runs whole nodes in virtual time. With each node silent in turn, and in three kinds of outage, no sync is refused or takes 50 ms.
+A seeded test pauses random processes of one node, or cuts it off, around each recall.

@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import itertools
 import math
+from random import Random
 
 import pytest
 
 from fixtures.catalog import create_items
 from fixtures.http_client import HttpConnection
+from fixtures.seeds import list_seeds
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.catalog.blobs import BlobStore
@@ -48,8 +50,8 @@ class Shop:
         for link in itertools.product(hosts, other_hosts):
             get_current_process().network.block_counts.update([link, link[::-1]])
 
-    async def recall_item(self):
-        await retry_while_unavailable(lambda: self.operator.set_recalls(["item-0"], is_recalled=True))
+    async def recall_item(self, item_id="item-0"):
+        await retry_while_unavailable(lambda: self.operator.set_recalls([item_id], is_recalled=True))
         return (await read_head(self.operator.stores.control)).withdrawal_revision
 
     async def sync(self, node, device=None, slate_counter=0):
@@ -169,6 +171,29 @@ async def test_outage_of_the_store_delays_no_sync(tmp_path, fault):
                 return
         results, max_latency = await shop.sync_repeatedly(survivor, 30)
         assert results == {revision} and max_latency < 0.05
+
+
+@pytest.mark.parametrize("seed", list_seeds(2))
+async def test_no_answer_lacks_a_recall_whatever_happens_to_one_node(tmp_path, seed):
+    rng, network = Random(seed), get_current_process().network
+    async with open_shop(tmp_path) as shop:
+        for index in range(4):
+            node, processes = rng.choice(shop.nodes), []
+            if rng.random() < 0.4:
+                shop.cut_off([node])
+            else:
+                roles = rng.sample(["follower", "control", "gateway", "etcd"], rng.randint(1, 3))
+                processes = [shop.get_process(node, role) for role in roles]
+            for process in processes:
+                process.suspend_later(rng.randrange(20), rng.uniform(0.3, 7))
+            await asyncio.sleep(rng.uniform(0, 3))
+            revision = await shop.recall_item(f"item-{index}")
+            await asyncio.sleep(LEASE_SECONDS)
+            results = await asyncio.gather(*(shop.sync_repeatedly(each, 3, 0.1) for each in shop.nodes))
+            for each, (answers, _) in zip(shop.nodes, results, strict=True):
+                assert answers <= {revision, RefusalCode.RETRY_ELSEWHERE if each is node else revision}
+            network.block_counts.clear()
+            await asyncio.sleep(8)
 
 
 async def test_syncs_wait_for_a_recall_that_follows_a_slow_download(tmp_path, monkeypatch):
