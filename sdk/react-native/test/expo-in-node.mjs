@@ -44,7 +44,9 @@ export const AppState = { currentState: "active", addEventListener: addListener 
 const setTimer = setTimeout;
 const runInForeground = (callback) =>
   AppState.currentState === "background" ? emitter.once("change", callback) : callback();
-if (jvm) globalThis.setTimeout = (callback, delayMs) => setTimer(runInForeground, delayMs, callback);
+if (jvm)
+  globalThis.setTimeout = (callback, delayMs, ...values) =>
+    setTimer(runInForeground, delayMs, () => callback(...values));
 export const setAppState = (state) => emitter.emit("change", (AppState.currentState = state));
 export const Paths = { cache: { uri: `${PHONE_DIRECTORY}/cache` }, document: PHONE_DIRECTORY };
 export class File {
