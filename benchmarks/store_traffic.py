@@ -1,4 +1,4 @@
-"""The requests a second that an idle cluster of three nodes sends to etcd, by method.
+"""The requests a second that an idle cluster of three nodes sends to etcd, and the CPU time of its processes.
 
 python -m benchmarks.store_traffic
 """
@@ -30,6 +30,10 @@ async def fetch_counts(cluster: LocalCluster) -> Counter[str]:
                     counts[sample.labels["grpc_method"]] += sample.value
                 elif sample.name == "etcd_server_proposals_committed_total":
                     counts["Raft entries"] = sample.value
+    for node in cluster.nodes:
+        for process in node.list_processes():
+            name = "etcd" if process.name() == "etcd" else process.cmdline()[-2]
+            counts[f"CPU ms of {name}"] += round(1000 * sum(process.cpu_times()[:2]))
     return counts
 
 
@@ -39,7 +43,7 @@ async def main() -> None:
             await asyncio.sleep(15)
             start_counts = await fetch_counts(cluster)
             await asyncio.sleep(_WINDOW_SECONDS)
-            for name, count in (await fetch_counts(cluster) - start_counts).most_common():
+            for name, count in (await fetch_counts(cluster) - start_counts).items():
                 print(f"{name}: {count / _WINDOW_SECONDS:.1f}")
 
 
