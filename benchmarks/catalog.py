@@ -24,9 +24,9 @@ import psutil
 import uvloop
 from msgspec.structs import replace
 
-from fixtures.catalog import create_model
+from fixtures.catalog import DATAGRAM_LIMIT, create_model
+from splitrank.candidates.compact import PackLister
 from splitrank.candidates.encoding_budget import EncodingPendingError
-from splitrank.candidates.library import DEFAULT_FILL_BYTES
 from splitrank.candidates.replica import CatalogReplica
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.writer import CatalogWriter
@@ -36,7 +36,7 @@ from splitrank.config.node import NodeConfig
 from splitrank.membership.connections import open_stores
 from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.digests import compute_item_key
-from splitrank.protocol.messages import SyncRequest
+from splitrank.protocol.messages import MAX_PACK_BYTES, SyncRequest
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogConfig
@@ -55,7 +55,7 @@ async def follow_catalog(config: NodeConfig, connection: Connection, all_claims:
     One in seven fills its library.
     """
     replica = CatalogReplica((await open_stores(config)).control, config.data_directory / "gateway")
-    task, rng = asyncio.create_task(replica.run()), random.Random(1)
+    task, rng, lister = asyncio.create_task(replica.run()), random.Random(1), PackLister(replica.packs)
     index = model = expected = None
     revisions, durations, sizes, stalls = [], [], [], []  # `revisions` has one element for each sync.
     gc.freeze()
@@ -79,12 +79,12 @@ async def follow_catalog(config: NodeConfig, connection: Connection, all_claims:
                 catalog_revision=revisions[max(len(revisions) - 1 - int(age), 0)],
                 block_count=block_count,
                 vector_block_count=block_count,
+                max_pack_bytes=MAX_PACK_BYTES,
             )
             sync_start = time.thread_time()
             with contextlib.suppress(EncodingPendingError):
-                size = len(
-                    index.answer_sync(request, claims, model, b"", int(time.time()), DEFAULT_FILL_BYTES)
-                )
+                inputs = request, claims, model, b"", int(time.time()), lister, DATAGRAM_LIMIT
+                size = len(index.answer_sync(*inputs))
                 sizes += [size] * (block_count == 255)
             durations.append(time.thread_time() - sync_start)
         stalls.append(time.thread_time() - start)
@@ -101,7 +101,7 @@ async def follow_catalog(config: NodeConfig, connection: Connection, all_claims:
                     request, catalog_revision=index.revision, block_count=255, vector_block_count=255
                 )
                 for claims in all_claims:
-                    index.answer_sync(request, claims, model, b"", 0, DEFAULT_FILL_BYTES)
+                    index.answer_sync(request, claims, model, b"", 0, lister, DATAGRAM_LIMIT)
                 saturated_cost = (time.thread_time() - start) / len(all_claims)
                 memory = psutil.Process().memory_info()
                 connection.send(

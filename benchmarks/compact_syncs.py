@@ -51,7 +51,6 @@ def main() -> None:
                     catalog_revision=revisions[-min(int(age) + 1, len(revisions))],
                     block_count=255,
                     vector_block_count=255,
-                    accepts_compact=True,
                     max_pack_bytes=MAX_PACK_BYTES,
                 )
                 for age in ages
@@ -60,7 +59,7 @@ def main() -> None:
             index, start_time, byte_count = catalog.get_index(), time.process_time(), 0
             for request, claims in zip(requests, all_claims, strict=True):
                 inputs = request, claims, model, b"", int(shop.time), catalog.pack_lister, DATAGRAM_LIMIT
-                byte_count += len(index.answer_compact_sync(*inputs))
+                byte_count += len(index.answer_sync(*inputs))
             seconds_by_kind[kind] += (time.process_time() - start_time) * (round_index >= 0)
             bytes_by_kind[kind] += byte_count * (round_index >= 0)
     for kind, seconds in seconds_by_kind.items():

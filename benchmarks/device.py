@@ -43,9 +43,7 @@ class CountingStorage(SqliteStorage):
 
 def create_device(storage, is_largest):
     limits = {"max_library_bytes": LARGEST_LIBRARY_BYTES} if is_largest else {}
-    options = DeviceOptions(
-        accepts_compact=True, clock=VirtualClock(), privacy_limits=PrivacyLimits(daily_epsilon=1e9), **limits
-    )
+    options = DeviceOptions(clock=VirtualClock(), privacy_limits=PrivacyLimits(daily_epsilon=1e9), **limits)
     return Device(gateways=GATEWAYS, token=create_token(), storage=storage, has_consent=True, options=options)
 
 
@@ -63,8 +61,7 @@ def sync_device(device, shop, run=run_steps):
     client.clock.now += 2
     while client.packs.get_next_reference():
         request = client.poll_request()
-        request.download.on_chunk(200, shop.read_pack(request.path))
-        client.handle_response(request, Response(200, b"", GATEWAYS[0]))
+        client.handle_response(request, Response(200, shop.read_pack(request.path), GATEWAYS[0]))
     return seconds
 
 

@@ -242,9 +242,8 @@ def average_counts(phones: list[MeasuredPhone], name: str) -> dict[str, float]:
 
 def summarize_fleet(phones: list[MeasuredPhone], fill_bytes: int, day_count: int) -> dict[str, Any]:
     parts = average_counts(phones, "byte_counts") | {"fills": _NEW_INSTALLATION_FRACTION * fill_bytes}
-    if phones[0].options.accepts_compact:  # Only a release then causes these.
-        for part in parts.keys() & {"packs of vectors", "tables"}:
-            parts[part] *= min(day_count / _RELEASE_INTERVAL_DAYS, 1)
+    for part in parts.keys() & {"packs of vectors", "tables"}:  # Only a release causes these.
+        parts[part] *= min(day_count / _RELEASE_INTERVAL_DAYS, 1)
     parts = {part: size * 60 / _SESSION_SECONDS / 1024 for part, size in parts.items()}
     sessions = [sizes for phone in phones[:-1] for sizes in phone.sync_sizes]
     later_sizes = np.concatenate([sizes[1:] for sizes in sessions])
@@ -265,14 +264,11 @@ def measure_downloads(
     day_count: int = 7,
     *,
     has_view_log: bool = False,
-    accepts_compact: bool = True,
 ) -> dict[str, Any]:
     shop, generator = Shop(item_count, day_count, has_view_log), np.random.default_rng(2)
 
     def create_phone(order_count: int, uses_datagrams: bool = True) -> MeasuredPhone:
-        return MeasuredPhone(
-            shop, order_count, accepts_compact=accepts_compact, uses_datagrams=uses_datagrams
-        )
+        return MeasuredPhone(shop, order_count, uses_datagrams=uses_datagrams)
 
     frequent, daily = ([*map(create_phone, _ORDER_COUNTS), create_phone(1, False)] for _ in range(2))
     fill_libraries(shop, frequent + daily)
@@ -301,11 +297,8 @@ def main() -> None:
     parser.add_argument("--items", type=int, default=1_000_000)
     parser.add_argument("--days", type=int, default=7, help="a multiple of 7, up to 28")
     parser.add_argument("--view-log", action="store_true", help="the shop replaces its view log each week")
-    parser.add_argument("--plain", action="store_true", help="devices use no compact syncs and no packs")
     arguments = parser.parse_args()
-    results = measure_downloads(
-        arguments.items, arguments.days, has_view_log=arguments.view_log, accepts_compact=not arguments.plain
-    )
+    results = measure_downloads(arguments.items, arguments.days, has_view_log=arguments.view_log)
     print(json.dumps(results, indent=2))
 
 

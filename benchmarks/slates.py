@@ -62,13 +62,13 @@ async def create_sync_load(
 
 
 def count_slate_rows(request: SyncRequest, body: bytes) -> Counter[int]:
-    """Count by group score. Sampled items change with time, and take two frames if only some are held."""
+    """Count by group score. Sampled items change with time, and take two groups if only some are held."""
     verify_sync_response(request, body)
-    response, _, groups = decode_sync_body(body)
+    response, _, tables = decode_sync_body(body)
     return Counter(
-        score
-        for score, group in zip(response.group_scores, groups, strict=True)
-        for _ in range(group.row_count)
+        group.score
+        for group, table in zip(response.groups, tables, strict=True)
+        for _ in range(table.row_count)
     )
 
 

@@ -10,4 +10,6 @@ blocks. TypeScript does the same with a gateway of 0.2.0.
 
 Cost: The last response of a day can exceed the budget by its own size.
 
-Tests: `test_library_without_a_runner_stops_growing_at_the_metered_budget`, and its counterpart in `packs.test.ts`.
+Since [plain syncs were deleted](one-sync-format.md), such a device downloads packs, which count like any others.
+
+Test: `test_library_with_own_io_stops_growing_at_the_metered_budget`.

@@ -27,8 +27,9 @@ async def test_response_below_the_stored_revision_is_discarded(revision, is_inst
         history.syncs.append(Exchange(client, 0, 0, request, "ok", response))
         return history.syncs[-1], 200, wire.encode_frame(response)
 
-    recorder = SimpleNamespace(history=history, random=Random(1), send_sync=send_sync)
-    client = LibraryClient(recorder, "library", {"": ""}, "", accepts_compact=False)
+    random = SimpleNamespace(random=lambda: 0.0)  # Every request omits its continuation.
+    recorder = SimpleNamespace(history=history, random=random, send_sync=send_sync)
+    client = LibraryClient(recorder, "library", {"": ""}, "")
     for _ in range(3):
         await client._sync()
 
@@ -56,20 +57,20 @@ async def test_new_item_must_get_its_slot_before_the_deadline(deadline, violatio
     assert len(list(check_convergence(evidence))) == violation_count
 
 
-async def test_plain_request_of_a_compact_client_has_no_compact_field():
+async def test_request_without_its_continuation_is_compact_and_asks_for_no_pack():
     history = History()
 
     async def send_sync(client, request):
-        response = wire.SyncResponse(continuation=b"cursor" * request.accepts_compact)
+        response = wire.SyncResponse(continuation=b"cursor")
         history.syncs.append(Exchange(client, 0, 0, request, "ok", response))
         return history.syncs[-1], 200, wire.encode_frame(response)
 
     recorder = SimpleNamespace(history=history, random=Random(1), send_sync=send_sync)
-    client = LibraryClient(recorder, "library", {"": ""}, "", accepts_compact=True)
+    client = LibraryClient(recorder, "library", {"": ""}, "")
     for _ in range(100):
         await client._sync()
-    plain_requests = [each.request for each in history.syncs[1:] if not each.request.accepts_compact]
-    assert {(each.continuation, each.max_pack_bytes) for each in plain_requests} == {(b"", 0)}
+    requests = [each.request for each in history.syncs[1:] if not each.request.continuation]
+    assert {(each.accepts_compact, each.max_pack_bytes) for each in requests} == {(True, 0)}
 
 
 @pytest.mark.parametrize(

@@ -1,14 +1,13 @@
 """A synthetic shop behind the product's library and slate code, without a store or sockets."""
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from splitrank.candidates.local import LocalCatalog
-from splitrank.device.cache import Cache, apply_sync_response
+from splitrank.device.cache import Cache
+from splitrank.evaluation.replay import sync_local_cache
 from splitrank.model.weights import FEATURE_SCHEMA, Weights, encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.digests import compute_digest, compute_item_key
-from splitrank.protocol.messages import SyncRequest
-from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.protocol.versions import Model
 from splitrank.simulation.shop.shoppers import PreferenceModel
@@ -49,11 +48,4 @@ class Shop:
         return TokenClaims(compute_digest(b"%d" % user_index), b"", b"".join(map(compute_item_key, item_ids)))
 
     def sync_cache(self, cache: Cache, claims: TokenClaims) -> Cache:
-        cursor = {
-            name: value
-            for name, value in asdict(cache.state).items()
-            if name in SyncRequest.__struct_fields__
-        }
-        request = SyncRequest(token=b"", max_feature_schema=FEATURE_SCHEMA, **cursor)
-        body = self.server.answer_sync(request, claims, self.model)
-        return apply_sync_response(cache, decode_sync_body(body), 0.0)
+        return sync_local_cache(self.server, cache, claims, self.model)

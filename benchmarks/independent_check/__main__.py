@@ -1,6 +1,6 @@
 """Check the promises on a history recorded under faults. See journal/independent-check.md.
 
-python -m benchmarks.independent_check [--nodes 1 3 5] [--seed 1] [--release build/release-0.2.0/source]
+python -m benchmarks.independent_check [--nodes 1 3 5] [--seed 1] [--release build/release-0.4.0/source]
 """
 
 import argparse

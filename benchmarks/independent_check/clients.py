@@ -105,7 +105,9 @@ class Recorder:
 
 
 def create_first_request(token, max_block_count=4):
-    return wire.SyncRequest(token, max_block_count=max_block_count, max_feature_schema=2)
+    return wire.SyncRequest(
+        token, max_block_count=max_block_count, max_feature_schema=2, accepts_compact=True
+    )
 
 
 def create_next_request(request, response):
@@ -124,10 +126,10 @@ def create_next_request(request, response):
 class LibraryClient:
     """Keeps a library through long absences, changes of region and size limit, and lost blocks."""
 
-    def __init__(self, recorder, name, tokens_by_region, region, accepts_compact):
+    def __init__(self, recorder, name, tokens_by_region, region):
         self._recorder, self.name, self._tokens, self._region = recorder, name, tokens_by_region, region
         self._request, self._dictionary = create_first_request(b"", 255), b""
-        self._accepts_compact, self._detail_lag, self._listed_packs = accepts_compact, 0, ()
+        self._detail_lag, self._listed_packs = 0, ()
 
     async def _download_packs(self):
         contents = []
@@ -145,18 +147,16 @@ class LibraryClient:
         return contents
 
     async def _sync(self):
-        """A compact client sometimes sends a plain request, as it would to an older gateway."""
+        """It sometimes omits its continuation, like an app whose stored state is from a plain sync."""
         request, packs = self._request._replace(token=wire.decode_token(self._tokens[self._region])), []
-        if self._accepts_compact and self._recorder.random.random() > 0.05:
+        if self._recorder.random.random() > 0.05:
             packs = await self._download_packs()
             request = request._replace(
-                accepts_compact=True,
                 downloaded_pack_count=len(packs),
                 max_pack_bytes=self._recorder.random.choice([sum(map(len, packs)), 4 << 20, 4 << 20]),
             )
         else:
             request = request._replace(
-                accepts_compact=False,
                 downloaded_pack_count=0,
                 max_pack_bytes=0,
                 continuation=b"",
@@ -170,11 +170,11 @@ class LibraryClient:
             self._dictionary = self._dictionary if response.kept_block_count else response.display_dictionary
             self._detail_lag, self._listed_packs = response.detail_lag, response.packs
             frames = wire.split_frames(b"".join(packs[: response.applied_pack_count]))
-            count, tag = len(frames) + response.update_count, wire.get_tag(request, response)
-            frames += wire.split_frames(body)[1 : 1 + response.update_count + len(response.group_scores)]
+            tag = wire.get_tag(request, response)
+            frames += wire.split_frames(body)[1 : 1 + response.update_count]
             tables = [wire.decode_table(frame, self._dictionary) for frame in frames]
-            updates = tables[:count] + compact.decode_updates(response, self._dictionary, tag)
-            groups = [*tables[count:], *compact.decode_groups(response, self._dictionary, tag)]
+            updates = tables + compact.decode_updates(response, self._dictionary, tag)
+            groups = list(compact.decode_groups(response, self._dictionary, tag))
             promoted = [
                 wire.decode_table(each, self._dictionary)
                 for each in wire.split_frames(response.promoted_updates)
@@ -216,13 +216,15 @@ class LibraryClient:
 async def run_client(recorder, name, token, tasks, is_stopping):
     """Upload, duplicate, conflict and retry much later. Most acknowledged uploads are never sent again."""
     random, uploads, versions = recorder.random, [], []
-    request = create_first_request(token)._replace(accepts_compact=random.random() < 0.5)
+    request = create_first_request(token)
     while not is_stopping.is_set():
         await asyncio.sleep(random.uniform(0, 1))
         if not versions or random.random() < 0.25:
             receipts = list(recorder.receipts.get(token, ()))
             receipts = receipts[-8:] + random.sample(receipts, min(len(receipts), 8))
-            exchange, _, _ = await recorder.send_sync(name, request._replace(receipts=receipts))
+            is_plain = recorder.is_upgraded and random.random() < 0.02  # It must be refused.
+            sync = request._replace(receipts=receipts, accepts_compact=not is_plain)
+            exchange, _, _ = await recorder.send_sync(name, sync)
             if exchange.code != "ok":
                 continue
             versions.append(exchange.response.model_version)

@@ -66,8 +66,9 @@ class Phone:
         self._backup, self._lineage, self._offline_until = None, 0, 0.0
         self._upload_ids, self._has_consent = set(), True
         self._options = sdk.DeviceOptions(clock=self._clock)
-        if hasattr(self._options, "accepts_compact"):  # Release 0.2.0 lacks it.
-            self._options = replace(self._options, accepts_compact=region != "US")
+        self._streams_packs = hasattr(self._options, "accepts_compact")  # As own I/O had to up to 0.4.0.
+        if self._streams_packs:
+            self._options = replace(self._options, accepts_compact=True)
         self._start_app()
 
     def _start_app(self):
@@ -102,8 +103,10 @@ class Phone:
                 return
             message = request.body and wire.decode_request(request.path, request.body)
             if request.path.startswith(wire.PACKS_PATH):
-                content, body = await self._recorder.download_pack(request.path), b""
-                request.download.on_chunk(status := 404 if content is None else 200, content or b"")
+                content = await self._recorder.download_pack(request.path)
+                status, body = 404 if content is None else 200, content or b""
+                if self._streams_packs:
+                    request.download.on_chunk(status, body)
             elif request.path == wire.SYNC_PATH:
                 exchange, status, body = await self._recorder.send_sync(self._name, message)
             else:
@@ -143,7 +146,7 @@ class Phone:
                         tiles[0].feature_space if tiles else b"",
                         self._region,
                         device.client.cache.state.catalog_revision,
-                        getattr(device.client.cache.state, "detail_lag", 0),  # Release 0.2.0 has none.
+                        device.client.cache.state.detail_lag,
                         [self._convert_tile(tile) for tile in tiles],
                     )
                 )

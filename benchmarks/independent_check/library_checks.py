@@ -262,7 +262,7 @@ def check_libraries(evidence):
         min_count, response = _MIN_SLATE_ITEM_COUNT, install.response
         has_pack = response.applied_pack_count or lags_after_pack[install.client]
         lags_after_pack[install.client] = bool(response.detail_lag and has_pack)
-        if lags_after_pack[install.client]:  # The exception in packs.md: see journal/bug-short-slate.md.
+        if lags_after_pack[install.client]:  # The exception in protocol.md: see journal/bug-short-slate.md.
             held_count = sum(slot < 4 * wire.BLOCK_SIZE for slot in available)
             min_count = min_count if held_count >= min_count else max(held_count // 2, 1)
         if len({item.display.item_id for item in slate}) < min_count:

@@ -105,21 +105,11 @@ def _drop_overlays(history, column):
     )
 
 
-def _drop_compact_offers(install):
-    updates = [
-        each
-        for each in install.updates
-        if not (_is_overlay(each, "price") or _is_overlay(each, "is_available"))
-    ]
-    return install._replace(updates=updates) if install.response.continuation else install
-
-
 def list_offer_mutations(history):
     """Each of these shows only on an item whose offer is certain, so probes.py records such changes."""
     check = library_checks.check_libraries
     yield check, "no price overlays", _drop_overlays(history, "price")
     yield check, "no availability overlays", _drop_overlays(history, "is_available")
-    yield check, "no compact offers", _change_installs(history, "", _drop_compact_offers)
     yield check, "another region's offers", _change_installs(history, "region", lambda _: "DE")
 
 
@@ -135,10 +125,9 @@ def _list_library_mutations(history):
         installs = [*last_installs, last._replace(response=response, updates=[])]
         return replace(history, catalog_writes=history.catalog_writes + writes, installs=installs)
 
-    compact_clients = {each.client for each in history.installs if each.request.accepts_compact}
-    *_, last = (each for each in history.installs if each.client not in compact_clients)
+    last = history.installs[-1]  # It ends the fill of a probe, so it has no detail lag.
     last_installs = [each for each in history.installs if each.client == last.client]
-    first = last_installs[0]
+    first = _change_field(last_installs[0], "response.detail_lag", lambda _: 0)
     held_ids = PROBE_ITEM_IDS[:1]
     retagged = _change_field(first._replace(client="other"), "response.model.feature_space", _flip_bit)
     tag = retagged.response.model.feature_space

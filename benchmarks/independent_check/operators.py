@@ -288,9 +288,9 @@ class Operators:
             await asyncio.sleep(1)
         return output
 
-    async def run_command(self, name, rollback_version=None):
+    async def run_command(self, name, rollback_version=None, options=()):
         arguments, record_result = self._prepare_command(name, rollback_version)
-        command = Command(self._choose_node(), *arguments)
+        command = Command(self._choose_node(), *arguments, *options)
         record_result(await command.run())
         self._active_seconds[name] = min(command.active_seconds, 3)
         return command

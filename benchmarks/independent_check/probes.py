@@ -25,7 +25,7 @@ def _has_certain_offers(history, clients):
 
 
 async def record_probes(history, operators, clients):
-    """Send `clients`, a compact and a plain one, a confirmed price change and stockout as overlays.
+    """Send `clients` a confirmed price change and stockout as overlays.
 
     A new plan of the library may deliver a change as whole rows instead. The next probe item is then used.
     """

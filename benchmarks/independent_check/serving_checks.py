@@ -99,11 +99,11 @@ def _get_cursor(message):
 
 
 def _list_cursors(response):
-    """Return the cursors of a compact and of a plain request after `response`."""
-    plain = response._replace(
+    """Return the cursors of a request after `response`, with and without its continuation."""
+    rewound = response._replace(
         continuation=b"", catalog_revision=response.catalog_revision - response.detail_lag
     )
-    return _get_cursor(response), _get_cursor(plain)
+    return _get_cursor(response), _get_cursor(rewound)
 
 
 def check_device_requests(evidence):

@@ -144,11 +144,11 @@ class Traffic:
     def _create_library_client(self, index, region):
         name = f"library-{index}"
         tokens = {each: self._issue_token(name, region=each, recent_orders=["sku-3999"]) for each in REGIONS}
-        return LibraryClient(self.recorder, name, tokens, region, index % 3 > 0)
+        return LibraryClient(self.recorder, name, tokens, region)
 
     def _create_probe_clients(self):
-        tokens = {name: {"": self._issue_token(name)} for name in ("compact-probe", "plain-probe")}
-        return [LibraryClient(self.recorder, name, tokens[name], "", "compact" in name) for name in tokens]
+        tokens = {name: {"": self._issue_token(name)} for name in ("probe-0", "probe-1")}
+        return [LibraryClient(self.recorder, name, tokens[name], "") for name in tokens]
 
     def _list_actors(self, tasks):
         """Yield functions that run until an event, and whether each is allowed during an upgrade."""
@@ -184,7 +184,7 @@ class Traffic:
     async def record_history(self, run_faults):
         """Return the history of the traffic before, during and after `run_faults`, and save it."""
         history, is_stopping = self.recorder.history, asyncio.Event()
-        command = await self.operators.run_command("import")
+        command = await self.operators.run_command("import", options=["--new-cluster"])
         assert command.exit_status == 0, command.output
         await self._cluster.wait_until_ready()
         try:

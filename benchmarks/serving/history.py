@@ -17,7 +17,7 @@ from benchmarks.serving.cluster import FIRST_ITEM_ID, ITEM_FIELDS, REPOSITORY, c
 from benchmarks.serving.verification import advance_cursor, draw_token, verify_sync_response
 from splitrank.catalog.item import CatalogItem
 from splitrank.config.node import NodeConfig
-from splitrank.protocol.messages import SYNC_PATH, SyncRequest
+from splitrank.protocol.messages import MAX_PACK_BYTES, SYNC_PATH, SyncRequest
 from splitrank.protocol.wire import encode_message
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
 from splitrank.simulation.shop.changes import CatalogEditor
@@ -25,6 +25,8 @@ from splitrank.simulation.workload import load_workload
 
 _DAILY_REVISION_COUNT = 120
 CHANGE_INTERVAL_SECONDS = 2.0
+_FIRST_REQUEST = SyncRequest(token=b"", max_pack_bytes=MAX_PACK_BYTES)
+_POLL_SECONDS = 0.1
 
 
 @dataclass(frozen=True)
@@ -96,9 +98,10 @@ async def record_history(config: NodeConfig, revisions: list[int] | None = None)
     """Fill one library. Without `revisions`, devices return with the current revision."""
     url = f"{config.get_gateway_address(config.address).url}{SYNC_PATH}"
     token_keys, rng = load_token_keys(SecretFiles(config.secrets_directory).token_keys), Random(0)
-    cursors, total_block_count = [SyncRequest(token=b"")], math.inf
+    cursors, total_block_count, detail_lag = [_FIRST_REQUEST], math.inf, 0
     async with asyncio.timeout(120), aiohttp.ClientSession() as session:
-        while cursors[-1].vector_block_count < total_block_count:
+        while cursors[-1].vector_block_count < total_block_count or detail_lag:
+            await asyncio.sleep(_POLL_SECONDS)  # Packs are encoded meanwhile.
             request = replace(cursors[-1], token=draw_token(token_keys, rng, 1))
             async with session.post(url, data=encode_message(request), ssl=False) as reply:
                 if reply.status != 200:  # Another worker may have been ready first.
@@ -106,5 +109,5 @@ async def record_history(config: NodeConfig, revisions: list[int] | None = None)
                 response = verify_sync_response(request, await reply.read())
             if response.catalog_revision >= max(revisions or [0]):
                 cursors.append(advance_cursor(request, response))
-                total_block_count = response.total_block_count
+                total_block_count, detail_lag = response.total_block_count, response.detail_lag
     return CursorHistory(cursors[1:], revisions or [cursors[-1].catalog_revision])

@@ -11,27 +11,29 @@ import pytest
 from fixtures.catalog import (
     DATAGRAM_LIMIT,
     CompactClient,
-    IndexClient,
     create_claims,
     create_item,
     create_items,
     create_model,
 )
 from fixtures.clocks import override_clock
-from fixtures.libraries import REGIONS, check_client, draw_values
+from fixtures.libraries import REGIONS, check_client, draw_values, read_expected_library
 from fixtures.seeds import list_seeds
 from splitrank.candidates import offers
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.local import LocalCatalog
 from splitrank.candidates.packs import RETENTION_SECONDS, PackStore, list_checkpoints
+from splitrank.candidates.slates import CATEGORY_SCORE, EXPLORATION_SCORE, RELATED_SCORE
 from splitrank.candidates.steps import compute_steps, read_library
 from splitrank.catalog.indexing import get_display_fields
+from splitrank.catalog.pages import PAGE_SIZE, PageSets
 from splitrank.catalog.patches import ItemPatch
-from splitrank.catalog.view import CatalogView, compact_segments
+from splitrank.catalog.view import PAGES, CatalogView, compact_segments
 from splitrank.device.cache import apply_sync_response
 from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.datagrams import get_message_limit
-from splitrank.protocol.messages import GatewayAddress
+from splitrank.protocol.messages import MAX_BLOCK_COUNT, GatewayAddress, SyncRequest
+from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.protocol.sync_body import decode_sync_body
 
 
@@ -50,10 +52,11 @@ def check_offers(catalog, client, past_displays):
 
 def check_equals_new_library(catalog, client):
     check_client(catalog, client)
-    reference = IndexClient(client.max_block_count, region=client.claims.region.decode())
-    reference.sync(catalog.get_index(client.cache.feature_space))
-    is_available = reference.cache.library.columns["availability"] == 1
-    for name, column in reference.cache.library.columns.items():
+    space, region = client.cache.feature_space, client.claims.region.decode()
+    expected = read_expected_library(catalog.get_index(space).state, space, region)
+    expected = expected.resize_blocks(min(expected.block_count, client.max_block_count))
+    is_available = expected.columns["availability"] == 1
+    for name, column in expected.columns.items():
         if not name.startswith("sale_"):  # A period outlasts its sale price.
             assert np.array_equal(client.cache.library.columns[name][is_available], column[is_available]), (
                 name
@@ -101,7 +104,7 @@ def test_sync_in_mid_session_fits_one_datagram_and_repeats_no_directory(catalog,
         change_items(catalog, 20, draw_price)
         change_items(catalog, 2, draw_image)
         gateways = tuple(GatewayAddress(f"https://{name}.example") for name in names)
-        request = client.cache.create_request(b"", accepts_compact=True)
+        request = client.cache.create_request(b"")
         content = catalog.answer_sync(request, client.claims, model, gateways=gateways)
         client.cache = apply_sync_response(client.cache, body := decode_sync_body(content), 0.0)
         gateway_counts.append(len(body.response.gateways))
@@ -115,7 +118,7 @@ def test_new_version_has_weights_only_for_a_device_that_lacks_them(catalog, clie
     for version, offset, cache in ((2, 0, None), (3, 1, None), (4, 1, None), (4, 1, first_cache)):
         model = create_model(catalog.feature_space, create_initial_weights() + offset)
         model, cache = msgspec.structs.replace(model, version=version), cache or client.cache
-        request = cache.create_request(b"", accepts_compact=True)
+        request = cache.create_request(b"")
         body = decode_sync_body(catalog.answer_sync(request, client.claims, model))
         client.cache = apply_sync_response(cache, body, 0.0)
         assert client.cache.model == model
@@ -135,12 +138,26 @@ def test_packs_and_rows_give_names_of_any_script_the_buckets_of_the_catalog():
     check_equals_new_library(catalog, client)
 
 
-def test_compact_slate_has_the_order_of_a_plain_one(catalog, client):
-    plain = IndexClient(orders=["item-5", "item-700", "item-3000"])
-    plain.cache, client.claims = client.cache, plain.claims
-    plain.sync(catalog.get_index())
-    client.sync_catalog(catalog)
-    assert list(client.get_slate().items()) == list(plain.get_slate().items())
+def test_server_scores_are_those_of_the_planned_page_and_the_groups(catalog, client):
+    client.claims = create_claims(orders=["item-5", "item-700", "item-3000"])
+    response, slate = client.sync_catalog(catalog), client.cache.slate
+    content = catalog.view.get_chain(PAGES).tables[-1].get_contents(slice(1))[0]
+    pages = msgspec.msgpack.decode(content, type=PageSets)[MAX_BLOCK_COUNT]
+    entries = list(zip(slate.slots.tolist(), slate.server_scores.tolist(), strict=True))
+    assert entries[:PAGE_SIZE] in [
+        sorted(zip(np.frombuffer(page.slots, "<u2").tolist(), page.scores, strict=True)) for page in pages
+    ]
+    popularities = client.cache.library.columns["popularity"].tolist()
+    group_scores = {score - popularities[slot] for slot, score in entries[PAGE_SIZE:]}
+    assert group_scores == {each.score for each in response.groups[1:]}
+    assert group_scores == {EXPLORATION_SCORE, CATEGORY_SCORE, RELATED_SCORE}
+
+
+def test_plain_sync_is_refused_with_the_remedy(catalog):
+    request = SyncRequest(token=b"", accepts_compact=False)
+    with pytest.raises(RefusalError, match="upgrade this app's SplitRank SDK") as error:
+        catalog.answer_sync(request, create_claims(), create_model(catalog.feature_space))
+    assert error.value.refusal.code == RefusalCode.MALFORMED
 
 
 def test_sale_hides_the_blocks_whose_prices_do_not_fit_and_needs_no_pack(catalog, client):
@@ -264,7 +281,7 @@ def test_release_that_enlarges_the_library_still_spreads_its_packs():
 def test_backlog_of_all_devices_shortens_the_interval_of_a_limited_number(catalog, client, monkeypatch):
     monkeypatch.setattr("splitrank.candidates.compact.get_monotonic_time", lambda: 1e9)
     change_items(catalog, 1000, draw_image)
-    request = client.cache.create_request(b"", accepts_compact=True, max_block_count=client.max_block_count)
+    request = client.cache.create_request(b"", max_block_count=client.max_block_count)
     inputs = request, client.claims, create_model(catalog.feature_space)
     bodies = (catalog.answer_sync(*inputs, max_bytes=DATAGRAM_LIMIT) for _ in range(300))
     intervals = [decode_sync_body(body).response.next_sync_ms for body in bodies]
@@ -339,7 +356,7 @@ def test_forged_continuation_gets_a_valid_response(catalog, client):
     for _ in range(400):
         values = [rng.choice([0, 0, 1, 2, 3, 5, 27, 255, 2**40]) for _ in range(rng.randrange(11))]
         request = msgspec.structs.replace(
-            client.cache.create_request(b"", accepts_compact=True),
+            client.cache.create_request(b""),
             continuation=msgspec.msgpack.encode(values)[: rng.choice([64, 64, 64, 3])],
             catalog_revision=rng.randrange(catalog.revision + 1),
             block_count=rng.choice([1, 5, 28, 255]),
@@ -403,7 +420,7 @@ def test_regions_that_differ_in_one_price_share_their_memory_and_their_encodings
         offers, "_encode_offers", lambda *inputs: encodings.append(1) or encode_offers(*inputs)
     )
     request, model = (
-        client.cache.create_request(b"", accepts_compact=True),
+        client.cache.create_request(b""),
         create_model(catalog.feature_space),
     )
     tracemalloc.start()

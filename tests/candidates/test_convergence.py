@@ -1,6 +1,7 @@
 """After any history, a device shows current offers, and its library converges to that of a new device."""
 
 import asyncio
+import dataclasses
 import operator
 import random
 from collections import Counter
@@ -10,16 +11,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fixtures.catalog import CompactClient, IndexClient, create_item, create_items, create_model, start_epoch
-from fixtures.libraries import REGIONS, draw_changes
+from fixtures.catalog import CompactClient, create_item, create_items, create_model, start_epoch
+from fixtures.libraries import REGIONS, draw_changes, read_expected_library
 from fixtures.seeds import list_seeds
 from splitrank.candidates.compact import PackLister
 from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
-from splitrank.candidates.index import CandidateIndex
 from splitrank.candidates.replica import CatalogReplica
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.device.cache import apply_sync_response
 from splitrank.device.library import TEXT_NAMES
+from splitrank.protocol.displays import decode_fields
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_PACK_BYTES
 from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.store.sqlite import SqliteStore
@@ -118,21 +119,15 @@ async def sync_client(rng, client, gateways, is_disturbed):
     def draw_event(probability):
         return is_disturbed and rng.random() < probability
 
-    request = client.cache.create_request(
-        b"",
-        accepts_compact=not draw_event(0.05),
-        max_block_count=client.max_block_count,
-        downloaded_pack_count=len(client.packs),
-        max_pack_bytes=rng.choice([0, 20_000]) if draw_event(0.2) else MAX_PACK_BYTES,
-    )
-    index, lister = gateway.index, gateway.lister
+    if draw_event(0.05):  # As after a plain sync of an SDK up to 0.4.0, or a first notice of schedules.
+        state = replace(client.cache.state, continuation=b"")
+        client.cache, client.packs = dataclasses.replace(client.cache, state=state), ()
+    client.max_pack_bytes = rng.choice([0, 20_000]) if draw_event(0.2) else MAX_PACK_BYTES
+    request, index, lister = client.create_request(), gateway.index, gateway.lister
     lister.is_overloaded = draw_event(0.25)
     inputs = request, client.claims, create_model(index.feature_space), b"", 60 * request.slate_counter
-    if request.accepts_compact:
-        max_bytes = rng.choice([1100, 2500, 5000]) if draw_event(0.9) else 11_000
-        content = await wait_for_encoding(index.answer_compact_sync, *inputs, lister, max_bytes)
-    else:
-        content = await wait_for_encoding(index.answer_sync, *inputs, rng.choice([0, 1]))
+    max_bytes = rng.choice([1100, 2500, 5000]) if draw_event(0.9) else 11_000
+    content = await wait_for_encoding(index.answer_sync, *inputs, lister, max_bytes)
     if draw_event(0.1):
         return None
     body = decode_sync_body(content, client.packs)
@@ -146,16 +141,12 @@ async def sync_client(rng, client, gateways, is_disturbed):
     return body.response
 
 
-@lru_cache(maxsize=8)
-def fill_new_library(catalog_state, feature_space, region):
-    client = IndexClient(region=region.decode())
-    client.sync(CandidateIndex(feature_space, catalog_state, EncodingBudget(), ()), is_personalized=False)
-    return client.cache.library
+read_cached_library = lru_cache(maxsize=8)(read_expected_library)
 
 
 def check_library(client, index):
     state, library = client.cache.state, client.cache.library
-    expected = fill_new_library(index.state, index.feature_space, client.claims.region)
+    expected = read_cached_library(index.state, index.feature_space, client.claims.region.decode())
     expected = expected.resize_blocks(library.block_count)
     is_shown, is_expected = (each.columns["availability"] == 1 for each in (library, expected))
     slots = np.flatnonzero(is_shown if state.detail_lag else is_shown | is_expected)
@@ -185,12 +176,13 @@ def disturb_client(rng, client, backups):
 
 @pytest.mark.slow
 @pytest.mark.virtual_time
-@pytest.mark.parametrize("seed", list_seeds(6, regression_seeds=(27,)))
+@pytest.mark.parametrize("seed", list_seeds(6))
 async def test_offers_are_always_current_and_the_library_converges(seed, tmp_path, monkeypatch):
     rng = random.Random(seed)
     monkeypatch.setattr(EncodingBudget, "is_exhausted", property(lambda _: rng.random() < 0.2))
     monkeypatch.setattr("splitrank.candidates.offers._PRECISION_BITS", (rng.randrange(1, 4), 0))
     monkeypatch.setattr("splitrank.candidates.compact._MAX_BACKLOG_BYTES", 60_000 if seed % 3 else 10_000)
+    monkeypatch.setattr("splitrank.device.library.decode_fields", lru_cache(maxsize=None)(decode_fields))
     for name, value in SMALL_LIMITS.items():
         monkeypatch.setattr(f"splitrank.{name}", value)
     shop, backups, counts = Shop(rng, tmp_path), {}, Counter()

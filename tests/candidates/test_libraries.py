@@ -7,9 +7,9 @@ from msgspec.structs import replace
 from fixtures.catalog import CompactClient, IndexClient, create_item, create_items
 from fixtures.libraries import REGIONS, change_catalog_and_client, check_client
 from fixtures.seeds import list_seeds
+from splitrank.candidates import offers
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.frames import FrameEncoder
-from splitrank.candidates.library import DEFAULT_FILL_BYTES
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.patches import ItemPatch
@@ -19,17 +19,18 @@ from splitrank.protocol.tables import NO_SLOT
 
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", list_seeds(4))
-def test_device_of_any_age_ends_each_sync_with_exactly_the_current_items(seed, monkeypatch):
+def test_device_of_any_age_catches_up_to_exactly_the_current_items(seed, monkeypatch):
     rng = random.Random(seed)
     monkeypatch.setattr(EncodingBudget, "is_exhausted", property(lambda _: rng.random() < 0.2))
     monkeypatch.setattr("splitrank.candidates.library._PRECISION_BITS", 1 + seed % 3)
-    monkeypatch.setattr("splitrank.candidates.frames.MAX_OVERLAY_ITEM_BYTES", 12_000)
+    monkeypatch.setattr("splitrank.candidates.offers._PRECISION_BITS", (1 + seed % 3, 0))
+    monkeypatch.setattr("splitrank.candidates.compact._MAX_BACKLOG_BYTES", 12_000)
     catalog = LocalCatalog(create_items(1900), slot_count=1700)
     spaces = [catalog.feature_space]
     clients = [IndexClient(rng.choice([5, 255, 255]), region=region) for region in REGIONS * 3]
     for _ in range(120):
         client = change_catalog_and_client(rng, catalog, spaces, clients)
-        client.sync(catalog.get_index(spaces[-1]), rng.choice([0, 1, 1, 10**6]))
+        client.sync(catalog.get_index(spaces[-1]))
         check_client(catalog, client)
 
 
@@ -44,22 +45,22 @@ def test_repricing_and_stockouts_behind_the_first_slots_resend_no_item():
         (2000, {"available": True}),
     ]:
         catalog.apply_changes([ItemPatch(f"item-{index}", values) for index in range(3000 - count, 3000)])
-        body = client.sync(catalog.get_index())
-        assert body.response.kept_block_count == 12
-        assert [(table.row_count, table.attributes) for table in body.updates] == [(count, None)]
-        assert client.response_size < 1500 + count
+        body = client.sync_once(catalog.get_index())
+        assert body.response.kept_block_count == 12 and client.is_current()
+        assert body.updates and all(table.attributes is None for table in body.updates)
+        assert client.response_size < 2000 + count
         check_client(catalog, client)
 
 
 @pytest.mark.slow
-def test_library_is_bounded_in_bytes_and_fills_within_an_hour():
+def test_library_is_bounded_in_bytes_and_fills_with_the_second_sync():
     rng = random.Random(1)
     catalog = LocalCatalog([create_item(index, image=rng.randbytes(200).hex()) for index in range(11_000)])
-    client, sizes = IndexClient(), []
-    while not sizes or client.cache.state.block_count < client.cache.state.total_block_count:
-        assert client.sync(catalog.get_index(), DEFAULT_FILL_BYTES).response.block_count >= 4
-        sizes.append(client.response_size)
-    assert 4 < len(sizes) <= 55 and 0.4 < sum(sizes) / MAX_LIBRARY_BYTES < 0.5  # It is nearly all text.
+    client, byte_count = IndexClient(), 0
+    for _ in range(2):
+        assert client.sync_once(catalog.get_index()).response.block_count >= 4
+        byte_count += client.response_size + sum(map(len, client.packs))
+    assert client.is_current() and 0.4 < byte_count / MAX_LIBRARY_BYTES < 0.5  # It is nearly all text.
 
 
 @pytest.mark.slow
@@ -69,13 +70,13 @@ def test_cursors_just_before_a_sale_share_its_overlay(monkeypatch):
         catalog.apply_changes([ItemPatch(f"item-{2990 + index}", {"price": "1.25"})])
         client.sync(catalog.get_index())
     catalog.apply_changes([ItemPatch(f"item-{index}", {"sale_price": "0.50"}) for index in range(2500)])
-    row_counts, encode_overlay = [], FrameEncoder.encode_overlay
+    row_counts, encode_offers = [], offers._encode_offers
 
-    def record_overlay(encoder, changed):
-        row_counts.append(len(changed.prices))
-        return encode_overlay(encoder, changed)
+    def record_overlay(step, slots, *arguments):
+        row_counts.append(len(slots))
+        return encode_offers(step, slots, *arguments)
 
-    monkeypatch.setattr(FrameEncoder, "encode_overlay", record_overlay)
+    monkeypatch.setattr(offers, "_encode_offers", record_overlay)
     for index, client in enumerate(clients):
         catalog.apply_changes([ItemPatch(f"item-{index}", {"price": "2.25"})])
         client.sync(catalog.get_index())
@@ -84,18 +85,19 @@ def test_cursors_just_before_a_sale_share_its_overlay(monkeypatch):
 
 
 @pytest.mark.slow
-def test_warm_index_compresses_no_block_or_overlay_even_for_a_new_feature_space(monkeypatch):
+def test_warm_index_encodes_no_block_even_for_a_new_feature_space(monkeypatch):
     catalog, returning_client = LocalCatalog(create_items(3000)), IndexClient()
     returning_client.sync(catalog.get_index())
     catalog.apply_changes([ItemPatch(f"item-{index}", {"title": f"Jacket {index}"}) for index in range(50)])
     catalog.apply_changes([ItemPatch(f"item-{index}", {"price": "1.25"}) for index in range(1500)])
     old_space, new_space = catalog.feature_space, catalog.reencode()
     catalog.get_index(old_space).warm_caches(max_cpu_seconds=60)
-    for method_name in ("encode_block", "encode_vectors", "encode_overlay"):
+    for method_name in ("encode_block", "encode_vectors"):
         monkeypatch.setattr(FrameEncoder, method_name, None)
     for feature_space in (new_space, old_space):
         for client in (returning_client, returning_client, IndexClient()):
-            client.sync(catalog.get_index(feature_space))
+            client.max_pack_bytes = 0  # Packs are encoded outside the event loop.
+            client.sync_once(catalog.get_index(feature_space))
             assert client.cache.state.feature_space == feature_space
             check_client(catalog, client)
 
@@ -105,16 +107,12 @@ def test_new_feature_space_keeps_the_items_and_paces_their_vectors():
     catalog, client = LocalCatalog(create_items(9000)), IndexClient(orders=["item-5"])
     client.sync(catalog.get_index())
     catalog.reencode()
-    response = client.sync(catalog.get_index(), DEFAULT_FILL_BYTES).response
-    assert (response.kept_block_count, response.vector_block_count) == (
-        36,
-        4,
-    ) and client.response_size < 16_000
+    response = client.sync_once(catalog.get_index()).response
+    assert response.kept_block_count == 36 and 0 < response.vector_block_count <= 4
+    assert client.response_size < 16_000 and len(client.get_slate()) >= 300
     assert all(any(item.vector) for item in client.get_slate().values())
-    counts = [
-        client.sync(catalog.get_index(), DEFAULT_FILL_BYTES).response.vector_block_count for _ in range(2)
-    ]
-    assert counts[0] < counts[1] == 36
+    response = client.sync_once(catalog.get_index()).response
+    assert (response.applied_pack_count, response.vector_block_count) == (1, 36)
 
 
 def test_slots_change_only_by_the_allowed_swaps_unless_the_ranking_is_replaced():
@@ -127,12 +125,13 @@ def test_slots_change_only_by_the_allowed_swaps_unless_the_ranking_is_replaced()
         + [replace(item, sales_rank=3 if item is items[-1] else 2500) for item in items[-40:]]
     )
     catalog.plan_libraries(swap_count=10)
-    assert [table.row_count for table in client.sync(catalog.get_index()).updates] == [11]
+    updates = client.sync_once(catalog.get_index()).updates
+    assert [table.row_count for table in updates if table.attributes is not None] == [11]
     item_numbers = client.cache.library.columns["item_number"]
     assert np.count_nonzero(item_numbers >= 5960) == 10 and 5999 in item_numbers[:1024]
     catalog.apply_changes([replace(item, sales_rank=6001 - item.sales_rank) for item in items])
     catalog.plan_libraries()
-    assert client.sync(catalog.get_index()).response.kept_block_count == 0
+    assert client.sync_once(catalog.get_index()).response.kept_block_count == 0
     assert client.cache.library.columns["item_number"][:1024].min() > 4500
 
 
@@ -161,8 +160,10 @@ def test_largest_items_fit_in_responses_even_if_all_of_them_change():
     for _ in range(2):
         images = ("".join(map(chr, rng.choices(range(33, 127), k=2996))) for _ in range(2000))
         catalog.apply_changes([CatalogItem(f"{index:04}", image=image) for index, image in enumerate(images)])
-        client.sync(catalog.get_index())
+        client.sync_once(catalog.get_index())
         assert len(client.get_slate()) >= 300
+        for _ in range(150):  # Neither one pack nor one response holds the changes.
+            client.sync_once(catalog.get_index())
         check_client(catalog, client)
 
 
@@ -199,11 +200,10 @@ def test_only_a_lasting_stockout_costs_an_item_its_slot():
     assert swap_counts == [0, 10]
 
 
-@pytest.mark.parametrize("is_compact", [False, True])
-def test_first_sync_has_1024_items_with_long_signed_urls(is_compact):
+def test_first_sync_has_1024_items_with_long_signed_urls():
     rng = random.Random(1)
     images = (f"https://images.example/{rng.randbytes(1000).hex()}" for _ in range(1100))
     catalog = LocalCatalog([create_item(index, image=image) for index, image in enumerate(images)])
     client = CompactClient()
-    client.sync_catalog(catalog) if is_compact else client.sync(catalog.get_index())
+    client.sync_catalog(catalog)
     assert len(client.get_items()) >= 1024

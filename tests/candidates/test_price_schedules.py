@@ -75,14 +75,13 @@ def test_offline_prices_are_those_of_the_shop_model(tmp_path, seed):
                 assert list_offline_tiles(client, unix_time) == expected
 
 
-@pytest.mark.parametrize("is_compact", [False, True])
-def test_item_outside_the_library_has_its_schedule(tmp_path, is_compact):
+def test_item_outside_the_library_has_its_schedule(tmp_path):
     catalog, client = LocalCatalog(create_items(1100)), CompactClient(max_block_count=4)
     rows = (f"{index},S,A,100,40,{START_TIME}\n{index},M,A,60,,\n" for index in range(300))
     import_file(
         catalog, tmp_path / "a.csv", "id,variant_id,title,price,sale_price,sale_end\n" + "".join(rows)
     )
-    client.sync_catalog(catalog, max_bytes=10**6) if is_compact else client.sync(catalog.get_index())
+    client.sync_catalog(catalog, max_bytes=10**6)
     inline_items = client.cache.slate.inline_items
     assert any(inline_items.get_text("price_schedule", slot) for slot in range(inline_items.slot_count))
     assert {tile[2] for tile in list_offline_tiles(client, START_TIME).values()} == {60}
@@ -157,20 +156,13 @@ def test_held_item_without_a_sale_gets_and_loses_a_schedule(tmp_path):
         assert list_offline_tiles(client, START_TIME)["a"][2] == expected
 
 
-@pytest.mark.parametrize("is_compact", [False, True])
 @pytest.mark.parametrize("has_first_item", [False, True])
 @pytest.mark.parametrize("is_upgraded", [False, True])
-def test_library_of_an_earlier_sdk_gets_its_schedules_after_the_upgrade(
-    is_compact, has_first_item, is_upgraded
-):
+def test_library_of_an_earlier_sdk_gets_its_schedules_after_the_upgrade(has_first_item, is_upgraded):
     variants = CatalogItem("", price="100", sale_price="40", sale_end=START_TIME), CatalogItem("", price="60")
     item = refresh_prices(CatalogItem("a", "A", variants=variants), START_TIME - DAY)
     catalog, client = LocalCatalog(create_items(1100) + [item] * has_first_item), CompactClient()
-    sync = (
-        partial(client.catch_up, catalog)
-        if is_compact
-        else lambda: [client.sync(catalog.get_index()).response]
-    )
+    sync = partial(client.catch_up, catalog)
     sync()
     catalog.apply_changes([item])
     sync()

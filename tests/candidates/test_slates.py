@@ -25,8 +25,8 @@ from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.catalog.view import CatalogView, compact_segments
 from splitrank.model.weights import CATEGORY_BIAS_COUNT, FEATURE_COUNT, create_initial_weights
-from splitrank.protocol.framing import read_frame
 from splitrank.protocol.items import compute_bucket
+from splitrank.protocol.messages import MAX_RESPONSE_BYTES
 from splitrank.protocol.sync_body import decode_sync_head
 
 
@@ -35,14 +35,8 @@ def list_slates(catalog, count, **options):
     return [client.sync(catalog.get_index()) and client.get_slate() for _ in range(count)]
 
 
-def list_related_frames(body):
-    scores, frames, offset = decode_sync_head(body).response.group_scores, [], 0
-    while offset < len(body):
-        frame, offset = read_frame(body, offset)
-        frames.append(frame)
-    return [
-        each for each, score in zip(frames[-len(scores) :], scores, strict=True) if score == RELATED_SCORE
-    ]
+def list_related_groups(body):
+    return [group for group in decode_sync_head(body).response.groups if group.score == RELATED_SCORE]
 
 
 def count_categories(slates):
@@ -61,17 +55,19 @@ def shared_catalog():
 def test_slate_has_300_distinct_items_or_the_whole_catalog_while_the_library_fills(item_count):
     catalog, client = LocalCatalog(create_items(item_count)), IndexClient()
     for counter in range(22):
-        client.sync(catalog.get_index(), fill_bytes=1, is_personalized=counter % 2)
+        client.max_block_count = 4 + counter
+        client.sync_once(catalog.get_index(), is_personalized=counter % 2)
         assert min(item_count, 300) <= len(client.get_slate()) <= 320
     assert len(client.get_items()) == item_count
 
 
 def test_slate_stays_full_when_most_best_sellers_become_unavailable():
     catalog, client = LocalCatalog(create_items(4000)), IndexClient()
-    client.sync(catalog.get_index(), fill_bytes=0)
+    client.max_pack_bytes = 0
+    client.sync_once(catalog.get_index())
     catalog.apply_changes([], [f"item-{index}" for index in range(3000)], plans_libraries=False)
     for each in (client, IndexClient()):
-        each.sync(catalog.get_index(), fill_bytes=0)
+        each.sync_once(catalog.get_index())
         assert len(each.get_slate()) >= 300 and min(each.get_items().values()).item_number >= 3000
 
 
@@ -96,14 +92,13 @@ def test_orders_add_their_related_items_and_categories_but_not_themselves(shared
     assert counts["Shop > Category 3"] >= 16 * 8
 
 
-@pytest.mark.parametrize("is_compact", [False, True])
-def test_gateway_without_encoding_budget_omits_no_group(is_compact, monkeypatch):
+def test_gateway_without_encoding_budget_omits_no_group(monkeypatch):
     slates, related_items = [], {"item-3": ["item-999", "item-400"]}
     for is_exhausted in (False, True):
         monkeypatch.setattr(EncodingBudget, "is_exhausted", is_exhausted)
         catalog = LocalCatalog(create_items(1000), related_items=related_items, slot_count=512)
         client = CompactClient(orders=["item-3"])
-        client.sync_catalog(catalog, max_bytes=1 << 20) if is_compact else client.sync(catalog.get_index())
+        client.sync_catalog(catalog, max_bytes=1 << 20)
         slates.append(client.get_slate())
     assert slates[0] == slates[1] and {"item-999", "item-400"} <= slates[1].keys()
 
@@ -113,7 +108,7 @@ def test_cached_related_groups_equal_those_of_a_new_gateway_after_any_changes():
     rng, item_ids = random.Random(0), [f"item-{index}" for index in range(1900)]
     related_items = {item_id: rng.sample(item_ids, 8) for item_id in item_ids[:30]}
     catalog = LocalCatalog(create_items(1900), related_items=related_items, slot_count=1024)
-    spaces, client, frame_count = [catalog.feature_space], IndexClient(), 0
+    spaces, client, group_count = [catalog.feature_space], IndexClient(), 0
     all_claims = [create_claims(region="DE", orders=item_ids[start : start + 3]) for start in range(0, 30, 3)]
     for _ in range(40):
         change_catalog_and_client(rng, catalog, spaces, [client])
@@ -121,12 +116,21 @@ def test_cached_related_groups_equal_those_of_a_new_gateway_after_any_changes():
         client.sync(index := catalog.get_index(spaces[-1]))
         new_index = CandidateIndex(spaces[-1], index.state, EncodingBudget(), ())
         request = replace(client.create_request(), library_id=index.state.catalog_id + b"DE")
+        model = create_model(spaces[-1])
         for claims in all_claims:
-            inputs = request, claims, create_model(spaces[-1]), b"", 60 * catalog.revision, 0
-            frames, expected = (list_related_frames(each.answer_sync(*inputs)) for each in (index, new_index))
-            assert frames == expected
-            frame_count += len(frames)
-    assert frame_count > 1000
+            inputs = (
+                request,
+                claims,
+                model,
+                b"",
+                60 * catalog.revision,
+                catalog.pack_lister,
+                MAX_RESPONSE_BYTES,
+            )
+            groups, expected = (list_related_groups(each.answer_sync(*inputs)) for each in (index, new_index))
+            assert groups == expected
+            group_count += len(groups)
+    assert group_count > 1000
 
 
 def test_cached_inline_item_disappears_if_a_compaction_follows_its_removal():
@@ -164,7 +168,7 @@ def test_regions_restrict_every_source_of_items():
     catalog.apply_changes([items[0], *items[2000:]])
     for region in ("US", "DE", "JP", "BR", ""):
         client = IndexClient(region=region, orders=["item-20", "item-60", "item-1"])
-        bodies = [client.sync(catalog.get_index()) for _ in range(30)]
+        bodies = [client.sync_once(catalog.get_index()) for _ in range(30)]
         tables = [table for body in bodies for table in (*body.updates, *body.groups) if table.displays]
         sent_sets = {items[number].regions for table in tables for number in table.attributes["item_number"]}
         assert sent_sets == {codes for codes in [*region_sets, ("JP",)] if region in codes or not codes}

@@ -80,9 +80,10 @@ def test_category_keeps_a_dozen_items_when_those_of_the_library_sell_out():
 def test_stockout_of_the_first_slots_and_its_end_cause_no_refill():
     catalog, client = LocalCatalog(create_items(3000)), IndexClient()
     client.sync(catalog.get_index())
+    client.max_pack_bytes = 0  # The moved items then arrive as rows.
     for is_available in (False, True):
         set_availability(catalog, range(2500), is_available)
-        assert client.sync(catalog.get_index()).response.kept_block_count == 12
+        assert client.sync_once(catalog.get_index()).response.kept_block_count == 12
         assert len(fetch_indexes(catalog, IndexClient(4))) >= 500
 
 

@@ -393,37 +393,6 @@ def test_one_failed_commit_in_the_first_install_leaves_a_library():
     assert phone.device.client.cache.library.block_count > 0
 
 
-def test_sync_that_timed_out_without_a_runner_is_retried_without_new_blocks():
-    phone = VirtualPhone()
-    phone.gateway.total_block_count, phone.gateway.blocks_per_sync = 30, 10
-    phone.open_feed()
-    client = phone.device.client
-    client.request_sync()
-    for _ in range(4):  # No request gets a response.
-        phone.clock.now = max(phone.clock.now, client.get_due_time())
-        client.poll_request()
-    phone.run_for(40)
-    assert (client.cache.state.slate_counter, client.cache.state.block_count) == (2, 10)
-    phone.sync_again()
-    assert client.cache.state.block_count == 20
-
-
-@pytest.mark.parametrize(("budget_bytes", "expected_counts"), [(0, [4, 4, 14]), (1, [10, 20, 30])])
-def test_library_without_a_runner_stops_growing_at_the_metered_budget(budget_bytes, expected_counts):
-    phone = VirtualPhone(metered_daily_pack_bytes=budget_bytes)
-    phone.gateway.total_block_count, phone.gateway.blocks_per_sync = 40, 10
-    phone.open_feed()
-    phone.restart()
-    phone.open_feed()
-    block_counts = [phone.device.client.cache.state.block_count]
-    phone.clock.unix_offset += 86400
-    for is_metered in (True, False):
-        phone.device.set_metered(is_metered)
-        phone.sync_again()
-        block_counts.append(phone.device.client.cache.state.block_count)
-    assert block_counts == expected_counts
-
-
 @pytest.mark.parametrize("file_name", ["feed.db", "feed.db.budget"])
 @pytest.mark.parametrize("content", [None, b"", b"corrupt" * 1000], ids=["deleted", "truncated", "corrupt"])
 def test_file_that_is_lost_while_the_app_runs_is_written_again(tmp_path, file_name, content):

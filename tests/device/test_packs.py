@@ -7,11 +7,11 @@ import pytest
 
 from fixtures.catalog import create_items
 from fixtures.catalog_phone import CatalogPhone
-from fixtures.scripted_gateway import GATEWAYS, create_refusal
+from fixtures.scripted_gateway import GATEWAYS, VirtualPhone, create_refusal
 from splitrank.candidates.fields import encode_value
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.patches import ItemPatch
-from splitrank.protocol.messages import SyncRequest
+from splitrank.protocol.messages import PACKS_PATH, SyncRequest
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.wire import decode_request
 
@@ -88,13 +88,65 @@ def test_refused_download_is_not_repeated_before_the_next_sync(catalog):
     assert len(times) >= 4 and all(later - earlier > 44 for earlier, later in pairwise(times))
 
 
+def create_phone_with_own_io(catalog, **options):
+    """As the manual says, it POSTs every request's body to its path, and ignores `Request.download`."""
+    phone = VirtualPhone(**options)
+    reference = CatalogPhone(catalog)
+    phone.answer = lambda path, body: (
+        (200, catalog.read_pack(path)) if path.startswith(PACKS_PATH) else reference.answer(path, body)
+    )
+    return phone
+
+
+def test_own_io_fills_its_library_from_the_gateways_although_the_shop_has_a_cdn(catalog):
+    catalog.pack_lister.url_field = encode_value("pack_url", CDN_URL)
+    phone = create_phone_with_own_io(catalog)
+    phone.open_feed()
+    assert count_blocks(phone) == BLOCK_COUNT
+    assert {request.gateways[0] for _, request in phone.sent} <= set(GATEWAYS)
+
+
+def test_library_with_own_io_stops_growing_at_the_metered_budget(catalog):
+    phone, block_counts = create_phone_with_own_io(catalog, metered_daily_pack_bytes=80_000), []
+    for is_metered in (True, True, False):
+        phone.restart()
+        phone.device.set_metered(is_metered)
+        phone.open_feed()
+        phone.run_for(200)
+        block_counts.append(count_blocks(phone))
+    assert block_counts == [16, 16, BLOCK_COUNT]
+
+
+def test_failed_download_with_own_io_spends_the_budget_and_waits_for_the_next_sync(catalog):
+    phone = create_phone_with_own_io(catalog, metered_daily_pack_bytes=250_000)
+    answer = phone.answer
+    phone.answer = lambda path, body: None if path.startswith(PACKS_PATH) else answer(path, body)
+    phone.open_feed()
+    phone.run_for(600)
+    times = [time for time, request in phone.sent if request.download]
+    assert 2 <= len(times) <= 4 and all(later - earlier > 44 for earlier, later in pairwise(times))
+
+
+def test_sync_that_timed_out_with_own_io_is_retried_without_packs(catalog):
+    phone = create_phone_with_own_io(catalog)
+    client = phone.device.client
+    phone.device.start_session()
+    for _ in range(4):  # No request gets a response.
+        phone.clock.now = max(phone.clock.now, client.get_due_time())
+        client.poll_request()
+    phone.run_for(40)
+    assert (client.cache.state.slate_counter, count_blocks(phone), len(phone.sent)) == (1, 4, 1)
+    phone.run_for(80)
+    assert count_blocks(phone) == BLOCK_COUNT
+
+
 def reprice_items(catalog):
     prices = {f"item-{index}": f"{index * 2654435761 % 10**9}.5" for index in range(5000)}
     catalog.apply_changes([ItemPatch(item_id, {"price": price}) for item_id, price in prices.items()])
     return prices
 
 
-def test_blocks_without_current_prices_stay_hidden_after_a_restart_and_at_an_older_gateway(catalog):
+def test_blocks_without_current_prices_stay_hidden_after_a_restart_and_a_refusal(catalog):
     phone = CatalogPhone(catalog)
     phone.open_feed()
     last_tile, prices = phone.device.get_next_tiles(5000)[-1], reprice_items(catalog)
@@ -104,14 +156,13 @@ def test_blocks_without_current_prices_stay_hidden_after_a_restart_and_at_an_old
     tiles = phone.device.get_next_tiles(5000)
     assert 1024 <= len(tiles) < 4000 and all(tile.price == prices[tile.item_id] for tile in tiles)
 
-    def refuse_new_fields(path, body, *max_bytes):
-        request = decode_request(body, SyncRequest)
-        if request.accepts_compact or request.continuation or request.max_pack_bytes:
-            return create_refusal(RefusalCode.MALFORMED)
-        return phone.answer_from_catalog(path, body)
-
-    phone.answer = refuse_new_fields
+    phone.answer = lambda *request: create_refusal(RefusalCode.MALFORMED)
+    phone.device.request_sync()
+    phone.run_for(5)
+    assert decode_request(phone.sent[-1][1].body, SyncRequest).accepts_compact
+    phone.answer = phone.answer_from_catalog
     phone.open_feed()
+    phone.run_for(40)
     assert {tile.item_id: tile.price for tile in phone.device.get_next_tiles(5000)} == prices
 
 

@@ -220,9 +220,9 @@ def test_combinations_of_arms_follow_the_catalog_together(monkeypatch):
         index = shop.catalog.get_index()
         for unit_code, client in enumerate(clients):
             variant = shop.selector.select_variant(client.claims._replace(unit_code=unit_code))
-            body = index.answer_sync(
-                client.create_request(), client.claims, shop.model, b"", 0, 0, False, variant
-            )
+            client.max_pack_bytes, lister = 0, shop.catalog.pack_lister
+            inputs = client.create_request(), client.claims, shop.model, b"", 0, lister, 1 << 20
+            body = index.answer_sync(*inputs, is_personalized=False, variant=variant)
             client.cache = apply_sync_response(client.cache, decode_sync_head(body), 0, keeps_items=False)
             if round_index:
                 monkeypatch.setattr(

@@ -75,7 +75,8 @@ def test_arm_excludes_a_candidate_source(source, expected_scores):
     shop.apply_settings()
     for arm_code in (None, compute_name_code("test/a")):
         shop.open_phone(order_keys=compute_item_key("item-1"), arm_code=arm_code)
-    assert [set(each.group_scores) for each in shop.responses] == [{0, 24, 64, 80}, expected_scores]
+    scores = [{group.score for group in each.groups} for each in shop.responses]
+    assert scores == [{0, 24, 64, 80}, expected_scores]
 
 
 async def test_invalid_commands_change_nothing(tmp_path):

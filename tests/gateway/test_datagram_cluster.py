@@ -82,9 +82,10 @@ class Phone:
         self.cursor = decode_response(response.body, SyncResponse)
 
     def encode_sync(self, **fields):
-        """Without a feature space, the response has the model and vectors, and needs over three parts."""
+        """Without a feature space, the response has the model, vectors and a block: over three parts."""
         names = ("model_version", "library_id", "catalog_revision", "block_count")
         fields |= {name: getattr(self.cursor, name) for name in names}
+        fields["block_count"] -= 1
         return encode_message(SyncRequest(token=self.token, **fields))
 
     def encode_upload(self):

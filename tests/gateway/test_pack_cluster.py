@@ -26,7 +26,7 @@ ITEM_COUNT, BLOCK_COUNT = 5000, 20
 
 
 def create_device(gateway_url, operator, name="phone"):
-    options = DeviceOptions(accepts_compact=True)
+    options = DeviceOptions()
     return Device(
         gateways=[gateway_url], token=operator.issue_token(name), storage=MemoryStorage(), options=options
     )

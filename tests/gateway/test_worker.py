@@ -88,7 +88,7 @@ class GatewayClient:
         message, updates, groups = decode_sync_body(response.body)
         assert sum(group.row_count for group in groups) >= 300
         tags = {table.feature_space for table in (*updates, *groups) if table.vectors is not None}
-        assert tags <= {(message.model or previous.model).feature_space}
+        assert tags <= {(message.model or previous.model).feature_space, None}  # Rows name no tag.
         return message
 
     async def sync_until(self, condition, previous=None, **fields):
@@ -236,6 +236,14 @@ async def test_flooding_device_is_limited_and_others_are_not(gateway):
 
     assert {refusal.code for refusal in await wait_until(send_burst)} == {RefusalCode.RATE_LIMITED}
     await gateway.sync()
+
+
+async def test_plain_sync_is_refused_and_a_damaged_one_does_not_make_an_older_app_send_it(gateway):
+    refusal = (await gateway.send_sync(accepts_compact=False)).refusal
+    assert refusal.code == RefusalCode.MALFORMED and "upgrade this app's SplitRank SDK" in refusal.message
+    request = encode_message(SyncRequest(token=gateway.issue_token()))
+    refusal = (await gateway.send(SYNC_PATH, request[:-1] + bytes([request[-1] ^ 1]))).refusal
+    assert refusal.code == RefusalCode.UNAVAILABLE and "CRC-32" in refusal.message
 
 
 async def test_one_token_cannot_pull_unlimited_bytes(gateway):

@@ -29,6 +29,11 @@ TAPPED_CATEGORY = "Department 7 > Category 7"
 SHARD_COUNT = 4
 REGIONS = ("DE", "FR", "IT", "ES", "NL", "BE", "AT", "PL", "SE")
 COLLECTION_SECONDS = 45  # The previous release collects a blob that has been unreferenced for 30 s.
+# What the apps of a release report if they must upgrade before they can sync.
+SYNC_ERRORS = {
+    "0.1.0": {"python": "upgrade the app", "typescript": "404 not_found"},
+    "0.2.0": {"python": "upgrade this app", "typescript": "400 malformed"},
+}
 CREATE_CLUSTER = """
 import pathlib, sys
 from splitrank.cluster.launcher import LocalCluster
@@ -171,22 +176,22 @@ class Shop:
 
     def upgrade_outdated_phone(self, phone):
         """Its original has already sent the same queued upload."""
-        if self.release.version == "0.1.0":
-            expected_error = "upgrade the app" if phone.language == "python" else "404 not_found"
+        if expected_errors := SYNC_ERRORS.get(self.release.version):
+            expected_error = expected_errors[phone.language]
             assert expected_error in list_values(phone.run_app("fail_sync"), "error", "error")[0]
         self.check_cached_feed(phone)
         phone.is_upgraded = True
         phone.run_app("upload")
 
     def use_released_client(self, language):
-        """An app with protocol 2 keeps re-ranking and uploading."""
+        """An app with compact syncs keeps re-ranking and uploading."""
         phone = self.upload_from_new_phone(language)
         (tiles,) = list_values(phone.run_app("sync", "list_tiles", "upload"), "tiles", "tiles")
         assert len(tiles) >= 100
         for item_id, _, price, is_reranked in tiles:
             assert is_reranked and (item_id.startswith("added-") or price == self.items[item_id]["price"])
 
-    def check_price_change(self, writer, gateway, price):
+    def check_price_change(self, writer, gateway, price, is_gateway_upgraded):
         """A change through one release reaches a device through the other."""
 
         def get_shown_prices():
@@ -195,6 +200,7 @@ class Shop:
             return [price for item_id, _, price, _ in tiles if item_id == "item-3"]
 
         phone = self.create_phone("python", machines=[gateway])
+        phone.is_upgraded = is_gateway_upgraded and self.release.version in SYNC_ERRORS
         poll_until(lambda: self.upsert_item(writer, self.items["item-3"] | {"price": price}) == 200)
         poll_until(lambda: get_shown_prices() == [price])
 
@@ -218,7 +224,7 @@ class Shop:
         poll_until(self.is_converted_model_served)
         run_in_parallel(self.upgrade_returning_phone, self.returning_phones)
         run_in_parallel(self.upgrade_outdated_phone, self.outdated_phones)
-        if self.release.version != "0.1.0":
+        if self.release.version not in SYNC_ERRORS:
             run_in_parallel(self.use_released_client, LANGUAGES)
         machine.run_command("publish")
         run_in_parallel(self.resolve_receipts, self.phones)
@@ -371,8 +377,8 @@ def test_rolling_upgrade_of_three_nodes(shop):
                     shop.upload_from_new_phone(LANGUAGES[shard % 2], [gateway], is_upgraded, token)
 
             run_in_parallel(upload_to_shard, range(SHARD_COUNT))
-            shop.check_price_change(machine, machines[-1], f"{index}.11")
-            shop.check_price_change(machines[-1], machine, f"{index}.22")
+            shop.check_price_change(machine, machines[-1], f"{index}.11", machine is machines[-1])
+            shop.check_price_change(machines[-1], machine, f"{index}.22", True)
             publisher = machine
             if shop.release.version == "0.2.0" and machine is not machines[-1]:
                 versions, result = shop.list_versions(), machine.run_command("publish", check=False)

@@ -83,12 +83,14 @@ test("a pack over the metered budget waits for another network", async () => {
   expect(phone.device.libraryFraction).toBe(1);
 });
 
-test("a gateway that refuses the compact fields gets a plain request at once", async () => {
+test("a sync that is refused as malformed is repeated as a compact sync", async () => {
   phone.answer = (url, body, signal) =>
-    decodeMessage(SyncRequest, body).maxPackBytes ? refuse(400, "malformed") : phone.serve(url, body, signal);
+    phone.sent.length === 1 ? refuse(400, "malformed") : phone.serve(url, body, signal);
   phone.device.startSession();
-  await runFor(0.1);
-  expect([phone.sent.length, phone.countEvents("install")]).toEqual([2, 1]);
+  await runFor(5);
+  const requests = phone.sent.map(({ body }) => decodeMessage(SyncRequest, body));
+  expect(requests.map(({ acceptsCompact }) => acceptsCompact)).toEqual([true, true]);
+  expect(phone.countEvents("install")).toBe(1);
 });
 
 test("the bytes of an unfinished download count against the metered budget of the next run", async () => {
@@ -102,19 +104,6 @@ test("the bytes of an unfinished download count against the metered budget of th
   await openFeed(phone, () => new Response(PACK), options);
   await runFor(100);
   expect(phone.device.libraryFraction).toBe(0.5);
-});
-
-test("plain requests ask for no new blocks once the metered budget is spent", async () => {
-  await phone.restart(true, { meteredDailyPackBytes: 1 });
-  phone.slate = createSlate({ blockCount: 5 });
-  phone.answer = (url, body, signal) =>
-    decodeMessage(SyncRequest, body).acceptsCompact
-      ? refuse(400, "malformed")
-      : phone.serve(url, body, signal);
-  phone.device.startSession();
-  await runFor(80);
-  const [, first, second] = phone.sent.map(({ body }) => decodeMessage(SyncRequest, body).maxBlockCount);
-  expect([first > 5, second]).toEqual([true, 5]);
 });
 
 test.each([

@@ -19,19 +19,18 @@ class CategoryIndex:
         keys = encoder.view.get_chain(ITEMS).get_rows(item_numbers, _CATEGORY_DTYPE)["category"] << 16 | slots
         order = keys.argsort()
         self._keys, self._slots = keys[order].data, slots[order].data
-        self._scores = encoder.get_popularities(item_numbers)[order].tobytes()
 
     def list_categories(self) -> set[int]:
         return {key >> 16 for key in self._keys}
 
     def list_groups(
         self, category: int, slot_count: int, group_size: int, max_group_count: int
-    ) -> list[tuple[bytes, bytes]]:
-        """Return the first slots of `category` that are below `slot_count`, with their popularities."""
+    ) -> list[bytes]:
+        """Return the first slots of `category` that are below `slot_count`, in groups."""
         start = bisect_left(self._keys, category << 16)
         end = bisect_left(self._keys, category << 16 | slot_count, start)
         parts = [
             slice(index, min(index + group_size, end))
             for index in range(start, end, group_size)[:max_group_count]
         ]
-        return [(self._slots[part].tobytes(), self._scores[part]) for part in parts]
+        return [self._slots[part].tobytes() for part in parts]

@@ -48,7 +48,6 @@ from splitrank.protocol.tables import (
 )
 from splitrank.protocol.wire import parse_message
 
-MAX_OVERLAY_ITEM_BYTES = 1 << 20  # A device that lacks more than this refills its later blocks instead.
 _ROW_BYTES = 32
 _EMPTY_DISPLAY = PLAIN_PREFIX + b"\t" * 6
 _OFFER_NAMES = "price", "currency", "sale_price", "start", "end"
@@ -143,18 +142,6 @@ def deflate_vectors(frames: bytes) -> bytes:
     return create_frame(message.SerializeToString()) + frames[end:]
 
 
-@lru_cache(maxsize=1 << 14)
-def encode_references(slots: bytes, scores: bytes) -> bytes:
-    """`slots` are 16-bit. The cache spans library sizes, regions and plans, which share most groups."""
-    slot_array = np.frombuffer(slots, np.uint16)
-    order = slot_array.argsort()
-    return encode_table(
-        ItemTable(
-            row_count=len(order), slots=slot_array[order], scores=np.frombuffer(scores, np.uint8)[order]
-        )
-    )
-
-
 @lru_cache(maxsize=1 << 16)
 def _has_ascii_names(display: bytes, dictionary: bytes) -> bool:
     """Devices derive only the buckets of such names, because platforms fold other letters differently."""
@@ -178,7 +165,7 @@ class FrameEncoder:
     region: str
     feature_space: bytes
     plan: Plan
-    omits_buckets: bool = False  # Those that a client of compact syncs derives.
+    omits_buckets: bool = False  # Those that a device derives.
 
     @cached_property
     def first_revision(self) -> int:
@@ -270,7 +257,7 @@ class FrameEncoder:
             content = create_frame(message.SerializeToString()) + content[end:]
         return frames._replace(content=content, feature_space=self.feature_space)
 
-    def encode_overlay(self, changed: ChangedSlots, max_item_bytes: int | None = None) -> Frames:
+    def encode_overlay(self, changed: ChangedSlots, max_item_bytes: int) -> Frames:
         frames, numbers, max_block_count = [], self.plan.item_numbers, MAX_BLOCK_COUNT
         slots, whole_slots = changed.availabilities, changed.items
         if len(changed.items):
@@ -278,9 +265,7 @@ class FrameEncoder:
             whole_slots, hidden_slots = changed.items[is_visible], changed.items[~is_visible]
             slots = np.sort(np.append(slots, hidden_slots))
             lengths = self.view.get_chain(ITEMS).get_rows(numbers[whole_slots], _LENGTH_DTYPE)["length"]
-            fitting_count = np.cumsum(lengths + _ROW_BYTES).searchsorted(
-                max_item_bytes or MAX_OVERLAY_ITEM_BYTES
-            )
+            fitting_count = np.cumsum(lengths + _ROW_BYTES).searchsorted(max_item_bytes)
             if fitting_count < len(whole_slots):
                 max_block_count = int(whole_slots[fitting_count]) // BLOCK_SIZE
             if len(whole_slots := whole_slots[:fitting_count]):
@@ -326,7 +311,7 @@ class FrameEncoder:
     def read_related(self, slots: IndexArray) -> ItemTable:
         return _create_table(slots, related_slots=self._get_related_slots(self.plan.item_numbers[slots]))
 
-    def read_inline_item(self, item_number: int, omits_buckets: bool) -> RowItem | None:
+    def read_inline_item(self, item_number: int) -> RowItem | None:
         """Return None unless it is available. A sync waits for this, so it reads single rows."""
         view, region = self.view, self.region
         availability = view.read_regional_row(AVAILABILITIES, region, item_number, "availability")
@@ -337,7 +322,7 @@ class FrameEncoder:
         offer = view.read_regional_row(PRICES, region, item_number, *_OFFER_NAMES)
         assert description and vector and offer
         display = description.pop()
-        is_derived = omits_buckets and _has_ascii_names(display, view.display_dictionary)
+        is_derived = _has_ascii_names(display, view.display_dictionary)
         buckets = DERIVED_BUCKETS if is_derived else tuple(description)
         texts = offer[0].decode(), offer[1].decode(), offer[2].decode()
         priors, period = view.read_priors(item_number), (offer[3], offer[4])

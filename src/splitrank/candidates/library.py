@@ -8,8 +8,7 @@ journal/library-server.md has the costs.
 import math
 from bisect import bisect_left
 from dataclasses import replace
-from functools import lru_cache, partial
-from typing import NamedTuple
+from functools import lru_cache
 
 import numpy as np
 
@@ -27,38 +26,24 @@ from splitrank.candidates.frames import (
     FrameEncoder,
     Frames,
     deflate_vectors,
-    find_changed_slots,
 )
 from splitrank.candidates.moved_offers import MovedOffers
 from splitrank.candidates.offers import OfferOverlay, list_offer_overlays
-from splitrank.candidates.overlays import OverlayCache, OverlayKey, share_encoding
+from splitrank.candidates.overlays import OverlayCache
 from splitrank.candidates.steps import LibraryStep, summarize_slots
 from splitrank.candidates.withdrawals import WithdrawalList
-from splitrank.catalog.pages import PREFIX_BLOCK_COUNTS, SLATE_SIZE
+from splitrank.catalog.pages import SLATE_SIZE
 from splitrank.environment import get_monotonic_time
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT
 
-DEFAULT_FILL_BYTES = 48_000  # For each sync. The last block may exceed it.
-# A device with fewer blocks fills faster, except in its first response, for which the shopper waits.
-_FAST_FILL_BLOCK_COUNT = 28
-_FAST_FILL_FACTOR = 3
-_MAX_UPDATE_BYTES = 2_800_000  # Leaves room for a block of the largest items, and the slate.
-_MAX_OVERLAY_BYTES = 2_000_000
 _MAX_CACHED_OVERLAY_BYTES = 128 << 20  # For all regions, and an eighth of it for one.
 _MAX_MEMOIZED_COUNT = 1024
 # To share its overlay with others, a cursor is rounded down by less than 2**-bits of the changes since.
 _PRECISION_BITS = 3
-_COARSE_PRECISION_BITS = 1  # While a device fills its library, or the encoding budget is exhausted.
-_MAX_FULL_OVERLAY_CHANGE_COUNT = 64  # An overlay this small is not cut to the blocks that a device holds.
 _MAX_RETURN_COUNT = 256  # Any others rank without a vector until their details arrive.
 _FILL_REVISION_SECONDS = 5.0
 
 _deflate_cached_vectors = lru_cache(maxsize=256)(deflate_vectors)
-
-
-class Updates(NamedTuple):
-    contents: list[bytes]
-    cursor: tuple[int, int, int, int]  # The counts of kept blocks, blocks, vector blocks and frames.
 
 
 class RegionLibrary:
@@ -74,7 +59,6 @@ class RegionLibrary:
         self._reset_counts(0)
         self._blocks: dict[int, Frames] = {}
         self._vector_blocks: dict[int, Frames] = {}
-        self._overlays = OverlayCache[Frames](budget)
         self._vector_overlays = OverlayCache[Frames](budget)
         self._offers = OverlayCache[OfferOverlay](budget)
         self._rows: RowCache = {}
@@ -86,7 +70,6 @@ class RegionLibrary:
         """Cached frames get the vectors of `feature_space` when they are next used."""
         self.encoder = replace(self.encoder, feature_space=feature_space)
         self.last_step = self.last_step._replace(encoder=self.encoder)
-        self._full_updates.clear()
         self._detail_logs.clear()
         self._rows.clear()
 
@@ -96,7 +79,6 @@ class RegionLibrary:
         self.encoder = step.encoder
         self.withdrawals.follow_view(step.encoder.view)
         plan, summary = step.encoder.plan, step.summary
-        self._full_updates: dict[tuple[int, int], Updates] = {}  # For full libraries, at this revision.
         self._offer_chains: dict[int, list[OfferOverlay]] = {}  # By starting revision.
         self._detail_logs: dict[int, DetailLog] = {}  # By block count.
         self._moved_offers: MovedOffers | None = None
@@ -105,17 +87,15 @@ class RegionLibrary:
         discard_rows(self._rows, step.changed_slots)
         self.first_revision = step.encoder.first_revision
         max_bytes = _MAX_CACHED_OVERLAY_BYTES // max(len(step.encoder.view.named_regions), 8)
-        self._overlays.max_bytes = self._offers.max_bytes = max_bytes // 2
+        self._offers.max_bytes = max_bytes // 2
         self._vector_overlays.max_bytes = max_bytes // 16
         np.maximum(self._block_revisions, summary.block_revisions, out=self._block_revisions)
-        counted_revisions = self._change_counts.revisions
-        if counted_revisions[0] != self.first_revision or len(counted_revisions) > len(Change) * len(
-            plan.revisions
-        ):
+        all_revisions = self._offer_counts.revisions, self.detail_counts.revisions
+        is_too_long = max(map(len, all_revisions)) > len(Change) * len(plan.revisions)
+        if is_too_long or all_revisions[0][0] != self.first_revision:
             self._reset_counts(self.first_revision)
             summary = summarize_slots(step.slot_revisions, plan.sorted_slots, self.first_revision)
-        all_counts = self._change_counts, self._offer_counts, self.detail_counts
-        for counts, tally in zip(all_counts, summary.tallies, strict=True):
+        for counts, tally in zip((self._offer_counts, self.detail_counts), summary.tallies, strict=True):
             counts.add_changes(tally)
         self.is_available[step.changed_slots] = step.is_available
         self.is_available[len(plan.item_numbers) :] = False
@@ -152,64 +132,14 @@ class RegionLibrary:
         return self._slate_positions[block_count]
 
     def _reset_counts(self, first_revision: int) -> None:
-        self._change_counts = ChangeCounts(first_revision)
         self._offer_counts = ChangeCounts(first_revision)
         self.detail_counts = ChangeCounts(first_revision)
 
     def warm_caches(self) -> None:
-        """Encode the blocks, and the overlays of devices that hold or are filling the whole library."""
-        max_count, counts = self.encoder.plan.block_count, self._change_counts
-        for block_index in range(max_count):
+        """Encode the blocks that a slate needs, and their vectors. Packs have the others."""
+        for block_index in range(min(self.min_block_count, self.encoder.plan.block_count)):
             self._blocks[block_index] = self.encoder.encode_block(block_index)
             self._vector_blocks[block_index] = self.encoder.encode_vectors(block_index)
-        for revision in {counts.round_revision(each, _PRECISION_BITS) for each in counts.revisions[:-1]}:
-            for block_count in PREFIX_BLOCK_COUNTS:
-                self._get_overlay(revision, min(block_count, max_count), max_count)
-
-    def list_updates(
-        self, since_revision: int, kept_count: int, vector_count: int, max_count: int, fill_bytes: int
-    ) -> Updates:
-        """Return vectors, blocks and then overlays for a device that holds `kept_count` blocks."""
-        max_count = min(max_count, self.encoder.plan.block_count)
-        is_full = kept_count >= max_count and vector_count >= max_count
-        if is_full and (updates := self._full_updates.get((since_revision, max_count))):
-            return updates
-        key = since_revision, max_count
-        kept_count = min(kept_count, max_count) if since_revision >= self.first_revision else 0
-        if not kept_count:
-            since_revision = self.get_fill_revision()
-        block_count, vector_count = kept_count, min(vector_count, kept_count)
-        contents, frame_count, size = [], 0, 0
-        if 0 < vector_count == kept_count < _FAST_FILL_BLOCK_COUNT:
-            fill_bytes *= _FAST_FILL_FACTOR
-        max_size = _MAX_UPDATE_BYTES - (_MAX_OVERLAY_BYTES if kept_count else 0)
-        while vector_count < max_count and size < (
-            max_size if vector_count < self.min_block_count else min(fill_bytes, max_size)
-        ):
-            frames = self._get_block(vector_count, vector_count < kept_count, since_revision)
-            block_count += vector_count >= kept_count
-            vector_count += 1
-            contents.append(frames.content)
-            frame_count += frames.frame_count
-            size += len(frames.content)
-
-        size = 0
-        while since_revision < self._change_counts.revisions[-1]:
-            frames = self._get_overlay(since_revision, block_count, max_count)
-            since_revision, complete_count = frames.revision, frames.max_block_count
-            contents.append(frames.content)
-            frame_count += frames.frame_count
-            size += len(frames.content)
-            if complete_count < block_count:
-                kept_count, block_count = min(kept_count, complete_count), complete_count
-                vector_count = min(vector_count, complete_count)
-            if size > _MAX_OVERLAY_BYTES or complete_count < self.min_block_count:
-                self._fill_revision_expiry = 0.0  # Current blocks need no overlay.
-                return self.list_updates(0, 0, 0, max_count, fill_bytes)
-        updates = Updates(contents, (kept_count, block_count, vector_count, frame_count))
-        if is_full and kept_count == max_count and len(self._full_updates) < _MAX_MEMOIZED_COUNT:
-            self._full_updates[key] = updates
-        return updates
 
     def get_fill_revision(self) -> int:
         """Return the oldest revision of the blocks for an empty device. It changes seldom, and so do they."""
@@ -240,40 +170,8 @@ class RegionLibrary:
             frames = cache[block_index] = self.encoder.replace_vectors(frames)
         return frames
 
-    def _get_overlay(self, since_revision: int, block_count: int, max_count: int) -> Frames:
-        """Return an overlay from at most `since_revision` to a later revision.
-
-        Rounding is by changes and not by revisions, so that all cursors just before a sale share its overlay.
-        """
-        counts = self._change_counts
-        change_count = counts.count_changes(since_revision)
-        if change_count <= _MAX_FULL_OVERLAY_CHANGE_COUNT:
-            block_count = max_count
-        rounded_count = min(1 << (block_count - 1).bit_length(), self.encoder.plan.block_count)
-        for bits in (_PRECISION_BITS, _COARSE_PRECISION_BITS)[block_count < max_count :]:
-            key = counts.round_revision(since_revision, bits), rounded_count
-            frames = self._overlays.entries.get(key)
-            if frames and counts.count_changes(frames.revision) <= change_count >> bits:
-                if frames.feature_space != self.encoder.feature_space:
-                    frames = self._overlays.entries[key] = self.encoder.replace_vectors(frames)
-                return frames
-            if not self.budget.is_exhausted:
-                break
-        return self._encode_overlay(key)
-
-    def _encode_overlay(self, key: OverlayKey) -> Frames:
-        self._overlays.require_idle(key)
-        changed = find_changed_slots(self.last_step.slot_revisions, *key)
-        row_count = sum(map(len, changed)) + 3 * len(changed.items)
-        encoder = self.encoder
-        description = encoder.feature_space, *map(len, changed)
-        encode = share_encoding(
-            encoder, np.concatenate(changed), description, partial(encoder.encode_overlay, changed)
-        )
-        return self._overlays.encode_overlay(key, row_count, encode)
-
     def list_block_frames(self, block_index: int, is_held: bool, since_revision: int) -> list[bytes]:
-        """Return a block for a compact response; if it `is_held`, only its vectors."""
+        """Return a block for a response; if it `is_held`, only its vectors."""
         frames = self._get_block(block_index, is_held, since_revision)
         return [_deflate_cached_vectors(frames.content)] if frames.content else []
 

@@ -7,7 +7,6 @@ import numpy as np
 from splitrank.candidates.compact import PackLister
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.index import CandidateIndex, CatalogState
-from splitrank.candidates.library import DEFAULT_FILL_BYTES
 from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.candidates.packs import PackStore
 from splitrank.candidates.slates import CatalogCounts
@@ -111,7 +110,6 @@ class LocalCatalog:
         claims: TokenClaims,
         model: Model,
         *,
-        fill_bytes: int = DEFAULT_FILL_BYTES,
         max_bytes: int = MAX_RESPONSE_BYTES,
         unix_time: int | None = None,
         gateways: tuple[GatewayAddress, ...] = (),
@@ -130,11 +128,9 @@ class LocalCatalog:
             self.get_index(model.feature_space),
             encode_fields(SyncResponse, gateways=gateways),
         )
-        if request.accepts_compact:
-            return index.answer_compact_sync(
-                request, claims, model, fields, unix_time, self.pack_lister, max_bytes, gateways_field
-            )
-        return index.answer_sync(request, claims, model, fields + gateways_field, unix_time, fill_bytes)
+        return index.answer_sync(
+            request, claims, model, fields, unix_time, self.pack_lister, max_bytes, gateways_field
+        )
 
     def read_pack(self, path: str) -> bytes | None:
         return self.pack_lister.packs.read_pack(path)

@@ -18,12 +18,12 @@ OFFER_CHANGES = [Change.AVAILABILITY, Change.PRICE, Change.ASSIGNMENT]
 DETAIL_UNIT_BYTES = 20
 # Each occurs about once for each DETAIL_UNIT_BYTES of its row.
 DETAIL_CHANGES = [*[Change.WHOLE_ITEM] * 4, *[Change.ITEM] * 2, Change.PRIORS, Change.RELATED]
-_TALLIED_CHANGES = list(Change)[: Change.WHOLE_ITEM], OFFER_CHANGES, DETAIL_CHANGES
+_TALLIED_CHANGES = OFFER_CHANGES, DETAIL_CHANGES
 
 
 class StepSummary(NamedTuple):
     block_revisions: NDArray[np.uint64]  # The latest of each block's changed slots.
-    tallies: list[Tally]  # Of the changes in plain overlays, in offers, and in details.
+    tallies: list[Tally]  # Of the changes in offers, and in details.
 
 
 def summarize_slots(revisions: SlotRevisions, slots: NDArray[np.uint16], since_revision: int) -> StepSummary:

@@ -34,7 +34,7 @@ from splitrank.model.weights import FEATURE_SCHEMA, Weights, create_starting_wei
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.digests import compute_digest, compute_item_key
 from splitrank.protocol.items import ItemArray, create_external_item
-from splitrank.protocol.messages import MAX_BLOCK_COUNT, MIN_BLOCK_COUNT, SyncRequest
+from splitrank.protocol.messages import MAX_BLOCK_COUNT, MAX_PACK_BYTES, MIN_BLOCK_COUNT
 from splitrank.protocol.previews import PACK_LENGTH
 from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.protocol.tokens import TokenClaims
@@ -57,6 +57,31 @@ def _create_claims(device_index: int, ordered_ids: Sequence[str] = ()) -> TokenC
 
 def _create_external_item(item: CatalogItem) -> np.void:
     return create_external_item(item.item_id, item.category, item.brand, item.price)
+
+
+def sync_local_cache(
+    catalog: LocalCatalog,
+    cache: Cache,
+    claims: TokenClaims,
+    model: Model,
+    max_block_count: int = MAX_BLOCK_COUNT,
+    unix_time: int | None = None,
+) -> Cache:
+    """Sync once. Like the SDKs, download any packs that the response lists, and sync again to apply them."""
+    packs: list[bytes] = []
+    while True:
+        request = cache.create_request(
+            b"",
+            max_block_count=max_block_count,
+            max_feature_schema=FEATURE_SCHEMA,
+            downloaded_pack_count=len(packs),
+            max_pack_bytes=MAX_PACK_BYTES,
+        )
+        body = decode_sync_body(catalog.answer_sync(request, claims, model, unix_time=unix_time), packs)
+        cache = apply_sync_response(cache, body, 0.0)
+        packs = [content for pack in body.response.packs if (content := catalog.read_pack(pack.path))]
+        if not packs:
+            return cache
 
 
 class Server:
@@ -91,21 +116,8 @@ class Server:
         )
 
     def sync_cache(self, cache: Cache, claims: TokenClaims, max_block_count: int) -> Cache:
-        state = cache.state
-        request = SyncRequest(
-            token=b"",
-            model_version=state.model_version,
-            feature_space=state.feature_space,
-            slate_counter=state.slate_counter,
-            library_id=state.library_id,
-            catalog_revision=state.catalog_revision,
-            block_count=state.block_count,
-            vector_block_count=state.vector_block_count,
-            max_block_count=max(max_block_count, MIN_BLOCK_COUNT),
-            max_feature_schema=FEATURE_SCHEMA,
-        )
-        body = self.catalog.answer_sync(request, claims, self._model, unix_time=0)
-        return apply_sync_response(cache, decode_sync_body(body), 0.0)
+        max_block_count = max(max_block_count, MIN_BLOCK_COUNT)
+        return sync_local_cache(self.catalog, cache, claims, self._model, max_block_count, unix_time=0)
 
 
 class Fleet:

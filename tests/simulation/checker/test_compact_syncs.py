@@ -39,7 +39,6 @@ class CompactSession:
     def sync(self, max_bytes=1 << 22):
         request = self.cache.create_request(
             bytes(TOKEN_SIZE),
-            accepts_compact=True,
             downloaded_pack_count=len(self.packs),
             max_pack_bytes=1 << 22,
         )

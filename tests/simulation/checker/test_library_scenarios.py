@@ -32,15 +32,13 @@ ITEMS = [
 
 
 class Scenario:
-    def __init__(self, accepts_compact):
+    def __init__(self):
         self.clock, self.catalog = VirtualClock(), LocalCatalog(ITEMS)
         self.cluster = InMemoryCluster(self.clock, catalog=self.catalog)
         self.checker = PartChecker(
             RunSettings(start_time=0.0, end_time=30.0 * DAY_SECONDS, window_seconds=DAY_SECONDS)
         )
-        self.phone = RecordedPhone(
-            0, self.checker, self.cluster, loss_fraction=0, accepts_compact=accepts_compact
-        )
+        self.phone = RecordedPhone(0, self.checker, self.cluster, loss_fraction=0)
         self.items = {}
         self._record_change(ITEMS, [])
 
@@ -195,9 +193,9 @@ EXPECTED_CHECKS = {
 }
 
 
-@pytest.fixture(params=[False, True], ids=["plain", "compact"])
-def scenario(request):
-    return Scenario(accepts_compact=request.param)
+@pytest.fixture
+def scenario():
+    return Scenario()
 
 
 @pytest.mark.parametrize("disrupt", EXPECTED_CHECKS)

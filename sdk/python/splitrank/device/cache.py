@@ -94,23 +94,21 @@ class Cache:
         is_complete = self.slate and self.model and self.model.feature_space == self.feature_space
         return self.feature_space if is_complete else b""
 
-    def create_request(self, token: bytes, *, accepts_compact: bool, **fields: Any) -> SyncRequest:
+    def create_request(self, token: bytes, **fields: Any) -> SyncRequest:
         """Return a request with this cache's cursor, and with the other `fields`."""
         state = self.state
-        continuation = state.continuation if accepts_compact else b""
         return SyncRequest(
             token=token,
             model_version=state.model_version,
             feature_space=self.reported_feature_space,
             slate_counter=state.slate_counter,
             library_id=state.library_id,
-            catalog_revision=state.catalog_revision - (0 if continuation else state.detail_lag),
+            catalog_revision=state.catalog_revision - (0 if state.continuation else state.detail_lag),
             block_count=state.block_count,
             vector_block_count=state.vector_block_count if self.reported_feature_space else 0,
             rules_digest=state.rules.digest,
             rules_revision=state.rules.revision,
-            accepts_compact=accepts_compact,
-            continuation=continuation,
+            continuation=state.continuation,
             **fields,
         )
 

@@ -28,7 +28,6 @@ from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message, ProtocolError, encode_frame
 from splitrank.protocol.messages import (
     MAX_RECEIPTS_PER_SYNC,
-    MIN_BLOCK_COUNT,
     SYNC_PATH,
     UPLOADS_PATH,
     GatewayAddress,
@@ -121,8 +120,7 @@ class ProtocolClient:
         self.packs = PackDownloads(options, read_record(records, PACK_SPENDING_KEY, PackSpending))
         self._pack_url = ""
         self._hiding_sync_count = 0  # Consecutive responses with hidden blocks.
-        self.supports_downloads = False  # Set by a runner.
-        self._is_compact_refused = False
+        self.supports_downloads = False  # Set by a runner. An app's own I/O POSTs the path of a pack instead.
         self._has_sync_timed_out = False  # Since the latest install.
         self._installer = Installer(records, options)
         self.gateways.stale = read_record(records, STALE_GATEWAYS_KEY, StaleGateways) or StaleGateways()
@@ -156,11 +154,6 @@ class ProtocolClient:
     def uses_datagrams(self) -> bool:
         return self.supports_datagrams and self._options.uses_datagrams
 
-    @property
-    def _accepts_compact(self) -> bool:
-        setting = self._options.accepts_compact
-        return (self.supports_downloads if setting is None else setting) and not self._is_compact_refused
-
     def has_ticket(self) -> bool:
         return self.uses_datagrams and self.tickets.has_ticket()
 
@@ -170,7 +163,7 @@ class ProtocolClient:
             self._log_error(REVOCATION_MESSAGE, logging.ERROR)
         if not self.scheduler.is_in_session:
             self.tickets.delete_exposed()
-            self._is_compact_refused, self.packs.cdn_failure_count = False, 0
+            self.packs.cdn_failure_count = 0
             self.scheduler.start_session()
             if self.scheduler.is_sync_pending():
                 self.gateways.reset_order()
@@ -281,6 +274,7 @@ class ProtocolClient:
                 del self._sent[request]
                 if sent.attempt.has_timed_out:
                     self._has_sync_timed_out |= request.path == SYNC_PATH
+                    self._abandon_buffered_download(sent)
                     self._log_error(f"no response from {request.gateways[0].url} in time")
         self._run_sync_callbacks()
         return self._create_request(attempt) if attempt else None
@@ -317,6 +311,8 @@ class ProtocolClient:
             if request.datagram and response.status == USE_HTTPS_STATUS:
                 self.scheduler.require_https(sent.attempt)
             elif sent.pack:
+                if request.download and not self.supports_downloads:
+                    request.download.on_chunk(response.status, response.body)
                 self._finish_download(sent.attempt, sent.pack, response)
             elif response.status != HTTPStatus.OK:
                 self._handle_refusal(sent, response)
@@ -343,7 +339,14 @@ class ProtocolClient:
             if request.datagram and not attempt.is_first:
                 self.scheduler.networks.clear_status()  # Overload causes no socket error, so probe at once.
             self.scheduler.record_failure(attempt)
+            self._abandon_buffered_download(self._sent[request])
             self._handle_change()
+
+    def _abandon_buffered_download(self, sent: _SentRequest) -> None:
+        """An app's own I/O can neither resume a download nor report its bytes, so assume the whole pack."""
+        if sent.pack and not self.supports_downloads:
+            self.packs.spend_bytes(sent.pack.size)
+            self._list_packs(())
 
     def _handle_change(self) -> None:
         self._update_pauses()
@@ -437,25 +440,23 @@ class ProtocolClient:
         return request
 
     def _create_sync_request(self, receipts: Sequence[PendingReceipt]) -> SyncRequest:
-        max_block_count = self._installer.get_max_block_count()
-        # An app's own I/O may report no progress. New blocks would then keep removals from arriving in time.
+        # An app's own I/O may report no progress and send one request at a time. On a link that is too slow
+        # for a sync, a pack would then keep removals from arriving in time.
         is_slow = self._has_sync_timed_out and not self.supports_downloads
-        if is_slow or not (self._accepts_compact or self.packs.get_max_pack_bytes()):
-            max_block_count = min(max_block_count, max(self.cache.state.block_count, MIN_BLOCK_COUNT))
         return self.cache.create_request(
             self._token,
-            accepts_compact=self._accepts_compact,
-            max_block_count=max_block_count,
+            max_block_count=self._installer.get_max_block_count(),
             max_feature_schema=self._options.max_feature_schema,
             receipts=tuple(each.receipt for each in receipts),
-            downloaded_pack_count=len(self.packs.contents) * self._accepts_compact,
-            max_pack_bytes=self.packs.get_max_pack_bytes() * self._accepts_compact,
+            downloaded_pack_count=len(self.packs.contents),
+            max_pack_bytes=0 if is_slow else self.packs.get_max_pack_bytes(),
         )
 
     def _list_packs(self, references: Sequence[PackReference], pack_url: str = "") -> None:
         previous = self.packs.get_next_reference()
         self.packs.set_references(references)
-        self._pack_url = pack_url if self.gateways.is_usable(GatewayAddress(pack_url)) else ""
+        can_use_cdn = self.supports_downloads and self.gateways.is_usable(GatewayAddress(pack_url))
+        self._pack_url = pack_url if can_use_cdn else ""
         if not previous or previous != self.packs.get_next_reference():
             self.scheduler.cancel(RequestType.PACK)
         if references:
@@ -506,8 +507,6 @@ class ProtocolClient:
         message = body.response
         if len(message.outcomes) != len(sent.receipts):
             raise ProtocolError(f"expected {len(sent.receipts)} outcomes, got {len(message.outcomes)}")
-        if not self._accepts_compact and message.block_count > max(message.kept_block_count, MIN_BLOCK_COUNT):
-            self.packs.spend_bytes(len(response.body))  # Its new blocks take the place of packs.
         yield
         unix_time = self.clock.get_unix_time()
         send_time = sent.unix_time
@@ -592,10 +591,6 @@ class ProtocolClient:
         elif sent.upload_id and refusal.code in PERMANENT_UPLOAD_REFUSALS:
             self._finish_upload(sent, self.uploader.queue.remove_upload(sent.upload_id))
             self._observer.on_upload_refusal(sent.upload_id, refusal)
-        elif refusal.code == RefusalCode.MALFORMED and self._accepts_compact:
-            self._is_compact_refused = True  # The gateway may be of release 0.2.0.
-            self._list_packs(())
-            self.scheduler.record_failure(sent.attempt)
         elif refusal.code == RefusalCode.INVALID_TOKEN:
             self.scheduler.record_token_refusal(sent.attempt, refusal.retry_after_ms / 1000)
             self._observer.on_token_refusal()

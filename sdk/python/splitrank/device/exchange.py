@@ -109,7 +109,10 @@ class DatagramAttempt:
 
 
 class Download(NamedTuple):
-    """Makes a request a GET, whose body goes to `on_chunk` and not into the response."""
+    """Makes a runner's request a GET, whose body goes to `on_chunk` and not into the response.
+
+    An app's own I/O ignores it: it POSTs the request like any other, and reports the pack as the body.
+    """
 
     offset: int  # Of the first byte to request. A server that ignores it answers 200 instead of 206.
     on_chunk: Callable[[int, bytes], None]  # Receives the status, and each part of the body.

@@ -48,8 +48,6 @@ class DeviceOptions:
     # The first 1,024 items are stored even if they exceed it, because every sync needs them.
     max_library_bytes: int = 4_200_000  # Of records. With SQLite's overhead, the file stays under 5 MB.
     uses_datagrams: bool = True  # False sends every request over HTTPS.
-    # Compact syncs need a transport that handles `Request.download`. By default, only the runners use them.
-    accepts_compact: bool | None = None
     metered_daily_pack_bytes: int = 4_000_000  # The default allows two whole libraries.
     observer: Observer = Observer()  # noqa: RUF009
     clock: Clock = Clock()  # noqa: RUF009

@@ -22,6 +22,10 @@ class ProtocolError(SplitRankError):
     """Bytes that are truncated, corrupt or outside the schema."""
 
 
+class ChecksumError(ProtocolError):
+    """A whole frame whose bytes were damaged."""
+
+
 class Message(msgspec.Struct, array_like=True, frozen=True, forbid_unknown_fields=True, gc=False):
     """A record encoded as a MessagePack array of its fields, in declaration order."""
 
@@ -45,7 +49,7 @@ def read_frame(frames: bytes, offset: int = 0) -> tuple[bytes, int]:
     if len(content) != length:
         raise ProtocolError(f"truncated frame: its length is {length}, got {len(content)} bytes")
     if zlib.crc32(content) != checksum:
-        raise ProtocolError(f"CRC-32 mismatch in the frame at offset {offset}")
+        raise ChecksumError(f"CRC-32 mismatch in the frame at offset {offset}")
     return content, start + length
 
 

@@ -53,7 +53,7 @@ class SyncRequest(Message, frozen=True, kw_only=True):
     max_feature_schema: UInt32 = 0
     rules_digest: RulesDigest = b""
     rules_revision: UInt32 = 0
-    accepts_compact: bool = False
+    accepts_compact: bool = True
     continuation: Continuation = b""
     downloaded_pack_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_PACK_COUNT)] = 0
     max_pack_bytes: UInt32 = 0

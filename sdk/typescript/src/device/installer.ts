@@ -17,10 +17,10 @@ export class Installer {
   constructor(private readonly settings: Settings) {}
 
   /** Return the value for a sync request. It follows from the limits and from earlier installs. */
-  getMaxBlockCount(cache: Cache, mayGrow: boolean): number {
+  getMaxBlockCount(cache: Cache): number {
     const count = Math.min(
       this.countFittingBlocks(cache),
-      this.remainingPauseCount > 0 || !mayGrow ? cache.cursor.blockCount : MAX_BLOCK_COUNT,
+      this.remainingPauseCount > 0 ? cache.cursor.blockCount : MAX_BLOCK_COUNT,
       Math.floor(this.settings.maxLibraryItemCount / BLOCK_SIZE),
     );
     return Math.max(count, MIN_BLOCK_COUNT);

@@ -64,7 +64,7 @@ export class PackDownloader {
     if (this.references.length > 0) this.runner.scheduler.request("pack");
   }
 
-  dropList(): void {
+  private dropList(): void {
     [this.references, this.contents] = [[], []];
     this.discardDownload();
   }
@@ -92,7 +92,7 @@ export class PackDownloader {
     );
   }
 
-  spendBytes(byteCount: number): void {
+  private spendBytes(byteCount: number): void {
     this.getSpending()[this.runner.isMetered ? "metered" : "unmetered"] += byteCount;
   }
 

@@ -40,7 +40,6 @@ const hasUploadId = (entries: { uploadId: Uint8Array }[], uploadId: Uint8Array) 
 export class Syncer {
   readonly packs: PackDownloader;
   private readonly installer: Installer;
-  private acceptsCompact = true;
   private hidingSyncCount = 0; // Consecutive responses with hidden blocks.
 
   constructor(
@@ -53,7 +52,7 @@ export class Syncer {
   }
 
   startSession(): void {
-    [this.acceptsCompact, this.packs.cdnFailureCount] = [true, 0];
+    this.packs.cdnFailureCount = 0;
   }
 
   /** In storage format 2, a tab of release 0.2.0 may have skipped catalog changes that the cursor includes. */
@@ -68,18 +67,17 @@ export class Syncer {
     const pending = state.queue.receipts.slice(0, MAX_RECEIPTS_PER_SYNC);
     const featureSpace = getReportedFeatureSpace(cache);
     const receipts = pending.map(({ receipt }) => receipt);
-    const { packs, acceptsCompact } = this;
-    const mayGrow = acceptsCompact || packs.getMaxPackBytes() > 0;
-    const maxBlockCount = this.installer.getMaxBlockCount(cache, mayGrow);
+    const { packs } = this;
+    const maxBlockCount = this.installer.getMaxBlockCount(cache);
     const capabilities = { maxBlockCount, maxFeatureSchema: FEATURE_SCHEMA };
     const downloaded = packs.listContents();
     const { catalogRevision, continuation, detailLag } = cache.cursor;
     const body = encodeMessage(SyncRequest, {
       ...cache.cursor,
-      ...(acceptsCompact
-        ? { acceptsCompact, downloadedPackCount: downloaded.length, maxPackBytes: packs.getMaxPackBytes() }
-        : { continuation: undefined }),
-      catalogRevision: catalogRevision - (acceptsCompact && continuation.length > 0 ? 0 : detailLag),
+      acceptsCompact: true,
+      downloadedPackCount: downloaded.length,
+      maxPackBytes: packs.getMaxPackBytes(),
+      catalogRevision: catalogRevision - (continuation.length > 0 ? 0 : detailLag),
       ...capabilities,
       ...(this.mustReplaceLibrary && { libraryId: undefined, continuation: undefined }),
       rulesDigest: cache.cursor.rules?.digest,
@@ -132,7 +130,6 @@ export class Syncer {
           if (state.sharedToken === sharedToken) state.sharedToken = undefined;
           this.restartSync();
         }),
-      onPermanentRefusal: acceptsCompact ? async () => this.retryWithPlainRequest(attempt) : undefined,
     });
   }
 
@@ -140,13 +137,6 @@ export class Syncer {
   private restartSync(): void {
     this.runner.scheduler.cancel("sync");
     this.runner.scheduler.request("sync");
-  }
-
-  /** The gateway may be of release 0.2.0. */
-  private retryWithPlainRequest(attempt: Attempt): void {
-    this.acceptsCompact = false;
-    this.packs.dropList();
-    this.runner.scheduler.recordFailure(attempt);
   }
 
   private async installResponse(
@@ -163,8 +153,6 @@ export class Syncer {
     const decoded = await run(decodeSyncBody(body, packs));
     const { response } = decoded;
     check(response.outcomes.length === pending.length, `expected ${pending.length} outcomes`);
-    if (!this.acceptsCompact && response.blockCount > Math.max(response.keptBlockCount, MIN_BLOCK_COUNT))
-      this.packs.spendBytes(body.length); // Its new blocks take the place of packs.
     const outcomes = response.outcomes
       .map(({ status, version }, index) => ({
         uploadId: pending[index].uploadId,

@@ -93,14 +93,7 @@ def check_pack_request(device: DeviceState, exchange: Exchange, findings: Findin
         device.downloaded_digests = kept_digests.union(_list_digests([exchange.path]))
 
 
-def _is_cursor_sent(cursor: Cursor, known: Cursor, *, accepts_compact: bool) -> bool:
-    """A plain request has no continuation, and subtracts `detail_lag` from the revision."""
-    if known.detail_lag is None and bool(cursor.continuation) != bool(known.continuation):
-        known = known._replace(continuation=cursor.continuation, catalog_revision=cursor.catalog_revision)
-    elif not accepts_compact:
-        known = known._replace(
-            continuation=b"", catalog_revision=known.catalog_revision - (known.detail_lag or 0)
-        )
+def _is_cursor_sent(cursor: Cursor, known: Cursor) -> bool:
     return cursor[:_REQUEST_FIELD_COUNT] == known[:_REQUEST_FIELD_COUNT]
 
 
@@ -133,11 +126,7 @@ def check_sync_fields(
     """
     cursor = Cursor(*(getattr(request, name) for name in Cursor._fields[:_REQUEST_FIELD_COUNT]))
     capabilities = request.max_block_count, request.max_feature_schema
-    matches = [
-        known
-        for known in device.cursors
-        if _is_cursor_sent(cursor, known, accepts_compact=request.accepts_compact)
-    ]
+    matches = [known for known in device.cursors if _is_cursor_sent(cursor, known)]
     cursor = matches[-1] if matches else cursor
     if request.max_pack_bytes or request.downloaded_pack_count:
         claimed_digests = _list_digests((cursor.pack_paths or ())[: request.downloaded_pack_count])

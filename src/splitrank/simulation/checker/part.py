@@ -223,8 +223,8 @@ class PartChecker:
                 raise ProtocolError("it keeps blocks that the device lacks")
             if response.applied_pack_count > request.downloaded_pack_count:
                 raise ProtocolError("it applies packs that the device lacks")
-            if response.continuation and not request.accepts_compact:
-                raise ProtocolError("it is compact, which the device does not accept")
+            if not request.accepts_compact:
+                raise ProtocolError("it answers a plain request")
             sizes = measure_response_parts(
                 exchange.response, response, (response.model or request).feature_space
             )
