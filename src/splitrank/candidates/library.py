@@ -79,7 +79,7 @@ class RegionLibrary:
         self.encoder = step.encoder
         self.withdrawals.follow_view(step.encoder.view)
         plan, summary = step.encoder.plan, step.summary
-        self._offer_chains: dict[int, list[OfferOverlay]] = {}  # By starting revision.
+        self._offer_chains: dict[tuple[int, int], list[OfferOverlay]] = {}  # By start and checkpoint.
         self._detail_logs: dict[int, DetailLog] = {}  # By block count.
         self._moved_offers: MovedOffers | None = None
         self._returns: list[tuple[int, int]] | None = None  # Revisions and slots.
@@ -212,18 +212,19 @@ class RegionLibrary:
             self._returned_vectors[key] = deflate_vectors(self.encoder.encode_slot_vectors(slots).content)
         return [self._returned_vectors[key]]
 
-    def list_offer_overlays(self, since_revision: int) -> list[OfferOverlay]:
-        if (overlays := self._offer_chains.get(since_revision)) is None:
+    def list_offer_overlays(self, since_revision: int, checkpoint_revision: int) -> list[OfferOverlay]:
+        if (overlays := self._offer_chains.get(key := (since_revision, checkpoint_revision))) is None:
             overlays = list_offer_overlays(
                 self._offers,
                 self._offer_counts,
                 self.last_step,
                 self.is_available,
                 since_revision,
+                checkpoint_revision,
                 self.budget.is_exhausted,
             )
             if len(self._offer_chains) < _MAX_MEMOIZED_COUNT:
-                self._offer_chains[since_revision] = overlays
+                self._offer_chains[key] = overlays
         return overlays
 
     def get_moved_offers(self, detail_revision: int, max_bytes: int) -> bytes:

@@ -64,13 +64,16 @@ def list_offer_overlays(
     step: LibraryStep,
     is_available: MaskArray,
     since_revision: int,
+    checkpoint_revision: int,
     is_busy: bool,
 ) -> list[OfferOverlay]:
+    """No revision is rounded past the checkpoint: that could empty slots that only its pack would refill."""
     overlays = []
     while since_revision < counts.revisions[-1]:
         max_later_count = counts.count_changes(since_revision) >> _MAX_LATER_CHANGE_BITS
+        floor = checkpoint_revision if checkpoint_revision <= since_revision else 0
         for bits in _PRECISION_BITS[: 1 + is_busy]:
-            overlay = cache.entries.get(key := (counts.round_revision(since_revision, bits), 0))
+            overlay = cache.entries.get(key := (max(counts.round_revision(since_revision, bits), floor), 0))
             if overlay and counts.count_changes(overlay.revision) <= max_later_count:
                 break
         else:
