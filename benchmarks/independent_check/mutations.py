@@ -288,13 +288,17 @@ def _list_mutations(history):
     for field, value in (
         ("packs", [wire.PackReference(size=1)]),
         ("applied_pack_count", 1),
-        ("continuation", b"1"),
     ):
         yield (
             transport_checks.check_packs,
             f"unrequested {field}",
             change_sync(f"response.{field}", lambda _, new=value: new),
         )
+    yield (
+        transport_checks.check_packs,
+        "answered plain sync",
+        change_sync("request.accepts_compact", lambda _: False),
+    )
     yield (
         transport_checks.check_credentials,
         "revived credential",
