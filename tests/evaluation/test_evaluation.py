@@ -230,7 +230,7 @@ def test_server_views_reveal_pairs_that_no_attribute_explains(tmp_path):
 def test_the_report_does_not_depend_on_the_number_of_cores(monkeypatch):
     dataset, reports = create_random_dataset(0, 800, 3, 300), []
     for cores in ([0], [0, 1]):
-        monkeypatch.setattr("splitrank.evaluation.processes.get_available_cores", cores.copy)
+        monkeypatch.setattr("splitrank.evaluation.processes.get_core_count", cores.__len__)
         reports.append(Evaluator(buffer_size=250).evaluate_dataset(dataset, 250))
     assert reports[0] == reports[1] and reports[0].learning_curve[-1].version > 2
 

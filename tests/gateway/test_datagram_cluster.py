@@ -101,10 +101,13 @@ class Phone:
         return response
 
     async def send_until_answered(self, client, message, response_type, kind=RequestKind.REFRESH_SYNC):
-        """Repeat the request after a temporary refusal, which a busy machine can cause, as a device does."""
+        """Repeat the request after a temporary refusal or a loss, which a busy machine can cause."""
 
         async def send_once():
-            response = await self.send_request(client, message, kind)
+            try:
+                response = await asyncio.wait_for(self.send_request(client, message, kind), 3)
+            except TimeoutError:
+                return None
             if response.status is ResponseStatus.OK:
                 return decode_response(response.message, response_type)
             assert response.status is ResponseStatus.REFUSED

@@ -26,7 +26,7 @@ from splitrank.gateway.https.messages import RequestHead
 from splitrank.gateway.rate_limits import EXCHANGE_BYTES
 from splitrank.gateway.service import Reply, RequestBatch
 from splitrank.gateway.worker import GatewayWorker
-from splitrank.membership.heartbeats import CONTROLS_KEY, Heartbeat, get_heartbeat_key, send_heartbeat
+from splitrank.membership.heartbeats import CONTROLS_KEY
 from splitrank.protocol.datagrams import PROBE_QUERY
 from splitrank.protocol.framing import decode_frame
 from splitrank.protocol.messages import (
@@ -326,21 +326,6 @@ async def test_probe_is_refused_only_while_datagrams_were_recently_dropped(gatew
         statuses.append(worker.routes.handle_request(head, b"").head.split()[1])
         worker.admission.end_window()
     assert statuses == [b"503"] * 40 + [b"400"]
-
-
-async def test_training_weights_are_withheld_until_every_node_is_upgraded(gateway):
-    store, version = gateway.operator.stores.control, (await gateway.sync_to_latest()).model_version
-    upload = UploadRequest(gateway.issue_token(), os.urandom(16), version, UploadKind.DELTA, b"\1")
-    assert (await gateway.send(UPLOADS_PATH, encode_message(upload))).status == 200
-    await gateway.operator.publish()
-    await gateway.sync_until(lambda message: message.model.training_weights)
-
-    address = msgspec.structs.replace(gateway.cluster.config.address, name="outdated")
-    heartbeat = msgspec.msgpack.encode(Heartbeat(0.0, False, address, protocol_version=2))
-    await store.commit(expected={}, puts={get_heartbeat_key(address.name): heartbeat})
-    await gateway.sync_until(lambda message: not message.model.training_weights)
-    await send_heartbeat(store, address.name, is_ready=False, address=address)
-    await gateway.sync_until(lambda message: message.model.training_weights)
 
 
 async def test_key_file_that_is_replaced_while_a_worker_starts_is_loaded(gateway, tmp_path):

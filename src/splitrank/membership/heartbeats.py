@@ -19,7 +19,6 @@ from splitrank.store.compatibility import (
     HEARTBEAT_PREFIX,
     MAX_NODE_COUNT,
     OWN_FORMAT,
-    ClusterFormat,
 )
 from splitrank.store.follower import DECODING_ERRORS
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError, get_prefix_range
@@ -27,7 +26,6 @@ from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailabl
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 MAX_MISSED_HEARTBEATS = 3
 _SUSPECT_MISSED_HEARTBEATS = 2
-_OUTDATED_MISSED_HEARTBEATS = 60
 _LOSS_SYNC_INTERVAL_COUNT = 1.5  # By then, every scrolling device has synced with a live gateway.
 _MIN_LOSS_FRACTION = 0.1  # Of the nodes. A smaller loss affects too few devices to count as recent.
 
@@ -200,14 +198,6 @@ class MembershipFollower:
 
     def is_ready(self, node_name: str) -> bool:
         return self.is_alive(node_name) and self._heartbeats[node_name].is_ready
-
-    def has_outdated_node(self) -> bool:
-        """Return whether a node has run a release before 0.3.0 within the last minute."""
-        return any(
-            heartbeat.protocol_version < ClusterFormat.RELEASE_0_3
-            for name, heartbeat in self._heartbeats.items()
-            if self._missed_counts[name] < _OUTDATED_MISSED_HEARTBEATS
-        )
 
     def is_token_key_rejected(self, key_digest: bytes) -> bool:
         """Return whether most store nodes lack the key."""
