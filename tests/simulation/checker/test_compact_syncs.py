@@ -1,5 +1,7 @@
 """A history of compact syncs and packs passes, and fails with each planted violation."""
 
+import zlib
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -148,6 +150,23 @@ def test_hedge_that_is_answered_during_an_install_is_not_replayed(session):
     for record in session.records:
         is_sync = isinstance(record, records.Exchange) and record.path == SYNC_PATH
         history += [record, change_hedge(record)] if is_sync else [record]
+    run = RecordedRun(records.RunSettings(0, 10), history, session.cluster.manifests)
+    assert not run.evaluate().checks["S5"].violation_count
+
+
+@pytest.mark.parametrize("is_hedge_first", [False, True])
+def test_response_that_the_device_installed_is_replayed_although_a_hedge_began_later(session, is_hedge_first):
+    """In a lagging simulator, a hedge can start after the first attempt has ended, as a new round."""
+    change_hedge, history, checksum = change_responses(offers=()), [], 0
+    for record in session.records:
+        if isinstance(record, records.Exchange) and record.path == SYNC_PATH:
+            hedge = replace(change_hedge(record), intended_time=record.intended_time + 0.001)
+            history += [hedge, record] if is_hedge_first else [record, hedge]
+            checksum = zlib.crc32(record.response)
+        elif isinstance(record, records.Install):
+            history.append(replace(record, response_checksum=checksum))
+        else:
+            history.append(record)
     run = RecordedRun(records.RunSettings(0, 10), history, session.cluster.manifests)
     assert not run.evaluate().checks["S5"].violation_count
 

@@ -59,7 +59,6 @@ class Delivery(NamedTuple):
     """A sync response that reached the device intact."""
 
     body: bytes
-    intended_time: float  # The attempts of one round share it.
     result: tuple[int, int, int]  # The device's slate counter, version and revision after installing it.
     replaces_library: bool
     region: str
@@ -80,7 +79,7 @@ class DeviceState:
     cursors: tuple[Cursor, ...] = ()  # Of the last request, then of its responses.
     capabilities: tuple[int, int] | None = None  # Of the last request.
     downloaded_digests: frozenset[str] = frozenset()  # Of the packs in `cursors`.
-    deliveries: tuple[Delivery, ...] = ()  # Of the latest round, until one is installed.
+    deliveries: tuple[Delivery, ...] = ()  # The latest ones since the last install.
     region: str = ""
     replacement_time: float = -math.inf  # When the harness last replaced its cache.
     catalog_revision: int = 0

@@ -56,6 +56,10 @@ class DeviceRecorder(Observer):
         self._device = device
         self._unrecorded_rankings: list[Ranking] = []
 
+    def get_response_checksum(self) -> int:
+        """Return `Install.response_checksum`. A device whose attempts can overlap must override it."""
+        return 0
+
     def on_install(self, cache: Cache) -> None:
         state = cache.state
         self._checker.record(
@@ -68,6 +72,7 @@ class DeviceRecorder(Observer):
                 state.catalog_revision,
                 state.block_count,
                 has_items=cache.library.block_count == state.block_count,
+                response_checksum=self.get_response_checksum(),
             )
         )
 

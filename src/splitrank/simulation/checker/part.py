@@ -6,6 +6,7 @@ part's devices, sessions and uploads.
 
 import bisect
 import math
+import zlib
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
@@ -43,6 +44,19 @@ from splitrank.simulation.checker.outcomes import OutcomeResolver
 from splitrank.simulation.checker.records import Exchange, Origin, Transition
 from splitrank.simulation.checker.service import ServiceMeter
 from splitrank.simulation.checker.summary import CheckerError, PartSummary
+
+_MAX_DELIVERY_COUNT = 8  # A request has at most three attempts at a time.
+
+
+def _find_installed_delivery(device: DeviceState, install: records.Install) -> Delivery | None:
+    """Answers to one request differ, and neither their order nor their times tell which was installed."""
+    result = install.slate_counter, install.version, install.catalog_revision
+    candidates = [
+        each
+        for each in device.deliveries
+        if each.result[0] == install.slate_counter and install.response_checksum in (0, zlib.crc32(each.body))
+    ]
+    return max(candidates, key=lambda each: each.result == result, default=None)
 
 
 class PartChecker:
@@ -242,14 +256,12 @@ class PartChecker:
         if exchange.origin == Origin.DEVICE and not exchange.is_corrupted:
             delivery = Delivery(
                 exchange.response,
-                exchange.intended_time,
                 (request.slate_counter + 1, response.model_version, response.catalog_revision),
                 response.kept_block_count == 0 and response.model is not None,
                 device.region,
                 response.unix_time - exchange.end_time,
             )
-            earlier = (each for each in device.deliveries if each.intended_time == exchange.intended_time)
-            device.deliveries = (*earlier, delivery)
+            device.deliveries = (*device.deliveries, delivery)[-_MAX_DELIVERY_COUNT:]
         return response
 
     def _check_version(self, device: DeviceState, record: records.Install | records.Rank) -> None:
@@ -264,10 +276,7 @@ class PartChecker:
 
     def _add_install(self, install: records.Install) -> None:
         device = self.devices[install.device]
-        # A hedge may be answered during the install, and an app may be killed before it stores any response.
-        result = install.slate_counter, install.version, install.catalog_revision
-        candidates = [each for each in device.deliveries if each.result[0] == install.slate_counter]
-        delivery = max(candidates, key=lambda each: each.result == result, default=None)
+        delivery = _find_installed_delivery(device, install)
         device.deliveries = ()
         if delivery is not None:
             self._meter.end_revision(device, install.time, install.catalog_revision)

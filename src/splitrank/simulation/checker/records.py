@@ -125,6 +125,8 @@ class Install(Record):
     catalog_revision: int = 0
     block_count: int = 0
     has_items: bool = True  # False for a light client, which keeps only its cursor.
+    # The CRC-32 of the sync response that the SDK last began to install, even before a restart; 0 if unknown.
+    response_checksum: int = 0
 
 
 class DisplayedTile(NamedTuple):

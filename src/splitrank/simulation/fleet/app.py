@@ -1,6 +1,7 @@
 """One run of the app on a simulated device, from launch until it is idle or killed."""
 
 import asyncio
+import zlib
 from collections.abc import Callable, Mapping
 
 import numpy as np
@@ -22,7 +23,8 @@ from splitrank.gateway.directory import MAX_LISTED_GATEWAYS
 from splitrank.model.weights import FEATURE_SCHEMA, Weights
 from splitrank.privacy.budget import PrivacyBudget
 from splitrank.protocol.framing import encode_frame
-from splitrank.protocol.messages import BLOCK_SIZE
+from splitrank.protocol.messages import BLOCK_SIZE, SYNC_PATH
+from splitrank.protocol.steps import Steps
 from splitrank.protocol.token_format import get_device_id, parse_token
 from splitrank.protocol.versions import Model
 from splitrank.simulation.checker.observer import DeviceRecorder
@@ -48,6 +50,7 @@ class SimulatedStorage(MemoryStorage):
         self.remaining_operation_count = 0  # Until the planned kill; 0 if there is none.
         self.on_kill: Callable[[], None] | None = None  # Called from within the SDK's operation.
         self.is_killed = False
+        self.response_checksum = 0  # For the checker. It outlives an app that is killed after its commit.
         self.holds_items = False  # Encoding a library is slow, so only one that may be loaded is stored.
 
     def count_operation(self) -> None:
@@ -149,6 +152,8 @@ class App(DeviceRecorder):
             self.client = ProtocolClient(
                 gateways=gateways, token=token, storage=storage, has_consent=has_consent, options=options
             )
+        self._handle_response = self.client.handle_response_in_steps
+        self.client.handle_response_in_steps = self._record_response  # type: ignore[method-assign]
         directory = context.plan.gateway_directory
         if directory and self.client.cache.model_version and not self.client.gateways.listed:
             # A library snapshot omits the list of gateways that a returning device has saved.
@@ -179,6 +184,14 @@ class App(DeviceRecorder):
             self.device.end_session()
         else:
             self.client.end_session(SampledTrainer(self._context, is_inverted=self._traits.is_inverted))
+
+    def _record_response(self, request: Request, response: Response) -> Steps[None]:
+        if request.path == SYNC_PATH and self.client.is_in_flight(request) and not self._storage.is_killed:
+            self._storage.response_checksum = zlib.crc32(response.body)
+        return self._handle_response(request, response)
+
+    def get_response_checksum(self) -> int:
+        return self._storage.response_checksum
 
     def _time_install(self, cache: Cache) -> None:
         start_time, start_counter = get_unix_time(), get_device_time()
