@@ -45,7 +45,8 @@ def test_refreshed_tile_has_the_current_price_and_a_removed_one_is_none():
     phone.gateway.total_block_count = 1
     phone.sync_again()
     removed, repriced, dropped = (phone.device.refresh_tile(tiles[number]) for number in (3, 4, 300))
-    assert (removed, dropped, repriced.price, repriced.position) == (None, None, "1.23", tiles[4].position)
+    assert (removed, repriced.price, repriced.position) == (None, "1.23", tiles[4].position)
+    assert dropped.price == tiles[300].price  # No response has listed it as withdrawn.
     phone.device.record_tap(repriced)
     phone.device.reset()
     assert phone.device.refresh_tile(repriced) is None

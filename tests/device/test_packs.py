@@ -196,13 +196,33 @@ def test_tiles_stay_with_current_prices_while_their_items_change_slots(catalog, 
         catalog.apply_changes([], [prices.popitem()[0]])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the changed prices exceed one response")
-def test_tiles_stay_while_all_prices_change(catalog):
+def test_tile_stays_after_its_item_has_left_the_library_until_its_offer_changes():
+    catalog = LocalCatalog(create_items(3000), slot_count=1024)
+    phone = CatalogPhone(catalog)
+    phone.open_feed()
+    tiles = [tile for tile in phone.device.get_next_tiles(3000) if tile.is_in_library]
+    catalog.apply_changes([ItemPatch(f"item-{index}", {"sales_rank": 3000 - index}) for index in range(3000)])
+    catalog.plan_libraries()
+    phone.sync_again()
+    held_numbers = phone.device.client.cache.library.columns["item_number"]
+    repriced, removed, *others = (tile for tile in tiles if tile.item_number not in held_numbers)
+    assert len(others) > 500 and all(map(phone.device.refresh_tile, tiles))
+    catalog.apply_changes([ItemPatch(repriced.item_id, {"price": "1.00"})], [removed.item_id])
+    phone.sync_again()
+    assert phone.device.refresh_tile(repriced) is None and phone.device.refresh_tile(removed) is None
+    assert all(phone.device.refresh_tile(tile).price == tile.price for tile in others)
+
+
+def test_tile_has_its_new_price_or_is_removed_while_the_changed_prices_exceed_one_response(catalog):
     phone = CatalogPhone(catalog)
     phone.open_feed()
     phone.run_for(30)
     tiles, random = phone.device.get_next_tiles(5000)[::10], Random(0)
-    prices = (f"{random.randrange(10**6)}.99" for _ in range(5000))
-    catalog.apply_changes([ItemPatch(f"item-{index}", {"price": each}) for index, each in enumerate(prices)])
+    prices = {f"item-{index}": f"{random.randrange(10**6)}.99" for index in range(5000)}
+    catalog.apply_changes([ItemPatch(item_id, {"price": price}) for item_id, price in prices.items()])
     phone.sync_again()
-    assert all(map(phone.device.refresh_tile, tiles))
+    refreshed_tiles = list(filter(None, map(phone.device.refresh_tile, tiles)))
+    assert 100 < len(refreshed_tiles) < len(tiles)
+    assert all(tile.price == prices[tile.item_id] for tile in refreshed_tiles)
+    phone.run_for(5)
+    assert all(phone.device.refresh_tile(tile).price == prices[tile.item_id] for tile in tiles)

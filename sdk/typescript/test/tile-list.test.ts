@@ -96,7 +96,8 @@ test("a tile follows its item's price while the item changes its slot", async ()
   await phone.runSession(90, 0);
   await phone.restart();
   expect(phone.device.refreshTile(tile)?.price).toBe("1.50");
-  phone.slate = createSlate({ updates: [createItems([0])] });
+  const withdrawal = { catalogRevision: 99, withdrawnItemNumbers: Uint8Array.of(9, 0, 0, 0) };
+  phone.slate = createSlate({ updates: [createItems([0])], ...withdrawal });
   await phone.runSession(90, 0);
   expect(phone.device.refreshTile(tile)).toBeUndefined();
 });
@@ -122,11 +123,12 @@ test("a tile whose item the device does not hold expires with its sale, or when 
     { saleEndTime: time + 9 },
     { saleEndTime: time - 9 },
     { priceTime: tile.priceTime + 9999 },
+    { isInLibrary: true }, // Its item has left the library.
   ];
   const tiles = changes.map((change) =>
     phone.device.refreshTile({ ...tile, itemId: "absent", isInLibrary: false, ...change }),
   );
-  expect(tiles.map(Boolean)).toEqual([true, false, false]);
+  expect(tiles.map(Boolean)).toEqual([true, false, false, true]);
 });
 
 test("displayed tiles get their photos, within the budget and the size of the cache", async () => {

@@ -252,7 +252,7 @@ class Feed:
                     tile.item_number, tile.catalog_revision
                 )
                 is_expired = has_sale_ended or is_withdrawn or age_seconds > MAX_UNCONFIRMED_SECONDS
-                return None if (tile.is_in_library and not state.hidden_block_count) or is_expired else tile
+                return None if is_expired else tile
             library, slot = candidates.locate_row(row)
             is_available = library.columns["availability"][slot] == 1
             if not is_available:
