@@ -46,8 +46,9 @@ async def test_urgent_reader_ends_the_pacing_of_a_shared_download(urgent_index, 
         monkeypatch.setattr(blobs, "_MAX_PACING_SECONDS", 1e9)
         monkeypatch.setattr(asyncio, "sleep", record_delay)
         readers = [BlobStore(store, tmp_path / "node") for _ in range(2)]
-        downloads = [asyncio.create_task(each.get_blob(reference)) for each in readers]
+        downloads = [asyncio.create_task(readers[0].get_blob(reference))]
         await wait_until(lambda: delays)
+        downloads.append(asyncio.create_task(readers[1].get_blob(reference)))
         readers[urgent_index].is_urgent = True
         await wait_until(lambda: not urgent_index or any(tmp_path.glob("node/*.urgent")))
         may_continue.set()

@@ -24,6 +24,7 @@ from tests.admin.interleavings.operations import ITEM_COUNT, Process
 
 SELECTION = os.environ.get("INTERLEAVINGS", "0")
 SAMPLE_SIZE = 10
+ETCD_PART_COUNT = 3  # One test of all cases would be the longest of the suite.
 SETTINGS = {"aggregation": {**FAST_BATCHING, "shard_count": 2}}
 
 LOG_OPERATIONS = ["append_uploads", "append_to_empty_log", "publish_now", "publish_when_due", "create_backup"]
@@ -170,12 +171,13 @@ async def test_backup_holds_the_uploads_of_a_version_that_was_published_during_i
             await run_interleaving(cluster, state, "create_backup", call_index, "append_uploads,publish_now")
 
 
-async def test_suspended_restore_keeps_the_promises_on_etcd(tmp_path):
+@pytest.mark.parametrize("part_index", range(ETCD_PART_COUNT))
+async def test_suspended_restore_keeps_the_promises_on_etcd(tmp_path, part_index):
     async with EtcdCluster(tmp_path, settings={**SETTINGS, "store": {"log_group_count": 1}}) as etcd:
         cluster = Cluster(etcd.configs[0], etcd.stores, tmp_path)
         state = await create_state(cluster, "erased")
         call_count = await count_store_calls(cluster, state, "restore_backup")
-        cases = select_cases(call_count, [f"restore_backup,{TRAFFIC}"], "etcd")
+        cases = select_cases(call_count, [f"restore_backup,{TRAFFIC}"], "etcd")[part_index::ETCD_PART_COUNT]
         for case in cases:
             await run_interleaving(cluster, state, "restore_backup", *case)
         print(f"{len(cases)} interleavings")
