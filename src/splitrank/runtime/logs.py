@@ -23,7 +23,18 @@ class JsonFormatter(logging.Formatter):
         return json.dumps(entry)
 
 
+def _is_reportable(record: logging.LogRecord) -> bool:
+    """uvloop logs a fatal error if TLS writes to a connection that its peer has just closed."""
+    error = record.exc_info and record.exc_info[1]
+    return not (
+        record.getMessage().startswith("Fatal error on SSL protocol")
+        and isinstance(error, RuntimeError)
+        and str(error).endswith("the handler is closed")
+    )
+
+
 def configure_logging(*, node_name: str, role: str) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(node_name=node_name, role=role))
+    handler.addFilter(_is_reportable)
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
