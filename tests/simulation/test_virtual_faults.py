@@ -11,7 +11,9 @@ from fixtures.waiting import wait_until
 from splitrank.admin.epoch_numbers import has_saved_epoch
 from splitrank.admin.operator import open_operator
 from splitrank.catalog.item import CatalogItem
+from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND
 from splitrank.cluster.etcd.process import EtcdProcess
+from splitrank.cluster.etcd.raft_log import list_segments
 from splitrank.cluster.etcd.recovery import recover_groups
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.etcd.status import fetch_member_statuses
@@ -124,11 +126,50 @@ async def test_member_whose_etcd_is_killed_repeatedly_keeps_its_disk(faults, ope
     process = EtcdProcess(faults.machines[1].node.config, 0)
     expected_members = process.load_members()
     for _ in range(3):
-        (etcd,) = (each for each in list_node_processes(faults.machines[1].node) if "etcd" in each.name)
-        etcd.send_signal(signal.SIGKILL)
+        find_etcd_process(faults.machines[1]).send_signal(signal.SIGKILL)
         await asyncio.sleep(3)
     await faults.procedures.wait_for_store()
     assert process.load_members() == expected_members
+
+
+def find_etcd_process(machine):
+    return next(each for each in list_node_processes(machine.node) if "etcd" in each.name)
+
+
+async def is_waiting_for_override(operator):
+    return any(OVERRIDE_COMMAND in each.state for each in await fetch_member_statuses(operator.config))
+
+
+@pytest.mark.parametrize(
+    "fault", ["hang", "second kill", "rollback during a hang", "hang of the supervisor too"]
+)
+async def test_watched_etcd_restarts_without_a_lost_machine_only_on_the_same_log(faults, operator, fault):
+    machine, process = faults.machines[1], EtcdProcess(faults.machines[1].node.config, 0)
+    async with faults.machines[2].keep_stopped(is_silent=True):
+        assert not await is_training_enabled(operator)
+        await asyncio.sleep(1)
+        old_log = (segment := list_segments(process.directory)[-1]).read_bytes()
+        await operator.set_controls(is_reranking_enabled=False)
+        (etcd := find_etcd_process(machine)).send_signal(signal.SIGSTOP)
+        await asyncio.sleep(4)
+        if fault == "second kill":  # Before the restarted etcd has a quorum, and therefore answers.
+            (other_etcd := find_etcd_process(faults.machines[0])).send_signal(signal.SIGSTOP)
+            etcd.send_signal(signal.SIGKILL)
+            await asyncio.sleep(4)
+            find_etcd_process(machine).send_signal(signal.SIGKILL)
+            other_etcd.send_signal(signal.SIGCONT)
+        elif fault == "rollback during a hang":
+            segment.write_bytes(old_log)
+            etcd.send_signal(signal.SIGKILL)
+        elif fault == "hang of the supervisor too":
+            async with machine.keep_paused():
+                await asyncio.sleep(4)
+                etcd.send_signal(signal.SIGKILL)
+        await asyncio.sleep(20)
+        assert etcd.exit_code is not None
+        is_provably_safe = fault in ("hang", "second kill")
+        assert await is_waiting_for_override(operator) is not is_provably_safe
+    assert not (await retry_while_unavailable(operator.set_controls)).is_reranking_enabled
 
 
 async def test_store_that_waits_for_a_lost_machine_is_recovered_by_the_override(faults, operator):

@@ -11,6 +11,7 @@ from aiohttp import web
 from splitrank.access.gateway_nodes import GatewayAuthenticator
 from splitrank.cluster.etcd.process import find_etcd
 from splitrank.cluster.etcd.reports import ReportClient, ReportHandler, create_report_routes
+from splitrank.cluster.etcd.slow_disks import create_stall_route
 from splitrank.cluster.etcd.supervision import MemberSupervisor
 from splitrank.cluster.joining import create_join_route
 from splitrank.cluster.peers import PEER_TIMEOUT_SECONDS, PeerClient, serve_peers
@@ -89,6 +90,7 @@ async def run_store_services(config: NodeConfig) -> None:
     authenticator = GatewayAuthenticator(store, SecretFiles(config.secrets_directory))
     routes = [
         *create_report_routes(handlers),
+        create_stall_route(config),
         create_join_route(config, store, authenticator),
         create_store_proxy_route(store, authenticator),
         web.post(_TOPOLOGY_PATH, exchange_topology),

@@ -44,6 +44,7 @@ from splitrank.cluster.etcd.process import (
 from splitrank.cluster.etcd.raft_log import get_generation
 from splitrank.cluster.etcd.recovery import has_lost_log
 from splitrank.cluster.etcd.reports import ReportClient
+from splitrank.cluster.etcd.slow_disks import SLOW_COMMIT_SECONDS, move_leader_off_slow_disk
 from splitrank.cluster.etcd.status import VOTING_STATES
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, get_random, get_unix_time
@@ -72,7 +73,7 @@ _INTEGRITY_RETRY_SECONDS = 10.0
 _ELECTION_SECONDS = 4.0  # Longer than an ordinary election.
 _DAMAGED_EXIT_COUNT = 2  # Exits, with no integrity check in between, after which the disk counts as damaged.
 _DAMAGED_RETRY_SECONDS = 10.0
-_MAX_UNOBSERVED_SECONDS = 2.5  # Between etcd's last status and the notice of its exit.
+_MAX_UNOBSERVED_SECONDS = 2.5  # Between two observations of etcd's progress, or the last and its exit.
 _PROBE_INTERVAL_SECONDS = 2.0
 _MAX_PROBE_AGE_SECONDS = _PROBE_INTERVAL_SECONDS + REQUEST_TIMEOUT_SECONDS
 _STOP_PREPARATION_SECONDS = 15.0
@@ -105,8 +106,10 @@ class MemberSupervisor:
         self._check_time, self._checked_trigger = 0.0, (0, 0)
         self._is_admitted = self._has_leader = self._is_leader = self._is_reseeding = False
         self._progress_count = self._exit_count = self._member_id = self._commit_index = 0
-        self._status_time = self._probe_time = -math.inf
+        self._status_time = self._probe_time = self._observed_time = -math.inf
+        self._observed_position = (0, 0)  # Of the log, while etcd did not answer.
         self._is_stopping = False
+        self._has_slow_commit = asyncio.Event()
         self._retry_time = self._leader_time = self._listed_time = self._change_time = 0.0
         self._group_token, self._bootstrap_token = get_random().randbytes(16).hex(), ""
         self._end_outage()
@@ -363,7 +366,7 @@ class MemberSupervisor:
             raise
 
     async def _run_member(self) -> None:
-        self._is_admitted = True
+        self._is_admitted, self._observed_time, self._observed_position = True, -math.inf, (0, 0)
         try:
             while await self._monitor_until_exit() and not self._is_stopping:
                 await self._process.start(self._group.peer_urls)
@@ -387,6 +390,7 @@ class MemberSupervisor:
                 self._run_periodic_task(self._kill_when_hung, _MONITOR_INTERVAL_SECONDS),
                 self._run_periodic_task(self._poll_status, _RETRY_INTERVAL_SECONDS),
                 self._run_periodic_task(self._probe_local_member, _RETRY_INTERVAL_SECONDS),
+                self._run_periodic_task(self._leave_slow_disk, _MONITOR_INTERVAL_SECONDS),
                 self._run_periodic_task(self._stop_if_stuck, _MONITOR_INTERVAL_SECONDS),
                 self._run_periodic_task(self._follow_membership, _RETRY_INTERVAL_SECONDS),
                 self._run_periodic_task(self._stop_if_forked, _RETRY_INTERVAL_SECONDS),
@@ -406,11 +410,11 @@ class MemberSupervisor:
         """Return whether etcd died while this process watched. To Raft, a restart is then only a pause.
 
         The disk cannot have been replaced, since the machine kept running. In case the files were, the log
-        must be in the same directory and hold all that etcd reported, and this process was not paused.
+        must be in the same directory and hold all that was observed, and this process was not paused.
         """
         with self._process.hold_directory() as is_same_directory:
             exit_code = await self._process.wait_for_exit()
-            is_observed = get_monotonic_time() - self._status_time < _MAX_UNOBSERVED_SECONDS
+            is_observed = get_monotonic_time() - self._observed_time < _MAX_UNOBSERVED_SECONDS
             self._exit_count += exit_code != -signal.SIGKILL  # A kill is no evidence of a damaged disk.
             self._has_leader = self._is_leader = False
             self._set_state("etcd exited", logging.ERROR)
@@ -418,11 +422,24 @@ class MemberSupervisor:
                 is_observed
                 and self._exit_count < _DAMAGED_EXIT_COUNT
                 and self._process.get_free_bytes() >= MIN_FREE_BYTES
-                and (log := await self._process.read_log()) is not None
-                and log.member_id == self._member_id
-                and log.position[1] >= self._commit_index
+                and await self._is_log_continued()
                 and is_same_directory()
             )
+
+    async def _is_log_continued(self) -> bool:
+        """Return whether the log holds all that was observed of this member, and record its position."""
+        log = await self._process.read_log()
+        if not log or log.member_id != self._member_id or log.position[1] < self._commit_index:
+            return False
+        self._observed_position = max(self._observed_position, log.position)
+        return log.position == self._observed_position
+
+    async def _observe_silent_member(self) -> None:
+        """Follow the log of a hung or restarting etcd, so that its exit needs no new decision either."""
+        now = get_monotonic_time()
+        is_due = _MONITOR_INTERVAL_SECONDS < now - self._observed_time < _MAX_UNOBSERVED_SECONDS
+        if is_due and await self._is_log_continued():
+            self._observed_time = now
 
     async def _wait_for_directory_change(self) -> None:
         """Stop the member once a volume hides its directory, or its files would be written to that volume."""
@@ -467,10 +484,11 @@ class MemberSupervisor:
             self._has_leader = self._is_leader = False
             if self._status_time > -math.inf:  # A starting etcd answers only once it has a quorum.
                 self._set_state("etcd does not answer", logging.WARNING)
+            await self._observe_silent_member()
             return _RETRY_INTERVAL_SECONDS
         self._progress_count += 1
         self._member_id, self._commit_index = status.header.member_id, status.raftIndex
-        self._status_time = request_time
+        self._status_time = self._observed_time = request_time
         # A learner has no election timeout, so it names its last leader even when that one is gone.
         is_outdated = status.isLearner and get_monotonic_time() - self._listed_time > _ELECTION_SECONDS
         self._has_leader = bool(status.leader) and not is_outdated
@@ -487,10 +505,21 @@ class MemberSupervisor:
         if not (self._has_leader and self._state in VOTING_STATES):
             return _RETRY_INTERVAL_SECONDS
         request_time = get_monotonic_time()
-        async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
-            await self._group.local_member.commit_probe()
+        timer = asyncio.get_running_loop().call_later(SLOW_COMMIT_SECONDS, self._has_slow_commit.set)
+        try:
+            async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
+                await self._group.local_member.commit_probe()
+        finally:
+            timer.cancel()
         self._probe_time = request_time
         return _PROBE_INTERVAL_SECONDS - (get_monotonic_time() - request_time)
+
+    async def _leave_slow_disk(self) -> float:
+        await self._has_slow_commit.wait()
+        self._has_slow_commit.clear()
+        if self._is_leader:
+            await move_leader_off_slow_disk(self._config, self._group, self._report_client, self._members)
+        return _MONITOR_INTERVAL_SECONDS
 
     async def _stop_if_stuck(self) -> float | None:
         """A running member that can never have a leader again goes back to the decision table."""
