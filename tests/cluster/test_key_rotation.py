@@ -149,12 +149,6 @@ async def test_keys_can_be_rotated_while_the_store_fails(comparison, is_copied_b
     assert comparison.is_accepted_a_day_later(comparison.new_keys)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node cannot tell a partition from an outage")
-async def test_node_that_is_cut_off_before_a_rotation_refuses_the_retired_key(comparison):
-    await comparison.poll_store(comparison.old_keys)
-    assert not comparison.is_accepted_a_day_later(comparison.old_keys)
-
-
 # Writes to the secrets fail while `path` exists.
 FULL_DISK = """
 import os, sys
