@@ -177,8 +177,9 @@ class Shop:
     def upgrade_outdated_phone(self, phone):
         """Its original has already sent the same queued upload."""
         if expected_errors := SYNC_ERRORS.get(self.release.version):
-            expected_error = expected_errors[phone.language]
-            assert expected_error in list_values(phone.run_app("fail_sync"), "error", "error")[0]
+            # An app of 0.2.0 first tries the background port that it has stored, which is closed.
+            phone.settings["expectedError"] = expected_errors[phone.language]
+            assert not list_values(phone.run_app("fail_sync"), "install", "type")
         self.check_cached_feed(phone)
         phone.is_upgraded = True
         phone.run_app("upload")
