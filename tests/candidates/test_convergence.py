@@ -176,7 +176,7 @@ def disturb_client(rng, client, backups):
 
 @pytest.mark.slow
 @pytest.mark.virtual_time
-@pytest.mark.parametrize("seed", list_seeds(5, regression_seeds=(69,)))
+@pytest.mark.parametrize("seed", list_seeds(4, regression_seeds=(69, 666)))
 async def test_offers_are_always_current_and_the_library_converges(seed, tmp_path, monkeypatch):
     rng = random.Random(seed)
     monkeypatch.setattr(EncodingBudget, "is_exhausted", property(lambda _: rng.random() < 0.2))

@@ -129,7 +129,11 @@ class CatalogReplica(KeyFollower):
             self._orders = await asyncio.to_thread(OrderIndex, view)
         counts = CatalogCounts(head.item_count, head.new_item_numbers[0], head.next_item_number)
         state = CatalogState(head.catalog_id, head.revision, view, counts, self._orders)
-        previous = {tag: index.list_active_steps(view) for tag, index in self._indexes.items()}
+        # A restore or a recovery starts another catalog, which no step of the previous one leads to.
+        previous = {
+            tag: index.list_active_steps(view) if index.state.catalog_id == head.catalog_id else []
+            for tag, index in self._indexes.items()
+        }
         steps = await asyncio.to_thread(
             lambda: {
                 tag: compute_steps(last_steps, view, head.revision) for tag, last_steps in previous.items()
