@@ -10,7 +10,7 @@ Test: `test_logout.py`, and the seeded `test_interruptions.py`. The latter showe
 only the marker's commit failed, so every commit now carries an unsaved marker. A start without consent is a withdrawal too.
 
 Seed 420 of that test lost an upload of the next shopper. The history's erasure had failed, so the marker stayed. A later session's upload was stored, and after a kill the
-repeated logout deleted it, with its budget spent. No session now trains while a marker remains, and its events wait in the log. Ten other seeds of the first 500 failed because the test's
+repeated logout deleted it, with its budget spent. No session now trains while a marker remains, and its events wait in the log. Nine other seeds of the first 500 failed because the test's
 clock went back after a suspension, which no monotonic clock does.
 
 ## TypeScript and React Native
