@@ -134,6 +134,24 @@ async def test_wait_for_change_returns_the_new_value_or_times_out(store, other_c
     assert await store.wait_for_change("key", b"0", 300) == b"1"
 
 
+async def test_repeated_waits_on_several_keys_miss_no_change(store, other_client):
+    keys, values = [f"key-{index}" for index in range(4)], {}
+
+    async def follow_key(key):
+        while True:
+            values[key] = await store.wait_for_change(key, values.get(key), 300)
+
+    async with asyncio.TaskGroup() as group:
+        followers = [group.create_task(follow_key(key)) for key in keys]
+        for index, key in enumerate(keys * 2):
+            await other_client.commit(expected={}, puts={key: (value := b"%d" % index)})
+            await wait_until(lambda key=key, value=value: values.get(key) == value)
+        for follower in followers:
+            follower.cancel()
+    await other_client.commit(expected={}, puts={}, deleted_ranges=[("key-0", "key-1")])  # Between two waits.
+    assert await store.wait_for_change("key-0", values["key-0"], 300) is None
+
+
 async def test_largest_commits_are_stored_and_their_space_is_reclaimed(store):
     value = random.Random(0).randbytes(MAX_COMMIT_BYTES)
     for index in range(6):

@@ -35,7 +35,10 @@ class StoreReader(ABC):
 
     @abstractmethod
     async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
-        """Return the value of `key` once it differs from `known_value`, or after `timeout` seconds."""
+        """Return the value of `key` once it differs from `known_value`, or after `timeout` seconds.
+
+        A `timeout` above 2 s may end up to 2 s early.
+        """
 
 
 class Store(StoreReader):
