@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from unittest.mock import AsyncMock
 
 import psutil
 import pytest
@@ -11,6 +12,7 @@ from fixtures.waiting import wait_until
 from splitrank.access.gateway_nodes import GatewayAuthenticator
 from splitrank.catalog import blobs
 from splitrank.catalog.blobs import BlobStore
+from splitrank.catalog.head import HEAD_KEY
 from splitrank.cluster import chunk_sharing
 from splitrank.cluster.chunk_sharing import ChunkSharer
 from splitrank.cluster.peers import PEER_TIMEOUT_SECONDS, serve_peers
@@ -103,6 +105,13 @@ async def test_proxy_merges_waits_heartbeats_and_polls(harness):
     waits = [client.wait_for_change(key, None, 60) for _ in range(40)]
     assert all(await asyncio.gather(*waits, *(announce_node() for _ in range(40))))
     assert store.call_count < 40
+
+
+async def test_proxy_merges_reads_of_the_catalog_head(harness):
+    store = AsyncMock(get_value=AsyncMock(return_value=b"head"))
+    client = await open_proxied_store(harness, store)
+    assert set(await asyncio.gather(*(client.get_value(HEAD_KEY) for _ in range(40)))) == {b"head"}
+    assert store.get_value.call_count < 40
 
 
 async def test_processes_of_a_node_wait_for_a_download_that_progresses(harness, tmp_path, monkeypatch):

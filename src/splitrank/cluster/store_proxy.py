@@ -13,6 +13,7 @@ from splitrank.access.gateway_nodes import GatewayAuthenticator, NodeCredentialE
 from splitrank.access.records import ACCESS_PREFIX, REVISIONS_KEY
 from splitrank.admin.reports import NodeReport, get_report_key
 from splitrank.catalog.blobs import CHUNK_PREFIX
+from splitrank.catalog.head import HEAD_KEY
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.records import SETTINGS_PREFIX, TOKEN_ARMS_PREFIX, read_settings
@@ -43,6 +44,7 @@ _MAX_RANGE_LENGTH = 4096
 _MAX_CATALOG_RANGE_LENGTH = 16  # Its values have up to 256 KiB.
 MAX_CONCURRENT_CHUNK_READS = 4
 _BATCH_INTERVAL_SECONDS = 0.25
+_HEAD_READ_INTERVAL_SECONDS = 0.05  # Gateways read at the same times, and their leases tolerate this delay.
 _MAX_BATCH_LENGTH = 32
 
 
@@ -54,6 +56,12 @@ class _SharedStore:
         self._merger = CallMerger()
         self._chunk_reads = asyncio.Semaphore(MAX_CONCURRENT_CHUNK_READS)
         self._pending_writes: dict[str, bytes | None] = {}
+
+    async def get_value(self, key: str) -> bytes | None:
+        read = partial(self.direct.get_value, key)
+        if key == HEAD_KEY:
+            return await self._merger.join_next_call(key, read, _HEAD_READ_INTERVAL_SECONDS)
+        return await read()
 
     async def get_range(self, start_key: str, end_key: str, limit: int) -> list[tuple[str, bytes]]:
         read = partial(self.direct.get_range, start_key, end_key, limit)
@@ -108,7 +116,7 @@ class _GetValue(_Call, frozen=True, tag="get_value"):
 
     async def run(self, store: _SharedStore, node_name: str) -> object:
         _check_readable(self.key, self.key + "\0")
-        return await store.direct.get_value(self.key)
+        return await store.get_value(self.key)
 
 
 class _GetRange(_Call, frozen=True, tag="get_range"):
