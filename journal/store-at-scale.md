@@ -343,3 +343,4 @@ Property tests compare the runs with the shipped index, verdict for verdict. Rea
 - [A reseed works on a copy](bug-reseed-destroys-last-copy.md), which the resume needs.
 - [Leadership leaves a slow disk](slow-disk-leader.md).
 - [A hung etcd restarts without the operator](bug-override-in-seed-751.md).
+- [Readiness waits for the aggregator](bug-ready-before-aggregator.md).

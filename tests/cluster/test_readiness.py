@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import socket
+import subprocess
+import sys
 import time
 
 import aiohttp
@@ -16,8 +18,10 @@ from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.cli.cluster import _run_local_cluster
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.gateway.readiness import AdminReadiness, SharedReadiness
-from splitrank.membership.probes import NodeState, probe_gateway
+from splitrank.gateway.readiness import AdminReadiness, AggregatorReadiness, SharedReadiness
+from splitrank.membership.heartbeats import MembershipFollower
+from splitrank.membership.probes import NodeState, is_gateway_ready, probe_gateway
+from splitrank.runtime.progress import record_progress
 from splitrank.simulation.harness.resources import get_process_role
 
 pytestmark = pytest.mark.slow
@@ -142,3 +146,59 @@ async def test_health_checks_succeed_while_connections_of_devices_are_reset(tmp_
                     assert response.status == 200
             for flood in floods:
                 flood.cancel()
+
+
+# The aggregator of a restarted node reads no batch until `path` exists.
+SLOW_LOG = """
+import asyncio, os, sys
+if sys.orig_argv[-2] == "aggregator":
+    from splitrank.aggregation.log import ShardLog
+    read_segments = ShardLog.read_segments
+    async def read_later(*arguments):
+        while not os.path.exists({path!r}):
+            await asyncio.sleep(0.05)
+        async for segment in read_segments(*arguments):
+            yield segment
+    ShardLog.read_segments = read_later
+"""
+
+
+async def test_rolling_restart_waits_for_an_aggregator_that_is_loading(tmp_path):
+    async def run_store_status():
+        arguments = ("-m", "splitrank", "store", "status", "--config", str(node.config_path))
+        process = await asyncio.create_subprocess_exec(
+            sys.executable, *arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+        )
+        return " ".join((await process.communicate())[0].decode().split()), process.returncode
+
+    async def is_listed_for_devices():
+        await membership.poll_store()
+        health = membership.get_health(node.config.name)
+        return membership.is_ready(node.config.name) and "aggregator" in health.detail
+
+    async def get_status_of_voting_members():
+        output, exit_status = await run_store_status()
+        return (exit_status == 0 or "aggregator" in output) and (output, exit_status)
+
+    async with run_cluster(tmp_path / "cluster", create_items(40), node_count=3) as (cluster, operator):
+        membership, node = MembershipFollower(cluster.config, operator.stores.control), cluster.nodes[1]
+        (tmp_path / "sitecustomize.py").write_text(SLOW_LOG.format(path=str(tmp_path / "start")))
+        await node.drain()
+        node.environment = {"PYTHONPATH": str(tmp_path)}
+        await node.start()
+        await wait_until(is_listed_for_devices)
+        assert not await is_gateway_ready(node.config)
+        output, exit_status = await wait_until(get_status_of_voting_members)
+        assert exit_status == 1 and "on node-2 cannot append" in output
+        (tmp_path / "start").touch()
+        await cluster.wait_until_ready()
+        assert (await wait_until(get_status_of_voting_members))[1] == 0
+
+
+def test_aggregator_delays_readiness_only_while_it_makes_progress(tmp_path):
+    start_time, readiness = time.monotonic(), AggregatorReadiness(tmp_path / "loading", tmp_path / "ready")
+    for offset_seconds, has_progress, is_ready in [(0, False, False), (200, True, False), (231, False, True)]:
+        with override_clock(get_monotonic_time=lambda seconds=offset_seconds: start_time + seconds):
+            if has_progress:
+                record_progress(tmp_path / "loading")
+            assert (not readiness.get_unready_reason()) is is_ready

@@ -148,7 +148,7 @@ async def test_running_aggregator_drops_the_identity_from_its_index(
         harness.config.aggregation, ShardLog(harness.stores, 0), VersionFollower(harness.stores)
     )
     harness.start_task(aggregator.run())
-    await wait_until(lambda: aggregator._is_loaded)
+    await wait_until(lambda: aggregator.is_loaded)
     uploads = [create_upload() for _ in range(64)]
     for start in range(0, 64, 8):
         await aggregator.submit_uploads(create_table(uploads[start : start + 8]))
@@ -162,7 +162,7 @@ async def test_running_aggregator_drops_the_identity_from_its_index(
     assert count_indexed_identifiers() == 64
     await erase_uploads(harness.config, harness.stores, [upload[0] for upload in uploads[::2]])
     monkeypatch.setattr("splitrank.aggregation.shard._ERASURE_INTERVAL_SECONDS", 0)
-    await wait_until(lambda: count_indexed_identifiers() == 0 and aggregator._is_loaded)
+    await wait_until(lambda: count_indexed_identifiers() == 0 and aggregator.is_loaded)
     reply = await aggregator.submit_uploads(create_table(uploads))
     assert set(reply.verdicts) == {UploadStatus.DUPLICATE}
     assert reply.sequences == [1 + index // 8 for index in range(64)]

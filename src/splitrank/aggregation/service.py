@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import ssl
+from pathlib import Path
 
 from splitrank.access.gateway_nodes import GatewayAuthenticator
 from splitrank.aggregation import metrics
@@ -18,6 +19,7 @@ from splitrank.aggregation.uploads import UploadTable
 from splitrank.aggregation.version_records import VersionSource
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time
+from splitrank.runtime.progress import record_progress
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.store.stores import Stores
@@ -26,6 +28,7 @@ logger = logging.getLogger(__name__)
 
 _COLD_SHARD_IDLE_SECONDS = 300.0
 _TOPOLOGY_INTERVAL_SECONDS = 1.0
+_READINESS_INTERVAL_SECONDS = 0.1
 
 
 class _AggregatorService:
@@ -56,6 +59,17 @@ class _AggregatorService:
             await asyncio.sleep(_TOPOLOGY_INTERVAL_SECONDS)
             self._start_warm_shards()
 
+    async def report_readiness(self, loading_path: Path, ready_path: Path) -> None:
+        """Cover only the shards of this start: a change of the nodes makes every node load at once."""
+        ready_path.unlink(missing_ok=True)
+        shards, last_progress = list(self._shards), 0
+        while loading := [each for key in shards if (each := self._shards.get(key)) and not each.is_loaded]:
+            if (progress := sum(each.indexed_sequence for each in loading)) > last_progress:
+                record_progress(loading_path)
+            last_progress = progress
+            await asyncio.sleep(_READINESS_INTERVAL_SECONDS)
+        record_progress(ready_path)
+
     def _request_shard(self, shard: int) -> None:
         self._requested_at[shard] = get_monotonic_time()
         if shard not in self._shards:
@@ -81,7 +95,12 @@ class _AggregatorService:
         return await self._shards[shard].submit_uploads(uploads)
 
 
-async def run_aggregator(config: NodeConfig, stores: Stores, versions: VersionSource) -> None:
+async def run_aggregator(
+    config: NodeConfig,
+    stores: Stores,
+    versions: VersionSource,
+    readiness_paths: tuple[Path, Path] | None = None,
+) -> None:
     files = SecretFiles(config.secrets_directory)
     context = create_mutual_tls_context(files, is_server=True)
     context.verify_mode = ssl.CERT_OPTIONAL  # A gateway node sends its credential instead.
@@ -92,6 +111,7 @@ async def run_aggregator(config: NodeConfig, stores: Stores, versions: VersionSo
         tasks.create_task(authenticator.run())
         server = AppendServer(config, service.submit_uploads, tasks, authenticator.verify_credential)
         address = config.cluster_listen_host, config.address.aggregator_port
-        await server.serve(
-            await asyncio.start_server(server.accept_connection, *address, ssl=context, backlog=1024)
-        )
+        listener = await asyncio.start_server(server.accept_connection, *address, ssl=context, backlog=1024)
+        if readiness_paths:
+            tasks.create_task(service.report_readiness(*readiness_paths))
+        await server.serve(listener)

@@ -59,6 +59,7 @@ _USAGE_INTERVAL_SECONDS = 5.0
 _ERASURE_INTERVAL_SECONDS = 5.0
 _ERASURES_PER_APPEND = 32
 _RETRY_DELAY_SECONDS = 0.1
+_LOADING_RETRY_SECONDS = 0.5  # The node is not ready meanwhile.
 _LOADING_DEADLINE_SECONDS = 0.3  # A rebuild can take a minute, and another aggregator may be ready.
 _NO_UPLOADS = UploadTable(b"", [])
 
@@ -82,11 +83,11 @@ class ShardAggregator:
     def _reset_state(self, epoch: int) -> None:
         self._head = Head(epoch)
         self._index = UploadIndex()
-        self._indexed_sequence = 0
+        self.indexed_sequence = 0
         self._collected_sequence = 0  # This aggregator has deleted the segments up to this batch.
         self._erasure_count: int | None = None  # Of those that the index reflects.
         self._erasures_read_at = get_monotonic_time()
-        self._is_loaded = False
+        self.is_loaded = False
         self._unsealed: deque[tuple[Segment, int]] = deque()  # Each with its byte count.
         self._unsealed_bytes = 0
 
@@ -100,12 +101,12 @@ class ShardAggregator:
         self._requests.append(QueuedRequest(uploads, uploads.compute_byte_count(), reply))
         self._count_request()
         self._has_requests.set()
-        timeout = REPLY_DEADLINE_SECONDS if self._is_loaded else _LOADING_DEADLINE_SECONDS
+        timeout = REPLY_DEADLINE_SECONDS if self.is_loaded else _LOADING_DEADLINE_SECONDS
         try:
             async with asyncio.timeout(timeout):
                 return await reply
         except TimeoutError:
-            if not self._is_loaded:
+            if not self.is_loaded:
                 return create_failure_reply(f"shard {self._log.shard} is loading its log")
             if self._last_error:
                 return create_failure_reply(self._last_error)
@@ -142,7 +143,9 @@ class ShardAggregator:
         """
         if not self._requests:
             self._has_requests.clear()
-            await wait_for_event(self._has_requests, _FOLLOW_INTERVAL_SECONDS)
+            await wait_for_event(
+                self._has_requests, _FOLLOW_INTERVAL_SECONDS if self.is_loaded else _LOADING_RETRY_SECONDS
+            )
         interval = self._settings.commit_interval_seconds
         earliest_time = self._appended_at + interval / 4
         while self._requests and sum(request.byte_count for request in self._requests) < _MAX_BATCH_BYTES:
@@ -175,7 +178,7 @@ class ShardAggregator:
 
     async def _catch_up(self) -> None:
         """Index the batches that other aggregators, or an append without an answer, added to the log."""
-        if not self._is_loaded and not self._indexed_sequence:
+        if not self.is_loaded and not self.indexed_sequence:
             # In this order, a version proves that the fence is not that of an erased or half-restored group.
             await self._log.renew_fence()
             if not await self._versions.refresh():
@@ -189,16 +192,16 @@ class ShardAggregator:
         check_head(head, record, self._log.shard)
         if head.epoch != self._head.epoch:
             self._reset_state(head.epoch)
-        if head.sequence < self._indexed_sequence:
+        if head.sequence < self.indexed_sequence:
             raise SplitRankError(
-                f"shard {self._log.shard} went back from batch {self._indexed_sequence} to {head.sequence}; "
+                f"shard {self._log.shard} went back from batch {self.indexed_sequence} to {head.sequence}; "
                 "the store lost acknowledged data, see docs/operator/recovery.md"
             )
         # An erasure rewrites a sealed segment without competing with appends for the head.
         self._is_seal_requested |= await self._revoked_devices.follow_barrier()
         if self._erasure_count is None:
             self._erasure_count = (await self._log.read_erasures()).count
-        after = max(self._indexed_sequence, head.deleted_sequence)
+        after = max(self.indexed_sequence, head.deleted_sequence)
         async for segment in self._log.read_segments(after, head.sequence):
             self._apply_segment(segment, head)
         self._adopt_head(head)
@@ -232,13 +235,13 @@ class ShardAggregator:
 
     def _apply_segment(self, segment: Segment, head: Head) -> None:
         self._index.add_segment(segment)
-        self._indexed_sequence = segment.last_sequence
+        self.indexed_sequence = segment.last_sequence
         if segment.last_sequence > head.sealed_sequence:
             self._unsealed.append((segment, segment.uploads.compute_byte_count()))
             self._unsealed_bytes += self._unsealed[-1][1]
 
     def _adopt_head(self, head: Head) -> None:
-        self._head, self._is_current, self._is_loaded = head, True, True
+        self._head, self._is_current, self.is_loaded = head, True, True
         self._index.drop_through(head.deleted_sequence)
         while self._unsealed and self._unsealed[0][0].last_sequence <= head.sealed_sequence:
             self._unsealed_bytes -= self._unsealed.popleft()[1]

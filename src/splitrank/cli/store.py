@@ -41,13 +41,20 @@ app.add_typer(store_app, name="store")
 def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
     """Show each etcd member's role, or what it waits for. This works without a quorum.
 
-    The exit status is 1 unless every member votes and commits writes, and no recovery is pending.
+    The exit status is 1 unless every member votes and commits writes, no recovery is pending, and every
+    aggregator can append.
 
     Example: splitrank store status
     """
+    from splitrank.aggregation.status import check_aggregators
     from splitrank.cluster.etcd.recovery import check_recovery_finished
     from splitrank.cluster.etcd.status import check_group, fetch_member_statuses
     from splitrank.config.node import load_node_config
+    from splitrank.membership.connections import open_stores
+
+    async def check_uploads() -> None:
+        async with await open_stores(node_config) as stores:
+            await check_aggregators(node_config, stores)
 
     statuses = run_coroutine(fetch_member_statuses(node_config := load_node_config(config)))
     if as_json:
@@ -66,6 +73,7 @@ def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONF
         run_coroutine(check_group(node_config, group_index))
     if statuses or node_config.store.external_endpoints:
         run_coroutine(check_recovery_finished(node_config))
+        run_coroutine(check_uploads())
 
 
 def _add_node(

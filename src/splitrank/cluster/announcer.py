@@ -80,7 +80,10 @@ class NodeAnnouncer:
             self._answer if self._load.sync_rate else None
         )
         self._answer = answer
-        is_ready, health = answer == GatewayHealth(NodeState.READY), self._assess_gateway(answer)
+        is_ready, health = (
+            answer is not None and answer.state is NodeState.READY,
+            self._assess_gateway(answer),
+        )
         _IS_READY.set(health.state in (NodeState.READY, NodeState.DRAINING))
         if health.state is NodeState.DRAINING and not self._is_store_node(config.name):
             _IS_LEAVING.set(1)

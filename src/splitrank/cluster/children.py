@@ -62,6 +62,12 @@ def get_admin_progress_path(config: NodeConfig) -> Path:
     return get_metrics_directory(config) / "admin.progress"
 
 
+def get_aggregator_readiness_paths(config: NodeConfig) -> tuple[Path, Path]:
+    """Return the `loading_path` and `ready_path` of `AggregatorReadiness`."""
+    directory = get_metrics_directory(config)
+    return directory / "aggregator.loading", directory / "aggregator.ready"
+
+
 def get_unsaved_keys_path(config: NodeConfig) -> Path:
     """The file exists while a gateway node cannot write its secrets, and has the current token keys."""
     return get_metrics_directory(config) / "unsaved-token-keys.json"

@@ -22,6 +22,7 @@ from splitrank.cluster.children import (
     ProcessSlot,
     Role,
     get_admin_progress_path,
+    get_aggregator_readiness_paths,
     get_heartbeat_progress_path,
     get_metrics_directory,
     get_process_slot,
@@ -92,7 +93,7 @@ async def _run_role(
         return await run_node(config, config_path)
     relay_path = get_metrics_directory(config) / "store.sock"
     if role is Role.GATEWAY:
-        from splitrank.gateway.readiness import AdminReadiness, SharedReadiness
+        from splitrank.gateway.readiness import AdminReadiness, AggregatorReadiness, SharedReadiness
         from splitrank.gateway.worker import GatewayWorker
 
         _lower_thread_priority(config)
@@ -100,6 +101,7 @@ async def _run_role(
             await asyncio.sleep(0.05)
         readiness_paths = list_readiness_paths(config)
         shared_readiness = SharedReadiness(readiness_paths, slot.role_index)
+        aggregator_readiness = AggregatorReadiness(*get_aggregator_readiness_paths(config))
         follower_path = get_process_slot(config, Role.FOLLOWER, 0).progress_path
         worker = (worker_type or GatewayWorker)(
             config,
@@ -109,6 +111,7 @@ async def _run_role(
             get_follower_time=functools.partial(get_progress_time, follower_path),
             shared_readiness=shared_readiness if len(readiness_paths) > 1 else None,
             admin_readiness=AdminReadiness(get_admin_progress_path(config)),
+            aggregator_readiness=None if config.is_gateway_node else aggregator_readiness,
             unsaved_keys_path=get_unsaved_keys_path(config),
             redirections_path=get_metrics_directory(config) / "redirections",
         )
@@ -123,7 +126,8 @@ async def _run_role(
             from splitrank.aggregation.service import run_aggregator
             from splitrank.versions.follower import VersionFollower
 
-            return await run_aggregator(config, stores, VersionFollower(stores))
+            paths = get_aggregator_readiness_paths(config)
+            return await run_aggregator(config, stores, VersionFollower(stores), paths)
         from splitrank.catalog.blobs import BlobStore
         from splitrank.cluster.control import run_control
 

@@ -5,11 +5,13 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from splitrank.environment import get_monotonic_time
+from splitrank.membership.probes import AGGREGATOR_LOADING_REASON
 from splitrank.runtime.progress import get_progress_time, record_progress
 
 READINESS_INTERVAL_SECONDS = 0.25
 _MAX_RECORD_AGE_SECONDS = 5.0
 _ADMIN_START_TIMEOUT_SECONDS = 30.0  # After that, a broken control process must not keep devices away.
+_AGGREGATOR_STALL_SECONDS = 30.0  # Likewise for an aggregator that is broken, or has no store.
 
 
 class SharedReadiness:
@@ -52,3 +54,22 @@ class AdminReadiness:
             return "this node's admin listener is catching up with the store"
         self._deadline = 0.0
         return ""
+
+
+class AggregatorReadiness:
+    """The aggregator records progress at `loading_path`, and creates `ready_path` once it can append.
+
+    A rolling restart must wait for that, or it would stop the only other aggregator of a shard.
+    """
+
+    def __init__(self, loading_path: Path, ready_path: Path) -> None:
+        self._loading_path = loading_path
+        self._ready_path = ready_path
+        self._start_time = get_monotonic_time()
+
+    def get_unready_reason(self) -> str:
+        if self._ready_path.exists():
+            return ""
+        progress_time = max(self._start_time, get_progress_time(self._loading_path))
+        is_stalled = get_monotonic_time() > progress_time + _AGGREGATOR_STALL_SECONDS
+        return "" if is_stalled else AGGREGATOR_LOADING_REASON

@@ -8,6 +8,7 @@ import msgspec
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.protocol.refusals import Refusal
 
+AGGREGATOR_LOADING_REASON = "this node's aggregator is catching up with the upload logs"
 _TIMEOUT_SECONDS = 2.0
 
 
@@ -49,9 +50,12 @@ async def probe_gateway(config: NodeConfig, node: NodeAddress) -> GatewayHealth 
             message = msgspec.json.decode(await response.read(), type=Refusal).message
     except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
         return None
+    if message == AGGREGATOR_LOADING_REASON:  # The gateway gives it only if it has no other reason.
+        return GatewayHealth(NodeState.READY, message)
     states = (state for phrase, state in _STATE_BY_PHRASE.items() if phrase in message)
     return GatewayHealth(next(states, NodeState.FAILING), message)
 
 
 async def is_gateway_ready(config: NodeConfig) -> bool:
+    """Return whether `/readyz` succeeds."""
     return await probe_gateway(config, config.address) == GatewayHealth(NodeState.READY)
