@@ -12,7 +12,7 @@ Both SDKs have sent compact syncs since 0.3.0, yet `evaluate`, the slate benchma
 | An app of 0.3.0 or 0.4.0 with a runner, or in TypeScript | None. If its stored state is from a plain sync, it has no continuation, and the gateway continues from its revision minus its `detail_lag`. The convergence test sends 5% of its requests so |
 | The same, after a `malformed` refusal | It sends plain syncs until its next session, and would now get no recall meanwhile. A valid sync can become malformed only by damage, so a sync with a wrong checksum is now refused as `unavailable` |
 | A Python app with its own I/O | It sent plain syncs, and needs the new SDK |
-| An app of 0.2.0 | It keeps its cached feed and can upload, but must upgrade to sync. Its storage still opens |
+| An app of 0.2.0 | It keeps its cached feed and its queued uploads, but must upgrade to sync. Its storage still opens |
 
 Answering a plain request with a compact response was rejected on paper. SDKs since 0.3.0 would install it, but nothing tells them from 0.2.0, which would store an empty slate.
 

@@ -12,7 +12,7 @@ Math.random = () => minDraw + (maxDraw - minDraw) * drawUniform();
 function printEvent({ uploadId, error, ...event }) {
   const values = { uploadId: uploadId && Buffer.from(uploadId).toString("hex"), error: error && `${error}` };
   console.log(JSON.stringify({ ...event, ...values }));
-  if (event.type !== "error" || values.error.includes(settings.expectedError)) eventTypes.add(event.type);
+  eventTypes.add(event.type);
 }
 
 async function waitForEvent(type) {

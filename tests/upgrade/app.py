@@ -82,7 +82,8 @@ with (
             wait_until(lambda: "install" in event_types)
         elif step == "fail_sync":
             device.request_sync()
-            wait_until(lambda: settings["expectedError"] in device.client.last_error)
+            wait_until(lambda: device.client.last_error)
+            print_event("error", error=device.client.last_error)
         elif step == "upload":
             device.allow_background_upload()
             wait_until(lambda: "acknowledged" in event_types)

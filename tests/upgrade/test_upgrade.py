@@ -177,9 +177,11 @@ class Shop:
     def upgrade_outdated_phone(self, phone):
         """Its original has already sent the same queued upload."""
         if expected_errors := SYNC_ERRORS.get(self.release.version):
-            # An app of 0.2.0 first tries the background port that it has stored, which is closed.
-            phone.settings["expectedError"] = expected_errors[phone.language]
-            assert not list_values(phone.run_app("fail_sync"), "install", "type")
+            assert list_values(phone.run_app("fail_sync"), "error", "error")
+            # An app of 0.2.0 that has synced before uses only the background port, which is closed.
+            refused_phone = phone if self.release.version == "0.1.0" else self.create_phone(phone.language)
+            error = list_values(refused_phone.run_app("fail_sync"), "error", "error")[0]
+            assert expected_errors[phone.language] in error
         self.check_cached_feed(phone)
         phone.is_upgraded = True
         phone.run_app("upload")
