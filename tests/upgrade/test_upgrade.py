@@ -268,7 +268,7 @@ def shop(tmp_path, released_version):
         yield Shop(tmp_path, resources, Release(released_version))
 
 
-@pytest.mark.parametrize("released_version", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("released_version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def test_single_node_under_up(shop):
     cluster_directory = shop.directory / "splitrank-data"
     shop.machines.append(machine := shop.add_machine("machine", cluster_directory / "node-1"))
@@ -348,7 +348,7 @@ def test_upgrade_of_three_stopped_nodes(shop):
     shop.check_restored_backup()
 
 
-@pytest.mark.parametrize("released_version", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("released_version", ["0.2.0", "0.3.0", "0.4.0"])
 def test_rolling_upgrade_of_three_nodes(shop):
     machines = prepare_three_nodes(shop)
     serving_machines, change_statuses = set(machines), Counter()
