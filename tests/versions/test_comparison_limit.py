@@ -23,6 +23,7 @@ DEVICE_NAMES = [f"phone-{index}" for index in range(24)]
 
 @pytest.mark.parametrize("round_days", [1, 5])
 @pytest.mark.parametrize("seed", list_seeds(2))
+@pytest.mark.virtual_time
 async def test_second_comparison_in_a_round_is_never_acknowledged(start_harness, tmp_path, seed, round_days):
     harness = await start_harness(
         with_aggregator=False,
