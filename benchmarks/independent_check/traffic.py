@@ -22,7 +22,7 @@ from benchmarks.independent_check.faults import ABSENCE_SECONDS, RECOVERY_TIMEOU
 from benchmarks.independent_check.history import REGIONS, TIME_SCALE, History
 from benchmarks.independent_check.library_checks import has_missing_items
 from benchmarks.independent_check.mutations import list_missing_events
-from benchmarks.independent_check.operators import WRITER_COUNT, Operators
+from benchmarks.independent_check.operators import WRITER_COUNT, Command, Operators
 from benchmarks.independent_check.probes import record_probes
 from splitrank.protocol.tokens import issue_token
 from splitrank.runtime.secrets import load_token_keys
@@ -184,7 +184,10 @@ class Traffic:
     async def record_history(self, run_faults):
         """Return the history of the traffic before, during and after `run_faults`, and save it."""
         history, is_stopping = self.recorder.history, asyncio.Event()
-        command = await self.operators.run_command("import", options=["--new-cluster"])
+        # Before an upgrade, the nodes may run a release that lacks the option.
+        usage = await Command(self._cluster.nodes[0], "catalog", "import", "--help").run()
+        options = ["--new-cluster"] if "new-cluster" in usage else []
+        command = await self.operators.run_command("import", options=options)
         assert command.exit_status == 0, command.output
         await self._cluster.wait_until_ready()
         try:
