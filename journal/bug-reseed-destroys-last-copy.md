@@ -22,6 +22,9 @@ Either edit alone is wrong: a new member that replays the log from its start lac
 runs with `--snapshot-count=1` until the WAL records a snapshot, after which it can only send its database. The override also prefers a database that is ahead of the longest log.
 A WAL that release 0.4.0 left with a gap is cut there, and recovers too.
 
+On 3.4.23 and 3.5.30, a member with 2,600 records and a Raft snapshot had its WAL torn, cut just before and after that snapshot, cut at entry 15, and overwritten in two places.
+All twelve recoveries kept every record, and gave two new members equal copies.
+
 ## The audit
 
 | Step | Before | Now |
