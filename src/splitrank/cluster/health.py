@@ -54,8 +54,9 @@ class NodeInspector:
     async def inspect_members(self) -> None:
         problems = []
         for group_index in get_supervised_groups(self._config):
-            reports = await self._report_client.fetch_reports(group_index, includes_log=False)
-            report = reports.get(self._config.name)
+            report = await self._report_client.fetch_report(
+                self._config.address, group_index, includes_log=False
+            )
             status = MemberStatus(group_index, self._config.name, report.state if report else "no answer")
             if not status.is_voting:
                 problems.append(

@@ -44,16 +44,23 @@ class ReportClient(PeerClient):
         A member that is catching up may need longer than the timeout to read its log. Only the decision table
         needs `includes_log`.
         """
-        path = _REPORT_PATH.format(group_index) + ("" if includes_log else f"?{_NO_LOG_PARAMETER}")
-
-        async def fetch_report(node: NodeAddress) -> MemberReport | None:
-            override = msgspec.json.encode(overrides[node.name]) if node.name in overrides else None
-            body = await self.send_request(node, path, override)
-            try:
-                return msgspec.json.decode(body or b"", type=MemberReport)
-            except msgspec.DecodeError:
-                return None
-
         nodes = get_group_nodes(self._config, group_index)
-        reports = await asyncio.gather(*map(fetch_report, nodes))
+        reports = await asyncio.gather(
+            *(
+                self.fetch_report(node, group_index, overrides.get(node.name), includes_log=includes_log)
+                for node in nodes
+            )
+        )
         return {node.name: report for node, report in zip(nodes, reports, strict=True)}
+
+    async def fetch_report(
+        self, node: NodeAddress, group_index: int, override: Override | None = None, *, includes_log: bool
+    ) -> MemberReport | None:
+        path = _REPORT_PATH.format(group_index) + ("" if includes_log else f"?{_NO_LOG_PARAMETER}")
+        body = await self.send_request(
+            node, path, None if override is None else msgspec.json.encode(override)
+        )
+        try:
+            return msgspec.json.decode(body or b"", type=MemberReport)
+        except msgspec.DecodeError:
+            return None
