@@ -11,6 +11,7 @@ async def test_gateway_that_sheds_its_probe_is_ready_while_it_answers_syncs(tmp_
     monkeypatch.setattr(announcer, "probe_gateway", AsyncMock(side_effect=answers))
     async with open_harness(tmp_path) as harness:
         node = NodeAnnouncer(harness.config, harness.stores.control, Mock(list_stalled_roles=list))
+        harness.exit_stack.push_async_callback(node.aclose)
         for sync_rate, is_ready in [(0.0, True), (5000.0, True), (0.0, False)]:
             node.record_report(Mock(sync_rates={"personalized": sync_rate}, utilization=1.0))
             await node.announce_node()

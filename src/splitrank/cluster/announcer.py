@@ -19,7 +19,7 @@ from splitrank.membership.heartbeats import (
     get_heartbeat_key,
     send_heartbeat,
 )
-from splitrank.membership.probes import GatewayHealth, NodeState, probe_gateway
+from splitrank.membership.probes import GatewayHealth, NodeState, create_probe_session, probe_gateway
 from splitrank.membership.topology import get_topology
 from splitrank.membership.weights import RAMP_SECONDS, WeightController
 from splitrank.runtime.secrets import (
@@ -51,6 +51,7 @@ class NodeAnnouncer:
         self.membership = MembershipFollower(config, store)
         self._start_deadline = get_monotonic_time() + _START_TIMEOUT_SECONDS
         self._inspector = inspector
+        self._probe_session = create_probe_session()
         files = SecretFiles(config.secrets_directory)
         self._receipt_key_digest = "" if config.is_gateway_node else compute_receipt_key_digest(files)
         self._answer: GatewayHealth | None = None
@@ -76,7 +77,7 @@ class NodeAnnouncer:
             config.address, weight=min(max(self._controller.announced_weight, MIN_WEIGHT), MAX_WEIGHT)
         )
         # A gateway that answers syncs keeps its state if its probe times out.
-        answer = await probe_gateway(config, config.address) or (
+        answer = await probe_gateway(config, config.address, self._probe_session) or (
             self._answer if self._load.sync_rate else None
         )
         self._answer = answer
@@ -125,6 +126,7 @@ class NodeAnnouncer:
             await self._store.commit(expected={}, puts={}, deleted_ranges=ranges)
 
     async def aclose(self) -> None:
+        await self._probe_session.close()
         with contextlib.suppress(TimeoutError, StoreUnavailableError):
             async with asyncio.timeout(_DEREGISTRATION_TIMEOUT_SECONDS):
                 await self._delete_registration(self._config.name)

@@ -1,5 +1,6 @@
 """The state of a node's gateway, from its readiness endpoint."""
 
+import contextlib
 from enum import StrEnum
 
 import aiohttp
@@ -10,6 +11,7 @@ from splitrank.protocol.refusals import Refusal
 
 AGGREGATOR_LOADING_REASON = "this node's aggregator is catching up with the upload logs"
 _TIMEOUT_SECONDS = 2.0
+_KEEPALIVE_SECONDS = 3600.0  # aiohttp reads the system's clock for it, so it must outlast a simulation.
 
 
 class NodeState(StrEnum):
@@ -32,22 +34,30 @@ class GatewayHealth(msgspec.Struct, frozen=True, array_like=True):
 _STATE_BY_PHRASE = {"catching up": NodeState.STARTING, "draining": NodeState.DRAINING}
 
 
-async def probe_gateway(config: NodeConfig, node: NodeAddress) -> GatewayHealth | None:
+def create_probe_session() -> aiohttp.ClientSession:
+    connector = aiohttp.TCPConnector(ssl=False, keepalive_timeout=_KEEPALIVE_SECONDS)
+    return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=_TIMEOUT_SECONDS))
+
+
+async def probe_gateway(
+    config: NodeConfig, node: NodeAddress, session: aiohttp.ClientSession | None = None
+) -> GatewayHealth | None:
     """Return None without an answer. Another node's `health_port` may be closed by a firewall.
 
     The certificate is not verified: the probe sends no secret, and it may name only the shop's public host.
+    A `session` from `create_probe_session` saves repeated probes their handshakes.
     """
     port = node.health_port if node.name == config.name else node.gateway_port
     url = f"{config.gateway_scheme}://{node.host}:{port}/readyz"
-    timeout = aiohttp.ClientTimeout(total=_TIMEOUT_SECONDS)
     try:
         async with (
-            aiohttp.ClientSession(timeout=timeout) as session,
-            session.get(url, ssl=False) as response,
+            contextlib.nullcontext(session) if session else create_probe_session() as client,
+            client.get(url) as response,
         ):
+            body = await response.read()  # Otherwise the connection would be closed.
             if response.ok:
                 return GatewayHealth(NodeState.READY)
-            message = msgspec.json.decode(await response.read(), type=Refusal).message
+            message = msgspec.json.decode(body, type=Refusal).message
     except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
         return None
     if message == AGGREGATOR_LOADING_REASON:  # The gateway gives it only if it has no other reason.
