@@ -39,7 +39,9 @@ async def fetch_counts(cluster: LocalCluster) -> Counter[str]:
 
 async def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
-        async with run_cluster(Path(directory), node_count=3) as (cluster, _):
+        async with run_cluster(
+            Path(directory), node_count=3, settings={"gateway": {"tls_enabled": True}}
+        ) as (cluster, _):
             await asyncio.sleep(15)
             start_counts = await fetch_counts(cluster)
             await asyncio.sleep(_WINDOW_SECONDS)
