@@ -36,3 +36,18 @@ Such an app never uses the CDN, which would not cache a POST. It cannot resume a
 - A new device has its whole library after two syncs, so `evaluate` now reports about the same for `new_device` as for `returning_device`. Three plain syncs had brought only a part of it.
 - The reference for a device's library was a plain sync. It is now one table, encoded from the catalog without any cursor or cache.
 - The independent check upgraded from 0.2.0 under traffic. No client can sync with both 0.2.0 and this release, so it now starts from 0.4.0.
+
+## The slate benchmark, before and after
+
+`python -m benchmarks.slates --items 200000 --seconds 5 --rounds 1`, over plaintext HTTP, alternately on the commit that deleted plain syncs and on its parent. The machine had a load average of 230 to 260 on 32 cores.
+
+| Requests | Slates per CPU second | Bytes per response |
+|---|---|---|
+| Plain | 13,902; 14,099; 10,527 | 1,064; 1,067; 1,052 |
+| Compact | 11,249; 11,774; 13,949 | 731; 731; 728 |
+
+The ranges overlap, so these runs show no difference in speed, although the median is 15% lower. The benchmark's datagrams were already compact.
+
+## Seeds
+
+With compact syncs alone, 999 of the convergence test's first 1,000 seeds passed. The other found [a bug in following a restore](bug-follower-fails-after-restore.md), and passes with its fix.
