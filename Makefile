@@ -115,7 +115,7 @@ test-upgrade: .venv/installed-dev etcd
 	$(MAKE) --jobs $(RELEASES:%=build/release-%/installed)
 	rm -f dist/wheels/splitrank-*.whl
 	.venv/bin/pip wheel --quiet --constraint constraints.txt --wheel-dir dist/wheels .
-	RELEASES_DIRECTORY=build .venv/bin/pytest $(PARALLEL) --maxprocesses 8 tests/upgrade $(ARGS)
+	RELEASES_DIRECTORY=build .venv/bin/pytest $(PARALLEL) --maxprocesses 16 tests/upgrade $(ARGS)
 
 build/release-%/installed:
 	mkdir -p $(@D)/source
