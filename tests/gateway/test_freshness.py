@@ -173,6 +173,48 @@ async def test_outage_of_the_store_delays_no_sync(tmp_path, fault):
         assert results == {revision} and max_latency < 0.05
 
 
+async def test_long_outage_extends_no_lease_beyond_its_end(tmp_path):
+    async with open_shop(tmp_path, gateway_node_count=1) as shop:
+        roles = itertools.product(shop.nodes[:3], ("supervisor", "etcd"))
+        for process in (processes := [shop.get_process(node, role) for node, role in roles]):
+            process.suspend()
+        await asyncio.sleep(30)
+        shop.cut_off([shop.nodes[3]])
+        for process in processes:
+            process.resume()
+        await shop.recall_item()
+        await asyncio.sleep(LEASE_SECONDS)
+        assert (await shop.sync_repeatedly(shop.nodes[3], 6))[0] == {RefusalCode.RETRY_ELSEWHERE}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="late reads count as an outage of the store")
+async def test_recall_at_the_end_of_a_partition_reaches_every_node(tmp_path):
+    """The nodes' connections are still in TCP's backoff when the store commits again."""
+    async with open_shop(tmp_path, gateway_node_count=1) as shop:
+        for index, partition_seconds in enumerate([7, 4, 8, 5, 9, 6, 3]):
+            for node in shop.nodes[:2]:
+                shop.cut_off([node])
+            await asyncio.sleep(partition_seconds)
+            get_current_process().network.block_counts.clear()
+            revision = await shop.recall_item(f"item-{index}")
+            await asyncio.sleep(LEASE_SECONDS)
+            results = await asyncio.gather(*map(shop.sync, shop.nodes))
+            assert set(results) <= {revision, RefusalCode.RETRY_ELSEWHERE}
+            await asyncio.sleep(5)
+
+
+async def test_node_without_head_reports_is_no_witness_of_an_outage(tmp_path, monkeypatch):
+    """A node of release 0.4.0 answers status 404, whether or not it reads the store."""
+    monkeypatch.setattr("splitrank.gateway.witnesses.HEAD_REPORT_PATH", "/v2/absent")
+    async with open_shop(tmp_path, gateway_node_count=1) as shop:
+        for node in shop.nodes[:3]:  # A gateway node reads the store through these processes.
+            shop.get_process(node, "supervisor").suspend()
+        await asyncio.sleep(2)
+        await shop.recall_item()
+        await asyncio.sleep(LEASE_SECONDS)
+        assert (await shop.sync_repeatedly(shop.nodes[3], 4))[0] == {RefusalCode.RETRY_ELSEWHERE}
+
+
 @pytest.mark.parametrize("seed", list_seeds(2))
 async def test_no_answer_lacks_a_recall_whatever_happens_to_one_node(tmp_path, seed):
     rng, network = Random(seed), get_current_process().network

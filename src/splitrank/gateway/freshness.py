@@ -17,9 +17,6 @@ MAX_MISSED_CHECK_COUNT = 10
 _EVIDENCE_SECONDS = 3.0  # How long a commit or a read shows that the store works.
 _HEARTBEAT_MARGIN_SECONDS = 1.0  # An outage may begin between a heartbeat and the worker's next read.
 _FOLLOWER_SILENCE_SECONDS = 1.5
-# The longer an outage has lasted, the less often it is confirmed.
-_OUTAGE_EXTENSION_FRACTION = 0.25
-_MAX_OUTAGE_EXTENSION_SECONDS = 5.0
 
 
 class Freshness(Enum):
@@ -44,7 +41,7 @@ class FreshnessMonitor:
         self.revision = 0  # Of the catalog that the worker has loaded.
         self._get_heartbeat_time = get_heartbeat_time
         self._get_follower_time = get_follower_time
-        self._confirmed_time = self._read_time = self._outage_end_time = -math.inf
+        self._confirmed_time = self._read_time = -math.inf
         self._pending_read_times: dict[int, float] = {}  # By `withdrawal_revision`, the latest of each.
         self._peer_read_time = self._superseded_time = -math.inf
         self._lapse_time: float | None = None  # When a sync first found the lease expired.
@@ -54,17 +51,17 @@ class FreshnessMonitor:
 
     @property
     def expiry_time(self) -> float:
-        return max(self._confirmed_time, self._outage_end_time) + LEASE_SECONDS
+        return self._confirmed_time + LEASE_SECONDS
 
     @property
     def observation_time(self) -> float:
         """The time up to which the store's state is known, although a withdrawal may still be loading."""
-        return max(self._read_time, self._confirmed_time, self._outage_end_time)
+        return max(self._read_time, self._confirmed_time)
 
     def record_read(self, withdrawal_revision: int, start_time: float) -> None:
         """Record a linearizable read of the head that began at `start_time`."""
         if start_time > self._read_time:
-            self._read_time, self._outage_end_time = start_time, -math.inf
+            self._read_time = start_time
             self._pending_read_times[withdrawal_revision] = start_time
             self.record_revision(self.revision)
 
@@ -72,7 +69,7 @@ class FreshnessMonitor:
         """With `is_loaded`, the other node serves `withdrawal_revision`."""
         self._peer_read_time = max(self._peer_read_time, start_time)
         if is_loaded and withdrawal_revision > self.revision:
-            self._superseded_time, self._outage_end_time = get_monotonic_time(), -math.inf
+            self._superseded_time = get_monotonic_time()
         self.record_read(withdrawal_revision, start_time)
 
     def record_revision(self, revision: int) -> None:
@@ -92,9 +89,6 @@ class FreshnessMonitor:
         # The reads of a paused follower hang too.
         confirmed_time = min(outage_time, self._get_follower_time())
         if confirmed_time > self._confirmed_time:
-            extension_seconds = _OUTAGE_EXTENSION_FRACTION * (confirmed_time - self._read_time)
-            if extension_seconds > LEASE_SECONDS:
-                self._outage_end_time = confirmed_time + min(extension_seconds, _MAX_OUTAGE_EXTENSION_SECONDS)
             self._confirm_time(confirmed_time)
 
     def assess_sync(self, arrival_time: float) -> Freshness:

@@ -43,8 +43,9 @@ def compute_majority_time(votes: Sequence[tuple[float, float]]) -> float:
 class WitnessSurvey:
     """Asks the store nodes and a sample of the gateway nodes, with one request in flight for each.
 
-    A node votes for an outage if its own read is late, or if its gateway is not running. A silent one does
-    not vote. Certificates are not verified: the request has no secret, and they may name only a public host.
+    A node votes for an outage if its own read is late, or if its gateway is not running. One that sends no
+    report does not vote. Certificates are not verified: the request has no secret, and they may name only a
+    public host.
     """
 
     def __init__(
@@ -131,12 +132,13 @@ class WitnessSurvey:
 
     async def _ask_port(self, session: aiohttp.ClientSession, node: NodeAddress, port: int) -> None:
         url = f"{self._config.gateway_scheme}://{node.host}:{port}{HEAD_REPORT_PATH}"
-        start_time, report = get_monotonic_time(), None
+        start_time = get_monotonic_time()
         try:
             async with session.get(url, ssl=False, allow_redirects=False) as response:
-                if response.ok:  # Release 0.4.0 has no such path.
-                    content = await response.content.read(_MAX_REPORT_BYTES)
-                    report = msgspec.json.decode(content, type=HeadReport | None)
+                if not response.ok:
+                    return  # Release 0.4.0 answers status 404, whether or not it reads the store.
+                content = await response.content.read(_MAX_REPORT_BYTES)
+                report = msgspec.json.decode(content, type=HeadReport | None)
         except aiohttp.ClientConnectorError as error:
             if port == node.gateway_port and isinstance(error.os_error, ConnectionRefusedError):
                 self._record_vote(node.name, start_time)
