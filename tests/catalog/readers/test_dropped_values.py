@@ -39,3 +39,11 @@ def test_update_names_only_the_regional_values_that_it_does_not_store(tmp_path):
     assert [each.partition(": ")[2] for each in catalog.warnings] == [
         "title in 1 rows, such as 'Jacke' on line 2."
     ]
+
+
+@pytest.mark.parametrize("is_partial", [False, True])
+@pytest.mark.parametrize("text", ["1k+", "-3", "2.5", "n/a"])
+def test_units_sold_that_is_no_count_is_named(read_text, text, is_partial):
+    content = f"id,title,units_sold\na,A,7\nb,B, \nc,C,{text}\nd,D,many\n"
+    (warning,) = read_text(content).list_warnings(is_partial=is_partial)
+    assert warning.endswith(f"units_sold in 2 rows, such as {text!r} on line 4.")

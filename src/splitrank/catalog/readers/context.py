@@ -7,6 +7,7 @@ from urllib.parse import quote
 from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogError, Offer
+from splitrank.catalog.readers.dropped_values import DroppedValues
 from splitrank.catalog.readers.listings import Listing, RegionalListing
 from splitrank.catalog.readers.options import CatalogFormat, CatalogOptions
 from splitrank.catalog.readers.values import check_currency, parse_flag
@@ -75,6 +76,7 @@ class ReadContext:
         self.row_fields: frozenset[str] = frozenset()  # The elements of a feed's current item.
         self._stored_parent_ids = options.stored_parent_ids
         self.missing_parents: set[str] = set()
+        self.dropped_values = DroppedValues()
         self._url_template = options.url_template
         self._path_count = len(paths)
         self._attribute_indexes: dict[str, int] = {}  # Negative, from the end of the row.

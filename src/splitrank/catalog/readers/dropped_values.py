@@ -1,4 +1,4 @@
-"""Naming the values that a product's rows state, but for which the product has no field of its own."""
+"""Naming the values that a product's rows state, but that the product cannot hold."""
 
 from collections import Counter
 from collections.abc import Iterable
@@ -8,18 +8,17 @@ from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.readers.listings import Listing
 
 _FIELDS = ("title", "category", "brand", "image", "url", "sales_rank", "vector", "attributes")
-_CAUSES = {
-    True: "A region has only its own prices and availability, so these values of regional rows were ignored",
-    False: "A product has one description, so these other values of its rows were ignored",
-}
+_REGIONAL = "A region has only its own prices and availability, so these values of regional rows were ignored"
+_VARIANT = "A product has one description, so these other values of its rows were ignored"
+_INVALID_COUNT = "A count must be a whole number, so these values were ignored"
 
 _get_values = attrgetter(*_FIELDS)
 
 
 class DroppedValues:
     def __init__(self) -> None:
-        self._counts: Counter[tuple[bool, str]] = Counter()  # By whether the row is regional, and by field.
-        self._examples: dict[tuple[bool, str], tuple[int, object]] = {}  # The first line and its value.
+        self._counts: Counter[tuple[str, str]] = Counter()  # By cause and field.
+        self._examples: dict[tuple[str, str], tuple[int, object]] = {}  # The first line and its value.
 
     def compare_rows(self, product: CatalogItem, listings: Iterable[Listing]) -> None:
         kept_values = _get_values(product)
@@ -33,18 +32,21 @@ class DroppedValues:
                 elif listing.region or field != "sales_rank":  # A product's rank follows from its variants'.
                     self._add_value(listing, field, value)
 
+    def add_invalid_count(self, field: str, line_number: int, text: str) -> None:
+        self._count_value((_INVALID_COUNT, field), line_number, text)
+
     def _add_value(self, listing: Listing, field: str, value: object) -> None:
-        key = bool(listing.region), field
+        self._count_value((_REGIONAL if listing.region else _VARIANT, field), listing.line_number, value)
+
+    def _count_value(self, key: tuple[str, str], line_number: int, value: object) -> None:
         self._counts[key] += 1
-        if key not in self._examples or listing.line_number < self._examples[key][0]:
-            self._examples[key] = listing.line_number, value
+        if key not in self._examples or line_number < self._examples[key][0]:
+            self._examples[key] = line_number, value
 
     def list_warnings(self) -> list[str]:
-        descriptions: dict[bool, list[str]] = {True: [], False: []}
-        for (is_regional, field), count in self._counts.items():
-            line_number, value = self._examples[is_regional, field]
+        descriptions: dict[str, list[str]] = {_REGIONAL: [], _VARIANT: [], _INVALID_COUNT: []}
+        for (cause, field), count in self._counts.items():
+            line_number, value = self._examples[cause, field]
             example = "" if isinstance(value, bytes) else f"{str(value)[:60]!r} "
-            descriptions[is_regional].append(
-                f"{field} in {count} rows, such as {example}on line {line_number}"
-            )
-        return [f"{_CAUSES[key]}: {'; '.join(each)}." for key, each in descriptions.items() if each]
+            descriptions[cause].append(f"{field} in {count} rows, such as {example}on line {line_number}")
+        return [f"{cause}: {'; '.join(each)}." for cause, each in descriptions.items() if each]

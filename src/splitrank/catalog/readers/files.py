@@ -306,14 +306,14 @@ def _create_catalog(
     header_code = context.find_header_currency()
     currencies = ({"": header_code} if header_code else {}) | dict(options.currencies)
     price_table = PriceTable(options.decimal_separator, currencies)
-    products = fold_listings(listings, price_table, context.times.current_time)
+    products = fold_listings(listings, price_table, context.times.current_time, context.dropped_values)
     return CatalogFile(
         path=path,
         format=context.format,
         items=products.items,
         unavailable_items=products.unavailable_items,
         exclusions=products.exclusions,
-        dropped_values=products.dropped_values,
+        dropped_values=context.dropped_values,
         excluded_parents=products.excluded_parents,
         regional_count=sum(
             bool(rows.variants) and all(each.listing.region for each in rows.variants)

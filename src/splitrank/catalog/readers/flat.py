@@ -160,7 +160,9 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             )
         parent_id = group_id and _parse_group_id(group_id, item_id)
         stated_rank = parse_sales_rank(sales_rank) or parse_popularity_rank(popularity_rank)
-        unit_count = parse_units_sold(units_sold) if units_sold and not stated_rank else None
+        unit_count = None
+        if units_sold.strip() and not stated_rank and (unit_count := parse_units_sold(units_sold)) is None:
+            context.dropped_values.add_invalid_count("units_sold", line_number, units_sold)
         item = CatalogItem(
             parent_id or item_id,
             clean_text("title", title),

@@ -38,11 +38,12 @@ class Products:
     exclusions: dict[str, Exclusion] = field(default_factory=dict)
     # Not of a product whose item says all that its one row does, which saves memory.
     rows: dict[str, ProductRows] = field(default_factory=dict)
-    dropped_values: DroppedValues = field(default_factory=DroppedValues)
     excluded_parents: list[CatalogItem] = field(default_factory=list)  # Own rows that exclude a group.
 
 
-def fold_listings(listings: Iterable[Listing], price_table: PriceTable, unix_time: float) -> Products:
+def fold_listings(
+    listings: Iterable[Listing], price_table: PriceTable, unix_time: float, dropped_values: DroppedValues
+) -> Products:
     first_listings: dict[str, Listing] = {}
     groups: dict[str, list[Listing]] = {}  # Not of products with one plain row, which saves a list per item.
     vector_size = 0
@@ -99,9 +100,7 @@ def fold_listings(listings: Iterable[Listing], price_table: PriceTable, unix_tim
         except CatalogError as error:
             raise CatalogError(f"line {listing.line_number}: {error}") from None
         if len(group) > 1:
-            products.dropped_values.compare_rows(
-                product, (each for each in group if each.exclusion in _LISTED)
-            )
+            dropped_values.compare_rows(product, (each for each in group if each.exclusion in _LISTED))
         if product.is_listed:
             products.items.append(product)
         else:
