@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
-from splitrank.catalog.item import CatalogError
+from splitrank.catalog.item import CatalogError, CatalogItem
 
 _PRECISE_DIGIT_COUNT = 15  # A spreadsheet replaces further digits with zeros.
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
@@ -47,6 +47,11 @@ def check_similar_ids(path: Path, new_ids: Collection[str], stored_ids: Collecti
             f"{path}: the new identifier {pair[0][:80]!r} looks like the stored {pair[1][:80]!r}, rewritten"
             " by a spreadsheet; export the column as text, or pass --allow-similar-ids if they differ"
         )
+
+
+def check_similar_skus(path: Path, item: CatalogItem, stored: CatalogItem) -> None:
+    if item.skus and stored.skus and item.skus != stored.skus:
+        check_similar_ids(path, {*item.skus} - {*stored.skus}, sorted({*stored.skus} - {*item.skus}))
 
 
 def _find_scientific_id(new_ids: Iterable[str], stored_ids: Collection[str]) -> tuple[str, str] | None:

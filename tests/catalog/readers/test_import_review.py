@@ -101,3 +101,15 @@ def test_products_that_are_skipped_do_not_hide_a_shrinking_catalog(catalog):
     untitled_rows = (f"untitled-{index},,5.00,1\n" for index in range(100))
     with pytest.raises(CatalogError, match="has 10 items and would replace 100"):
         catalog.import_file(HEADER + "".join([*untitled_rows, *ROWS[-10:]]), allows_shrink=False)
+
+
+@pytest.mark.parametrize("rewritten_sku", ["12345678901234", "1.23457E+13"])
+def test_import_with_a_sku_that_a_spreadsheet_rewrote_is_refused_until_it_is_confirmed(
+    catalog, rewritten_sku
+):
+    content = "id,sku,title,price\np,{},A,5.00\np,M,A,5.00\n"
+    catalog.import_file(content.format("0012345678901234"))
+    with pytest.raises(CatalogError, match=r"'0012345678901234'.*--allow-similar-ids"):
+        catalog.import_file(content.format(rewritten_sku))
+    assert catalog.import_file(content.format(rewritten_sku), allows_similar_ids=True).updates
+    assert catalog.import_file(content.format("S")).updates

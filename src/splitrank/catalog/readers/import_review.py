@@ -11,7 +11,7 @@ from splitrank.catalog.readers.files import CatalogFile
 from splitrank.catalog.readers.listings import Exclusion
 from splitrank.catalog.rules import ChangeRules, has_description
 from splitrank.catalog.source import SourceEntry
-from splitrank.catalog.spreadsheet_ids import check_similar_ids
+from splitrank.catalog.spreadsheet_ids import check_similar_ids, check_similar_skus
 
 _UNDESCRIBED = "without_description"
 _REMOVED = "removed_by_a_later_version"
@@ -45,6 +45,9 @@ class ImportReview:
             new_ids = [item.item_id for item in differences.added_items]
             removed_ids = {entry.item_id for entry in differences.removals} - self.catalog.exclusions.keys()
             check_similar_ids(self.catalog.path, new_ids, sorted(removed_ids))
+        for entry in () if self.allows_similar_ids else differences.updates:
+            if entry.item and (old_item := stored[entry.item_id].item):
+                check_similar_skus(self.catalog.path, entry.item, old_item)
         if self.allows_shrink:
             return
         if 2 * self.item_count < self.previous_count:

@@ -16,7 +16,7 @@ from splitrank.catalog.readers.file_patches import omits_parent_row
 from splitrank.catalog.readers.files import CatalogFile, read_catalog
 from splitrank.catalog.readers.options import MERCHANT_FORMATS, CatalogFormat, CatalogOptions
 from splitrank.catalog.rules import has_description
-from splitrank.catalog.spreadsheet_ids import check_similar_ids, list_spreadsheet_keys
+from splitrank.catalog.spreadsheet_ids import check_similar_ids, check_similar_skus, list_spreadsheet_keys
 from splitrank.tables.delimited import normalize_name
 
 _PRODUCT_ID_NAMES = frozenset(map(normalize_name, ("item_id", "product_id", "handle")))
@@ -68,8 +68,8 @@ def _check_similar_ids(
     """Refuse a row that would add a second product or variant, and leave the first at its old price."""
     items = catalog.items + catalog.unavailable_items
     for item in items:
-        if (stored := stored_items.get(item.item_id)) and item.skus and stored.skus:
-            check_similar_ids(path, {*item.skus} - {*stored.skus}, sorted({*stored.skus} - {*item.skus}))
+        if stored := stored_items.get(item.item_id):
+            check_similar_skus(path, item, stored)
     new_ids = {item.item_id for item in items if item.item_id not in stored_items and has_description(item)}
     if not (new_ids := set(filter(list_spreadsheet_keys, new_ids))):
         return
