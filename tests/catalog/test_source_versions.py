@@ -72,9 +72,11 @@ def draw_events(random, count):
             {"attributes": {random.choice("ab"): random.choice([None, str(version)])}},
             {"offers": random.choice([None, {region: None}])},
         ]
-        if random.random() < (0.03 if item_id in skus else 0.12):
-            names = [item_id, *skus.pop(item_id, ())]
-            events.append(create_event(version, random.choice(names), is_removal=True))
+        if random.random() < (0.08 if item_id in skus else 0.12):
+            name = random.choice([item_id, *(old_skus := skus.pop(item_id, ()))])
+            if name != item_id and len(old_skus) > 1:
+                skus[item_id] = [each for each in old_skus if each != name]
+            events.append(create_event(version, name, is_removal=True))
         elif item_id in skus:
             name = random.choice([item_id, *skus[item_id]])
             fields = offer_fields if name != item_id else [offer_fields[0], *product_fields[1:3]]
@@ -102,7 +104,10 @@ class Shop:
         name = event["item_id"]
         item_id = name if name in ITEM_IDS else f"item-{name[0]}"
         if "is_removal" in event:
-            self.products.pop(item_id, None)
+            if name != item_id and len(variants := self.products[item_id]["variants"]) > 1:
+                del variants[name]
+            else:
+                self.products.pop(item_id, None)
             return
         product = self.products.setdefault(item_id, {"attributes": {}, "variants": {"": {"offers": {}}}})
         product["title"] = event.get("title", product.get("title"))

@@ -91,9 +91,7 @@ async def test_product_page_of_a_sku_has_the_related_items_of_its_product(tmp_pa
 
 
 @pytest.mark.parametrize("max_small_count", [100, 0], ids=["small", "large"])
-async def test_change_by_sku_prices_the_variant_and_removes_the_product(
-    tmp_path, monkeypatch, max_small_count
-):
+async def test_change_by_sku_prices_and_removes_the_variant(tmp_path, monkeypatch, max_small_count):
     monkeypatch.setattr("splitrank.catalog.changes.MAX_SMALL_CHANGE_ITEM_COUNT", max_small_count)
     async with open_catalog(tmp_path, [*map(create_product, range(3))]) as catalog:
         upserts = [
@@ -101,15 +99,22 @@ async def test_change_by_sku_prices_the_variant_and_removes_the_product(
             {"item_id": "0-M", "price": "25", "offers": {"DE": {"price": "30"}}, "brand": "New"},
             {"item_id": "2-M", "title": "Another item", "price": "5"},
         ]
-        result = await send_change(catalog.writer, upserts=upserts, removed_item_ids=["1-M", "1-L"])
-        assert result.item_ids_by_sku == {"0-S": "item-0", "0-M": "item-0", "1-M": "item-1"}
-        assert (result.unknown_item_ids, result.updated_count, result.removed_count) == (["1-L"], 1, 1)
-        assert await list_prices(catalog, "DE") == {"item-0": "30", "item-2": "10", "2-M": "5"}
+        result = await send_change(catalog.writer, upserts=upserts, removed_item_ids=["1-S", "1-L"])
+        assert result.item_ids_by_sku == {"0-S": "item-0", "0-M": "item-0", "1-S": "item-1"}
+        assert (result.unknown_item_ids, result.updated_count, result.removed_count) == (["1-L"], 2, 0)
+        await send_change(catalog.writer, removed_item_ids=["1-S"])
+        assert await list_prices(catalog, "DE") == {
+            "item-0": "30",
+            "item-1": "20",
+            "item-2": "10",
+            "2-M": "5",
+        }
+        assert (await send_change(catalog.writer, removed_item_ids=["1-M"])).removed_count == 1
         await send_change(catalog.writer, upserts=[{"item_id": "0-M", "offers": None}])
         assert (await list_prices(catalog, "DE"))["item-0"] == "25"
         assert (await catalog.writer.find_items(["0-S"]))["0-S"].brand == "New"
         with pytest.raises(CatalogError, match="'item-0' is both changed and removed"):
-            await send_change(catalog.writer, upserts=upserts[:1], removed_item_ids=["0-M"])
+            await send_change(catalog.writer, upserts=upserts[:1], removed_item_ids=["item-0"])
 
 
 @pytest.mark.parametrize("source_version", [None, 5])
@@ -123,7 +128,7 @@ async def test_repeated_removal_spares_the_product_that_has_the_name_as_a_sku(tm
 async def test_older_removal_spares_the_product_that_gets_its_sku_later(tmp_path):
     async with open_catalog(tmp_path, [create_product(0), create_item(1)]) as catalog:
         for _ in range(2):
-            await send_change(catalog.writer, removed_item_ids=["0-M", "unknown"], source_version=1)
+            await send_change(catalog.writer, removed_item_ids=["0-M", "0-S", "unknown"], source_version=1)
             await send_change(
                 catalog.writer, upserts=[{"item_id": "item-1", "skus": ["0-M", "unknown"]}], source_version=2
             )
@@ -147,10 +152,10 @@ async def test_change_by_sku_applies_to_the_product_that_a_running_import_adds(t
     async with open_catalog(tmp_path, create_items(1)) as catalog:
         importer = CatalogWriter(catalog.store, tmp_path)
         async with pause_build(partial(importer.import_items, [*map(create_product, range(3))])):
-            body = {"upserts": [{"item_id": "1-S", "price": "7"}], "removed_item_ids": ["2-M"]}
+            body = {"upserts": [{"item_id": "1-S", "price": "7"}], "removed_item_ids": ["2-S"]}
             result = await send_change(catalog.writer, **body, source_version=source_version)
-            assert sorted(result.pending_item_ids) == ["1-S", "2-M"]
-        assert await list_prices(catalog) == {"item-0": "10", "item-1": "7"}
+            assert sorted(result.pending_item_ids) == ["1-S", "2-S"]
+        assert await list_prices(catalog) == {"item-0": "10", "item-1": "7", "item-2": "20"}
 
 
 async def test_skus_that_an_earlier_release_wrote_are_indexed(tmp_path, monkeypatch):

@@ -142,8 +142,8 @@ def create_catalog_routes(operator: Operator) -> RouteTable:
     async def apply_changes(request: web.Request) -> ChangeResult:
         """Upsert and remove items, all or none. An upsert changes only the fields that it has.
 
-        A variant's SKU names its product, unless the upsert has a title, category or image. Prices and stock
-        then apply to that variant.
+        A variant's SKU names its product, unless the upsert has a title, category or image. A removal, prices
+        and stock then apply to that variant.
         """
         nonlocal pending_bytes, pending_count
         content = bytearray()

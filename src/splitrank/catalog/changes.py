@@ -79,8 +79,13 @@ def _list_names(changes: Sequence[Change], entries: Mapping[str, SourceEntry]) -
     return {*entries, *names}
 
 
-def _may_unlist_variants(changes: Sequence[Change]) -> bool:
-    return any(may_unlist_variants(upsert) for change in changes for upsert in change.upserts)
+def _may_unlist_variants(changes: Sequence[Change], stored: StoredItems) -> bool:
+    """A removal by SKU and a product's new `skus` can do so too."""
+    return any(
+        may_unlist_variants(each.upsert) if each.upsert else each.item_id not in stored.entries
+        for change in changes
+        for each in change.operations
+    )
 
 
 def _list_recalled_entries(outcomes: Sequence[_Outcome]) -> list[SourceEntry]:
@@ -269,7 +274,7 @@ class ChangeWriter:
         builder = self._builder
         stored, view = await self._load_items(head, changes), await builder.load_view(head)
         encoders = await builder.load_encoders(head)
-        rules = await builder.load_rules(head, may_raise_format=_may_unlist_variants(changes))
+        rules = await builder.load_rules(head, may_raise_format=_may_unlist_variants(changes, stored))
 
         def index_changes() -> tuple[ResolvedBatch, Segment]:
             batch = resolve_batch(stored, changes, head.next_item_number, rules)
@@ -313,7 +318,8 @@ class ChangeWriter:
         """The results count the differences from the catalog as it was before the preparation."""
         builder = self._builder
         base_head, view = await self._rebuilder.load_view()
-        stored, may_raise_format = await self._load_items(base_head, changes), _may_unlist_variants(changes)
+        stored = await self._load_items(base_head, changes)
+        may_raise_format = _may_unlist_variants(changes, stored)
         base_rules = await builder.load_rules(base_head, may_raise_format=may_raise_format)
         batch = await asyncio.to_thread(resolve_batch, stored, changes, 0, base_rules)
         if batch.next_number:

@@ -41,7 +41,7 @@ class ItemPatch(msgspec.Struct, frozen=True, omit_defaults=True):
     """`values` are in normal form, by field name, and None clears a field.
 
     `attributes` is a mapping by name, and `offers` a mapping by region and then by field name.
-    Only files set the fields after `values`.
+    Only files, and requests that name a SKU, set the fields after `values`.
     """
 
     item_id: str
@@ -63,6 +63,7 @@ class ItemPatch(msgspec.Struct, frozen=True, omit_defaults=True):
     # Of a variant: each status field that its row states, such as `published`, and whether it lists it.
     statuses: tuple[tuple[str, bool], ...] = ()
     requires_price: bool = False  # Of a variant that its shop does not sell without a price.
+    is_named_by_sku: bool = False  # A request has named the only one of `variants`; see sku_variants.py.
 
     @property
     def needs_format_6(self) -> bool:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, Upsert
 from splitrank.catalog.recalls import Recalls
-from splitrank.catalog.unlisted_variants import patch_product
+from splitrank.catalog.sku_variants import patch_sku_variants
 from splitrank.catalog.variant_patches import drop_optional_fields, refresh_prices
 from splitrank.catalog.variants import choose_sales
 from splitrank.environment import get_unix_time
@@ -50,7 +50,7 @@ class ChangeRules:
         """
         if isinstance(upsert, CatalogItem):
             item = upsert
-        elif patched := patch_product(stored or CatalogItem(upsert.item_id), upsert, self.unix_time):
+        elif patched := patch_sku_variants(stored or CatalogItem(upsert.item_id), upsert, self.unix_time):
             item = patched if self.has_format_6 else drop_optional_fields(patched)
             if item.unlisted_variants and not self.has_format_7:
                 item = replace(item, unlisted_variants=())

@@ -1,21 +1,18 @@
 """Requests that name a product by the SKU of a variant. An `item_id` takes precedence over a SKU."""
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
-from typing import Any
+from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
 
 from splitrank.catalog.identifiers import normalize_sku
-from splitrank.catalog.item import CatalogItem, Offer
+from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, Upsert
 from splitrank.catalog.sku_index import SkuIndex
+from splitrank.catalog.sku_variants import create_sku_patch
 from splitrank.catalog.source import SourceEntry, SourceTable, compute_item_keys, find_entries
 from splitrank.catalog.source_versions import Operation
-from splitrank.catalog.variants import AVAILABILITY_FIELDS, VARIANT_FIELDS
 from splitrank.catalog.view import ITEMS, SKUS, CatalogView
 from splitrank.protocol.displays import decode_display
-
-_CLEARED_OFFER = dict.fromkeys(("price", "currency", "sale_price", *AVAILABILITY_FIELDS))
 
 
 def can_name_sku(upsert: Upsert | None) -> bool:
@@ -63,26 +60,7 @@ class SkuOwners:
 
 
 def redirect_operation(operation: Operation, product: CatalogItem) -> Operation:
-    """Return the operation on `product` that its SKU in `operation.item_id` stands for.
-
-    Prices and stock apply to that variant if it is stored. All else applies to the product.
-    """
-    upsert, sku = operation.upsert, normalize_sku(operation.item_id)
-    if not isinstance(upsert, ItemPatch):
-        return operation._replace(item_id=product.item_id)
-    values, variants = dict(upsert.values), list[ItemPatch]()
-    variant = next(
-        (each for each in (*product.variants, *product.unlisted_variants) if sku in each.skus), None
-    )
-    if variant and (own_values := {name: values.pop(name) for name in VARIANT_FIELDS if name in values}):
-        if "offers" in own_values:
-            own_values["offers"] = _expand_cleared_offers(own_values["offers"], variant.offers)
-        variants.append(ItemPatch(product.item_id, own_values | {"skus": (sku,)}))
-    patch = ItemPatch(product.item_id, values, variants=tuple(variants))
+    """Return the operation on `product` that its SKU in `operation.item_id` stands for."""
+    values = operation.upsert.values if isinstance(operation.upsert, ItemPatch) else None
+    patch = create_sku_patch(product.item_id, normalize_sku(operation.item_id), values)
     return operation._replace(item_id=product.item_id, upsert=patch)
-
-
-def _expand_cleared_offers(offers: Mapping[str, Any] | None, stored: Iterable[Offer]) -> dict[str, Any]:
-    """A variant's patch clears fields, and not whole offers."""
-    offers = dict.fromkeys(offer.region for offer in stored) if offers is None else offers
-    return {region: _CLEARED_OFFER if values is None else values for region, values in offers.items()}

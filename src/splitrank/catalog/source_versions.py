@@ -219,6 +219,16 @@ def _end_relabeled_sales(item: CatalogItem, patch: ItemPatch) -> ItemPatch:
     return replace(patch, values=values)
 
 
+def _advance_base(
+    base: CatalogItem | None, changes: list[AcceptedChange], start: int, end: int, rules: ChangeRules
+) -> CatalogItem | None:
+    """If `changes[start:end]` remove the last variant, make the last a removal, which no older one undoes."""
+    new_base = _apply_upserts(base, changes[start:end], rules)
+    if base and not new_base:
+        changes[end - 1] = replace(changes[end - 1], patch=None)
+    return new_base
+
+
 def _shorten_recent_changes(history: History, rules: ChangeRules) -> History:
     changes, base, older_count = [*history.changes], history.base, history.older_count
     while older_count < len(changes) and (
@@ -228,7 +238,10 @@ def _shorten_recent_changes(history: History, rules: ChangeRules) -> History:
         if base and (patch := changes[older_count].patch):
             changes[older_count] = replace(changes[older_count], patch=_end_relabeled_sales(base, patch))
         try:
-            base, older_count = _apply_upserts(base, [changes[older_count]], rules), older_count + 1
+            base, older_count = (
+                _advance_base(base, changes, older_count, older_count + 1, rules),
+                older_count + 1,
+            )
         except CatalogError:  # An outdated `base` must not refuse the item's later changes.
             base, older_count = None, len(changes)
     if older_count == history.older_count:
@@ -242,19 +255,19 @@ def _insert_change(
 ) -> tuple[CatalogItem | None, History]:
     is_last = item is not None and index == len(history.changes)
     history = _restore_base(item, history, rules, not is_last)
-    changes = (*history.changes[:index], change, *history.changes[index:])
+    changes = [*history.changes[:index], change, *history.changes[index:]]
     base, older_count = history.base, history.older_count
     if is_older := index < older_count:
         older_count += 1
-        base = _apply_upserts(base, changes[index if base else 0 : older_count], rules)
+        base = _advance_base(base, changes, index if base else 0, older_count, rules)
     if is_last:
         draft = _apply_upserts(item, [change], rules)
     else:
         draft = _apply_upserts(base, changes[older_count:], rules)
     new_item = draft and rules.apply_upsert(item if is_last else None, check_item(draft))
     if item or new_item:
-        changes = tuple(replace(each, is_pending=False) for each in changes)
-    history = History(changes, history.min_version, len(changes) - older_count, base)
+        changes = [replace(each, is_pending=False) for each in changes]
+    history = History(tuple(changes), history.min_version, len(changes) - older_count, base)
     return new_item, _shorten_recent_changes(
         _drop_overwritten_changes(history) if is_older else history, rules
     )
@@ -300,13 +313,14 @@ def apply_change(
         recent_count = min(history.recent_count + (index >= history.older_count), MAX_RECENT_COUNT)
         return Outcome(None, _drop_overwritten_changes(History(changes, history.min_version, recent_count)))
     try:
-        return Outcome(
-            *_insert_change(item, history, index, replace(change, is_pending=True), rules), is_outdated
-        )
+        new_item, history = _insert_change(item, history, index, replace(change, is_pending=True), rules)
     except CatalogError:
         if not _sets_only(upsert, later_paths):
             raise
         return Outcome(item, history, True)
+    rows = (row for each in changes[index:] if each.patch for row in each.patch.variants)
+    was_removed = not (item or new_item) and any(row.is_removal for row in rows)  # With its last variant.
+    return Outcome(new_item, history, is_outdated or was_removed)
 
 
 def list_changes_after_import(

@@ -62,6 +62,8 @@ def patch_product(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Cata
 
 def list_skipped_rows(item: CatalogItem, patch: ItemPatch, unix_time: float) -> list[str]:
     """Return an identifier of each variant that `patch` can neither add to `item` nor find there."""
+    if patch.is_named_by_sku:
+        return []
     if _involves_unlisted_variants(item, patch):
         patch, _ = _separate_rows(item, patch, unix_time)
     unlisted_names = {name for variant in item.unlisted_variants for name in variant.skus}
@@ -70,11 +72,13 @@ def list_skipped_rows(item: CatalogItem, patch: ItemPatch, unix_time: float) -> 
 
 
 def may_unlist_variants(upsert: Upsert) -> bool:
-    return isinstance(upsert, ItemPatch) and any(map(_may_unlist, upsert.variants))
+    return isinstance(upsert, ItemPatch) and (
+        "skus" in upsert.values or any(map(_may_unlist, upsert.variants))
+    )
 
 
 def _involves_unlisted_variants(item: CatalogItem, patch: ItemPatch) -> bool:
-    return bool(item.unlisted_variants) or may_unlist_variants(patch)
+    return bool(item.unlisted_variants) or any(map(_may_unlist, patch.variants))
 
 
 def _may_unlist(row: ItemPatch) -> bool:

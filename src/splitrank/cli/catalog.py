@@ -313,7 +313,7 @@ def remove_items(
 ) -> None:
     """Remove items until a file or a change adds them again. For a lasting removal, see `catalog recall`.
 
-    A variant's SKU removes its whole product.
+    A variant's SKU removes that variant, and its product only with the last one.
 
     Example: splitrank catalog remove sku-1 sku-2
     """

@@ -342,7 +342,9 @@ def _has_other_rows(rows: ProductRows, fields: RowFields) -> bool:
         name.startswith("option:") and name != _NO_OPTIONS for name in rows.variants[0].listing.identifiers
     )
     has_own_row = fields.has_parent and rows.parents and rows.variants[0].listing.is_variant
-    return bool(rows.excluded_variants or has_own_row or has_options)
+    # Without a stored variant, a request would take each of several SKUs for a variant.
+    skus = {sku for each in (*rows.parents, rows.variants[0].listing) for sku in each.item.skus}
+    return bool(rows.excluded_variants or has_own_row or has_options or len(skus) > 1)
 
 
 def _has_implied_regions(item: CatalogItem) -> bool:

@@ -1,0 +1,127 @@
+"""A request that names one variant leaves the others as they are, however the shop has stated them."""
+
+from random import Random
+
+import pytest
+
+from fixtures.catalog_files import StoredCatalog
+from fixtures.seeds import list_seeds
+
+FILES = {
+    "plain": "item_id,sku,title,price\np,S,P,10\np,M,P,10\n",
+    "merchant": "item_group_id,id,title,price\np,S,P,10\np,M,P,10\n",
+    "shopify": "Handle,Title,Option1 Value,Variant SKU,Variant Price\np,P,Small,S,10\np,,Medium,M,10\n",
+    "woocommerce": "ID,Type,SKU,Name,Regular price,Parent\np,variable,OWN,P,,\n"
+    "2,variation,S,P,10,OWN\n3,variation,M,P,10,OWN\n",
+    "request": "",
+}
+
+
+@pytest.fixture(params=FILES)
+def catalog(request, tmp_path):
+    catalog = StoredCatalog(tmp_path)
+    if FILES[request.param]:
+        catalog.import_file(FILES[request.param])
+    else:
+        catalog.send_upsert("p", title="P", price="10", skus=["S", "M"])
+    return catalog
+
+
+def change_item(catalog, item_id, **fields):
+    """Remove `item_id` if there are no `fields`. Return the displayed price of the product."""
+    body = {"upserts": [{"item_id": item_id, **fields}]} if fields else {"removed_item_ids": [item_id]}
+    catalog.send_request(**body)
+    return catalog.list_prices().get("p")
+
+
+def test_removal_by_sku_removes_the_product_only_with_its_last_variant(catalog):
+    change_item(catalog, "S", price="7")
+    assert [change_item(catalog, "S") for _ in range(2)] == ["10", "10"]
+    assert change_item(catalog, "S", available=True) == "10"
+    assert change_item(catalog, "p", price="12") == "12"
+    assert change_item(catalog, "M", available=False) is None
+    assert change_item(catalog, "S", price="8") == "8"
+    assert change_item(catalog, "M") == "8"
+    assert change_item(catalog, "S") is None and not catalog.entries
+
+
+def test_stock_and_price_by_sku_leave_the_other_variant(catalog):
+    assert change_item(catalog, "M", price="30") == "10"
+    assert change_item(catalog, "S", available=False) == "30"
+    assert change_item(catalog, "M", available=False) is None
+    assert change_item(catalog, "S", available=True) == "10"
+
+
+def test_variants_follow_the_skus_of_their_product(catalog):
+    assert change_item(catalog, "S", available=False) == "10"
+    assert change_item(catalog, "p", skus=["S", "M", "L"]) == "10"
+    assert change_item(catalog, "L", price="30") == "10"
+    assert change_item(catalog, "p", skus=["S", "L", "XL"]) == "30"
+    assert change_item(catalog, "XL", available=False) == change_item(catalog, "XL") == "30"
+    assert change_item(catalog, "XL", price="20") == "20"
+    assert change_item(catalog, "p", skus=["A", "B"]) == "20"
+    assert change_item(catalog, "A") == "20"
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "item_group_id,sku,variant_id,title,price\np,S,11,P,10\n",
+        "ID,Type,SKU,Name,Regular price,Parent\np,variable,11,P,,\n2,variation,S,P,10,11\n",
+        "handleId,fieldType,name,sku,price,surcharge\np,Product,P,11,10,\np,Variant,,S,,0\n",
+    ],
+)
+@pytest.mark.parametrize("sku", ["S", "11"])
+def test_each_identifier_of_the_only_variant_names_the_whole_product(tmp_path, content, sku):
+    catalog = StoredCatalog(tmp_path)
+    catalog.import_file(content)
+    assert change_item(catalog, sku, price="30") == "30"
+    assert change_item(catalog, sku, available=False) is None
+    change_item(catalog, sku)
+    assert not catalog.entries
+
+
+@pytest.mark.parametrize("name", [*FILES][:-1])
+def test_import_adds_a_removed_variant_again(tmp_path, name):
+    catalog = StoredCatalog(tmp_path)
+    catalog.import_file(FILES[name])
+    change_item(catalog, "S")
+    catalog.import_file(FILES[name])
+    assert change_item(catalog, "M", available=False) == "10"
+
+
+def test_added_sku_is_no_alias_of_the_remaining_variant(catalog):
+    change_item(catalog, "S", price="20")
+    change_item(catalog, "p", skus=["M", "L"])
+    assert change_item(catalog, "L", price="30") == "10"
+
+
+@pytest.mark.parametrize("seed", list_seeds(6))
+@pytest.mark.parametrize("withdrawal", ["removal", "stock"])
+def test_change_by_sku_spares_the_variant_whose_addition_it_overtakes(tmp_path, seed, withdrawal):
+    catalog = StoredCatalog(tmp_path)
+    catalog.send_upsert("p", title="P", price="10", skus=["S"])
+    bodies = [
+        {"upserts": [{"item_id": "p", "skus": ["S", "M"]}]},
+        {"upserts": [{"item_id": "S", "price": "5"}]},
+        {"removed_item_ids": ["S"]}
+        if withdrawal == "removal"
+        else {"upserts": [{"item_id": "S", "available": False}]},
+    ]
+    for version in Random(seed).sample([0, 1, 2] * 2, 6):
+        catalog.send_request(**bodies[version], source_version=version)
+    assert catalog.list_prices() == {"p": "10"}
+
+
+@pytest.mark.parametrize("recent_count", [0, 16])
+def test_older_upsert_does_not_undo_the_removal_of_the_last_variant(catalog, monkeypatch, recent_count):
+    monkeypatch.setattr("splitrank.catalog.source_versions.MAX_RECENT_COUNT", recent_count)
+    catalog.send_request(removed_item_ids=["S", "M"], source_version=2)
+    outcome = catalog.send_request(upserts=[{"item_id": "p", "title": "Old"}], source_version=1)
+    assert not catalog.entries and outcome.outdated_item_ids == ["p"]
+
+
+def test_change_without_skus_keeps_the_variants(catalog):
+    change_item(catalog, "S", price="20")
+    change_item(catalog, "p", skus=None)
+    assert {each.price for each in catalog["p"].variants} == {"10", "20"}
