@@ -23,6 +23,8 @@ def list_items(directory, text):
         pytest.param(AMOUNTS + "1,,Gift card,1,-50.00\n", id="payment without a SKU"),
         pytest.param(AMOUNTS + "1,,Geschenkgutschein 50,-1,50.00\n", id="negative quantity"),
         pytest.param(AMOUNTS + "1,,Coupon WELCOME,1,-20.00\n1,,Store credit,1,-30.00\n", id="two payments"),
+        pytest.param(AMOUNTS + "1,,E-Gift,1,-50.00\n", id="electronic gift card"),
+        pytest.param(AMOUNTS + "1,,Reward points,1,-50.00\n", id="points"),
         pytest.param(AMOUNTS + "1,boot,Boot,-1,-50.00\n", id="exchange"),
         pytest.param(AMOUNTS + "1,,Gift card,-1,\n", id="returned gift card"),
         pytest.param(

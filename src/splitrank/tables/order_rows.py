@@ -43,7 +43,7 @@ _REVERSAL_EVENT = re.compile(
 )
 _ADJUSTMENT_TEXT = re.compile(
     r"gift(card|cert)|voucher|coupon|discount|promo|storecredit|loyalty|gutschein|geschenkkarte|guthaben|rabatt"
-    r"|cadeau|regalo|^(tip|fee|shipping|donation)s?$"
+    r"|cadeau|regalo|^egift|rewardpoint|^(tip|fee|shipping|donation)s?$"
 )
 _TRUE_VALUE = re.compile(r"true|t|yes|y|x|ja|wahr|oui|vrai|s[ií]|-?1(\.0)?", re.IGNORECASE)
 _SET_VALUE = re.compile(rf"{_TRUE_VALUE.pattern}|(?=.*\d{{4}}|\d\d?[-./]\d).*", re.IGNORECASE)
