@@ -87,6 +87,16 @@ def test_boot_id_tells_a_changed_clock_from_another_host(boot_id, uptime_hours, 
     assert phone.device.refresh_tile(tile).sale_price == ""
 
 
+def test_record_without_a_boot_id_keeps_the_sale_start_after_an_upgrade():
+    phone = VirtualPhone()
+    phone.clock.get_uptime, phone.clock.get_boot_id = lambda: 86400, lambda: ""
+    tile = get_sale_tile(phone, start=3600, end=86400)
+    phone.clock.get_boot_id = lambda: "a"
+    phone.clock.unix_offset += 3 * 3600
+    phone.restart()
+    assert phone.device.refresh_tile(tile).sale_price == ""
+
+
 @pytest.mark.parametrize("platform", ["win32", "darwin", "ios"])
 def test_boot_id_is_read_on_each_platform(monkeypatch, platform):
     def read_sysctl(name, value, *_):
