@@ -26,4 +26,9 @@ No confirmation is needed if the missing rows are drafts or were already removed
 A cut directly after a product that the previous file lacked is not recognized: it equals a shop that deleted its last products and appended a new one.
 Neither is one in the first import after the upgrade.
 
+**False refusals.** An independent model-run test imported 200 daily files of 150 products in five styles. A feed that omits sold-out products, 3% of which sell out each day, was refused on 5 days, and
+would have stayed refused until its last product returned. The other styles never were. A cut rarely takes only the last product, whereas such a feed often lacks it. So if the file also lacks rows of at least two other
+products, a fraction p of the catalog, then k missing last products count as deleted if p^k is at least 0.0001. That is 2 products at 3%. A cut of all 32 recorded rows is always refused. The same feed was then
+never refused. Accepting a second export that ends at the same row was rejected on paper, because an exporter's row limit repeats its cut.
+
 **Test.** `tests/catalog/readers/test_file_changes.py` and `test_import_review.py`.

@@ -64,6 +64,16 @@ def test_other_deletion_needs_no_confirmation(catalog, rows):
     assert catalog.import_file(HEADER + "".join(rows), allows_shrink=False).removals
 
 
+@pytest.mark.parametrize("name", ["plain", "variants"])
+def test_feed_that_omits_sold_out_rows_may_lack_its_last_one(catalog, name):
+    lines = [line for index, line in enumerate(FILES[name]) if index not in (10, 20, 30)]
+    catalog.import_file("".join(FILES[name]))
+    for cut_count in (16, 40):
+        with pytest.raises(CatalogError, match="truncated"):
+            catalog.import_file("".join(lines[:-cut_count]), allows_shrink=False)
+    assert catalog.import_file("".join(lines[:-1]), allows_shrink=False).change_count == 4
+
+
 def test_deletion_of_last_rows_that_are_not_stored_needs_no_confirmation(catalog):
     catalog.import_file(HEADER + "".join(ROWS) + "draft,A,5.00,0\n")
     catalog.update_file("id,published\nitem-99,0\n")

@@ -12,6 +12,7 @@ from splitrank.catalog.readers.listings import Exclusion, Listing
 from splitrank.tables.delimited import normalize_name
 
 _TAIL_ROW_COUNT = 32  # The head stores 8 bytes for each.
+_MIN_DELETION_PROBABILITY = 1e-4  # Missing last rows that are less likely count as a cut.
 _IDENTIFYING_FIELDS = ("item_id", "variant_id", "sku", "item_group_id", "region", "option_value")
 
 
@@ -51,8 +52,11 @@ class RowOrder:
     def create_tail(self) -> FileTail:
         return FileTail(self._columns_hash, self._stored_keys.astype("<u8").tobytes())
 
-    def lacks_tail(self, previous: FileTail, stored_ids: Collection[str]) -> bool:
-        """Whether the file ends at a row of the previous one, and lacks that file's later, stored rows."""
+    def lacks_tail(self, previous: FileTail, stored_ids: Collection[str], reduced_count: int) -> bool:
+        """Whether the file ends at a row of the previous one, and lacks that file's later, stored rows.
+
+        It lacks a row of `reduced_count` stored products, which shows how often the shop omits one.
+        """
         tail = np.frombuffer(previous.row_keys, "<u8")
         if previous.columns_hash != self._columns_hash or not (len(tail) and len(self._stored_keys)):
             return False
@@ -64,6 +68,13 @@ class RowOrder:
             if np.isin(tail[is_later], self._stored_keys).any():  # The rows are in another order.
                 return False
             missing_keys = tail[is_later & ~is_present]
+            missing_count = len(np.unique(missing_keys >> np.uint64(32)))
+            other_count = reduced_count - missing_count
+            if (
+                other_count > 1
+                and (other_count / len(stored_ids)) ** missing_count >= _MIN_DELETION_PROBABILITY
+            ):
+                return False
         elif len(tail) == _TAIL_ROW_COUNT and not is_present.any():
             missing_keys = tail
         else:

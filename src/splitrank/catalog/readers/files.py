@@ -85,10 +85,10 @@ class CatalogFile:
         is_table = self.format != CatalogFormat.MERCHANT_XML
         return normalize_name(self.columns.get("item_group_id", "")) if is_table else ""
 
-    def lacks_tail(self, previous: FileLayout, stored_ids: Collection[str]) -> bool:
+    def lacks_tail(self, previous: FileLayout, stored_ids: Collection[str], reduced_count: int) -> bool:
         """Whether the file looks like the last imported one, cut after a row."""
         rows = None if self.has_checked_end else self.row_order
-        return rows is not None and rows.lacks_tail(previous.tail, stored_ids)
+        return rows is not None and rows.lacks_tail(previous.tail, stored_ids, reduced_count)
 
     def create_layout(self, previous: FileLayout) -> FileLayout:
         """A file without prices and groups, such as a stock feed, replaces only the tail of `previous`."""

@@ -41,13 +41,17 @@ class ImportReview:
 
     def check_differences(self, stored: Mapping[str, SourceEntry], differences: Differences) -> None:
         self._count_items(stored, differences)
-        if not self.allows_similar_ids and differences.removals:
-            new_ids = [item.item_id for item in differences.added_items]
-            removed_ids = {entry.item_id for entry in differences.removals} - self.catalog.exclusions.keys()
+        removed_ids = {entry.item_id for entry in differences.removals} - self.catalog.exclusions.keys()
+        sku_changes = [
+            (entry.item, old_item)
+            for entry in differences.updates
+            if entry.item and (old_item := stored[entry.item_id].item) and entry.item.skus != old_item.skus
+        ]
+        if not self.allows_similar_ids:
+            new_ids = [item.item_id for item in differences.added_items] if removed_ids else []
             check_similar_ids(self.catalog.path, new_ids, sorted(removed_ids))
-        for entry in () if self.allows_similar_ids else differences.updates:
-            if entry.item and (old_item := stored[entry.item_id].item):
-                check_similar_skus(self.catalog.path, entry.item, old_item)
+            for item, old_item in sku_changes:
+                check_similar_skus(self.catalog.path, item, old_item)
         if self.allows_shrink:
             return
         if 2 * self.item_count < self.previous_count:
@@ -55,7 +59,8 @@ class ImportReview:
                 f"{self.catalog.path} has {self.item_count} items and would replace {self.previous_count};"
                 " use `splitrank catalog update` for a partial file, or pass --allow-shrink"
             )
-        if self.catalog.lacks_tail(self.layout, stored.keys()):
+        reduced_count = len(removed_ids) + sum(len(item.skus) < len(old.skus) for item, old in sku_changes)
+        if self.catalog.lacks_tail(self.layout, stored.keys(), reduced_count):
             raise CatalogError(
                 f"{self.catalog.path} looks truncated: it lacks the last rows of the previous import's"
                 " file; export it again, or pass --allow-shrink if the shop has deleted them"
