@@ -1,0 +1,66 @@
+# Attacks on the design of the store at scale
+
+An independent model-run review of [the design](store-at-scale.md), before it was built. Each attack is an interleaving on paper, checked against the code of 0.5.0. None was run.
+The design's outline holds: etcd acknowledges, files are immutable, and the index only finds candidates. As first written, 10 of its 15 invariants could be broken, most of them without any bad disk.
+A, B and C are the holders. Each correction needs a planted defect in the simulation.
+
+## Lost data and wrong answers
+
+| # | Breaks | Interleaving | Correction |
+|--:|---|---|---|
+| 1 | 3 | A renames a file, and is killed before it synchronizes the directory. It restarts, the filer asks again, and A answers at once, because it "has the file". So does B. The file is listed, and the power fails: both names are gone, and etcd has deleted the rows | A holder synchronizes the directory before each answer, and before it counts as complete. Content is synchronized before the rename, and a failed `fsync` deletes the temporary file |
+| 2 | 4 | A's commit of `start_id` s1 times out in a paused etcd, and a repetition succeeds. A gives a copy, loses its disk, commits s2 and becomes complete. The first commit now arrives, so the filer's comparison with s1 succeeds. Until A's next poll, B has the only copy, although no disk counts as bad | The commit compares the previous value, and each attempt draws a new `start_id` |
+| 3 | 3 | A former leader's supervisor is paused before it copies the topology. D replaces C, and the supervisor then writes A, B and C back. A file is listed on A and C, and C's machine is destroyed as documented | `files/holders` has the topology's revision, and a commit only raises it. The same commit deletes the `start_id` of each former holder |
+| 4 | 9 | A restore sends files before it writes their entries. `start_incarnation` marks an unfinished restore only in the control group, so a log group's holders see their own `store_id` and no entry, and delete the files. The restore then lists them and succeeds. A backup also has the old `files/store-id` and `files/starts/`, which the restore would write back | A restore writes files by the ordinary four steps, and a backup omits `files/`. `store_id` is then created with its group and never replaced |
+| 5 | 6, 9 | Names do return: a repeated restore deletes the first one's entries, and stage 4 files a blob under its old name after a `pending` entry was collected. Each holder reads that the entry is absent. Before they unlink, it is written again, they answer that they have the file, and it is listed | Each `pending` entry gets a new nonce, and a blob's marker names its file |
+| 6 | 2, 13 | `replace_segment` rewrites a sealed segment whatever the head is. An eraser reads it, the filer lists it with an unchanged erasure count, and the eraser's commit succeeds too. The batch is in both places, and the file names the device | That commit also compares `filed` |
+| 7 | 13 | An eraser scans the files, the filer moves a segment, and the eraser scans etcd. `read_stored_segments` and `read_next_segment` skip gaps silently, so it finds nothing and returns | One cursor by sequence covers both places, and a gap above `deleted_sequence` reads `filed` again |
+| 8 | 13 | A filer reads a segment and is paused. An erasure rewrites it, finds no `pending` entry and returns. The filer then sends the old rows to every holder. `retired` files and temporary files also keep the device | The `pending` commit compares the erasure count too, and an entry names its shard. Invariant 13 covers every file of that shard |
+| 9 | Promise 1 | `start_epoch` takes `MissingBatchError` for the end of the log. If an unreachable file raised it, the epoch would cut acknowledged uploads | An unreadable listed file raises `StoreUnavailableError` |
+| 10 | 2 | `start_epoch` cuts a log at a lost base version, and appends reuse the later sequences. If that point is in a file, `filed` is beyond the head, so readers take the old rows for the new batches | The cut's commit lowers `filed`, and shortens or retires the later entries. It also keeps the head's format |
+| 11 | 11 | A device has a bound of 3, below the quota of 4, so no row is read. It sends four uploads in one batch. With empty `Matches`, `_classify_repeated_devices` accepts all. With the bound in their place, it refuses three on the index alone | Rows are read if the bound plus the device's rows in this batch exceeds a quota |
+| 12 | 10, 11 | The same `upload_id` returns with another kind. If "equal" includes the comparison bit, it is appended twice instead of being a `conflict`. And a cached refusal of a device would also refuse its retry, which must get its receipt | Equality ignores that bit, as the prototype does. The cache holds only a device's verified count |
+| 13 | 12, 13 | A run reflects erasure count 7, and a resume keeps a log with count 5. The next two erasures reach 7 again, so the run never applies them. The continuation also omits the repeated erasures of `start_epoch` | Simplifications 1 and 2 |
+| 14 | 15 | A gateway outlives the loss with version 51 in its `RecordCache`, which only a new epoch or history clears. The continuation keeps the epoch, so receipts that version 51 covered still read `counted`. On a gateway of an earlier release, so does every receipt in the skipped range, because `log_ends` has passed it | Simplification 1 |
+| 15 | 15 | B's log is chosen while A's etcd still runs. The declared node returns for a second, since the declaration does not stop Raft's traffic, and it commits a write with A. A is then rebuilt from B | A survivor reports its declaration only after its etcd has exited, and positions are read after that |
+| 16 | Promise 2 | Confirmed exposure assumes that the empty write carries a commit index past the value. A new leader may not know that index yet, and can send the write together with its first entry. A later change of the commit index alone is not synchronized (`WAL.Save` and `MustSync` in etcd). After a power loss, a version that devices hold looks unseen, and the resume drops its number although every survivor is intact | Simplification 3 |
+| 17 | Recovery | B's holder reads through A's and C's members while its own is behind, and deletes a file that its own etcd still lists. If B is then the only survivor, its catalog lacks a blob. Today a single survivor is always consistent | A deletion also needs the entry's absence on the holder's own member |
+
+Deletion and completeness also cannot use the planned shared read. `CallMerger.join_current_call` may return a read that began earlier, and a watch's read may be stale. Those are only hints, and the conditions of invariant 9 are one transaction.
+
+## Operations that would not finish
+
+| # | Problem | Correction |
+|--:|---|---|
+| 18 | **The migration never starts.** The manual asks for free space of twice the data, which is 10.6 GiB at 5.3 GiB. A holder refuses any file below 1 GiB plus twice etcd's file, which is 11.6 GiB. etcd's file shrinks only in stage 5 | The reserve is 1 GiB plus etcd's content, which falls with each file. A member defragments as soon as that gives a reseed its room back |
+| 19 | Segment files fill the disk to that reserve. Imports, erasures and repairs then fail, whereas today uploads stop first | The quota's shares apply to the disk too. An erasure and a repair may use the reserve, for one file at a time |
+| 20 | An erasure deletes a file at once, so a backup fails if an erasure overlaps it. A thousand single erasures a day come every 86 s, and a backup of 12.8 GB takes longer | As today, the backup wins: the old file is `retired`, and the erasure reports `HeldHistoryError` |
+| 21 | The snapshot's lease ends with `read_snapshot`, and it stops compaction. Held while the files are copied, it would keep minutes of history at up to 4.4 MB/s | Files get their own lease, which is taken before the snapshot |
+| 22 | A `pending` entry lasts 10 minutes, but an import may take an hour (`PENDING_BLOB_TIMEOUT_SECONDS`) | Simplification 4 |
+| 23 | `UploadStatus` has no `unavailable` for one row, and a gateway of an earlier release knows no new value | That row gets `STORE_FULL`, which devices retry, until the cluster's format has risen |
+| 24 | The documented limit is 3 million erasures in 30 days, not a thousand a day. Each call of 10,000 devices rewrites nearly every file, so ten calls a day write 128 GB on each node | The benchmark at full size includes that. The cost is acceptable only if erasure yields to appends |
+
+Release 0.5.0 has `ClusterFormat.RELEASE_0_5` and reads no files, so files need the next format. The resume must be refused while an earlier release is registered, although `require_cluster_format` exempts recoveries.
+An erasure of an earlier release that has passed its check of the head would skip filed rows as in attack 7. So during the migration, the filer anonymizes the rows of the devices that are listed as erased.
+
+## Simplifications
+
+1. **A resume is an epoch that keeps the floors and the `catalog_id`.** Receipts already name their epoch, caches already follow it, and `start_epoch` already repeats erasures, records the last batches and cancels the trial.
+   Three things are new: a duplicate's receipt has the epoch of its batch, a base version in the gap is `stale`, and a revision in the gap refills.
+   The continuation and the jump of the sequences go. That jump would have overflowed the index's 32-bit `batch_offset`, and `read_segments` would have stopped every fold at the gap.
+2. **A run covers only filed rows, and its header names their files.** It is valid exactly while those names are listed. That replaces the `store_id`, epoch, incarnation, erasure count and four batches of invariant 12.
+   An erasure or a cut changes a name or a range, so that part is computed again. The shipped tables hold all unfiled rows. The price is that package G needs J, and that an external etcd keeps today's index.
+3. **The writer commits twice, instead of each reader once.** The first commit stores the content under its number, and the second makes it the latest. Any writer finishes a stored version, and none reuses a stored revision.
+   A surviving second commit proves that the first was committed, and a number without one is skipped. No reader writes, and nothing depends on a saved commit index.
+4. **A blob's file is listed as soon as it is durable, and today's marker stays.** The catalog's committer and collector then do not change, and a head's commit compares no `start_id`.
+5. **Keep the removal after 20 s.** A rebuild of 0.6 GiB is expected to meet the target of 15 s. Waiting 10 minutes for an announced node would widen an assumption of the guarantees thirtyfold, so it needs a measured miss first.
+6. **File only folded batches, if the benchmark allows it.** Files then serve only retries, limits and audits, and no acknowledged upload depends on one before it is counted. A recovery needs no skipped range for a missing file.
+   etcd keeps five minutes of rows: 144 MB at 12,000 uploads a second, and 660 MB in a burst of 55,000, which with the history comes close to the target of 1 GiB.
+
+## What held
+
+- Invariants 1, 5, 7 and 8, given the corrections above. No attack on them was found.
+- Two filers, and a filer against retention.
+- A holder that loses its disk between its answer and the commit, unless a commit of its `start_id` is delayed.
+- Volumes that are mounted late.
+- The resume's preconditions, also after etcd has removed an absent member.
