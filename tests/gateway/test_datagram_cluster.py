@@ -36,6 +36,7 @@ from splitrank.protocol.datagrams import (
 )
 from splitrank.protocol.messages import (
     SYNC_PATH,
+    UPLOADS_PATH,
     OutcomeStatus,
     SyncRequest,
     SyncResponse,
@@ -109,6 +110,7 @@ class Phone:
             except TimeoutError:
                 return None
             if response.status is ResponseStatus.OK:
+                self.response_size = len(response.message)
                 return decode_response(response.message, response_type)
             assert response.status is ResponseStatus.REFUSED
             assert msgspec.json.decode(response.message, type=Refusal).code in TEMPORARY_CODES
@@ -263,12 +265,19 @@ async def test_balancer_serves_everything_on_one_port_and_avoids_a_silent_node(r
     async def is_every_datagram_answered():
         return await count_answers() == 2 * len(ports)
 
+    async def is_https_upload_acknowledged():
+        response = await phone.post_message(port, UPLOADS_PATH, phone.encode_upload())
+        assert response.status == 200 or response.refusal.code in TEMPORARY_CODES
+        return response.status == 200
+
     with reservation, run_balancer(tmp_path, port, ports) as servers_path:
         await phone.fetch_ticket(port)
         for _ in ports:
             with DatagramSocket(port, source_host="127.0.0.2") as client:
-                assert (await phone.send_until_answered(client, phone.encode_sync(), SyncResponse)).model
+                await phone.send_until_answered(client, phone.encode_sync(), SyncResponse)
+                assert phone.response_size > 3600  # It needs over three datagrams.
                 assert await phone.fetch_receipt(client, phone.encode_upload())
+        await wait_until(is_https_upload_acknowledged)
         running[0].nodes[2].send_signal(signal.SIGSTOP)
         try:
             await wait_until(is_every_datagram_answered, 60)
