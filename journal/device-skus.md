@@ -41,6 +41,7 @@ The price is that older apps download the lists too, and that a new image sends 
 
 An item's text has at most 3,000 bytes, so that a slate fits a response. That leaves room for about 500 codes, or 900 short entries. No coding carries the catalog's limit of 4,096 random
 SKUs: at the same rate of false matches they take 11 KB, and an inline item must fit an exchange of about 10 KB. Prefixes of SKUs would fit, but would match products that the device does not hold.
+That bound applies only to inline items, and the library could get longer lists in a pack, so the limit is a known issue.
 
 ## On the device
 

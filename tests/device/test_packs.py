@@ -213,6 +213,19 @@ def test_tile_stays_after_its_item_has_left_the_library_until_its_offer_changes(
     assert all(phone.device.refresh_tile(tile).price == tile.price for tile in others)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a response lists at most 64 withdrawals")
+def test_tile_outside_the_library_stays_while_100_other_prices_change():
+    catalog = LocalCatalog(create_items(3000), slot_count=1024)
+    phone = CatalogPhone(catalog)
+    phone.open_feed()
+    tile = next(tile for tile in phone.device.get_next_tiles(3000) if not tile.is_in_library)
+    other_ids = [item_id for item_id in catalog.entries if item_id != tile.item_id][:100]
+    catalog.apply_changes([ItemPatch(item_id, {"price": "1.00"}) for item_id in other_ids])
+    for _ in range(3):  # Later slates have other inline items.
+        phone.sync_again()
+    assert phone.device.refresh_tile(tile)
+
+
 def test_tile_has_its_new_price_or_is_removed_while_the_changed_prices_exceed_one_response(catalog):
     phone = CatalogPhone(catalog)
     phone.open_feed()

@@ -143,6 +143,15 @@ def test_each_of_500_unrelated_skus_names_its_product(seed):
     assert sorted(list_next_ids(phone)) == ["item-0", "item-1"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an item's text has at most 3,000 bytes")
+def test_last_of_1000_unrelated_skus_names_its_product():
+    random = Random(0)
+    product = create_product(3, *(random.randbytes(8).hex() for _ in range(1000)))
+    phone = open_phone(LocalCatalog([product, *map(create_product, range(4, 40))]))
+    phone.device.record_order(product.skus[-1])
+    assert product.item_id not in list_next_ids(phone)
+
+
 def test_library_of_an_earlier_sdk_resolves_skus_after_the_upgrade(monkeypatch):
     with monkeypatch.context() as patch:
         items_part, *other_parts = block_records.BLOCK_PARTS

@@ -1,0 +1,56 @@
+# Did a test or a promise become weaker in 0.5.0?
+
+An independent model-run review read every change since 0.4.0 to the existing tests, the fixtures, the simulation, the independent check, the fleet benchmark, CI and the guarantees.
+
+## Strictness that was restored
+
+| Change | What was lost | Now |
+|---|---|---|
+| The balancer's test was rewritten | A response of over three datagrams, and an upload over HTTPS | Both are asserted again |
+| The bound for a sale of 4,000 items rose from 2,000 to 6,000 bytes | The old bound was for plain syncs. Compact offers take 5,085 | 5,200 |
+
+## Changes that are as strict
+
+| Change | Reason |
+|---|---|
+| The convergence test dropped seed 27, and runs 0 to 3, 69 and 666 | Its draws changed, so the number meant nothing. With the fix of [hidden blocks](bug-hidden-block-keeps-price.md) reverted, those six seeds pass, and both cases of the directed test in `test_compact.py` fail |
+| `VirtualPhone.run_for` never moves its clock back | The fixture broke a monotonic clock's contract after a long suspension |
+| The TypeScript fault test's modes use `seed % 80` | The 80 default seeds are unchanged. vitest's timeout of 60 s only ends a hung test |
+| The simulation lost its draw of a new deployment | No file tells one any longer. Imports now also race the loss of every machine, which that draw had excluded |
+| The independent check bounds the epoch by the time of the loss | It still separates every lost version from every new one, and a lower epoch fails as a lower floor did |
+| All its clients are compact, and "no compact offers" is gone | That mutation dropped prices and availabilities together. Each is now dropped alone from the same responses, which is harder to detect |
+| "Answered plain sync" replaces "unrequested continuation" | The rule now rejects any answer to a plain request |
+| It retries the removal of a node once | Only after an acknowledged upload within the 90 s that every fault gets |
+| Check D6 replays the response whose checksum the device installed | That response must still be one that the network delivered intact |
+| The interleavings' clock steps by 100 s | It replaces a floor that stepped by 100 |
+| `test_fencing.py` has no range for the epoch | It requires exactly one new epoch in the manifests, which the range stood for |
+| `test_worker.py` allows vectors without a tag | Compact rows never had one. A wrong tag still fails |
+| `test_plans.py` allows no packs | It still counts the kept blocks after one sync |
+| The datagram cluster's requests retry | Not after `rate_limited`, which the test of replays is about. `test_datagram_endpoint.py` checks that a flood displaces no sync |
+| The tests of pauses, staleness and pending withdrawals are deleted | `test_freshness.py` has their cases |
+| The fleet benchmark | Its verdict has three more conditions, and its default fleet reconnects instead of holding WebSockets |
+| CI uses tmpfs | A killed process never tested `fsync`, and the tests of power loss mount ext4. Commits are faster, so races with a slow disk rest on `test_slow_disks.py` |
+
+## Less is tested or promised, on purpose
+
+| Change | Effect |
+|---|---|
+| [Plain syncs are deleted](one-sync-format.md) | Apps of 0.2.0, and installed Python apps of 0.3.0 and 0.4.0 with their own I/O, cannot sync. The independent check sets `accepts_compact` for the released SDK, so it does not show the latter |
+| [Health checks have no priority on port 7400](bug-health-check-shed.md) | They need port 7401, whose test under overload remains |
+| [An import is ordered at its registration](bug-clock-skew-overrides-import.md) | It overwrites a change that is confirmed while its process starts |
+| [Epochs come from the clock](epochs-from-the-clock.md) | A right clock replaces a right `--version-floor` among the assumptions |
+| The sample of procedure pairs is fixed | It has every procedure, but later commits try no other pairs. Only `make test-procedures` does |
+
+## Known issues that became assumptions
+
+| Issue | Verdict |
+|---|---|
+| A lost machine beside a stopped one; files from before a growth; a missed key rotation; one or two clocks; a device's clock; an untagged receipt | Impossible. Each entry has two histories with equal observations and opposite right answers |
+| Gateways, apps and tabs of 0.3.0 | Impossible, because that code cannot change |
+| [Attackers in a trial](bug-attack-on-trials.md) | Impossible while honest gains change fewer devices' hits than attackers can forge. Its expected failure is now deleted, as that entry said |
+| [`gaussian`](bug-gaussian-hostile-devices.md) | Impossible for that mechanism, which is not the default |
+| Prices beyond one response | Impossible, by counting bits |
+| [The time of ranking](typescript-side-channels.md) | Impossible while the app shares a processor with the network. The threat model is unchanged |
+| [The gate's dependence on the order of steps](bug-late-deltas-workload.md) | **Only hard.** Its entry says that votes could decide those steps. It is a known issue again, and keeps its test |
+| [Over 64 changed offers](bug-moved-item-loses-tile.md) | **Only hard.** The proof bounds a response at 10 KB, and the list has 256 bytes. It is a known issue again, with a new test |
+| [Over 500 SKUs](device-skus.md) | **Only hard.** The proof is for 4,096 SKUs of an inline item. It is a known issue, with a new test |
