@@ -2,7 +2,7 @@
 
 An independent model-run review of [the design](store-at-scale.md), before it was built. Each attack is an interleaving on paper, checked against the code of 0.5.0. None was run.
 The design's outline holds: etcd acknowledges, files are immutable, and the index only finds candidates. As first written, 10 of its 15 invariants could be broken, most of them without any bad disk.
-A, B and C are the holders. Each correction needs a planted defect in the simulation.
+A, B and C are the holders. The design now has the corrections and simplifications 1 to 5. Each correction needs a planted defect in the simulation.
 
 ## Lost data and wrong answers
 

@@ -1,6 +1,6 @@
 # The store at 320M uploads
 
-This is a design. [What is built](#what-is-built) lists the parts that exist. Figures are marked as measured, or else are calculated.
+This is a design, with the corrections of [a review](store-at-scale-review.md), which also keeps what they replaced. [What is built](#what-is-built) lists the parts that exist. Figures are marked as measured, or else are calculated.
 Measurements are from a shared 32-core EPYC virtual machine at a load average of 60 to 120, with etcd 3.5.30, so their times are pessimistic.
 
 ## The problem
@@ -44,25 +44,26 @@ One cause is common: etcd holds gigabytes of immutable rows and blobs, and each 
 
 ## Invariants
 
-A file's **holders** are the active nodes of its group. A copy is **durable** once its content, its name and its directory are synchronized.
+A file's **holders** are the active nodes of its group. A copy is **durable** once its content, its name and its directory are synchronized. A holder synchronizes the directory before each answer and before it is complete, even if it already had the file.
 
 1. **Acknowledgment.** An upload is acknowledged only by a commit of its batch in etcd. No file takes part.
-2. **Coverage.** Each retained batch is in etcd or in exactly one listed file. One commit lists a file and deletes its segments.
+2. **Coverage.** Each retained batch is in etcd or in exactly one listed file. One commit lists a file and deletes its segments. The rewrite of a segment compares `filed`, and an epoch's cut lowers it.
 3. **Majority.** That commit needs durable copies on a majority of the holders. It compares the record of the holders, and the `start_id` under which each of that majority gave its copy.
-4. **Start.** A holder commits a new random `start_id` at each start, and whenever its directory or its group's incarnation changes. Only then does it read the list or accept a file. So a file that
+4. **Start.** A holder commits a new random `start_id` at each start, and whenever its directory or its group's incarnation changes. That commit compares the previous value. Only then does it read the list or accept a file. So a file that
    counted a copy which a lost or old disk has forgotten is either in the list that this node reads, or is never committed.
 5. **Completeness.** A holder is complete once it has a copy of each file of a list that it read after its `start_id`, with no known damage. A disk counts as rebuilt only when its member votes and it is complete.
    `store status` and the departure of another holder wait for that.
-6. **Immutability.** A name is used for one content, and never again after its entry is deleted. A change writes a new file.
+6. **Immutability.** A name is used for one content, and never again after its entry is deleted. A change writes a new file, and each `pending` entry has a new nonce.
 7. **Verification.** No byte of a file is used or forwarded as good before its checksum has passed. The expected digest comes from etcd, confirmed by two members.
 8. **Repair.** A copy is replaced only by a verified one, through a rename. A damaged copy is kept until then, since its other pages may be the last.
-9. **Deletion.** A holder deletes a file only if a linearizable read, begun after it saw the file, shows no entry. The group must have the directory's `store_id`, no write barrier and no unfinished restore or recovery.
+9. **Deletion.** A holder deletes a file only if a linearizable read, begun after it saw the file, shows no entry, and its own member has none either. In the same transaction, which is never a shared or watched read,
+   the group must have the directory's `store_id`, no write barrier and no unfinished recovery.
    An entry is written as `pending` before any holder gets the file, so its absence is final.
 10. **The index has no false negative.** An aggregator appends only if verified runs and its tail cover every batch after `deleted_sequence` without a gap. It recomputes what is missing, damaged or of another history.
 11. **The index decides no refusal and no receipt.** A duplicate, a conflict and a rate limit each rest on rows read from the log. If such a row is unreadable, that upload gets `unavailable`, and the others of its batch go on.
-12. **History.** A run is used only if its `store_id`, epoch and shard are the log's, and its batches are of the current incarnation, or end at least four batches before the cut of a recorded earlier one.
-13. **Erasure.** When an erasure returns, no listed or pending file and no run on a running holder names the device. A holder that was absent deletes its files before it is complete.
-14. **Formats.** No file is listed while a registered node cannot read it. The first filing raises the format of the shard's head, so that an earlier release stops instead of skipping rows.
+12. **History.** A run covers only filed rows, and is used only for the files and ranges that its header names and the log still lists.
+13. **Erasure.** When an erasure returns, no file of its shard that has an entry names the device, nor does any file or run on a node that answers. A node that was absent deletes those before it is complete.
+14. **Formats.** No file is listed while a registered node cannot read it. The first filing raises the format of the shard's head, so that an earlier release stops instead of skipping rows. An epoch keeps that format.
 15. **Declared loss.** `store resume` loses nothing if the survivors' disks are intact. If one is old, no version, revision or batch number is used twice, and no lost upload reads `counted`.
 
 No invariant depends on a clock, except that 15 assumes of the clocks what an epoch does.
@@ -86,39 +87,40 @@ segment, its rows and its payloads. Each 64th payload has an offset too, so one 
 
 | Key in the file's group | Value |
 |---|---|
-| `files/store-id` | Random. A restore or a new group replaces it, and a recovery keeps it |
-| `files/holders` | The names of the holders, which the leader's supervisor copies from the topology. A log group cannot compare a key of the control group |
+| `files/store-id` | Random, and created with the group. Nothing replaces it |
+| `files/holders` | The names of the holders, which the leader's supervisor copies from the topology, with its revision, which only rises. That commit deletes a former holder's `start_id`. A log group cannot compare a key of the control group |
 | `files/starts/NODE` | The node's `start_id` |
-| `files/entries/NAME` | Length, and `pending`, `listed` or `retired` |
+| `files/entries/NAME` | Length, shard, and `pending`, `listed` or `retired` |
 | `shards/S/files/LAST_SEQUENCE` | First sequence, row count and `NAME` |
 | `shards/S/filed` | The last filed sequence. It is apart from the head, so filing never conflicts with an append |
 
 ### Writing
 
-1. Commit the `pending` entry.
+1. Commit the `pending` entry. For a segment file, that compares the shard's erasure count.
 2. Send the file to every holder. Each verifies it in a temporary file, checks that the entry still exists, makes it durable and answers with its `start_id`.
 3. Wait for all holders. Go on with a majority after 2 s for a blob, or 60 s for a segment file, whose rows are safe in etcd meanwhile. A holder without heartbeats, and any holder while etcd is half full, is not waited for.
-4. Commit `listed` together with the reference, under the comparisons of invariant 3. After a failed comparison, ask the holders again, which costs no transfer if they have the file.
+4. Commit `listed`, for a segment file together with the reference, under the comparisons of invariant 3. After a failed comparison, ask the holders again, which costs no transfer if they have the file.
 
 The filer runs in the control process of a shard's first live aggregator node. Two filers are safe, since each compares `filed` and the shard's erasure count. A file is due at 8 MiB, or when its oldest row is 10 minutes old.
 Seals stay in etcd until their batches are folded, and are then deleted: the audit decodes rows.
 
-A blob of at least 1 MiB is a file. Smaller ones stay chunks, so a removal or a price change still needs only etcd. The entry takes the place of the blob's marker.
+A blob of at least 1 MiB is a file. Smaller ones stay chunks, so a removal or a price change still needs only etcd. Its file is listed as soon as it is durable, and the blob's marker names it, so the catalog's committer and collector do not change.
 A store node's cache links to its copy. A gateway node gets ranges from a holder, through the sharing that it has for chunks.
 
-SQLite has one holder, and the same code. With `external_endpoints`, nothing is filed: those nodes' disks were never promised to last. That keeps today's limits there, but gains the new index.
+SQLite has one holder, and the same code. With `external_endpoints`, nothing is filed: those nodes' disks were never promised to last. That keeps today's limits and today's index there.
 
 ### Reading, repair and deletion
 
 A reader tries its own disk and then the other holders, with the store's hedge delay. If no holder has a name, it reads the reference again, because an erasure may have replaced it.
-`ShardLog.read_segments` reads `filed` again when etcd lacks a batch. So the publisher, the audit and the quality reports do not change.
+`ShardLog.read_segments` reads `filed` again when etcd lacks a batch. An unreadable listed file raises `StoreUnavailableError`, because an epoch cuts the log at a `MissingBatchError`. So the publisher, the audit and the quality reports do not change.
 
 Each holder follows the list, fetches what it lacks, catalog blobs first, and scrubs every file in 6 hours, which is 0.6 MB/s. A failed checksum makes it incomplete, and starts a repair. If every copy is damaged, it combines their valid pages.
 Transfers are synchronized each 4 MiB and yield while etcd's probe is slow, so that they do not stall its log.
 
-Retention and the catalog's collector mark an entry `retired`, and delete it 10 minutes later, or once no backup holds it. An erasure deletes it at once. A `pending` entry is deleted after 10 minutes without progress.
+Retention and the catalog's collector mark an entry `retired`, and delete it 10 minutes later, or later if a backup holds it. An erasure deletes its shard's retired entries at once, unless a backup holds them. A `pending` entry is deleted after 10 minutes without progress.
 
-A holder refuses a file that would leave less than 1 GiB plus twice etcd's file free. Rows then stay in etcd, whose quota refuses uploads as it does today. So the disk bounds the uploads, and etcd keeps the room for a reseed.
+A holder reserves 1 GiB plus etcd's content, for a defragmentation and a reseed. The quota's shares divide the rest, so segment files stop before blobs do. Rows then stay in etcd, whose quota refuses uploads as it does today.
+An erasure and a repair may use the reserve, for one file at a time.
 
 ### Changes of the nodes
 
@@ -151,21 +153,21 @@ A **run** covers up to 2²² consecutive rows, and is local to a node: `index/SH
 
 | Part | Content | In memory |
 |---|---|---|
-| Header | Format, `store_id`, epoch, incarnation, shard, first and last sequence, the erasure count that it reflects, and a random salt | Yes |
+| Header | Format, the name and the sequences of each file that it covers, and a random salt | Yes |
 | Batches | Each batch's first row number, as `u32` | Yes |
 | Buckets | 2²⁰ + 1 offsets, as `u32`, by 20 bits of the salted device key. A smaller shard uses fewer | Yes |
 | Fingerprints | 24 bits a row: 12 more of the device, 11 of `upload_id`, and whether it is a comparison | Yes |
 | Erased rows | The rows that `anonymize_row` left, with their sequences | Yes |
 | Row numbers | `u32` for each fingerprint | No |
 
-The resident parts are read and verified once, and not mapped, so later damage to the disk cannot reach them. The newest rows are in the shipped hash tables. At 2¹⁹ rows, a thread merges those into the last run, which needs only
+The resident parts are read and verified once, and not mapped, so later damage to the disk cannot reach them. Unfiled rows, and the newest filed ones, are in the shipped hash tables. At 2¹⁹ filed rows, a thread merges those into the last run, which needs only
 fingerprints, because the buckets are the same. Runs are renamed into place without `fsync`.
 
-An upload reads rows if a fingerprint equals its own, if its bound reaches a quota, or if it is a comparison and its device may have another in the round. The rows then become the `Matches` that `classify_uploads` takes today, so its rules and its property test stay.
-Reads run in threads, before the classification. A row names its batch and offset, not its file, so a run outlives filing and erasure.
+An upload reads rows if a fingerprint equals its own apart from the comparison's bit, if its bound plus the device's rows in this batch exceeds a quota, or if it is a comparison and its device may have another in the round. The rows then become the `Matches` that `classify_uploads` takes today, so its rules and its property test stay.
+Reads run in threads, before the classification. If a row is unreadable, its upload gets `STORE_FULL` until every gateway knows a verdict for that. When an erasure or a cut replaces a file, that part of the run is computed again.
 
 A run that straddles a quota's boundary counts as wholly inside it. With 1M uploads in one run, that made the prototype read for every upload. So a run also ends after 3 hours of versions, which gives a small shard at most 16 runs.
-A device at its limit costs 8 reads an attempt, so verified refusals are cached until the next version. A hostile device can force only such reads, at the rate that the gateway allows it.
+A device at its limit costs 8 reads an attempt, so its verified count is cached until the next version. A retry is still looked up. A hostile device can force only such reads, at the rate that the gateway allows it.
 
 Two salted fingerprints and a bucket are 32 bits of a device's key, which identify it. So an erasure rewrites the run without that entry. Until then the verdicts are the same, because the row that is read is the anonymized one.
 
@@ -173,20 +175,19 @@ Two salted fingerprints and a bucket are 32 bits of a device's key, which identi
 
 | Operation | Design |
 |---|---|
-| Backup | Still one file: the SQLite file of today, followed by the listed files and a table of their offsets. The snapshot's lease keeps `retired` entries. The trial restore loads the records, and verifies each file by rereading it from the backup, without a second copy. Backups of every earlier release stay readable |
-| Restore | Takes a new `store_id`, writes the files to all holders at once, then the records, and then the epoch. The epoch expires every earlier upload, so it builds no index. A repetition skips the files that holders have. An earlier release's rows are filed as they are read, so they never fill etcd |
+| Backup | Still one file: the SQLite file of today, followed by the listed files and a table of their offsets. It omits `files/`. A lease of its own, taken before the snapshot, keeps `retired` entries without holding etcd's history. The trial restore loads the records, and verifies each file by rereading it from the backup, without a second copy. Backups of every earlier release stay readable |
+| Restore | Writes each file by the four ordinary steps, under a new name, then the records, and then the epoch. The epoch expires every earlier upload, so it builds no index. An earlier release's rows are filed as they are read, so they never fill etcd |
 | Audit | Unchanged, through `read_segments` |
-| Erasure | Replaces the barrier, scans the shard's files (3.2 GB, about 6 s) and its rows in etcd, and deletes the shard's `pending` entries. Each affected file is rewritten and exchanged in a commit that raises the erasure count. It then waits for the running holders to drop old files and runs. A backup in progress gives today's error |
+| Erasure | Replaces the barrier, scans the shard's files (3.2 GB, about 6 s) and its rows in etcd with one cursor that allows no gap, and deletes the shard's `pending` entries. Each affected file is rewritten and exchanged in a commit that raises the erasure count. It then waits for the running holders to drop old files and runs. A backup in progress gives today's error |
 
-An erased row costs up to 8 MiB of writes instead of 256 KiB. A thousand devices a day cost 50 GB a node, which is 0.6 MB/s, and one call never costs more than a copy of the log.
+An erased row costs up to 8 MiB of writes instead of 256 KiB. One call never costs more than a copy of the log, so the documented 100,000 devices a day cost 128 GB a node in ten calls. Erasure therefore yields to appends.
 Punching holes would be cheaper, but then a name would have two contents, and a repair could bring the device back.
 
 ## An intact member catches up
 
 A member is removed after 20 s of absence, so that the others can restart without it. Its return then cost a copy of everything. With files, a rebuild copies only etcd, and keeps the files and the runs.
 
-A node that announced its stop is not removed for 10 minutes. It returns as the same member, and gets the missed entries, or a snapshot after about 5,000. A node that vanished is still removed after 20 s.
-The price: if an announced node never returns, and another crashes within those 10 minutes, the store needs the command below. So this change follows that command.
+That should meet the target. Waiting 10 minutes for a node that announced its stop would save the copy, but if it never returned, a crash within that time would stop the store. So that needs a measured miss first.
 
 ## Leadership leaves a slow disk
 
@@ -202,31 +203,31 @@ The declaration supplies the missing fact. The lost disks are the tolerated bad 
 | The declared nodes are a minority of each group's nodes, and include no quorum of any voter list that a survivor records | Every acknowledged write, and every listed file, is then on a survivor |
 | Every other node answers, and no surviving voter is damaged, empty or rebuilding. No survivor's list of files had a gap that the others cannot fill | It would be one more bad disk. The command then names `store recover` |
 | No declared node answers, and the outage is the one in which the command began | As for the override |
+| No registered node runs an earlier release | Its aggregator would give a duplicate the wrong epoch |
 
-1. Each survivor saves the declaration in its topology, as a removal with the flag `lost`. The next step waits until all report it. A declared node's reports, gossip and files are refused from then on, and it exits when it learns of its removal. Its name is never used again.
+1. Each survivor saves the declaration in its topology, as a removal with the flag `lost`. It reports that once its etcd has exited, and the next step reads the logs' positions only when all do. A declared node's reports, gossip and files are refused from then on, and it exits when it learns of its removal. Its name is never used again.
 2. The most recent log is reseeded whole, which removes the declared members, raises the generation and replaces the incarnation before any client connects. The other survivors rebuild their etcd, and retain their files.
-3. Once a majority has joined, any node publishes a **continuation**, by a plan as in a recovery. It keeps the epoch and the floors, so no upload expires.
+3. Once a majority has joined, any node starts an **epoch that keeps the floors and the `catalog_id`**, by a plan as in a recovery. So no upload expires, and no library is reset.
 
-| In case a survivor was old | The continuation |
+`start_epoch` already renews the settings, suspends the credentials, repeats erasures, records the last batches and cancels a trial, and every cache follows the epoch. These are new:
+
+| Subject | After such an epoch |
 |---|---|
-| Versions | Takes its number from the clock, as an epoch does, and records the skipped range. An upload on a skipped version is `stale`, and a request for that version gets the answer for a lost one |
-| Batches | Moves each head's sequence to the Unix time × 2¹⁶, and records the skipped range with the ended incarnation. Receipts have 64 bits for it, and a shard appends at most 4,000 times a second. A receipt in the range is `lost`. The tags of the last four batches are recorded, as today |
-| Uploads on a lost base version, in a log group that outlived it | Are cut as today, and then lie in the skipped range |
-| Catalog revisions | Jumps likewise. A device whose revision is at most the surviving one goes on with its library. Only one in the skipped range loads it again |
-| Settings and switches | Renews their revisions, as today |
-| Credentials | Suspends them until they are confirmed |
+| Duplicates | The receipt has the epoch of the original's batch, by the recorded cuts |
+| Versions | An upload on a version in the gap before the epoch is `stale`. The cut of a later epoch spares base versions from the floor on |
+| Catalog revisions | A device whose revision is at most the surviving one goes on with its library. Only one in the gap loads it again |
 
-With intact survivors the skipped ranges are empty of anything real, so nothing is lost or reset. By estimate, the copy takes 1 s, two starts of etcd 3 s, the second member 5 s, and the continuation and the aggregators' tails 4 s.
+With intact survivors nothing real is in the gaps, so nothing is lost or reset. By estimate, the copy takes 1 s, two starts of etcd 3 s, the second member 5 s, and the epoch and the aggregators' tails 4 s.
 Starting both survivors on private ports would save the rebuild, but a declared node that still ran could then serve clients before the fence.
 
 ### Confirmed exposure
 
 One number can still have two contents: the surviving log may end with an uncommitted version or catalog head, which a lost and an old disk had replaced. [The disks equal](bug-replaced-batch-reads-counted.md) those after a
-committed one, which must stay. For a continuation that would be a wrong library, so the disks must be made to differ.
+committed one, which must stay. For a resume that would be a wrong library, so the disks must be made to differ.
 
-Before `EtcdStore` returns a new value of the version or catalog keys, from a read or a commit, it commits one empty write. That entry carries a commit index past the value to a majority's logs.
-So a value beyond the best surviving log's saved commit index was never seen by anyone, unless a survivor is old. The reseed lists such keys. The continuation, or an epoch, then publishes their content under its own new number, and treats the old number as skipped.
-It costs one entry for each process that sees a new version or revision first, and none for uploads, whose tags already cover this.
+A writer commits twice: it stores the content under its number, and then makes it the latest. Readers see only the latter. Any writer finishes a stored version, and none reuses a stored revision.
+A surviving second commit proves that the first was committed, so its number has one content. An epoch skips a number that lacks it.
+It costs one entry for each version or revision, and none for uploads, whose tags already cover this.
 
 ## Migration
 
@@ -234,13 +235,13 @@ A full store of 0.4.0 needs no converter, because filing is an ordinary backgrou
 
 | Stage | State | If it is interrupted |
 |---|---|---|
-| 1. Nodes are upgraded in turn | Nothing new is in etcd. Each new aggregator reads the log once, in about 141 s at 140M, and writes its runs. It is not ready until then, so its partner serves | The runs that are finished stay. A node can go back to 0.4.0, which ignores them |
+| 1. Nodes are upgraded in turn | Nothing new is in etcd. Each aggregator reads the log into the shipped tables, in about 141 s at 140M. It is not ready until then, so its partner serves | A node can go back to its earlier release |
 | 2. The last registered node runs the new release | The cluster's format rises. Holders register, and each head's format rises | Each is one commit. There is no way back but a backup |
-| 3. The backlog is filed, oldest first, at up to 30 MB/s | 5.3 GiB take 3 minutes. Deletions work at the quota. The two small writes for each file use the share that is reserved from uploads | Each file is one commit. A `pending` entry is collected |
-| 4. Chunks of large blobs are filed | The blob's name and the head stay the same, and a reader that misses a chunk looks for the entry | The same |
+| 3. The backlog is filed, oldest first, at up to 30 MB/s | 5.3 GiB take 3 minutes, and runs replace the tables. The filer anonymizes the devices that are listed as erased, because an earlier release's erasure would skip filed rows. Deletions work at the quota. The two small writes for each file use the share that is reserved from uploads | Each file is one commit. A `pending` entry is collected |
+| 4. Chunks of large blobs are filed | The blob's name and the head stay the same, and a reader that misses a chunk finds the file's name in the marker | The same |
 | 5. Members defragment one at a time, after the leader has moved away | The file shrinks. The rule that waits for half of the quota also applies above 1 GiB | etcd renames the new file |
 
-The disk needs the files beside the old database, which the manual's free space of twice the data covers. A store that refuses uploads accepts them again early in stage 3.
+The disk needs the files beside the old database, and the reserve, which falls with each file. The manual's free space of twice the data covers that. A store that refuses uploads accepts them again early in stage 3.
 A 0.4.0 aggregator may answer slowly while its partner loads, but no stage stops both.
 
 ## Failures
@@ -259,10 +260,10 @@ A 0.4.0 aggregator may answer slowly while its partner loads, but no stage stops
 | A disk is full | That holder is incomplete, and a majority goes on. With two, rows stay in etcd until its quota. An aggregator keeps unsaved runs in memory | 1 |
 | A disk is slow | It loses the leadership, and delays filing by at most 60 s | |
 | An erasure races a filer, another erasure or retention | One commit wins, and the other reads again | 2, 13 |
-| A backup races retention or an erasure | Its lease keeps the files, or it fails and writes nothing | 9 |
+| A backup races retention or an erasure | Its lease keeps the files, and the erasure must be repeated. If the lease expires, the backup fails and writes nothing | 9 |
 | A declared node returns | It is refused. Its member has an older generation | 15 |
 | The resume is interrupted | The declaration and the plan are durable, so the nodes finish it without the command | 15 |
-| **A majority of the disks is lost** | The survivor may list a file that it never received, which etcd alone could not do. It was absent or slow then, so this is rare. `store recover` collects copies from every node and gateway cache. It records a missing unfolded file as a skipped range, whose uploads are `lost`, and names the import or restore that a missing blob needs | |
+| **A majority of the disks is lost** | The survivor may list a file that it never received, which etcd alone could not do. It was absent or slow then, so this is rare. `store recover` collects copies from every node and gateway cache. It cuts the log before a missing unfolded file, so those uploads are `lost`, and names the import or restore that a missing blob needs. Filing only folded batches would remove the first case, if 1 GiB holds five minutes of a burst | |
 
 ## Store traffic
 
@@ -304,18 +305,18 @@ Packages on one line are independent. Each lands with its tests, and changes no 
 |---|---|---|---|
 | 1 | A. The file format, and a directory of copies | `files/format.py`, `files/directory.py` | |
 | 1 | B. Virtual disks, and the file checker | `simulation/virtual/disks.py`, `simulation/scenarios/file_invariants.py` | |
-| 1 | C. Skipped ranges of versions, batches and revisions | `aggregation/log.py`, `aggregation/version_records.py`, `versions/`, the catalog's history | |
-| 1 | D. Confirmed exposure | `store/etcd.py`, `cluster/etcd/member_copies.py`, `admin/epochs.py` | |
+| 1 | C. An epoch that keeps the floors and the libraries | `aggregation/{log,shard}.py`, `admin/epochs.py`, `versions/`, the catalog's history | |
+| 1 | D. Confirmed exposure | `versions/`, the catalog's committer, `admin/epochs.py` | |
 | 1 | E. One reader for each node | `store/relay.py`, `cluster/control.py`, `cluster/announcer.py` | |
 | 2 | F. `FileStore`: `put_file`, `read_range`, `retire_file`. Holders, repair, scrubbing, deletion and completeness | `files/entries.py`, `files/client.py`, `files/holder.py`, a sans-I/O `files/planning.py`, `cluster/etcd/{status,evictions}.py`. Transfers run in the control process, not in etcd's supervisor | A |
-| 2 | G. Runs, and `ShardLog.read_rows` | `aggregation/index/{runs,tail,lookup}.py`, `aggregation/shard.py` | A |
-| 2 | H. `store resume`, and then the longer absence of an announced node | `cluster/etcd/{decision_table,recovery,evictions}.py`, `admin/continuation.py` | C, D |
+| 2 | H. `store resume` | `cluster/etcd/{decision_table,recovery}.py` | C, D |
 | 3 | I. Backup and restore with files | `admin/backup.py`, `admin/backup_file.py` | F |
 | 3 | J. Segment files, the filer and their erasure | `aggregation/{segment_files,filer,erasure,log}.py` | F; I before it is switched on |
 | 3 | K. Blobs as files | `catalog/blobs.py`, `cluster/chunk_sharing.py` | F; I before it is switched on |
-| 4 | L. The migration test, and the benchmark at full size | `tests/upgrade/`, `benchmarks/` | All |
+| 4 | G. Runs, and `ShardLog.read_rows` | `aggregation/index/{runs,tail,lookup}.py`, `aggregation/shard.py` | J |
+| 5 | L. The migration test, and the benchmark at full size, with erasures | `tests/upgrade/`, `benchmarks/` | All |
 
-G alone meets the targets for memory and restarts, although a verified row costs a whole segment from etcd until J. J alone meets those for capacity and redundancy.
+J meets the targets for etcd's size and for redundancy, and G then meets those for memory and restarts. Until G, memory still bounds the uploads.
 
 ## The seeded simulation
 
@@ -335,7 +336,7 @@ which knows what was synchronized. Each seed draws tiny limits: files of 1 to 20
 The checker reads the disks, not the product's reports. After each commit and each fault, every listed file must have a durable valid copy on a majority of the disks, counting those that are still within the fault budget as holders.
 After healing, every holder must have exactly the listed files, and no byte of any disk may name an erased device. The present ledger already checks that each acknowledged upload is counted once.
 
-Each invariant gets a planted defect that some seed among the first 50 must find: no `fsync`, no `start_id`, a deletion without the `store_id`, an unverified run, a run of another incarnation, a missing range, and a skipped confirmation.
+Each invariant gets a planted defect that some seed among the first 50 must find: no `fsync`, no `start_id`, a deletion without the `store_id`, an unverified run, a run of a replaced file, a missing range, and a single commit of a version. So does each attack of the review.
 Property tests compare the runs with the shipped index, verdict for verdict. Real ext4 images cover power loss and full disks, and a real 0.4.0 covers the migration.
 
 ## What is built
