@@ -18,7 +18,13 @@ from splitrank.catalog.head import read_head
 from splitrank.catalog.patches import ItemPatch
 from splitrank.environment import get_monotonic_time
 from splitrank.environment.virtual.runner import get_current_process
-from splitrank.gateway.freshness import LEASE_SECONDS, LOAD_TIMEOUT_SECONDS, Freshness, FreshnessMonitor
+from splitrank.gateway.freshness import (
+    LEASE_SECONDS,
+    LOAD_TIMEOUT_SECONDS,
+    REPLICA_EVIDENCE_SECONDS,
+    Freshness,
+    FreshnessMonitor,
+)
 from splitrank.gateway.redirections import RedirectionTable
 from splitrank.gateway.witnesses import compute_majority_time
 from splitrank.membership.probes import is_gateway_ready
@@ -187,7 +193,6 @@ async def test_long_outage_extends_no_lease_beyond_its_end(tmp_path):
         assert (await shop.sync_repeatedly(shop.nodes[3], 6))[0] == {RefusalCode.RETRY_ELSEWHERE}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="late reads count as an outage of the store")
 async def test_recall_at_the_end_of_a_partition_reaches_every_node(tmp_path):
     """The nodes' connections are still in TCP's backoff when the store commits again."""
     async with open_shop(tmp_path, gateway_node_count=1) as shop:
@@ -275,6 +280,15 @@ async def test_sync_is_refused_while_a_recall_cannot_be_loaded_unless_the_store_
     assert freshness is Freshness.BEHIND
     monitor.record_outage(get_monotonic_time(), has_witness=True)
     assert monitor.assess_sync(get_monotonic_time()) is Freshness.CURRENT
+
+
+async def test_withdrawal_on_one_member_ends_an_outage_until_it_proves_unreadable():
+    monitor = FreshnessMonitor(lambda: 0.0, get_monotonic_time)
+    for is_current in (False, False, True):
+        monitor.record_replica_read(1)
+        monitor.record_outage(get_monotonic_time(), has_witness=True)
+        assert (monitor.assess_sync(get_monotonic_time()) is Freshness.CURRENT) == is_current
+        await asyncio.sleep(0.6 * REPLICA_EVIDENCE_SECONDS)
 
 
 async def test_delayed_sync_waits_for_earlier_withdrawals_only():

@@ -17,6 +17,8 @@ MAX_MISSED_CHECK_COUNT = 10
 _EVIDENCE_SECONDS = 3.0  # How long a commit or a read shows that the store works.
 _HEARTBEAT_MARGIN_SECONDS = 1.0  # An outage may begin between a heartbeat and the worker's next read.
 _FOLLOWER_SILENCE_SECONDS = 1.5
+# If the store fails just after a withdrawal, no worker can load it. The feed then resumes after this time.
+REPLICA_EVIDENCE_SECONDS = 10.0
 
 
 class Freshness(Enum):
@@ -44,6 +46,7 @@ class FreshnessMonitor:
         self._confirmed_time = self._read_time = -math.inf
         self._pending_read_times: dict[int, float] = {}  # By `withdrawal_revision`, the latest of each.
         self._peer_read_time = self._superseded_time = -math.inf
+        self._replica_revision, self._replica_time = 0, -math.inf
         self._lapse_time: float | None = None  # When a sync first found the lease expired.
         self._renewal = asyncio.Event()
         self._checked_times = 0.0, -math.inf
@@ -71,6 +74,11 @@ class FreshnessMonitor:
         if is_loaded and withdrawal_revision > self.revision:
             self._superseded_time = get_monotonic_time()
         self.record_read(withdrawal_revision, start_time)
+
+    def record_replica_read(self, withdrawal_revision: int) -> None:
+        """Record the head of one store member. It renews nothing, but can show that there is no outage."""
+        if withdrawal_revision > max(self.revision, self._replica_revision):
+            self._replica_revision, self._replica_time = withdrawal_revision, get_monotonic_time()
 
     def record_revision(self, revision: int) -> None:
         self.revision, reads = revision, self._pending_read_times
@@ -146,4 +154,6 @@ class FreshnessMonitor:
         return self._is_loading(now) or self._get_heartbeat_time() > min_time
 
     def _is_loading(self, now: float) -> bool:
+        if self._replica_revision > self.revision and now < self._replica_time + REPLICA_EVIDENCE_SECONDS:
+            return True
         return bool(self._pending_read_times) and now < self._read_time + _EVIDENCE_SECONDS

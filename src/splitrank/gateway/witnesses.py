@@ -3,22 +3,31 @@
 import asyncio
 import math
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 import aiohttp
 import msgspec
 
+from splitrank.candidates.replica import HeadRead
+from splitrank.catalog.head import HEAD_KEY, decode_head
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.environment import get_monotonic_time, get_random
+from splitrank.errors import SplitRankError
 from splitrank.gateway.freshness import FreshnessMonitor
+from splitrank.membership.probes import create_probe_session
 from splitrank.membership.topology import get_topology
+from splitrank.store.interface import Store
 
 HEAD_REPORT_PATH = "/v2/nodes/head"
 
 _MAX_OBSERVATION_AGE_SECONDS = 0.55  # Above the interval of a worker's reads, and well below its lease.
 _MIN_SURVEY_INTERVAL_SECONDS = 0.1
+_REPLICA_READ_AGE_SECONDS = 0.45  # A vote needs a read of the node's store member, so those begin earlier.
+_REPLICA_READ_SECONDS = 0.15  # Their interval and their timeout.
 _FAILURE_DELAY_SECONDS = 0.25
 _TIMEOUT_SECONDS = 2.0
 _MIN_PAUSE_SECONDS = 0.2
+_MIN_SLEEP_SECONDS = 0.01
 _MAX_GATEWAY_NODE_COUNT = 6
 _MAX_REPORT_BYTES = 1024
 
@@ -29,6 +38,9 @@ class HeadReport(msgspec.Struct, frozen=True):
     withdrawal_revision: int
     age_seconds: float  # Since the read began.
     is_loaded: bool
+    # The last read of its node's store member, which it repeats while the first read is old.
+    replica_revision: int = 0
+    replica_age_seconds: float = 0.0
 
 
 def compute_majority_time(votes: Sequence[tuple[float, float]]) -> float:
@@ -44,13 +56,22 @@ class WitnessSurvey:
     """Asks the store nodes and a sample of the gateway nodes, with one request in flight for each.
 
     A node votes for an outage if its own read is late, or if its gateway is not running. One that sends no
-    report does not vote. Certificates are not verified: the request has no secret, and they may name only a
-    public host.
+    report does not vote. Reads can be late although the store commits, so a vote dates from the node's last
+    read of its own store member: some member of every majority has each committed withdrawal.
     """
 
     def __init__(
-        self, config: NodeConfig, freshness: FreshnessMonitor, list_nodes: Callable[[], list[NodeAddress]]
+        self,
+        config: NodeConfig,
+        store: Store,
+        freshness: FreshnessMonitor,
+        get_last_read: Callable[[], HeadRead | None],
+        list_nodes: Callable[[], list[NodeAddress]],
     ) -> None:
+        self._store = store
+        self._get_last_read = get_last_read
+        self._replica_read = HeadRead(0, get_monotonic_time())
+        self._survey_times = -math.inf, -math.inf  # The starts of the last two surveys.
         self._config = config
         self._freshness = freshness
         self._list_nodes = list_nodes
@@ -62,23 +83,48 @@ class WitnessSurvey:
         self._open_ports: dict[str, int] = {}
         self._resume_time = -math.inf
 
+    def create_report(self, *, is_ready: bool) -> HeadReport | None:
+        if (read := self._get_last_read()) is None:
+            return None
+        now, is_loaded = (
+            get_monotonic_time(),
+            is_ready and read.withdrawal_revision <= self._freshness.revision,
+        )
+        replica_revision, replica_time = self._replica_read
+        return HeadReport(
+            read.withdrawal_revision, now - read.start_time, is_loaded, replica_revision, now - replica_time
+        )
+
     async def run(self) -> None:
-        timeout = aiohttp.ClientTimeout(total=_TIMEOUT_SECONDS)
-        async with (
-            aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), timeout=timeout) as session,
-            asyncio.TaskGroup() as group,
-        ):
+        async with create_probe_session() as session, asyncio.TaskGroup() as group:
+            group.create_task(self._follow_replica())
             while True:
                 await self._wait_for_next_check()
                 if self._freshness.revision and self._get_delay_seconds() <= 0:
                     self._select_witnesses()
+                    self._survey_times = self._survey_times[1], get_monotonic_time()
                     # After a pause of this process, a late read says nothing about the store.
-                    if (now := get_monotonic_time()) > self._resume_time + _MAX_OBSERVATION_AGE_SECONDS:
-                        self._record_vote(self._config.name, now)
+                    if get_monotonic_time() > self._resume_time + _MAX_OBSERVATION_AGE_SECONDS:
+                        self._record_vote(self._config.name, self._replica_read.start_time)
                     for node in (*self._store_nodes, *self._sampled_nodes):
                         request = self._requests.get(node.name)
                         if node.name != self._config.name and (request is None or request.done()):
                             self._requests[node.name] = group.create_task(self._ask_node(session, node))
+
+    async def _follow_replica(self) -> None:
+        """A member that gives no answer commits nothing, so it does not prevent a vote."""
+        while True:
+            start_time, read = get_monotonic_time(), self._get_last_read()
+            due_time = (read.start_time if read else start_time) + _REPLICA_READ_AGE_SECONDS
+            if due_time <= start_time:
+                revision, due_time = 0, start_time + _REPLICA_READ_SECONDS
+                with suppress(SplitRankError, TimeoutError):
+                    async with asyncio.timeout(_REPLICA_READ_SECONDS):
+                        if value := await self._store.get_local_value(HEAD_KEY):
+                            revision = decode_head(value).withdrawal_revision
+                self._replica_read = HeadRead(revision, start_time)
+                self._freshness.record_replica_read(revision)
+            await asyncio.sleep(max(due_time - get_monotonic_time(), _MIN_SLEEP_SECONDS))
 
     async def _wait_for_next_check(self) -> None:
         delay_seconds = min(max(self._get_delay_seconds(), _MIN_SURVEY_INTERVAL_SECONDS), _TIMEOUT_SECONDS)
@@ -112,8 +158,10 @@ class WitnessSurvey:
         ]
         if all(node.name != self._config.name for node in self._store_nodes):
             other_votes.append((times.get(self._config.name, -math.inf), 1.0))
+        # Gateway nodes have no member, so the store nodes first get one survey's time to contradict them.
+        majority_time = min(compute_majority_time(store_votes + other_votes), self._survey_times[0])
         self._freshness.record_outage(
-            max(compute_majority_time(store_votes), compute_majority_time(store_votes + other_votes)),
+            max(compute_majority_time(store_votes), majority_time),
             has_witness=len(self._store_nodes) > 1 or node_name != self._config.name,
         )
 
@@ -134,7 +182,7 @@ class WitnessSurvey:
         url = f"{self._config.gateway_scheme}://{node.host}:{port}{HEAD_REPORT_PATH}"
         start_time = get_monotonic_time()
         try:
-            async with session.get(url, ssl=False, allow_redirects=False) as response:
+            async with session.get(url, allow_redirects=False) as response:
                 if not response.ok:
                     return  # Release 0.4.0 answers status 404, whether or not it reads the store.
                 content = await response.content.read(_MAX_REPORT_BYTES)
@@ -146,10 +194,11 @@ class WitnessSurvey:
         except (aiohttp.ClientError, OSError, msgspec.DecodeError):
             return
         self._open_ports.setdefault(node.name, port)
-        if report:
-            read_time = start_time - max(report.age_seconds, 0)
-            self._freshness.record_peer_read(
-                report.withdrawal_revision, read_time, is_loaded=report.is_loaded
-            )
-        if report is None or report.age_seconds > _MAX_OBSERVATION_AGE_SECONDS:
+        if report is None:
             self._record_vote(node.name, start_time)
+            return
+        read_time = start_time - max(report.age_seconds, 0)
+        self._freshness.record_peer_read(report.withdrawal_revision, read_time, is_loaded=report.is_loaded)
+        self._freshness.record_replica_read(report.replica_revision)
+        if report.age_seconds > _MAX_OBSERVATION_AGE_SECONDS:
+            self._record_vote(node.name, start_time - max(report.replica_age_seconds, 0))

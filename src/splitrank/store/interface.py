@@ -59,6 +59,10 @@ class Store(StoreReader):
         Return True once they are durable on a quorum, and False if a comparison failed.
         """
 
+    async def get_local_value(self, key: str) -> bytes | None:
+        """Return what the nearest replica holds, which needs no quorum and may be old. None without one."""
+        return None
+
     def read_snapshot(self) -> AsyncIterator[list[tuple[str, bytes]]]:
         """Yield every entry as of one moment, in pages, while writers continue."""
         raise NotImplementedError

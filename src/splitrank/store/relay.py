@@ -19,7 +19,7 @@ from splitrank.store.merging import CallMerger
 from splitrank.store.remote import RemoteStore
 
 # The minimum time between the starts of equal reads.
-_READ_INTERVAL_SECONDS = {"get_value": 0.1, "get_range": 0.5}
+_READ_INTERVAL_SECONDS = {"get_value": 0.1, "get_local_value": 0.05, "get_range": 0.5}
 _VALUE_READS_PER_SECOND = 100  # A client without a token can cause these, by asking for manifests.
 _SOCKET_CHECK_INTERVAL_SECONDS = 2.0
 
@@ -36,6 +36,7 @@ class StoreRelay:
         self._store = store
         self._methods: dict[str, Callable[..., Awaitable[object]]] = {
             "get_value": self._get_value,
+            "get_local_value": store.get_local_value,
             "get_range": get_range or store.get_range,
             "wait_for_change": store.wait_for_change,
             "commit": self._commit,
@@ -107,6 +108,10 @@ class RelayedStore(RemoteStore):
             is_corrupt = error_name == CorruptRecordError.__name__
             raise CorruptRecordError(result) if is_corrupt else StoreUnavailableError(result)
         return result
+
+    async def get_local_value(self, key: str) -> bytes | None:
+        value: bytes | None = await self._forward_call("get_local_value", key)
+        return value
 
     async def close(self) -> None:
         """No connection outlives its call."""
