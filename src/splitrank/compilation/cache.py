@@ -1,0 +1,102 @@
+"""Object files on disk. Whoever can write them can run code as this user."""
+
+import contextlib
+import fcntl
+import hashlib
+import os
+import stat
+import tempfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+DIRECTORY_VARIABLE = "SPLITRANK_KERNEL_CACHE"
+_MAX_FILE_COUNT = 64
+_DIGEST_SIZE = 32
+
+
+def list_directories() -> list[Path]:
+    """Return the candidates for the cache directory, in order of preference."""
+    if configured := os.environ.get(DIRECTORY_VARIABLE):
+        preferred = Path(configured)
+    else:
+        preferred = Path(__file__).parent / "__pycache__" / "kernels"
+    return [preferred, Path(tempfile.gettempdir()) / f"splitrank-kernels-{os.geteuid()}"]
+
+
+def read_object_code(fingerprint: str) -> bytes | None:
+    for directory in list_directories():
+        with contextlib.suppress(OSError), _open_directory(directory) as descriptor:
+            with open(os.open(fingerprint, os.O_RDONLY | os.O_NOFOLLOW, dir_fd=descriptor), "rb") as file:
+                _check_writers(file.fileno())
+                digest, object_code = file.read(_DIGEST_SIZE), file.read()
+            if digest == _compute_digest(fingerprint, object_code):
+                return object_code
+    return None
+
+
+def read_or_compile(fingerprint: str, compile_code: Callable[[], bytes]) -> bytes:
+    """Of the processes that miss the cache at once, one compiles. Without a writable directory, each does."""
+    if (object_code := read_object_code(fingerprint)) is not None:
+        return object_code
+    with _lock_writable_directory() as descriptor:
+        if (object_code := read_object_code(fingerprint)) is None:
+            object_code = compile_code()
+            if descriptor is not None:
+                with contextlib.suppress(OSError):  # A full disk only costs another compilation.
+                    _write_file(descriptor, fingerprint, object_code)
+        return object_code
+
+
+def _compute_digest(fingerprint: str, object_code: bytes) -> bytes:
+    return hashlib.sha256(fingerprint.encode() + object_code).digest()
+
+
+def _check_writers(descriptor: int) -> None:
+    status = os.fstat(descriptor)
+    if status.st_uid not in (0, os.geteuid()) or status.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
+        raise PermissionError("another user can write to the kernel cache")
+
+
+@contextlib.contextmanager
+def _open_directory(directory: Path) -> Iterator[int]:
+    """Files are opened relative to the descriptor, so the directory cannot be replaced after the check."""
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+    try:
+        _check_writers(descriptor)
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def _lock_writable_directory() -> Iterator[int | None]:
+    for directory in list_directories():
+        with contextlib.ExitStack() as stack:
+            try:
+                directory.mkdir(0o755, parents=True, exist_ok=True)
+                descriptor = stack.enter_context(_open_directory(directory))
+                # Unlike the directory itself, no other user can open this file and hold its lock.
+                lock = os.open(".lock", os.O_WRONLY | os.O_CREAT, 0o600, dir_fd=descriptor)
+                stack.callback(os.close, lock)
+                fcntl.flock(lock, fcntl.LOCK_EX)
+            except OSError:
+                continue
+            yield descriptor
+            return
+    yield None
+
+
+def _write_file(directory: int, fingerprint: str, object_code: bytes) -> None:
+    """Readers reject a partly written file by its digest, so this needs neither a rename nor fsync."""
+    names = [
+        name
+        for name in os.listdir(directory)
+        if len(name) == len(fingerprint) and set(name) <= set("0123456789abcdef")
+    ]
+    names.sort(key=lambda name: -os.stat(name, dir_fd=directory).st_mtime)
+    for name in {*names[_MAX_FILE_COUNT - 1 :], *({fingerprint} & {*names})}:
+        os.unlink(name, dir_fd=directory)
+    with open(
+        os.open(fingerprint, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o644, dir_fd=directory), "wb"
+    ) as file:
+        file.write(_compute_digest(fingerprint, object_code) + object_code)

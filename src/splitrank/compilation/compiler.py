@@ -1,0 +1,101 @@
+"""The compiler process: python -m splitrank.compilation.compiler MODULE FINGERPRINT > OBJECT_FILE
+
+Numba alone optimizes each function again with every caller. Here it only translates the functions, and LLVM
+optimizes them once, as a whole program.
+"""
+
+import ctypes
+import importlib
+import sys
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import llvmlite.binding as llvm
+import numba
+from numba.core.codegen import JITCodeLibrary, JITCPUCodegen
+from numba.core.registry import cpu_target
+
+from splitrank.compilation.fingerprint import compute_fingerprint
+from splitrank.compilation.library import get_library
+from splitrank.compilation.lowering import KernelDispatcher
+from splitrank.compilation.machine_code import create_target_machine
+from splitrank.compilation.native import NATIVE_FUNCTIONS
+from splitrank.compilation.signatures import KERNELS, read_signature
+
+
+class _UnlinkedLibrary(JITCodeLibrary):
+    def add_llvm_module(self, module: Any) -> None:
+        self._final_module.link_in(module)
+
+    def finalize(self) -> None:
+        self._finalized = True
+
+    def get_pointer_to_function(self, name: str) -> int:
+        return 0
+
+
+class _UnlinkedCodegen(JITCPUCodegen):
+    _library_class = _UnlinkedLibrary
+
+    def set_env(self, env_name: str, env: Any) -> None:
+        """No code runs in this process."""
+
+
+def compile_entry_points(entry_points: Sequence[Callable[..., Any]]) -> bytes:
+    """Return an object file that exports `entry_points`."""
+    cpu_target.target_context.refresh()
+    cpu_target.target_context._internal_codegen = _UnlinkedCodegen("kernels")
+    dispatchers = {function: KernelDispatcher(function) for function in KERNELS}
+    symbols, libraries = {}, []
+    for function in entry_points:
+        signature = read_signature(function)
+        parameters = tuple(map(numba.from_dtype, signature.parameters))
+        result = numba.none if signature.result is None else numba.from_dtype(signature.result)
+        dispatchers[function].compile(result(*parameters))
+        compiled: Any = dispatchers[function].overloads[parameters]
+        symbols[compiled.fndesc.llvm_func_name] = signature.symbol
+        libraries.append(compiled.library)
+    module = _link_libraries(libraries)
+    for value in (*module.functions, *module.global_variables):
+        if value.name in symbols:
+            value.name = symbols[value.name]
+        elif not value.is_declaration:
+            value.linkage = "internal"
+    machine = create_target_machine()
+    builder = llvm.create_pass_builder(machine, llvm.create_pipeline_tuning_options(speed_level=3))
+    builder.getModulePassManager().run(module, builder)
+    _check_references(module)
+    return bytes(machine.emit_object(module))
+
+
+def _link_libraries(libraries: list[Any]) -> Any:
+    module = cpu_target.target_context.codegen().create_library("kernels")._final_module
+    for library in libraries:  # The list grows.
+        module.link_in(library._final_module, preserve=True)
+        libraries += [each for each in dict.fromkeys(library._linking_libraries) if each not in libraries]
+    return module
+
+
+def _check_references(module: Any) -> None:
+    """A worker lacks Numba's runtime and this process's addresses, and LLVM aborts on a missing symbol."""
+    bound_symbols = {function.symbol for function in NATIVE_FUNCTIONS}
+    for value in (*module.functions, *module.global_variables):
+        if value.name.startswith("numba.dynamic.globals"):
+            raise TypeError("a kernel uses a global array that is too large to be a constant")
+        is_unbound = (
+            value.is_declaration and not value.name.startswith("llvm.") and value.name not in bound_symbols
+        )
+        if is_unbound and not hasattr(ctypes.CDLL("libm.so.6"), value.name):
+            raise TypeError(f"a kernel needs {value.name}, which is in neither the C library nor native.py")
+
+
+def main(module_name: str, expected_fingerprint: str) -> None:
+    importlib.import_module(module_name)
+    entry_points = get_library(module_name).entry_points
+    if compute_fingerprint(entry_points) != expected_fingerprint:
+        sys.exit(f"{module_name} or a dependency changed on disk after this process started; restart it")
+    sys.stdout.buffer.write(compile_entry_points(entry_points))
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,2 @@
+class CompilationError(RuntimeError):
+    """This machine cannot compile or load the kernels."""

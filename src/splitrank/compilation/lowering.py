@@ -1,0 +1,67 @@
+"""Tells Numba how to compile calls of kernels and of native functions. Only the compiler imports it."""
+
+from typing import Any
+
+import numba
+from numba.core import types
+from numba.core.registry import CPUDispatcher, cpu_target
+from numba.extending import intrinsic, typeof_impl
+
+from splitrank.compilation.memory import view_array
+from splitrank.compilation.native import NativeFunction
+from splitrank.compilation.signatures import KERNELS
+
+_OPTIONS = {
+    "nopython": True,
+    "boundscheck": True,
+    "_nrt": False,
+    "no_cpython_wrapper": True,
+    "no_cfunc_wrapper": True,
+}
+_NATIVE_TYPES: dict[str, Any] = {"p": numba.int64, "i": numba.int32}
+
+
+class KernelDispatcher(CPUDispatcher):
+    def __init__(self, function: Any) -> None:
+        super().__init__(function, targetoptions=dict(_OPTIONS))
+        cpu_target.typing_context.insert_global(function, types.Dispatcher(self))
+        if call_entry_point := KERNELS[function]:
+            cpu_target.typing_context.insert_global(call_entry_point, types.Dispatcher(self))
+
+    def get_call_template(self, args: Any, kws: Any) -> Any:
+        """Compile a kernel once for all integer constants, not once for each."""
+        return super().get_call_template(
+            tuple(map(_generalize_type, args)), {name: _generalize_type(each) for name, each in kws.items()}
+        )
+
+
+def _generalize_type(argument_type: Any) -> Any:
+    return numba.int64 if isinstance(argument_type, types.IntEnumMember) else types.unliteral(argument_type)
+
+
+@typeof_impl.register(NativeFunction)
+def _get_native_function_type(function: NativeFunction, context: Any) -> Any:
+    result, *parameters = (_NATIVE_TYPES[code] for code in function.signature)
+    return types.ExternalFunction(function.symbol, result(*parameters))
+
+
+@intrinsic
+def _view_array(typing_context: Any, span: Any, dtype: Any) -> Any:
+    array_type = types.Array(dtype.dtype, 1, "C")
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        address, length = (
+            context.get_getattr(span, name)(context, builder, span, arguments[0], name)
+            for name in ("address", "length")
+        )
+        array = context.make_array(array_type)(context, builder)
+        size = context.get_constant(numba.intp, context.get_abi_sizeof(array.data.type.pointee))
+        data, shape = builder.inttoptr(address, array.data.type), [builder.udiv(length, size)]
+        context.populate_array(array, data=data, shape=shape, strides=[size], itemsize=size, meminfo=None)
+        return array._getvalue()
+
+    return array_type(span, dtype), generate_code
+
+
+cpu_target.typing_context.refresh()
+cpu_target.typing_context.insert_global(view_array, cpu_target.typing_context.resolve_value_type(_view_array))

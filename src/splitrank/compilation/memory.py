@@ -1,0 +1,97 @@
+"""Records and spans: how kernels see memory. No other module turns an address into an array.
+
+A kernel passes a NumPy record as one pointer, whereas it copies a tuple of arrays at each call. A record
+refers to other memory by a span, which is an address and a length in bytes. Every view of a span has that
+length, so each index into it is checked. The `Record` that has a span keeps the span's memory alive.
+"""
+
+import ctypes
+from typing import Any, TypeAlias
+
+import numpy as np
+
+from splitrank.compilation import kernel
+from splitrank.compilation.native import memmove
+
+Fields: TypeAlias = Any  # A record, as a kernel sees it.
+Span: TypeAlias = Any  # A record of SPAN.
+
+UINT8, UINT16, UINT32, UINT64, INT64 = map(np.dtype, ("u1", "u2", "u4", "u8", "i8"))
+
+
+def define_record(*integer_names: str, **fields: Any) -> np.dtype[Any]:
+    """Each of `integer_names` is an int64. Each of `fields` is a dtype, or a dtype and a shape."""
+    members = [
+        (name, np.dtype(each)) for name, each in (dict.fromkeys(integer_names, INT64) | fields).items()
+    ]
+    return np.dtype((np.record, np.dtype(members, align=True)))
+
+
+SPAN = define_record("address", "length")
+
+
+class Record:
+    """One record of `dtype`, as the interpreter owns it. Pass `fields` to a kernel."""
+
+    __slots__ = ("_referents", "array", "fields")
+
+    def __init__(self, dtype: np.dtype[Any], **values: Any) -> None:
+        self.array = np.zeros(1, dtype)
+        self.fields: Fields = self.array[0]
+        self._referents: dict[str, Any] = {}
+        self.set_fields(**values)
+
+    def set_fields(self, **values: Any) -> None:
+        """The value of a span is bytes, a Record or a contiguous array."""
+        fields = self.fields
+        for name, value in values.items():
+            if isinstance(value, bytes | Record | np.ndarray):
+                self._referents[name], fields[name] = value, locate_buffer(value)
+            else:
+                fields[name] = value
+
+    def count_bytes(self) -> int:
+        """Return the length of its spans. Those of other records are not followed."""
+        return sum(int(self.fields[name]["length"]) for name in self._referents)
+
+
+Buffer: TypeAlias = bytes | Record | np.ndarray
+
+
+def locate_buffer(buffer: Buffer) -> tuple[int, int]:
+    """Return its address, which is never 0, and its length in bytes."""
+    if isinstance(buffer, bytes):
+        buffer = np.frombuffer(buffer, UINT8)
+    elif isinstance(buffer, Record):
+        buffer = buffer.array
+    if not (buffer.flags.c_contiguous and buffer.flags.aligned):
+        raise ValueError(f"buffer must be contiguous and aligned, got strides {buffer.strides}")
+    return buffer.ctypes.data, buffer.nbytes
+
+
+def view_array(span: Span, dtype: np.dtype[Any]) -> Any:
+    """Return the span's memory as an array of `dtype`. lowering.py has the compiled form."""
+    count = int(span["length"]) // dtype.itemsize
+    if not count:
+        return np.zeros(0, dtype)
+    memory: Any = (ctypes.c_char * (count * dtype.itemsize)).from_address(int(span["address"]))
+    return np.frombuffer(memory, dtype)
+
+
+@kernel
+def get_address(span: Span, offset: int, length: int) -> int:
+    """Return the address of `length` bytes at `offset`, for a C function."""
+    if offset < 0 or length < 0 or length > span.length - offset:
+        raise IndexError("offset and length exceed the span")
+    return span.address + offset  # type: ignore[no-any-return]
+
+
+@kernel
+def set_span(target: Span, source: Span, offset: int, length: int) -> None:
+    """Make `target` refer to a part of `source`. It is valid only while the owner of `source` lives."""
+    target.address, target.length = get_address(source, offset, length), length
+
+
+@kernel
+def copy_bytes(target: Span, target_offset: int, source: Span, source_offset: int, length: int) -> None:
+    memmove(get_address(target, target_offset, length), get_address(source, source_offset, length), length)
