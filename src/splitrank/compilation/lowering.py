@@ -1,8 +1,10 @@
 """Tells Numba how to compile calls of kernels and of native functions. Only the compiler imports it."""
 
+from types import FunctionType
 from typing import Any
 
 import numba
+import numpy as np
 from numba.core import types
 from numba.core.registry import CPUDispatcher, cpu_target
 from numba.extending import intrinsic, typeof_impl
@@ -23,7 +25,10 @@ _NATIVE_TYPES: dict[str, Any] = {"p": numba.int64, "i": numba.int32}
 
 class KernelDispatcher(CPUDispatcher):
     def __init__(self, function: Any) -> None:
-        super().__init__(function, targetoptions=dict(_OPTIONS))
+        # Numba's `int` keeps the width and the signedness of an integer, and Python's does not.
+        namespace = function.__globals__ | {"int": np.int64}
+        copy = FunctionType(function.__code__, namespace, None, function.__defaults__, function.__closure__)
+        super().__init__(copy, targetoptions=dict(_OPTIONS))
         cpu_target.typing_context.insert_global(function, types.Dispatcher(self))
         if call_entry_point := KERNELS[function]:
             cpu_target.typing_context.insert_global(call_entry_point, types.Dispatcher(self))

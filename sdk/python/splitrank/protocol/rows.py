@@ -48,11 +48,11 @@ class RowItem(NamedTuple):
 _HEADER = struct.Struct("<BH")
 _KIND_BITS = 3
 _BUCKETS = struct.Struct("<HBH")
-_RELATED_COUNT_MASK, _HAS_BUCKETS, _HAS_WIDE_VECTOR, _HAS_OFFER_TEXT = 15, 16, 32, 64
-_NARROW_LEVELS = "369c"
-_NARROW_DIGITS = str.maketrans(_NARROW_LEVELS, "0123")
+_RELATED_COUNT_MASK, HAS_BUCKETS, HAS_WIDE_VECTOR, HAS_OFFER_TEXT = 15, 16, 32, 64
+NARROW_LEVELS = "369c"
+_NARROW_DIGITS = str.maketrans(NARROW_LEVELS, "0123")
 _WIDE_BYTES = [
-    bytes.fromhex("".join(_NARROW_LEVELS[byte >> shift & 3] for shift in (2, 0, 6, 4))) for byte in range(256)
+    bytes.fromhex("".join(NARROW_LEVELS[byte >> shift & 3] for shift in (2, 0, 6, 4))) for byte in range(256)
 ]
 _SHORT_OFFER_PATTERN = re.compile(rb"(0|[1-9][0-9]{0,6})\.([0-9]{2}) ([A-Z]{3})")
 _OFFER_PATTERN = re.compile(
@@ -80,16 +80,16 @@ def encode_item(item: RowItem) -> bytes:
     number, buckets, priors, vector, price, currency, sale_price, (start, end), display, related, _ = item
     flags, levels = len(related) // 2, vector[::-1].hex()
     if buckets != DERIVED_BUCKETS:
-        flags, priors = flags | _HAS_BUCKETS, _BUCKETS.pack(*buckets) + priors
-    if levels.strip(_NARROW_LEVELS):
-        flags |= _HAS_WIDE_VECTOR
+        flags, priors = flags | HAS_BUCKETS, _BUCKETS.pack(*buckets) + priors
+    if levels.strip(NARROW_LEVELS):
+        flags |= HAS_WIDE_VECTOR
     else:
         vector = int(levels.translate(_NARROW_DIGITS), 4).to_bytes(VECTOR_SIZE // 2, "little")
     offer = f"{price} {currency} {sale_price} {start or ''} {end or ''}".rstrip().encode()
     if match := _SHORT_OFFER_PATTERN.fullmatch(offer):
         offer = encode_varint(int(match[1] + match[2])) + match[3]
     else:
-        flags, offer = flags | _HAS_OFFER_TEXT, _encode_bytes(offer)
+        flags, offer = flags | HAS_OFFER_TEXT, _encode_bytes(offer)
     parts = encode_varint(number), bytes([flags]), priors, vector, offer, _encode_bytes(display), related
     return b"".join(parts)
 
@@ -162,13 +162,13 @@ class _Reader:
 
     def read_item(self, is_available: bool) -> RowItem:
         item_number, (flags,) = self.read_integer(), self.read_bytes(1)
-        buckets = _BUCKETS.unpack(self.read_bytes(_BUCKETS.size)) if flags & _HAS_BUCKETS else DERIVED_BUCKETS
+        buckets = _BUCKETS.unpack(self.read_bytes(_BUCKETS.size)) if flags & HAS_BUCKETS else DERIVED_BUCKETS
         priors = self.read_bytes(PRIOR_DTYPE.itemsize)
-        if flags & _HAS_WIDE_VECTOR:
+        if flags & HAS_WIDE_VECTOR:
             vector = self.read_bytes(VECTOR_SIZE)
         else:
             vector = b"".join([_WIDE_BYTES[byte] for byte in self.read_bytes(VECTOR_SIZE // 2)])
-        if flags & _HAS_OFFER_TEXT:
+        if flags & HAS_OFFER_TEXT:
             offer = self.read_bytes()
         else:
             offer = format_price(self.read_integer(), 2).encode() + b" " + self.read_bytes(3)
