@@ -100,7 +100,7 @@ class ItemSource(Record):
             self.fields.item_numbers[:count] = item_numbers
             writer = Record(WRITER, buffer=(buffer := np.empty(size, UINT8)))
             try:
-                _write_groups(writer.fields, self.fields, count, score, count, held_count)
+                _write_groups(writer, self, count, score, count, held_count)
             except BufferFullError:
                 size *= 4
             else:

@@ -10,20 +10,23 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 DIRECTORY_VARIABLE = "SPLITRANK_KERNEL_CACHE"
-_MAX_FILE_COUNT = 64
+_MAX_FILE_COUNT = 256
 _DIGEST_SIZE = 32
 
 
 def list_directories() -> list[Path]:
     """Return the candidates for the cache directory, in order of preference."""
     if configured := os.environ.get(DIRECTORY_VARIABLE):
-        preferred = Path(configured)
-    else:
-        preferred = Path(__file__).parent / "__pycache__" / "kernels"
-    return [preferred, Path(tempfile.gettempdir()) / f"splitrank-kernels-{os.geteuid()}"]
+        return [Path(configured)]
+    return [
+        Path(__file__).parent / "__pycache__" / "kernels",
+        Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")) / "splitrank" / "kernels",
+        Path(tempfile.gettempdir()) / f"splitrank-kernels-{os.geteuid()}",
+    ]
 
 
-def read_object_code(fingerprint: str) -> bytes | None:
+def _read_file(fingerprint: str) -> bytes:
+    """Return the object code, or no bytes."""
     for directory in list_directories():
         with contextlib.suppress(OSError), _open_directory(directory) as descriptor:
             with open(os.open(fingerprint, os.O_RDONLY | os.O_NOFOLLOW, dir_fd=descriptor), "rb") as file:
@@ -31,20 +34,24 @@ def read_object_code(fingerprint: str) -> bytes | None:
                 digest, object_code = file.read(_DIGEST_SIZE), file.read()
             if digest == _compute_digest(fingerprint, object_code):
                 return object_code
-    return None
+    return b""
 
 
-def read_or_compile(fingerprint: str, compile_code: Callable[[], bytes]) -> bytes:
+def read_or_compile(
+    fingerprints: list[str], compile_missing: Callable[[list[str]], dict[str, bytes]]
+) -> list[bytes]:
     """Of the processes that miss the cache at once, one compiles. Without a writable directory, each does."""
-    if (object_code := read_object_code(fingerprint)) is not None:
-        return object_code
-    with _lock_writable_directory() as descriptor:
-        if (object_code := read_object_code(fingerprint)) is None:
-            object_code = compile_code()
-            if descriptor is not None:
-                with contextlib.suppress(OSError):  # A full disk only costs another compilation.
-                    _write_file(descriptor, fingerprint, object_code)
-        return object_code
+    files = {each: _read_file(each) for each in fingerprints}
+    if not all(files.values()):
+        with _lock_writable_directory() as directory:
+            files = {each: files[each] or _read_file(each) for each in fingerprints}
+            missing = [each for each in fingerprints if not files[each]]
+            for fingerprint, object_code in compile_missing(missing).items() if missing else ():
+                files[fingerprint] = object_code
+                if directory is not None:
+                    with contextlib.suppress(OSError):  # A full disk only costs another compilation.
+                        _write_file(directory, fingerprint, object_code)
+    return list(files.values())
 
 
 def _compute_digest(fingerprint: str, object_code: bytes) -> bytes:

@@ -1,22 +1,27 @@
-"""The compiler process: python -m splitrank.compilation.compiler MODULE FINGERPRINT > OBJECT_FILE
+"""The compiler process: loader.py starts it, and reads the object files from its standard output.
 
 Numba alone optimizes each function again with every caller. Here it only translates the functions, and LLVM
 optimizes them once, as a whole program.
 """
 
 import ctypes
+import gc
 import importlib
+import os
 import sys
-from collections.abc import Callable, Sequence
+import threading
+from collections.abc import Sequence
 from typing import Any
 
 import llvmlite.binding as llvm
+import msgspec
 import numba
 from numba.core.codegen import JITCodeLibrary, JITCPUCodegen
+from numba.core.errors import NumbaError
 from numba.core.registry import cpu_target
 
-from splitrank.compilation.fingerprint import compute_fingerprint
-from splitrank.compilation.library import get_library
+from splitrank.compilation.entry_points import ENTRY_POINTS, EntryPoint
+from splitrank.compilation.fingerprint import Fingerprinter
 from splitrank.compilation.lowering import KernelDispatcher
 from splitrank.compilation.machine_code import create_target_machine
 from splitrank.compilation.native import NATIVE_FUNCTIONS
@@ -41,13 +46,12 @@ class _UnlinkedCodegen(JITCPUCodegen):
         """No code runs in this process."""
 
 
-def compile_entry_points(entry_points: Sequence[Callable[..., Any]]) -> bytes:
+def _compile_entry_points(
+    entry_points: Sequence[EntryPoint], dispatchers: dict[Any, KernelDispatcher]
+) -> bytes:
     """Return an object file that exports `entry_points`."""
-    cpu_target.target_context.refresh()
-    cpu_target.target_context._internal_codegen = _UnlinkedCodegen("kernels")
-    dispatchers = {function: KernelDispatcher(function) for function in KERNELS}
     symbols, libraries = {}, []
-    for function in entry_points:
+    for function in (each.function for each in entry_points):
         signature = read_signature(function)
         parameters = tuple(map(numba.from_dtype, signature.parameters))
         result = numba.none if signature.result is None else numba.from_dtype(signature.result)
@@ -81,21 +85,44 @@ def _check_references(module: Any) -> None:
     bound_symbols = {function.symbol for function in NATIVE_FUNCTIONS}
     for value in (*module.functions, *module.global_variables):
         if value.name.startswith("numba.dynamic.globals"):
-            raise TypeError("a kernel uses a global array that is too large to be a constant")
+            sys.exit("a kernel uses a global array that is too large to be a constant")
         is_unbound = (
             value.is_declaration and not value.name.startswith("llvm.") and value.name not in bound_symbols
         )
         if is_unbound and not hasattr(ctypes.CDLL("libm.so.6"), value.name):
-            raise TypeError(f"a kernel needs {value.name}, which is in neither the C library nor native.py")
+            sys.exit(f"a kernel needs {value.name}, which is in neither the C library nor native.py")
 
 
-def main(module_name: str, expected_fingerprint: str) -> None:
-    importlib.import_module(module_name)
-    entry_points = get_library(module_name).entry_points
-    if compute_fingerprint(entry_points) != expected_fingerprint:
-        sys.exit(f"{module_name} or a dependency changed on disk after this process started; restart it")
-    sys.stdout.buffer.write(compile_entry_points(entry_points))
+def _exit_with_parent() -> None:
+    os.read(sys.stdin.fileno(), 1)
+    os._exit(1)
+
+
+def main() -> None:
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    module_names, fingerprinter = msgspec.json.decode(sys.argv[1]), Fingerprinter()
+    for fingerprint, name in module_names.items():
+        importlib.import_module(name)
+        if fingerprinter.compute_fingerprint(ENTRY_POINTS.get(name, ())) != fingerprint:
+            sys.exit(
+                f"{name} or a dependency has changed since this process imported it; restart the process"
+            )
+    cpu_target.target_context.refresh()
+    cpu_target.target_context._internal_codegen = _UnlinkedCodegen("kernels")
+    dispatchers = {function: KernelDispatcher(function) for function in KERNELS}
+    gc.freeze()
+    gc.set_threshold(100_000)
+    try:
+        files = {
+            each: _compile_entry_points(ENTRY_POINTS[name], dispatchers)
+            for each, name in module_names.items()
+        }
+    except NumbaError as error:
+        sys.exit(str(error))
+    sys.stdout.buffer.write(msgspec.msgpack.encode(files))
+    sys.stdout.flush()
+    os._exit(0)  # This saves freeing Numba's objects.
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main()

@@ -1,6 +1,9 @@
-"""CRC-32, AES-GCM, SHAKE-128 and keyed BLAKE2s from the libraries that the interpreter links."""
+"""CRC-32, AES-GCM, SHAKE-128 and keyed BLAKE2s from zlib and OpenSSL 3.
 
-import ctypes
+A context is a Record that one thread uses at a time. Kernels take a span that refers to it.
+"""
+
+import functools
 import struct
 import weakref
 from typing import Any
@@ -8,13 +11,35 @@ from typing import Any
 import numpy as np
 
 from splitrank.compilation import kernel
-from splitrank.compilation.memory import SPAN, Record, Span, define_record, get_address, view_array
-from splitrank.compilation.native import LIBCRYPTO, LIBZ, bind_function
+from splitrank.compilation.errors import CompilationError
+from splitrank.compilation.memory import (
+    SPAN,
+    Record,
+    Span,
+    define_record,
+    get_address,
+    locate_buffer,
+    view_array,
+)
+from splitrank.compilation.native import LIBCRYPTO, LIBZ, NativeFunction, bind_function
 
 NONCE_SIZE, TAG_SIZE = 12, 16
-_SET_TAG = 0x11
+_SET_TAG, _UNSIGNED_INTEGER = 0x11, 2
+_PARAMETERS = struct.Struct("@PIPNN40x")  # One OSSL_PARAM, and the terminator.
+_SCRATCH_SIZE = 64
 
 _crc32 = bind_function(LIBZ, "crc32", "pppi")
+_fetch_cipher = bind_function(LIBCRYPTO, "EVP_CIPHER_fetch", "pppp")
+_create_cipher = bind_function(LIBCRYPTO, "EVP_CIPHER_CTX_new", "p")
+_free_cipher = bind_function(LIBCRYPTO, "EVP_CIPHER_CTX_free", "ip")
+_fetch_digest = bind_function(LIBCRYPTO, "EVP_MD_fetch", "pppp")
+_create_digest = bind_function(LIBCRYPTO, "EVP_MD_CTX_new", "p")
+_free_digest = bind_function(LIBCRYPTO, "EVP_MD_CTX_free", "ip")
+_fetch_mac = bind_function(LIBCRYPTO, "EVP_MAC_fetch", "pppp")
+_create_mac = bind_function(LIBCRYPTO, "EVP_MAC_CTX_new", "pp")
+_free_mac = bind_function(LIBCRYPTO, "EVP_MAC_CTX_free", "ip")
+_configure_mac = bind_function(LIBCRYPTO, "EVP_MAC_CTX_set_params", "ipp")
+_clear_errors = bind_function(LIBCRYPTO, "ERR_clear_error", "i")
 _init_cipher = bind_function(LIBCRYPTO, "EVP_CipherInit_ex", "ipppppi")
 _update_cipher = bind_function(LIBCRYPTO, "EVP_CipherUpdate", "ippppi")
 _finish_cipher = bind_function(LIBCRYPTO, "EVP_CipherFinal_ex", "ippp")
@@ -30,49 +55,55 @@ _compare_secrets = bind_function(LIBCRYPTO, "CRYPTO_memcmp", "ippp")
 CONTEXT = define_record("address", "algorithm", "output_size", key=SPAN, scratch=SPAN)
 
 
-def _call(name: str, *arguments: bytes | int | None) -> int:
-    function = ctypes.CDLL(LIBCRYPTO)[name]
-    function.restype = ctypes.c_void_p
-    return int(
-        function(*(ctypes.c_void_p(each) if isinstance(each, int) else each for each in arguments)) or 0
-    )
+@functools.cache
+def _fetch_algorithm(function: NativeFunction, name: bytes) -> int:
+    terminated_name = name + b"\0"
+    if not (algorithm := function(0, locate_buffer(terminated_name)[0], 0)):
+        raise CompilationError(f"the gateway needs {name.decode()}, which {LIBCRYPTO} does not provide")
+    return algorithm
 
 
-def _create_context(address: int, free_name: str, **fields: Any) -> Record:
-    context = Record(CONTEXT, address=address, scratch=np.zeros(64, np.uint8), **fields)
-    weakref.finalize(context.array, _call, free_name, address)
+def check_algorithms() -> None:
+    """An OpenSSL that is configured for FIPS lacks BLAKE2s."""
+    create_cipher(bytes(32))
+    create_mac(bytes(32), 16)
+    create_shake()
+
+
+def _create_context(address: int, free_context: NativeFunction, **fields: Any) -> Record:
+    if not address:
+        raise MemoryError
+    context = Record(CONTEXT, address=address, scratch=np.zeros(_SCRATCH_SIZE, np.uint8), **fields)
+    weakref.finalize(context.array, free_context, address).atexit = False
     return context
 
 
 def create_cipher(key: bytes) -> Record:
-    address = _call("EVP_CIPHER_CTX_new")
-    _call(
-        "EVP_CipherInit_ex",
-        address,
-        _call("EVP_CIPHER_fetch", None, b"AES-%d-GCM" % (8 * len(key)), None),
-        None,
-        key,
-        None,
-        1,
-    )
-    return _create_context(address, "EVP_CIPHER_CTX_free")
+    if len(key) not in (16, 24, 32):
+        raise ValueError(f"key must have 16, 24 or 32 bytes, got {len(key)}")
+    algorithm = _fetch_algorithm(_fetch_cipher, b"AES-%d-GCM" % (8 * len(key)))
+    cipher = _create_context(address := _create_cipher(), _free_cipher)
+    if _init_cipher(address, algorithm, 0, locate_buffer(key)[0], 0, 1) != 1:
+        raise RuntimeError("EVP_CipherInit_ex failed")
+    return cipher
 
 
 def create_mac(key: bytes, size: int) -> Record:
-    address = _call("EVP_MAC_CTX_new", _call("EVP_MAC_fetch", None, b"BLAKE2SMAC", None))
-    name, value = ctypes.create_string_buffer(b"size"), ctypes.c_size_t(size)
-    _call(
-        "EVP_MAC_CTX_set_params",
-        address,
-        struct.pack("@PIPNN40x", ctypes.addressof(name), 2, ctypes.addressof(value), 8, 0),
-    )
-    return _create_context(address, "EVP_MAC_CTX_free", key=key, output_size=size)
+    """Return a context of keyed BLAKE2s with a digest of `size` bytes."""
+    if not (1 <= len(key) <= 32 and 1 <= size <= 32):
+        raise ValueError(f"the length of key and size must be in [1, 32], got {len(key)} and {size}")
+    address = _create_mac(_fetch_algorithm(_fetch_mac, b"BLAKE2SMAC"))
+    mac = _create_context(address, _free_mac, key=key, output_size=size)
+    name, value = b"size\0", np.array([size], np.uint64)
+    parameters = _PARAMETERS.pack(locate_buffer(name)[0], _UNSIGNED_INTEGER, *locate_buffer(value), 0)
+    if _configure_mac(address, locate_buffer(parameters)[0]) != 1:
+        raise RuntimeError("EVP_MAC_CTX_set_params failed")
+    return mac
 
 
 def create_shake() -> Record:
-    return _create_context(
-        _call("EVP_MD_CTX_new"), "EVP_MD_CTX_free", algorithm=_call("EVP_MD_fetch", None, b"SHAKE-128", None)
-    )
+    algorithm = _fetch_algorithm(_fetch_digest, b"SHAKE-128")
+    return _create_context(_create_digest(), _free_digest, algorithm=algorithm)
 
 
 @kernel
@@ -87,10 +118,13 @@ def decrypt_message(cipher: Span, message: Span, data_size: int, plaintext: Span
     length, unused = plaintext.length, get_address(context.scratch, 0, 8)
     source = get_address(message, data_size + NONCE_SIZE, length + TAG_SIZE)
     result = _init_cipher(context.address, 0, 0, 0, source - NONCE_SIZE, 0)
-    result &= _update_cipher(context.address, 0, unused, message.address, data_size)
+    result &= _update_cipher(context.address, 0, unused, get_address(message, 0, data_size), data_size)
     result &= _update_cipher(context.address, plaintext.address, unused, source, length)
     result &= _control_cipher(context.address, _SET_TAG, TAG_SIZE, source + length)
-    return result == 1 and _finish_cipher(context.address, plaintext.address, unused) == 1
+    if result == 1 and _finish_cipher(context.address, plaintext.address, unused) == 1:
+        return True
+    _clear_errors()  # The `ssl` module reads the same queue.
+    return False
 
 
 @kernel
@@ -108,8 +142,8 @@ def compute_shake(shake: Span, content: Span, offset: int, length: int) -> Span:
 def verify_mac(mac: Span, content: Span, length: int, message: Span, mac_offset: int) -> bool:
     """Return whether `message` has the MAC of the first `length` bytes of `content` at `mac_offset`."""
     context = view_array(mac, CONTEXT)[0]
-    size, output = context.output_size, get_address(context.scratch, 0, 64)
+    size, output = context.output_size, get_address(context.scratch, 0, _SCRATCH_SIZE)
     result = _init_mac(context.address, context.key.address, context.key.length, 0)
     result &= _update_mac(context.address, get_address(content, 0, length), length)
-    result &= _finish_mac(context.address, output, output + 56, size)
+    result &= _finish_mac(context.address, output, output + _SCRATCH_SIZE - 8, size)
     return result == 1 and _compare_secrets(output, get_address(message, mac_offset, size), size) == 0

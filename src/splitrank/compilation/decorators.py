@@ -1,13 +1,11 @@
 """`kernel` and `entry_point`. Importing a module that uses them imports neither Numba nor LLVM."""
 
-import functools
 from collections.abc import Callable
-from typing import Any, ParamSpec, TypeVar, cast
+from typing import Any, TypeVar
 
-from splitrank.compilation.library import get_library
+from splitrank.compilation.entry_points import EntryPoint
 from splitrank.compilation.signatures import KERNELS
 
-_Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
@@ -18,22 +16,14 @@ def kernel(function: _Function) -> _Function:
     Compiled code checks every index, allocates nothing, and raises exceptions with constant arguments only.
     The values of global variables are constants.
     """
-    KERNELS[function] = None
+    KERNELS.add(function)
     return function
 
 
-def entry_point(function: Callable[_Parameters, _Result]) -> Callable[_Parameters, _Result]:
+def entry_point(function: Callable[..., _Result]) -> Callable[..., _Result]:
     """Define a kernel whose machine code the interpreter calls, with positional arguments.
 
-    Each parameter is annotated with `int`, `float`, `bool` or `Annotated[Fields, dtype]` for a record.
+    Each parameter is annotated with `int`, `float`, `bool` or `Annotated[Fields, dtype]` for a `Record`.
     The result is an `int`, a `float`, a `bool` or None. The call holds the GIL.
     """
-    library = get_library(function.__module__)
-    index = library.add_entry_point(function)
-
-    @functools.wraps(function)
-    def call_entry_point(*arguments: Any) -> Any:
-        return library.get_functions()[index](*arguments)
-
-    KERNELS[function] = call_entry_point
-    return cast("Callable[_Parameters, _Result]", call_entry_point)
+    return EntryPoint(kernel(function))

@@ -1,2 +1,5 @@
-class CompilationError(RuntimeError):
+from splitrank.errors import SplitRankError
+
+
+class CompilationError(SplitRankError):
     """This machine cannot compile or load the kernels."""

@@ -9,70 +9,77 @@ import hashlib
 import importlib.metadata
 import sys
 import types
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from splitrank.compilation.entry_points import EntryPoint
+from splitrank.compilation.errors import CompilationError
+from splitrank.compilation.machine_code import describe_processor
 from splitrank.compilation.native import NativeFunction
 from splitrank.compilation.signatures import KERNELS, read_signature
 
-_COMPILER_FILE_NAMES = ("compiler.py", "lowering.py", "machine_code.py")  # A worker does not import them all.
+# No worker imports the first two.
+_COMPILER_FILE_NAMES = "compiler.py", "lowering.py", "machine_code.py"
 
 
-def compute_fingerprint(entry_points: Sequence[Callable[..., Any]]) -> str:
-    from splitrank.compilation.machine_code import describe_processor
-
-    description = [sys.version, *map(importlib.metadata.version, ("numba", "llvmlite")), np.__version__]
-    description += describe_processor()
-    description += [Path(__file__).with_name(name).read_text() for name in _COMPILER_FILE_NAMES]
-    visited: set[object] = set()
-    for function in entry_points:
-        signature = read_signature(function)
-        description += _describe(
-            (signature.symbol, signature.parameters, signature.result, function), visited
+class Fingerprinter:
+    def __init__(self) -> None:
+        self._digests: dict[int, tuple[object, str]] = {}  # By `id`. Each value stays alive with its digest.
+        self._toolchain = (
+            sys.version,
+            *map(importlib.metadata.version, ("numba", "llvmlite", "numpy")),
+            *describe_processor(),
+            *(Path(__file__).with_name(name).read_bytes() for name in _COMPILER_FILE_NAMES),
         )
-    return hashlib.sha256(repr(description).encode()).hexdigest()
 
+    def compute_fingerprint(self, entry_points: Sequence[EntryPoint]) -> str:
+        signatures = (read_signature(each.function) for each in entry_points)
+        parameters = tuple((each.symbol, each.parameters, each.result) for each in signatures)
+        return self._compute_digest((self._toolchain, parameters, tuple(entry_points)))
 
-def _describe(value: object, visited: set[object]) -> Iterator[str]:
-    yield type(value).__qualname__
-    match value:
-        case enum.Enum():
-            yield repr(value.value)
-        case None | int() | float() | str() | bytes() | np.dtype() | NativeFunction():
-            yield repr(value)
-        case np.ndarray() | np.generic():
-            yield repr((value.dtype, value.shape, value.tobytes()))
-        case tuple():
-            yield repr((len(value), getattr(value, "_fields", ())))
-            for element in value:
-                yield from _describe(element, visited)
-        case frozenset():
-            yield repr(sorted(map(repr, value)))
-        case types.ModuleType():
-            yield value.__name__
-        case types.CodeType():
-            yield value.co_code.hex()
-            yield from _describe((value.co_varnames, value.co_names, value.co_consts), visited)
-        case type() if issubclass(value, enum.Enum):
-            yield from _describe(tuple(value.__members__.items()), visited)
-        case _ if callable(value):
-            yield from _describe_callable(value, visited)
-        case _:
-            raise TypeError(f"a kernel cannot use a global variable of {type(value)}")
+    def _compute_digest(self, value: object) -> str:
+        if id(value) not in self._digests:
+            description = repr((type(value).__qualname__, self._describe_value(value)))
+            self._digests[id(value)] = value, hashlib.sha256(description.encode()).hexdigest()
+        return self._digests[id(value)][1]
 
-
-def _describe_callable(value: Any, visited: set[object]) -> Iterator[str]:
-    yield f"{getattr(value, '__module__', '')}.{value.__name__}"
-    yield from _describe((getattr(value, "_fields", ()),), visited)
-    function = getattr(value, "__wrapped__", value)
-    if function in KERNELS and function not in visited:
-        visited.add(function)
-        cells = tuple(cell.cell_contents for cell in function.__closure__ or ())
-        variables = tuple(_list_global_values(function.__code__, function.__globals__))
-        yield from _describe((function.__code__, function.__defaults__, cells, variables), visited)
+    def _describe_value(self, value: Any) -> object:
+        match value:
+            case enum.Enum():
+                return value.value
+            case None | int() | float() | str() | bytes() | NativeFunction():
+                return value
+            case np.dtype():
+                fields = tuple((name, *field) for name, field in value.fields.items()) if value.fields else ()
+                return value.str, self._compute_digest((fields, value.subdtype))
+            case np.ndarray() | np.generic():
+                return self._compute_digest((value.dtype, value.shape, value.tobytes()))
+            case tuple():
+                return getattr(value, "_fields", ()), list(map(self._compute_digest, value))
+            case frozenset():
+                return sorted(map(self._compute_digest, value))
+            case types.ModuleType():
+                return value.__name__
+            case types.CodeType():
+                names = value.co_varnames, value.co_names
+                return value.co_code, value.co_exceptiontable, names, self._compute_digest(value.co_consts)
+            case enum.EnumType():
+                return self._compute_digest(tuple(value.__members__.items()))
+            case EntryPoint():
+                return self._compute_digest(value.function)
+            case types.FunctionType() if value in KERNELS:
+                cells = tuple(cell.cell_contents for cell in value.__closure__ or ())
+                variables = tuple(_list_global_values(value.__code__, value.__globals__))
+                return value.__name__, self._compute_digest(
+                    (value.__code__, value.__defaults__, cells, variables)
+                )
+            case _ if callable(value):
+                return getattr(value, "__module__", ""), value.__name__, getattr(value, "_fields", ())
+            case _:
+                raise CompilationError(f"a kernel cannot use a global variable of {type(value)}")
 
 
 def _list_global_values(code: types.CodeType, namespace: dict[str, Any]) -> Iterator[object]:

@@ -9,9 +9,9 @@ from numba.core import types
 from numba.core.registry import CPUDispatcher, cpu_target
 from numba.extending import intrinsic, typeof_impl
 
+from splitrank.compilation.entry_points import EntryPoint
 from splitrank.compilation.memory import view_array
 from splitrank.compilation.native import NativeFunction
-from splitrank.compilation.signatures import KERNELS
 
 _OPTIONS = {
     "nopython": True,
@@ -30,8 +30,6 @@ class KernelDispatcher(CPUDispatcher):
         copy = FunctionType(function.__code__, namespace, None, function.__defaults__, function.__closure__)
         super().__init__(copy, targetoptions=dict(_OPTIONS))
         cpu_target.typing_context.insert_global(function, types.Dispatcher(self))
-        if call_entry_point := KERNELS[function]:
-            cpu_target.typing_context.insert_global(call_entry_point, types.Dispatcher(self))
 
     def get_call_template(self, args: Any, kws: Any) -> Any:
         """Compile a kernel once for all integer constants, not once for each."""
@@ -42,6 +40,11 @@ class KernelDispatcher(CPUDispatcher):
 
 def _generalize_type(argument_type: Any) -> Any:
     return numba.int64 if isinstance(argument_type, types.IntEnumMember) else types.unliteral(argument_type)
+
+
+@typeof_impl.register(EntryPoint)
+def _get_entry_point_type(entry_point: EntryPoint, context: Any) -> Any:
+    return cpu_target.typing_context.resolve_value_type(entry_point.function)
 
 
 @typeof_impl.register(NativeFunction)

@@ -7,6 +7,7 @@ from typing import Any
 import llvmlite.binding as llvm
 import numpy as np
 
+from splitrank.compilation.memory import Record
 from splitrank.compilation.native import NATIVE_FUNCTIONS
 from splitrank.compilation.signatures import Signature
 
@@ -23,12 +24,13 @@ def create_target_machine() -> Any:
     return llvm.Target.from_triple(triple).create_target_machine(name, features, opt=3, jit=True)
 
 
-def load_object_code(object_code: bytes) -> Any:
+def load_object_files(object_files: list[bytes]) -> Any:
     """Return the execution engine that owns the code."""
     for function in NATIVE_FUNCTIONS:
         llvm.add_symbol(function.symbol, function.address)
     engine = llvm.create_mcjit_compiler(llvm.parse_assembly(""), create_target_machine())
-    engine.add_object_file(llvm.ObjectFileRef.from_data(object_code))
+    for object_code in object_files:
+        engine.add_object_file(llvm.ObjectFileRef.from_data(object_code))
     engine.finalize_object()
     return engine
 
@@ -62,11 +64,16 @@ class CompiledFunction:
 
     def __call__(self, *arguments: Any) -> Any:
         values = list(arguments)
+        if len(values) != len(self._signature.parameters):  # ctypes ignores additional arguments.
+            raise TypeError(f"{self._signature.symbol} takes {len(self._signature.parameters)} arguments")
         for index, dtype in self._record_dtypes.items():
             record = values[index]
-            if not isinstance(record, np.void) or (record.dtype is not dtype and record.dtype != dtype):
+            fields = record.fields if isinstance(record, Record) else record
+            if not isinstance(fields, np.void) or (fields.dtype is not dtype and fields.dtype != dtype):
                 raise TypeError(f"argument {index} of {self._signature.symbol} is not a record of its dtype")
-            values[index] = np.frombuffer(record, np.uint8).ctypes.data
+            values[index] = (
+                np.frombuffer(fields, np.uint8).ctypes.data if fields is record else record.address
+            )
         result, exception_address = self._result_type(), ctypes.c_void_p()
         if self._function(result, exception_address, *values) > 0 and exception_address.value:
             raised = _RaisedException.from_address(exception_address.value)

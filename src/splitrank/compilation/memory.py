@@ -31,13 +31,14 @@ SPAN = define_record("address", "length")
 
 
 class Record:
-    """One record of `dtype`, as the interpreter owns it. Pass `fields` to a kernel."""
+    """One record of `dtype`, as the interpreter owns it. Kernels see its `fields`."""
 
-    __slots__ = ("_referents", "array", "fields")
+    __slots__ = ("_referents", "address", "array", "fields")
 
     def __init__(self, dtype: np.dtype[Any], **values: Any) -> None:
         self.array = np.zeros(1, dtype)
         self.fields: Fields = self.array[0]
+        self.address: int = self.array.ctypes.data
         self._referents: dict[str, Any] = {}
         self.set_fields(**values)
 
@@ -60,10 +61,10 @@ Buffer: TypeAlias = bytes | Record | np.ndarray
 
 def locate_buffer(buffer: Buffer) -> tuple[int, int]:
     """Return its address, which is never 0, and its length in bytes."""
+    if isinstance(buffer, Record):
+        return buffer.address, buffer.array.nbytes
     if isinstance(buffer, bytes):
         buffer = np.frombuffer(buffer, UINT8)
-    elif isinstance(buffer, Record):
-        buffer = buffer.array
     if not (buffer.flags.c_contiguous and buffer.flags.aligned):
         raise ValueError(f"buffer must be contiguous and aligned, got strides {buffer.strides}")
     return buffer.ctypes.data, buffer.nbytes

@@ -47,7 +47,10 @@ class NativeFunction:
 
 
 def bind_function(library: str, name: str, signature: str) -> NativeFunction:
-    """`signature` has the result and then each parameter: `p` for a pointer or size, and `i` for an int."""
+    """`signature` has the result and then each parameter: `p` for a pointer or size, and `i` for an int.
+
+    A function without a result is declared with `i`.
+    """
     NATIVE_FUNCTIONS.append(NativeFunction(library, name, signature))
     return NATIVE_FUNCTIONS[-1]
 

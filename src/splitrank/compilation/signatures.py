@@ -7,8 +7,7 @@ from typing import Any
 
 import numpy as np
 
-# The value for an entry point is the function that replaces it in its module.
-KERNELS: dict[Callable[..., Any], Callable[..., Any] | None] = {}
+KERNELS: set[Callable[..., Any]] = set()
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
