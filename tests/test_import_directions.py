@@ -11,7 +11,7 @@ pytestmark = pytest.mark.slow
 SDK_DIRECTORY = Path(__file__).parents[1] / "sdk/python/splitrank"
 SOURCE_DIRECTORIES = (SDK_DIRECTORY, Path(__file__).parents[1] / "src/splitrank")
 PURE = {"errors", "protocol", "model", "privacy"}
-SERVER_BASE = PURE | {"environment", "config", "runtime", "store", "tables"}
+SERVER_BASE = PURE | {"environment", "config", "runtime", "store", "tables", "compilation"}
 SERVICES = SERVER_BASE | {"access", "membership", "catalog", "candidates", "aggregation", "versions"}
 SERVICES |= {"feed_settings"}
 SERVER = SERVICES | {"gateway", "admin", "cluster"}
@@ -22,6 +22,7 @@ ALLOWED_IMPORTS = {
     "device": PURE,
     "config": PURE,
     "environment": set(),
+    "compilation": {"errors"},
     "runtime": PURE | {"environment", "config"},
     "store": {"errors", "protocol", "environment", "config", "runtime"},
     "tables": {"errors", "protocol"} | {"environment"},
@@ -94,4 +95,14 @@ def test_pure_package_imports_no_io_module(package):
 def test_device_loads_no_server_dependency():
     program = "import sys, splitrank.device; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
-    assert not {"grpc", "aiohttp", "scipy", "prometheus_client"} & set(modules)
+    assert not {"grpc", "aiohttp", "scipy", "prometheus_client", "numba", "llvmlite"} & set(modules)
+
+
+def test_only_the_compiler_process_imports_numba():
+    paths = SOURCE_DIRECTORIES[1].rglob("*.py")
+    importers = {path.name for path in paths if any(each[0] == "numba" for each in list_file_imports(path))}
+    assert importers == {"compiler.py", "lowering.py"}
+    modules = "splitrank.cli.main, splitrank.cluster.supervisor, splitrank.gateway.worker"
+    program = f"import sys, {modules}; print(*sys.modules)"
+    loaded = subprocess.check_output([sys.executable, "-c", program], text=True).split()
+    assert not {"numba", "llvmlite"} & set(loaded)

@@ -5,6 +5,7 @@ import socket
 from typing import IO
 
 from splitrank.cluster.etcd.process import find_etcd
+from splitrank.compilation.prerequisites import check_platform
 from splitrank.config.node import PORTS_PER_NODE, NodeConfig
 from splitrank.environment import get_environment
 from splitrank.errors import SplitRankError
@@ -25,9 +26,10 @@ def lock_data_directory(config: NodeConfig) -> IO[str]:
 
 
 def check_prerequisites(config: NodeConfig) -> None:
-    """Raise if etcd is missing or a port is taken. Gateway workers share theirs, and would not notice."""
+    """Raise if etcd or a library is missing, or a port is taken. Gateway workers share theirs."""
     if get_environment().is_virtual:
         return
+    check_platform()
     if get_supervised_groups(config):
         find_etcd()
     address = config.address

@@ -10,7 +10,7 @@ import importlib
 import os
 import sys
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import llvmlite.binding as llvm
@@ -20,7 +20,7 @@ from numba.core.codegen import JITCodeLibrary, JITCPUCodegen
 from numba.core.errors import NumbaError
 from numba.core.registry import cpu_target
 
-from splitrank.compilation.entry_points import ENTRY_POINTS, EntryPoint
+from splitrank.compilation.entry_points import list_entry_points
 from splitrank.compilation.fingerprint import Fingerprinter
 from splitrank.compilation.lowering import KernelDispatcher
 from splitrank.compilation.machine_code import create_target_machine
@@ -47,11 +47,11 @@ class _UnlinkedCodegen(JITCPUCodegen):
 
 
 def _compile_entry_points(
-    entry_points: Sequence[EntryPoint], dispatchers: dict[Any, KernelDispatcher]
+    entry_points: Sequence[Callable[..., Any]], dispatchers: dict[Any, KernelDispatcher]
 ) -> bytes:
     """Return an object file that exports `entry_points`."""
     symbols, libraries = {}, []
-    for function in (each.function for each in entry_points):
+    for function in entry_points:
         signature = read_signature(function)
         parameters = tuple(map(numba.from_dtype, signature.parameters))
         result = numba.none if signature.result is None else numba.from_dtype(signature.result)
@@ -103,7 +103,7 @@ def main() -> None:
     module_names, fingerprinter = msgspec.json.decode(sys.argv[1]), Fingerprinter()
     for fingerprint, name in module_names.items():
         importlib.import_module(name)
-        if fingerprinter.compute_fingerprint(ENTRY_POINTS.get(name, ())) != fingerprint:
+        if fingerprinter.compute_fingerprint(list_entry_points(name)) != fingerprint:
             sys.exit(
                 f"{name} or a dependency has changed since this process imported it; restart the process"
             )
@@ -114,7 +114,7 @@ def main() -> None:
     gc.set_threshold(100_000)
     try:
         files = {
-            each: _compile_entry_points(ENTRY_POINTS[name], dispatchers)
+            each: _compile_entry_points(list_entry_points(name), dispatchers)
             for each, name in module_names.items()
         }
     except NumbaError as error:

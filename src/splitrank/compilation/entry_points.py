@@ -1,5 +1,7 @@
 """Entry points, and whether they run machine code or are interpreted."""
 
+import asyncio
+import concurrent.futures
 import os
 import threading
 from collections.abc import Callable
@@ -9,19 +11,18 @@ import numpy as np
 
 IS_JIT_DISABLED = os.environ.get("NUMBA_DISABLE_JIT", "0") not in ("", "0")
 
-# By the name of their module. Those of one module are compiled into one object file.
-ENTRY_POINTS: dict[str, list["EntryPoint"]] = {}
+_entry_points: list["EntryPoint"] = []
 _loading = threading.Lock()
 
 
 class EntryPoint:
-    """Its first call waits for the compiler, except after `interpret_until_loaded`."""
+    """Its first call waits for `load_kernels`, unless that was started in the background."""
 
     def __init__(self, function: Callable[..., Any]) -> None:
         self.function = function
         self.compiled_function: Callable[..., Any] | None = None
         self.waits_for_compiler = not IS_JIT_DISABLED
-        ENTRY_POINTS.setdefault(function.__module__, []).append(self)
+        _entry_points.append(self)
 
     def __call__(self, *arguments: Any) -> Any:
         if self.compiled_function is None and self.waits_for_compiler:
@@ -32,22 +33,38 @@ class EntryPoint:
         return result.item() if isinstance(result, np.generic) else result
 
 
-def interpret_until_loaded() -> None:
-    """Let no call wait for `load_kernels`. Both forms of a kernel work on the same memory."""
-    for entry_points in ENTRY_POINTS.values():
-        for entry_point in entry_points:
-            entry_point.waits_for_compiler = False
+def list_entry_points(module_name: str) -> list[Callable[..., Any]]:
+    """They are compiled into one object file."""
+    return [each.function for each in _entry_points if each.function.__module__ == module_name]
 
 
 def load_kernels() -> None:
     """Load the machine code of all imported entry points, and compile what the cache lacks."""
-    if IS_JIT_DISABLED:
-        return
-    from splitrank.compilation.prerequisites import check_platform
-
-    check_platform()
-    from splitrank.compilation.loader import load_modules
-
     with _loading:
-        modules = ENTRY_POINTS.copy().items()
-        load_modules([name for name, entry_points in modules if not entry_points[-1].compiled_function])
+        pending = [each for each in _entry_points if each.compiled_function is None]
+        if pending and not IS_JIT_DISABLED:
+            from splitrank.compilation.loader import load_modules  # This imports LLVM.
+
+            names = dict.fromkeys(each.function.__module__ for each in pending)
+            functions = load_modules({name: list_entry_points(name) for name in names})
+            for each in pending:
+                each.compiled_function = functions[each.function]
+
+
+def start_loading_kernels() -> "asyncio.Future[None]":
+    """Calls are interpreted until the future is done. Both forms of a kernel work on the same memory."""
+    for each in _entry_points:
+        each.waits_for_compiler = False
+    future = concurrent.futures.Future[None]()
+    future.set_running_or_notify_cancel()
+
+    def load_in_thread() -> None:
+        try:
+            load_kernels()
+        except Exception as error:
+            future.set_exception(error)
+        else:
+            future.set_result(None)
+
+    threading.Thread(target=load_in_thread, daemon=True).start()  # An executor would delay the exit.
+    return asyncio.wrap_future(future)

@@ -9,13 +9,12 @@ import hashlib
 import importlib.metadata
 import sys
 import types
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
-from splitrank.compilation.entry_points import EntryPoint
 from splitrank.compilation.errors import CompilationError
 from splitrank.compilation.machine_code import describe_processor
 from splitrank.compilation.native import NativeFunction
@@ -35,8 +34,8 @@ class Fingerprinter:
             *(Path(__file__).with_name(name).read_bytes() for name in _COMPILER_FILE_NAMES),
         )
 
-    def compute_fingerprint(self, entry_points: Sequence[EntryPoint]) -> str:
-        signatures = (read_signature(each.function) for each in entry_points)
+    def compute_fingerprint(self, entry_points: Sequence[Callable[..., Any]]) -> str:
+        signatures = map(read_signature, entry_points)
         parameters = tuple((each.symbol, each.parameters, each.result) for each in signatures)
         return self._compute_digest((self._toolchain, parameters, tuple(entry_points)))
 
@@ -68,7 +67,7 @@ class Fingerprinter:
                 return value.co_code, value.co_exceptiontable, names, self._compute_digest(value.co_consts)
             case enum.EnumType():
                 return self._compute_digest(tuple(value.__members__.items()))
-            case EntryPoint():
+            case _ if getattr(value, "function", None) in KERNELS:  # An EntryPoint.
                 return self._compute_digest(value.function)
             case types.FunctionType() if value in KERNELS:
                 cells = tuple(cell.cell_contents for cell in value.__closure__ or ())

@@ -3,29 +3,30 @@
 import os
 import subprocess
 import sys
+from collections.abc import Callable
+from typing import Any
 
 import msgspec
 
 from splitrank.compilation.cache import read_or_compile
-from splitrank.compilation.entry_points import ENTRY_POINTS
 from splitrank.compilation.errors import CompilationError
 from splitrank.compilation.fingerprint import Fingerprinter
 from splitrank.compilation.machine_code import CompiledFunction, load_object_files
 from splitrank.compilation.signatures import read_signature
 
 
-def load_modules(module_names: list[str]) -> None:
-    if not module_names:
-        return
+def load_modules(modules: dict[str, list[Callable[..., Any]]]) -> dict[Callable[..., Any], CompiledFunction]:
+    """`modules` has the entry points of each module, by its name."""
     fingerprinter = Fingerprinter()
-    names = {fingerprinter.compute_fingerprint(ENTRY_POINTS[name]): name for name in module_names}
-    object_files = read_or_compile(
-        list(names), lambda missing: _run_compiler({each: names[each] for each in missing})
+    names = {fingerprinter.compute_fingerprint(functions): name for name, functions in modules.items()}
+    engine = load_object_files(
+        read_or_compile(list(names), lambda missing: _run_compiler({each: names[each] for each in missing}))
     )
-    engine = load_object_files(object_files)
-    for name in module_names:
-        for entry_point in ENTRY_POINTS[name]:
-            entry_point.compiled_function = CompiledFunction(engine, read_signature(entry_point.function))
+    return {
+        function: CompiledFunction(engine, read_signature(function))
+        for functions in modules.values()
+        for function in functions
+    }
 
 
 def _run_compiler(module_names: dict[str, str]) -> dict[str, bytes]:

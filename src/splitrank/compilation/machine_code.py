@@ -7,7 +7,6 @@ from typing import Any
 import llvmlite.binding as llvm
 import numpy as np
 
-from splitrank.compilation.memory import Record
 from splitrank.compilation.native import NATIVE_FUNCTIONS
 from splitrank.compilation.signatures import Signature
 
@@ -68,7 +67,7 @@ class CompiledFunction:
             raise TypeError(f"{self._signature.symbol} takes {len(self._signature.parameters)} arguments")
         for index, dtype in self._record_dtypes.items():
             record = values[index]
-            fields = record.fields if isinstance(record, Record) else record
+            fields = record if isinstance(record, np.void) else getattr(record, "fields", None)
             if not isinstance(fields, np.void) or (fields.dtype is not dtype and fields.dtype != dtype):
                 raise TypeError(f"argument {index} of {self._signature.symbol} is not a record of its dtype")
             values[index] = (
