@@ -25,8 +25,9 @@ import uvloop
 from msgspec.structs import replace
 
 from fixtures.catalog import DATAGRAM_LIMIT, create_model
-from splitrank.candidates.compact import PackLister
+from splitrank.candidates.assembler import SyncAssembler
 from splitrank.candidates.encoding_budget import EncodingPendingError
+from splitrank.candidates.pack_listing import PackLister
 from splitrank.candidates.replica import CatalogReplica
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.writer import CatalogWriter
@@ -55,7 +56,8 @@ async def follow_catalog(config: NodeConfig, connection: Connection, all_claims:
     One in seven fills its library.
     """
     replica = CatalogReplica((await open_stores(config)).control, config.data_directory / "gateway")
-    task, rng, lister = asyncio.create_task(replica.run()), random.Random(1), PackLister(replica.packs)
+    task, rng = asyncio.create_task(replica.run()), random.Random(1)
+    answer_sync = SyncAssembler(PackLister(replica.packs)).answer_sync
     index = model = expected = None
     revisions, durations, sizes, stalls = [], [], [], []  # `revisions` has one element for each sync.
     gc.freeze()
@@ -83,8 +85,8 @@ async def follow_catalog(config: NodeConfig, connection: Connection, all_claims:
             )
             sync_start = time.thread_time()
             with contextlib.suppress(EncodingPendingError):
-                inputs = request, claims, model, b"", int(time.time()), lister, DATAGRAM_LIMIT
-                size = len(index.answer_sync(*inputs))
+                inputs = request, claims, model, b"", int(time.time()), DATAGRAM_LIMIT
+                size = len(answer_sync(index, *inputs))
                 sizes += [size] * (block_count == 255)
             durations.append(time.thread_time() - sync_start)
         stalls.append(time.thread_time() - start)
@@ -101,7 +103,7 @@ async def follow_catalog(config: NodeConfig, connection: Connection, all_claims:
                     request, catalog_revision=index.revision, block_count=255, vector_block_count=255
                 )
                 for claims in all_claims:
-                    index.answer_sync(request, claims, model, b"", 0, lister, DATAGRAM_LIMIT)
+                    answer_sync(index, request, claims, model, b"", 0, DATAGRAM_LIMIT)
                 saturated_cost = (time.thread_time() - start) / len(all_claims)
                 memory = psutil.Process().memory_info()
                 connection.send(

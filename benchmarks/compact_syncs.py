@@ -58,8 +58,8 @@ def main() -> None:
             all_claims = list(map(draw_claims, range(session_count)))
             index, start_time, byte_count = catalog.get_index(), time.process_time(), 0
             for request, claims in zip(requests, all_claims, strict=True):
-                inputs = request, claims, model, b"", int(shop.time), catalog.pack_lister, DATAGRAM_LIMIT
-                byte_count += len(index.answer_sync(*inputs))
+                inputs = request, claims, model, b"", int(shop.time), DATAGRAM_LIMIT
+                byte_count += len(catalog.assembler.answer_sync(index, *inputs))
             seconds_by_kind[kind] += (time.process_time() - start_time) * (round_index >= 0)
             bytes_by_kind[kind] += byte_count * (round_index >= 0)
     for kind, seconds in seconds_by_kind.items():

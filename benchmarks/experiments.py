@@ -11,7 +11,7 @@ from scipy.stats import ttest_ind
 from fixtures.catalog import create_item
 from fixtures.feed_settings import LocalShop, create_experiment
 from splitrank.feed_settings.experiment_report import estimate_metric
-from splitrank.protocol.messages import MAX_RESPONSE_BYTES, SyncRequest
+from splitrank.protocol.messages import SyncRequest
 from splitrank.protocol.wire import decode_request
 
 
@@ -54,14 +54,12 @@ def measure_sync(experiment_count, promoted_count):
     phone = shop.open_phone(unit_code=0x9E3779B1)
     phone.sync_again()
     body, index, claims, model = phone.sent[-1][1].body, shop.catalog.get_index(), phone.claims, shop.model
-    request, select_variant = decode_request(body, SyncRequest), shop.selector.select_variant
-    lister = shop.catalog.pack_lister
+    request, answer_sync = decode_request(body, SyncRequest), shop.catalog.assembler.answer_sync
 
     def time_syncs(count, has_variant):
         start_time = time.thread_time()
         for _ in range(count):
-            variant = select_variant(claims) if has_variant else None
-            index.answer_sync(request, claims, model, b"", 0, lister, MAX_RESPONSE_BYTES, variant=variant)
+            answer_sync(index, request, claims, model, variants=shop.selector if has_variant else None)
         return (time.thread_time() - start_time) / count * 1e6
 
     without_us, with_us = np.min([[time_syncs(10_000, each) for each in (False, True)] for _ in range(15)], 0)

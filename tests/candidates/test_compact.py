@@ -21,9 +21,10 @@ from fixtures.libraries import REGIONS, check_client, draw_values, read_expected
 from fixtures.seeds import list_seeds
 from splitrank.candidates import offers
 from splitrank.candidates.encoding_budget import EncodingBudget
+from splitrank.candidates.item_groups import RELATED_SCORE
 from splitrank.candidates.local import LocalCatalog
 from splitrank.candidates.packs import RETENTION_SECONDS, PackStore, list_checkpoints
-from splitrank.candidates.slates import CATEGORY_SCORE, EXPLORATION_SCORE, RELATED_SCORE
+from splitrank.candidates.slates import CATEGORY_SCORE, EXPLORATION_SCORE
 from splitrank.candidates.steps import compute_steps, read_library
 from splitrank.catalog.indexing import get_display_fields
 from splitrank.catalog.pages import PAGE_SIZE, PageSets
@@ -187,7 +188,7 @@ def test_hidden_block_gets_the_offer_of_a_slot_that_was_assigned_just_before_the
     assert client.sync_catalog(catalog).hidden_block_count
     catalog.apply_changes([ItemPatch(f"item-{index}", {"price": "1.00"}) for index in range(1500)])
     catalog.pack_lister.is_overloaded = True  # The slot's row would otherwise correct the offer at once.
-    monkeypatch.setattr("splitrank.candidates.compact._OVERLOAD_ROW_BYTES", 0)
+    monkeypatch.setattr("splitrank.candidates.pack_listing._OVERLOAD_ROW_BYTES", 0)
     while client.cache.state.hidden_block_count:
         client.sync_catalog(catalog)
         check_offers(catalog, client, displays)
@@ -279,7 +280,7 @@ def test_release_that_enlarges_the_library_still_spreads_its_packs():
 
 
 def test_backlog_of_all_devices_shortens_the_interval_of_a_limited_number(catalog, client, monkeypatch):
-    monkeypatch.setattr("splitrank.candidates.compact.get_monotonic_time", lambda: 1e9)
+    monkeypatch.setattr("splitrank.candidates.assembler.get_monotonic_time", lambda: 1e9)
     change_items(catalog, 1000, draw_image)
     request = client.cache.create_request(b"", max_block_count=client.max_block_count)
     inputs = request, client.claims, create_model(catalog.feature_space)
@@ -541,8 +542,8 @@ def test_slate_is_full_after_most_best_sellers_have_gone(max_block_count, is_rep
 def test_new_device_gets_a_full_slate_just_after_most_best_sellers_have_gone(monkeypatch):
     catalog = LocalCatalog(create_items(4000))
     monkeypatch.setattr(EncodingBudget, "yield_to_event_loop", lambda _: None)
-    monkeypatch.setattr("splitrank.candidates.overlays.OverlayCache.encode_overlay", lambda *args: args[-1]())
-    catalog.get_index()._budget.start_enforcing()  # As in a gateway, which keeps cached blocks for seconds.
+    monkeypatch.setattr("splitrank.candidates.overlays._MAX_INLINE_ROW_COUNT", 1 << 16)
+    catalog.get_index().budget.start_enforcing()  # As in a gateway, which keeps cached blocks for seconds.
     with override_clock(get_monotonic_time=lambda: 100.0):
         CompactClient().sync_catalog(catalog, download_count=0)
         catalog.apply_changes([], [f"item-{index}" for index in range(1000)])
@@ -602,7 +603,9 @@ def test_overloaded_gateway_sends_only_the_rows_that_a_slate_lacks():
 
 @pytest.mark.parametrize("seed", list_seeds(3, regression_seeds=(16, 30, 57)))
 def test_slate_is_full_after_every_sync_while_new_items_replace_the_available_ones(seed, monkeypatch):
-    monkeypatch.setattr("splitrank.candidates.compact._MAX_BACKLOG_BYTES", 10_000 if seed % 2 else 128_000)
+    monkeypatch.setattr(
+        "splitrank.candidates.pack_listing._MAX_BACKLOG_BYTES", 10_000 if seed % 2 else 128_000
+    )
     rng, catalog = random.Random(seed), LocalCatalog(create_items(item_count := 2200))
     clients = [CompactClient(max_block_count=count) for count in (4, 6, 255, 255)]
     for client in clients:

@@ -14,8 +14,9 @@ from msgspec.structs import replace
 from fixtures.catalog import CompactClient, create_item, create_items, create_model, start_epoch
 from fixtures.libraries import REGIONS, draw_changes, read_expected_library
 from fixtures.seeds import list_seeds
-from splitrank.candidates.compact import PackLister
+from splitrank.candidates.assembler import SyncAssembler
 from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
+from splitrank.candidates.pack_listing import PackLister
 from splitrank.candidates.replica import CatalogReplica
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.device.cache import apply_sync_response
@@ -102,7 +103,7 @@ class Shop:
 class Gateway:
     def __init__(self, store, directory):
         self.replica = CatalogReplica(store, directory)
-        self.lister = PackLister(self.replica.packs)
+        self.assembler = SyncAssembler(PackLister(self.replica.packs))
 
     async def follow_shop(self, shop):
         await self.replica.refresh()
@@ -123,11 +124,11 @@ async def sync_client(rng, client, gateways, is_disturbed):
         state = replace(client.cache.state, continuation=b"")
         client.cache, client.packs = dataclasses.replace(client.cache, state=state), ()
     client.max_pack_bytes = rng.choice([0, 20_000]) if draw_event(0.2) else MAX_PACK_BYTES
-    request, index, lister = client.create_request(), gateway.index, gateway.lister
-    lister.is_overloaded = draw_event(0.25)
+    request, index, assembler = client.create_request(), gateway.index, gateway.assembler
+    assembler.lister.is_overloaded = draw_event(0.25)
     inputs = request, client.claims, create_model(index.feature_space), b"", 60 * request.slate_counter
     max_bytes = rng.choice([1100, 2500, 5000]) if draw_event(0.9) else 11_000
-    content = await wait_for_encoding(index.answer_sync, *inputs, lister, max_bytes)
+    content = await wait_for_encoding(assembler.answer_sync, index, *inputs, max_bytes)
     if draw_event(0.1):
         return None
     body = decode_sync_body(content, client.packs)
@@ -180,8 +181,10 @@ def disturb_client(rng, client, backups):
 async def test_offers_are_always_current_and_the_library_converges(seed, tmp_path, monkeypatch):
     rng = random.Random(seed)
     monkeypatch.setattr(EncodingBudget, "is_exhausted", property(lambda _: rng.random() < 0.2))
-    monkeypatch.setattr("splitrank.candidates.offers._PRECISION_BITS", (rng.randrange(1, 4), 0))
-    monkeypatch.setattr("splitrank.candidates.compact._MAX_BACKLOG_BYTES", 60_000 if seed % 3 else 10_000)
+    monkeypatch.setattr("splitrank.candidates.library._OFFER_PRECISION_BITS", (rng.randrange(1, 4), 0))
+    monkeypatch.setattr(
+        "splitrank.candidates.pack_listing._MAX_BACKLOG_BYTES", 60_000 if seed % 3 else 10_000
+    )
     monkeypatch.setattr("splitrank.device.library.decode_fields", lru_cache(maxsize=None)(decode_fields))
     for name, value in SMALL_LIMITS.items():
         monkeypatch.setattr(f"splitrank.{name}", value)

@@ -8,7 +8,7 @@ import pytest
 
 from fixtures.catalog import create_item
 from fixtures.seeds import list_seeds
-from splitrank.candidates.fields import encode_prefix, encode_price_schedule
+from splitrank.candidates.fields import ResponseField, encode_bytes_field, encode_price_schedule
 from splitrank.candidates.frames import FrameEncoder, Plan
 from splitrank.candidates.item_groups import (
     MAX_INLINE_GROUP_BYTES,
@@ -124,7 +124,7 @@ def draw_encoders(rng):
 
 def encode_group(**fields):
     content = MESSAGE_CLASSES["SlateGroup"](**fields).SerializeToString()
-    return encode_prefix("groups", len(content)) + content
+    return encode_bytes_field(ResponseField.GROUPS, content)
 
 
 def encode_expected_groups(encoder, item_numbers, score, max_inline_count, held_count):

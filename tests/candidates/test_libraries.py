@@ -22,9 +22,9 @@ from splitrank.protocol.tables import NO_SLOT
 def test_device_of_any_age_catches_up_to_exactly_the_current_items(seed, monkeypatch):
     rng = random.Random(seed)
     monkeypatch.setattr(EncodingBudget, "is_exhausted", property(lambda _: rng.random() < 0.2))
-    monkeypatch.setattr("splitrank.candidates.library._PRECISION_BITS", 1 + seed % 3)
-    monkeypatch.setattr("splitrank.candidates.offers._PRECISION_BITS", (1 + seed % 3, 0))
-    monkeypatch.setattr("splitrank.candidates.compact._MAX_BACKLOG_BYTES", 12_000)
+    monkeypatch.setattr("splitrank.candidates.library._VECTOR_PRECISION_BITS", 1 + seed % 3)
+    monkeypatch.setattr("splitrank.candidates.library._OFFER_PRECISION_BITS", (1 + seed % 3, 0))
+    monkeypatch.setattr("splitrank.candidates.pack_listing._MAX_BACKLOG_BYTES", 12_000)
     catalog = LocalCatalog(create_items(1900), slot_count=1700)
     spaces = [catalog.feature_space]
     clients = [IndexClient(rng.choice([5, 255, 255]), region=region) for region in REGIONS * 3]

@@ -18,15 +18,14 @@ from fixtures.datasets import get_dataset_path
 from fixtures.libraries import change_catalog_and_client
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.index import CandidateIndex
+from splitrank.candidates.item_groups import RELATED_SCORE
 from splitrank.candidates.local import LocalCatalog
-from splitrank.candidates.slates import RELATED_SCORE
 from splitrank.catalog.indexing import get_display_fields
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.catalog.view import CatalogView, compact_segments
 from splitrank.model.weights import CATEGORY_BIAS_COUNT, FEATURE_COUNT, create_initial_weights
 from splitrank.protocol.items import compute_bucket
-from splitrank.protocol.messages import MAX_RESPONSE_BYTES
 from splitrank.protocol.sync_body import decode_sync_head
 
 
@@ -118,16 +117,11 @@ def test_cached_related_groups_equal_those_of_a_new_gateway_after_any_changes():
         request = replace(client.create_request(), library_id=index.state.catalog_id + b"DE")
         model = create_model(spaces[-1])
         for claims in all_claims:
-            inputs = (
-                request,
-                claims,
-                model,
-                b"",
-                60 * catalog.revision,
-                catalog.pack_lister,
-                MAX_RESPONSE_BYTES,
+            inputs = request, claims, model, b"", 60 * catalog.revision
+            groups, expected = (
+                list_related_groups(catalog.assembler.answer_sync(each, *inputs))
+                for each in (index, new_index)
             )
-            groups, expected = (list_related_groups(each.answer_sync(*inputs)) for each in (index, new_index))
             assert groups == expected
             group_count += len(groups)
     assert group_count > 1000

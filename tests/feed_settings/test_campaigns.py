@@ -219,10 +219,15 @@ def test_combinations_of_arms_follow_the_catalog_together(monkeypatch):
         shop.catalog.apply_changes([ItemPatch("item-1599", {"price": f"{round_index + 1}.00"})])
         index = shop.catalog.get_index()
         for unit_code, client in enumerate(clients):
-            variant = shop.selector.select_variant(client.claims._replace(unit_code=unit_code))
-            client.max_pack_bytes, lister = 0, shop.catalog.pack_lister
-            inputs = client.create_request(), client.claims, shop.model, b"", 0, lister, 1 << 20
-            body = index.answer_sync(*inputs, is_personalized=False, variant=variant)
+            client.max_pack_bytes, claims = 0, client.claims._replace(unit_code=unit_code)
+            body = shop.catalog.assembler.answer_sync(
+                index,
+                client.create_request(),
+                claims,
+                shop.model,
+                is_personalized=False,
+                variants=shop.selector,
+            )
             client.cache = apply_sync_response(client.cache, decode_sync_head(body), 0, keeps_items=False)
             if round_index:
                 monkeypatch.setattr(

@@ -133,6 +133,7 @@ class RevocationFollower(AccessFollower):
     def __init__(self, store: StoreReader) -> None:
         super().__init__(store, (REVOKED_PREFIX,), self._load_bucket)
         self.device_ids: set[bytes] = set()  # Updated in place.
+        self.change_count = 0  # Of `device_ids`.
         self._buckets: dict[str, tuple[AccessRecord, int]] = {}  # Each with its next expiry.
         self._checked_at = get_unix_time()
 
@@ -143,6 +144,7 @@ class RevocationFollower(AccessFollower):
             record = merge_records(name, previous, record)
         rows = decode_listed_devices(record.content)
         self.device_ids.update(rows["device_id"].tolist())
+        self.change_count += 1
         self._checked_at = max(self._checked_at, get_unix_time())
         self._buckets[name] = record, int(rows["expires_at"].min(initial=_NO_EXPIRY))
 

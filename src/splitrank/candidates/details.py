@@ -1,21 +1,19 @@
 """A library's details as rows in the order of their revisions, so that a device's share is one slice.
 
-A position is a revision, followed by INDEX_BITS that order the rows of that revision. A device skips every
-row before its position, so a row's position must depend neither on the gateway nor on the device's blocks.
-A row always holds its slot's current values, and moves only forward, when its own part of them changes.
+A position is a revision, and an index of INDEX_BITS that orders the rows of that revision. A device skips
+every row before its position, so a row's position must depend neither on the gateway nor on the device's
+blocks. A row always holds its slot's current values, and moves only forward, when its part of them changes.
 """
 
-from bisect import bisect_left, bisect_right
 from dataclasses import replace
-from itertools import accumulate
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.candidates.fields import encode_prefix, encode_price_schedule
+from splitrank.candidates.fields import encode_price_schedule, list_offsets
 from splitrank.candidates.frames import Change, FrameEncoder
 from splitrank.candidates.steps import DETAIL_CHANGES, LibraryStep
+from splitrank.compilation.memory import SPAN, Record, define_record
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.rows import encode_rows
 from splitrank.protocol.tables import ItemTable
@@ -28,32 +26,17 @@ _ROW_KINDS = (
     (Change.RELATED, FrameEncoder.read_related),
 )
 
-RowCache = dict[
-    int, tuple[bytes, bytes]
-]  # A row and its schedule's field, by the index bits of its position.
+RowCache = dict[int, tuple[bytes, bytes]]  # A row and its schedule's field, by the index of its position.
 
-
-class DetailLog(NamedTuple):
-    content: bytes
-    first_position: int  # It has every row from this position on.
-    positions: list[int]
-    offsets: list[int]  # Of each row in `content`, and then of its end.
-    schedules: bytes  # The `price_schedules` fields of the rows.
-    total_offsets: list[int]  # Each of `offsets` plus the row's offset in `schedules`.
-
-    def count_bytes(self, position: int) -> int:
-        return self.total_offsets[-1] - self.total_offsets[bisect_left(self.positions, position)]
-
-    def read_rows(self, position: int, max_bytes: int) -> tuple[bytes, int | None, int]:
-        """Return the fields of the rows from `position` that fit, the next position, and the bytes left."""
-        offsets = self.total_offsets
-        start = bisect_left(self.positions, position)
-        end = bisect_right(offsets, offsets[start] + max_bytes, start + 1) - 1
-        remaining_bytes = offsets[-1] - offsets[end]
-        rows = self.content[self.offsets[start] : self.offsets[end]]
-        schedules = self.schedules[offsets[start] - self.offsets[start] : offsets[end] - self.offsets[end]]
-        fields = encode_prefix("rows", len(rows)) + rows + schedules
-        return fields, self.positions[end] if remaining_bytes else None, remaining_bytes
+DETAIL_LOG = define_record(
+    "since_revision",  # It has every row after this revision.
+    revisions=SPAN,  # This and the next are the rows' positions.
+    indexes=SPAN,
+    content=SPAN,
+    offsets=SPAN,  # Of each row in `content`, and then of its end.
+    schedules=SPAN,  # The `price_schedules` fields of the rows.
+    total_offsets=SPAN,  # Each of `offsets` plus the row's offset in `schedules`.
+)
 
 
 def discard_rows(rows: RowCache, slots: NDArray[np.uint16]) -> None:
@@ -70,29 +53,35 @@ def _encode_scheduled_rows(table: ItemTable) -> list[tuple[bytes, bytes]]:
     return list(zip(encode_rows(table), fields, strict=True))
 
 
-def encode_details(step: LibraryStep, rows: RowCache, since_revision: int, block_count: int) -> DetailLog:
+def encode_details(step: LibraryStep, rows: RowCache, since_revision: int, block_count: int) -> Record:
     """Add the missing ones to `rows`."""
     encoder = replace(step.encoder, omits_buckets=True)
     changed_slots = step.find_slots(DETAIL_CHANGES, since_revision)
     changed_slots = changed_slots[changed_slots < block_count * BLOCK_SIZE]
-    revisions, positions = step.select_revisions(changed_slots), list[int]()
+    revisions, parts = step.select_revisions(changed_slots), []
     for kind, (change, read_table) in enumerate(_ROW_KINDS):
         is_changed = revisions[change] > since_revision
         if kind:
             is_changed &= revisions[change] > revisions[Change.WHOLE_ITEM]
-        indexes = (changed_slots[is_changed] | kind << 16).tolist()
-        if missing := [index for index in indexes if index not in rows]:
+        indexes = changed_slots[is_changed] | kind << 16
+        if missing := [index for index in indexes.tolist() if index not in rows]:
             rows.update(dict.fromkeys(missing, (b"", b"")))
             if len(slots := encoder.select_visible(np.array(missing) & 0xFFFF)):
                 encoded_rows = _encode_scheduled_rows(read_table(encoder, slots))
                 rows.update(zip((slots | kind << 16).tolist(), encoded_rows, strict=True))
-        pairs = zip(revisions[change][is_changed].tolist(), indexes, strict=True)
-        positions += [revision << INDEX_BITS | index for revision, index in pairs]
-    positions.sort()
-    entries = [rows[position & (1 << INDEX_BITS) - 1] for position in positions]
-    contents, schedules = [row for row, _ in entries], b"".join([field for _, field in entries])
-    offsets = total_offsets = list(accumulate(map(len, contents), initial=0))
-    if schedules:
-        total_offsets = list(accumulate((len(row) + len(field) for row, field in entries), initial=0))
-    first_position = since_revision + 1 << INDEX_BITS
-    return DetailLog(b"".join(contents), first_position, positions, offsets, schedules, total_offsets)
+        parts.append([revisions[change][is_changed].astype(np.int64), indexes])
+    positions = np.concatenate(parts, axis=1)
+    row_revisions, indexes = positions.take(positions[0].argsort(kind="stable"), axis=1)
+    entries = list(map(rows.__getitem__, indexes.tolist()))
+    contents, schedules = [row for row, _ in entries], [field for _, field in entries]
+    offsets = list_offsets(contents)
+    return Record(
+        DETAIL_LOG,
+        since_revision=since_revision,
+        revisions=row_revisions,
+        indexes=indexes,
+        content=b"".join(contents),
+        offsets=offsets,
+        schedules=b"".join(schedules),
+        total_offsets=offsets + list_offsets(schedules) if any(schedules) else offsets,
+    )

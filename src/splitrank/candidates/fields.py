@@ -1,23 +1,27 @@
-"""Cached encodings of single fields of a SyncResponse."""
+"""The numbers of the messages' fields for kernels, and encodings of single fields of a SyncResponse."""
 
-from functools import lru_cache
+from collections.abc import Iterable
+from enum import IntEnum
+from itertools import accumulate
+from typing import Any
 
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.compilation.buffers import LENGTH_DELIMITED
 from splitrank.protocol.integers import encode_varint
 from splitrank.protocol.messages import PriceSchedule, SyncResponse
 from splitrank.protocol.wire import MESSAGE_CLASSES, encode_fields
 
-_LENGTH_DELIMITED = 2  # The wire type.
+
+def _enumerate_fields(enum_name: str, message_name: str) -> Any:
+    numbers = {each.name.upper(): each.number for each in MESSAGE_CLASSES[message_name].DESCRIPTOR.fields}
+    return IntEnum(enum_name, numbers, module=__name__)
 
 
-@lru_cache(maxsize=1 << 14)
-def encode_cursor(kept_count: int, block_count: int, vector_count: int, update_count: int) -> bytes:
-    return encode_fields(
-        SyncResponse,
-        kept_block_count=kept_count,
-        block_count=block_count,
-        vector_block_count=vector_count,
-        update_count=update_count,
-    )
+RequestField = _enumerate_fields("RequestField", "SyncRequest")
+ResponseField = _enumerate_fields("ResponseField", "SyncResponse")
+OutcomeField = _enumerate_fields("OutcomeField", "Outcome")
 
 
 def encode_price_schedule(item_number: int, schedule: str) -> bytes:
@@ -27,13 +31,14 @@ def encode_price_schedule(item_number: int, schedule: str) -> bytes:
     return encode_fields(SyncResponse, price_schedules=(PriceSchedule(item_number, schedule),))
 
 
-@lru_cache(maxsize=256)
 def encode_value(field_name: str, value: int | bytes | str) -> bytes:
     return encode_fields(SyncResponse, **{field_name: value})
 
 
-@lru_cache(maxsize=1 << 14)
-def encode_prefix(field_name: str, length: int) -> bytes:
-    """Return what precedes a value of `length` bytes in its field."""
-    number = MESSAGE_CLASSES["SyncResponse"].DESCRIPTOR.fields_by_name[field_name].number
-    return encode_varint(number << 3 | _LENGTH_DELIMITED) + encode_varint(length) if length else b""
+def list_offsets(parts: Iterable[bytes]) -> NDArray[np.int64]:
+    """Return the offset of each of `parts` in their concatenation, and then its length."""
+    return np.fromiter(accumulate(map(len, parts), initial=0), np.int64)
+
+
+def encode_bytes_field(field_number: int, content: bytes) -> bytes:
+    return encode_varint(field_number << 3 | LENGTH_DELIMITED) + encode_varint(len(content)) + content

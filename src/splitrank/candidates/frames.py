@@ -1,6 +1,5 @@
 """Encoding one region's items, at one revision and in one feature space, as item tables."""
 
-from bisect import bisect_left
 from collections.abc import Iterable
 from dataclasses import dataclass
 from enum import IntEnum
@@ -37,7 +36,6 @@ from splitrank.protocol.displays import PLAIN_PREFIX, decode_names
 from splitrank.protocol.framing import create_frame, read_frame
 from splitrank.protocol.items import NO_ITEM_NUMBER
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
-from splitrank.protocol.rows import RowItem
 from splitrank.protocol.tables import (
     ATTRIBUTE_DTYPE,
     DERIVED_BUCKETS,
@@ -50,7 +48,6 @@ from splitrank.protocol.wire import parse_message
 
 _ROW_BYTES = 32
 _EMPTY_DISPLAY = PLAIN_PREFIX + b"\t" * 6
-_OFFER_NAMES = "price", "currency", "sale_price", "start", "end"
 _LENGTH_DTYPE = np.dtype([("length", "<u4")])
 _BUCKET_DTYPE = np.dtype(ATTRIBUTE_DTYPE.descr[1:])
 _REGIONAL_REVISION_DTYPE = np.dtype(OVERRIDE_DTYPE.descr + REVISION_DTYPE.descr)
@@ -84,7 +81,12 @@ class Plan:
         self.sorted_slots = np.argsort(item_numbers).astype(np.uint16)
         self.shared_overlays: dict[object, list[Any]] = {}  # See `share_encoding`.
         self._sorted_numbers = item_numbers[self.sorted_slots]
-        self._number_buffer, self._slot_buffer = self._sorted_numbers.data, self.sorted_slots.data
+
+    @cached_property
+    def first_assignments(self) -> NDArray[np.int64]:
+        """For each block, the earliest revision that assigned one of its slots or a later one."""
+        earliest_revisions = np.minimum.accumulate(self.revisions[::-1])[::-1]
+        return earliest_revisions[::BLOCK_SIZE].astype(np.int64)
 
     def find_slots(self, item_numbers: ItemNumbers) -> NDArray[np.uint16]:
         """Return NO_SLOT for an item that is not in the plan."""
@@ -99,11 +101,6 @@ class Plan:
         numbers, old_numbers = self.item_numbers, old.item_numbers
         kept_slots = np.flatnonzero(numbers[: len(old_numbers)] == old_numbers[: len(numbers)])
         return np.concatenate([np.delete(numbers, kept_slots), np.delete(old_numbers, kept_slots)])
-
-    def find_slot(self, item_number: int) -> int:
-        numbers = self._number_buffer
-        index = bisect_left(numbers, item_number)
-        return self._slot_buffer[index] if index < len(numbers) and numbers[index] == item_number else NO_SLOT
 
 
 class ChangedSlots(NamedTuple):
@@ -310,23 +307,6 @@ class FrameEncoder:
 
     def read_related(self, slots: IndexArray) -> ItemTable:
         return _create_table(slots, related_slots=self._get_related_slots(self.plan.item_numbers[slots]))
-
-    def read_inline_item(self, item_number: int) -> RowItem | None:
-        """Return None unless it is available. A sync waits for this, so it reads single rows."""
-        view, region = self.view, self.region
-        availability = view.read_regional_row(AVAILABILITIES, region, item_number, "availability")
-        if availability != [Availability.AVAILABLE]:
-            return None
-        description = view.get_chain(ITEMS).read_row(item_number, "category", "department", "brand")
-        vector = view.get_chain(VECTORS + self.feature_space.hex()).read_row(item_number, "vector")
-        offer = view.read_regional_row(PRICES, region, item_number, *_OFFER_NAMES)
-        assert description and vector and offer
-        display = description.pop()
-        is_derived = _has_ascii_names(display, view.display_dictionary)
-        buckets = DERIVED_BUCKETS if is_derived else tuple(description)
-        texts = offer[0].decode(), offer[1].decode(), offer[2].decode()
-        priors, period = view.read_priors(item_number), (offer[3], offer[4])
-        return RowItem(item_number, buckets, priors, bytes(vector[0]), *texts, period, display)
 
     def get_popularities(self, item_numbers: ItemNumbers) -> NDArray[np.uint8]:
         return self.view.get_priors(item_numbers)["popularity"]

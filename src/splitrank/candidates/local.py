@@ -4,10 +4,11 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
-from splitrank.candidates.compact import PackLister
+from splitrank.candidates.assembler import SyncAssembler
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.index import CandidateIndex, CatalogState
 from splitrank.candidates.ordered_items import OrderIndex
+from splitrank.candidates.pack_listing import PackLister
 from splitrank.candidates.packs import PackStore
 from splitrank.candidates.slates import CatalogCounts
 from splitrank.catalog import indexing
@@ -65,6 +66,7 @@ class LocalCatalog:
         self._encoders: dict[bytes, ItemEncoder] = {}
         self._indexes: dict[bytes, CandidateIndex] = {}
         self.pack_lister = PackLister(PackStore(EncodingBudget()))
+        self.assembler = SyncAssembler(self.pack_lister)
         self.feature_space = self._fit_encoder()
         self._catalog_id = self.feature_space[:4]
         segment = indexing.index_catalog(self._encoders, entries)
@@ -128,8 +130,8 @@ class LocalCatalog:
             self.get_index(model.feature_space),
             encode_fields(SyncResponse, gateways=gateways),
         )
-        return index.answer_sync(
-            request, claims, model, fields, unix_time, self.pack_lister, max_bytes, gateways_field
+        return self.assembler.answer_sync(
+            index, request, claims, model, fields, unix_time, max_bytes, gateways_field
         )
 
     def read_pack(self, path: str) -> bytes | None:

@@ -1,8 +1,6 @@
 """The prices of items that have changed their slots, for their tiles until their rows arrive."""
 
-from collections.abc import Iterator
 from dataclasses import replace
-from itertools import islice
 
 import numpy as np
 
@@ -17,35 +15,23 @@ from splitrank.protocol.wire import encode_fields
 
 
 class MovedOffers:
-    """Of one region at one revision. Each table is encoded when a response first needs it."""
+    """The latest tables of one region at one revision."""
 
     def __init__(self, step: LibraryStep, is_available: MaskArray) -> None:
         self._step, self._is_available = step, is_available
+        self._tables: list[tuple[int, IndexArray]] = []  # The revision that assigned the slots, and those.
         # Every move is a swap with one of the first slots.
-        self._revisions: list[int] = np.unique(step.encoder.plan.revisions[:FIRST_SLOT_COUNT])[::-1].tolist()
-        self._slots: dict[int, IndexArray] = {}  # By the revision that assigned them.
-        self._fields: dict[tuple[int, int], bytes] = {}  # By that revision and an index in its slots.
-
-    def get_fields(self, detail_revision: int, max_bytes: int) -> bytes:
-        """Return the latest moves after `detail_revision` that fit `max_bytes`."""
-        fields = b""
-        for field in islice(self._iterate_fields(detail_revision), MAX_MOVED_TABLE_COUNT):
-            if len(fields) + len(field) > max_bytes:
+        revisions = np.unique(step.encoder.plan.revisions[:FIRST_SLOT_COUNT])[::-1]
+        for revision in revisions[revisions > step.encoder.first_revision][:MAX_MOVED_TABLE_COUNT].tolist():
+            slots = self._find_slots(revision)
+            self._tables += [
+                (revision, slots[start:][:BLOCK_SIZE]) for start in range(0, len(slots), BLOCK_SIZE)
+            ]
+            if len(self._tables) >= MAX_MOVED_TABLE_COUNT:
                 break
-            fields += field
-        return fields
-
-    def _iterate_fields(self, detail_revision: int) -> Iterator[bytes]:
-        for revision in self._revisions[:MAX_MOVED_TABLE_COUNT]:
-            if revision <= detail_revision:
-                return
-            if revision not in self._slots:
-                self._slots[revision] = self._find_slots(revision)
-            slots = self._slots[revision]
-            for start in range(0, len(slots), BLOCK_SIZE):
-                if (revision, start) not in self._fields:
-                    self._fields[revision, start] = self._encode_field(slots[start : start + BLOCK_SIZE])
-                yield self._fields[revision, start]
+        self.revisions = np.array(
+            [revision for revision, _ in self._tables[:MAX_MOVED_TABLE_COUNT]], np.int64
+        )
 
     def _find_slots(self, revision: int) -> IndexArray:
         """Omit the items that became available only with their slots, because they have no tiles."""
@@ -54,7 +40,7 @@ class MovedOffers:
         was_available = self._step.slot_revisions[Change.AVAILABILITY][slots] < revision
         return np.asarray(slots[was_available & self._is_available[slots]])
 
-    def _encode_field(self, slots: IndexArray) -> bytes:
-        encoder = self._step.encoder
+    def encode_field(self, index: int) -> bytes:
+        encoder, slots = self._step.encoder, self._tables[index][1]
         table = replace(encoder.read_prices(slots), slots=None, item_numbers=encoder.plan.item_numbers[slots])
         return encode_fields(SyncResponse, moved_offers=(read_frame(encode_table(table))[0],))

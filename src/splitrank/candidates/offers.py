@@ -1,19 +1,20 @@
 """A library's changes of prices and stock, and its emptied slots, as fields of a compact response."""
 
-from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Callable
 from functools import partial
-from itertools import accumulate, pairwise
-from typing import Any, NamedTuple
+from itertools import pairwise
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.candidates.change_counts import ChangeCounts
+from splitrank.candidates.fields import list_offsets
 from splitrank.candidates.frames import Change, FrameEncoder
-from splitrank.candidates.overlays import OverlayCache, share_encoding
+from splitrank.candidates.overlays import share_encoding
 from splitrank.candidates.steps import OFFER_CHANGES, LibraryStep
 from splitrank.catalog.view import PRICE_DTYPE, PRICES, Availability
+from splitrank.compilation.integers import MAX_INT64
+from splitrank.compilation.memory import SPAN, Record, define_record
 from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.protocol.framing import read_frame
 from splitrank.protocol.integers import MAX_RICE_VALUE, encode_rice_list, encode_slot_list
@@ -22,74 +23,32 @@ from splitrank.protocol.tables import encode_table
 from splitrank.protocol.wire import encode_fields
 
 _CHUNK_ROW_COUNT = 512
-# A cursor is rounded down by less than 2**-bits of the changes since. The second applies to a busy gateway.
-_PRECISION_BITS = 5, 1
-_MAX_LATER_CHANGE_BITS = 2  # An overlay is encoded again when it lacks over 2**-bits of the changes.
 _MAX_FORMAT_COUNT = 4  # Combinations of a currency and decimal digits in a chunk.
 _MAX_PRICE_LENGTH = 11
 _MIN_RESTOCKED_COUNT = 64
 
-
-class OfferOverlay(NamedTuple):
-    """Consists of chunks, each for a range of blocks.
-
-    The first has the emptied slots of all blocks, because an item may be related to one that a device lacks.
-    An emptied slot gets no price or availability, so any other chunk is valid only together with the first
-    or with its own entry of `emptied_fields`.
-    """
-
-    content: bytes
-    revision: int  # It holds the state as of this revision.
-    first_blocks: list[int]  # Of each chunk.
-    offsets: list[int]  # Of each chunk in `content`, and then of its end.
-    unemptied_revision: int  # Every slot that it empties was assigned after this revision.
-    emptied_fields: list[bytes]  # For each chunk but the first, the emptied slots of its blocks.
+# An overlay consists of chunks, each for a range of blocks. The first has the emptied slots of all blocks,
+# because an item may be related to one that a device lacks. An emptied slot gets no price or availability,
+# so any other chunk is valid only together with the first or with its own part of `emptied_fields`.
+OFFER_OVERLAY = define_record(
+    "revision",  # It holds the state as of this revision.
+    "unemptied_revision",  # Every slot that it empties was assigned after this revision.
+    content=SPAN,
+    first_blocks=SPAN,  # Of each chunk.
+    offsets=SPAN,  # Of each chunk in `content`, and then of its end.
+    emptied_fields=SPAN,  # For each chunk but the first, the emptied slots of its blocks.
+    emptied_offsets=SPAN,
+)
 
 
-def select_chunks(overlays: Sequence[OfferOverlay], first_block: int, block_count: int) -> bytes:
-    """Return the fields that make the blocks in [first_block, block_count) current, and outdate no other."""
-    content = b""
-    for overlay_content, _, first_blocks, offsets, _, emptied_fields in overlays:
-        start, end = bisect_right(first_blocks, first_block) - 1, bisect_left(first_blocks, block_count)
-        first_block = first_blocks[start]
-        content += overlay_content[offsets[start] : offsets[end]]
-        if start:
-            content += b"".join(emptied_fields[start - 1 : end - 1])
-    return content
-
-
-def list_offer_overlays(
-    cache: OverlayCache[OfferOverlay],
-    counts: ChangeCounts,
-    step: LibraryStep,
-    is_available: MaskArray,
-    since_revision: int,
-    checkpoint_revision: int,
-    is_busy: bool,
-) -> list[OfferOverlay]:
-    """No revision is rounded past the checkpoint: that could empty slots that only its pack would refill."""
-    overlays = []
-    while since_revision < counts.revisions[-1]:
-        max_later_count = counts.count_changes(since_revision) >> _MAX_LATER_CHANGE_BITS
-        floor = checkpoint_revision if checkpoint_revision <= since_revision else 0
-        for bits in _PRECISION_BITS[: 1 + is_busy]:
-            overlay = cache.entries.get(key := (max(counts.round_revision(since_revision, bits), floor), 0))
-            if overlay and counts.count_changes(overlay.revision) <= max_later_count:
-                break
-        else:
-            cache.require_idle(key)
-            slots, restocks = _select_slots(step, is_available, key[0])
-            is_changed = step.select_revisions(slots) > key[0]
-            encode = share_encoding(
-                step.encoder,
-                slots,
-                (is_changed.tobytes(), restocks),
-                partial(_encode_offers, step, slots, is_changed, restocks),
-            )
-            overlay = cache.encode_overlay(key, len(slots), encode)
-        overlays.append(overlay)
-        since_revision = overlay.revision
-    return overlays
+def prepare_overlay(
+    step: LibraryStep, is_available: MaskArray, since_revision: int
+) -> tuple[int, Callable[[], Record]]:
+    """Return its row count, and a function that encodes it in any thread."""
+    slots, restocks = _select_slots(step, is_available, since_revision)
+    is_changed = step.select_revisions(slots) > since_revision
+    encode = partial(_encode_offers, step, slots, is_changed, restocks)
+    return len(slots), share_encoding(step.encoder, slots, (is_changed.tobytes(), restocks), encode)
 
 
 def _select_slots(step: LibraryStep, is_available: MaskArray, since_revision: int) -> tuple[IndexArray, bool]:
@@ -150,9 +109,7 @@ def _encode_emptied_slots(slots: IndexArray, first_block: int) -> bytes:
     return encode_fields(SyncResponse, offers=[{"first_block": first_block, "emptied_slots": slot_list}])
 
 
-def _encode_offers(
-    step: LibraryStep, slots: IndexArray, is_changed: MaskArray, restocks: bool
-) -> OfferOverlay:
+def _encode_offers(step: LibraryStep, slots: IndexArray, is_changed: MaskArray, restocks: bool) -> Record:
     """`is_changed` has a row for each Change, and a column for each of `slots`."""
     encoder, is_emptied = step.encoder, is_changed[Change.ASSIGNMENT]
     availabilities = encoder.get_availabilities(slots)
@@ -165,7 +122,7 @@ def _encode_offers(
     }
     has_price &= ~is_emptied & (availabilities != Availability.HIDDEN)
     first_blocks = sorted({0, *(slots[_CHUNK_ROW_COUNT::_CHUNK_ROW_COUNT] // BLOCK_SIZE).tolist()})
-    chunks, emptied_fields = list[bytes](), list[bytes]()
+    chunks, emptied_fields = list[bytes](), [b""]
     for start_block, end_block in pairwise([*first_blocks, encoder.plan.block_count]):
         first_slot = start_block * BLOCK_SIZE
         part = slice(*slots.searchsorted((first_slot, end_block * BLOCK_SIZE)))
@@ -179,8 +136,14 @@ def _encode_offers(
         messages[0]["restocked_end_block"] = end_block * restocks
         offers = [message | {"first_block": start_block} for message in messages]
         chunks.append(encode_fields(SyncResponse, offers=offers))
-    first_assignment = int(encoder.plan.revisions[slots[is_emptied]].min(initial=2**63))
-    offsets = list(accumulate(map(len, chunks), initial=0))
-    return OfferOverlay(
-        b"".join(chunks), encoder.revision, first_blocks, offsets, first_assignment - 1, emptied_fields
+    first_assignment = int(encoder.plan.revisions[slots[is_emptied]].min(initial=MAX_INT64))
+    return Record(
+        OFFER_OVERLAY,
+        revision=encoder.revision,
+        unemptied_revision=first_assignment - 1,
+        content=b"".join(chunks),
+        first_blocks=np.array(first_blocks, np.int64),
+        offsets=list_offsets(chunks),
+        emptied_fields=b"".join(emptied_fields),
+        emptied_offsets=list_offsets(emptied_fields),
     )

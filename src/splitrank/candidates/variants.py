@@ -3,23 +3,21 @@
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
 from itertools import accumulate, chain, pairwise, starmap
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.candidates.change_counts import round_start
 from splitrank.candidates.frames import Change, FrameEncoder, Plan, find_changed_slots
-from splitrank.candidates.library import RegionLibrary
 from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.candidates.overlays import ENTRY_BYTES
 from splitrank.catalog.view import AVAILABILITIES, ITEMS, PRICES, PRIORS, REVISION_DTYPE, Availability
 from splitrank.feed_settings.campaigns import Campaign
+from splitrank.feed_settings.experiments import Experiment
 from splitrank.protocol.digests import compute_digest, compute_item_key, compute_name_code
 from splitrank.protocol.framing import encode_frame
-from splitrank.protocol.messages import MAX_RESPONSE_BYTES, SyncRequest, SyncResponse
-from splitrank.protocol.refusals import RefusalCode, RefusalError
+from splitrank.protocol.messages import MAX_RESPONSE_BYTES, SyncResponse
 from splitrank.protocol.rules import NO_RULES, RULES_DIGEST_SIZE, CampaignRule, FeedRules, RuleAction
 from splitrank.protocol.wire import encode_fields
 
@@ -34,7 +32,6 @@ class _RegionCampaigns(NamedTuple):
     rule_digests: Sequence[bytes]
     catalog_revision: int = 0
     last_revisions: Sequence[int] = ()  # At which the rows of its promoted items last changed.
-    last_revision: int = 0
 
 
 class CampaignTracker:
@@ -55,7 +52,7 @@ class CampaignTracker:
         if state and state.catalog_revision == encoder.revision:
             return state
         if orders is not self._orders:
-            lists = [[item[0] for item in orders.find_items(keys)] for keys in self._item_keys]
+            lists = list(map(orders.find_items, self._item_keys))
             self._orders, self._item_numbers = orders, np.array(list(chain(*lists)), "<u4")
             self._parts = list(starmap(slice, pairwise(accumulate(map(len, lists), initial=0))))
         numbers = self._item_numbers
@@ -81,9 +78,7 @@ class CampaignTracker:
                 item_numbers, rules, [compute_digest(encode_frame(rule)) for rule in rules]
             )
         state = self._regions[region] = state._replace(
-            catalog_revision=encoder.revision,
-            last_revisions=last_revisions,
-            last_revision=max(last_revisions, default=0),
+            catalog_revision=encoder.revision, last_revisions=last_revisions
         )
         return state
 
@@ -96,12 +91,6 @@ class CampaignTracker:
         """Return the field with what changed after `since_revision`; for 0, with every promoted item."""
         state = self._regions[encoder.region]
         last_revision = max([state.last_revisions[index] for index in indexes], default=0)
-        if since_revision >= last_revision:
-            return b""
-        if since_revision:  # Rounding the distance up bounds the encodings.
-            since_revision = max(
-                round_start(since_revision, last_revision), min(encoder.first_revision, since_revision)
-            )
         key = encoder.region, state.item_numbers, indexes, since_revision, last_revision
         if key not in self._updates:
             numbers = self.list_promoted_items(state, indexes)
@@ -144,42 +133,65 @@ class FeedVariant:
         switch_fields: bytes,
     ) -> None:
         self.excluded_sources = excluded_sources
-        self.has_rules = arm_rules != NO_RULES or bool(campaign_indexes)
         self.switch_fields = switch_fields
+        self.revision = revision
+        self.campaign_indexes = campaign_indexes
+        self._has_rules = arm_rules != NO_RULES or bool(campaign_indexes)
         self._arm_rules = arm_rules
         self._arm_digest = compute_digest(encode_frame(arm_rules))
-        self._revision = revision
         self._campaigns = campaigns
-        self._indexes = campaign_indexes
         self._digested_numbers: tuple[bytes, ...] | None = None
         self._digest = b""
 
-    def get_fields(
-        self, request: SyncRequest, keeps_rules: bool, library: RegionLibrary, orders: OrderIndex
-    ) -> bytes:
-        """Return the switches, with whatever the device lacks of the rules and the promoted items."""
-        campaigns, encoder, indexes = self._campaigns, library.encoder, self._indexes
-        state = campaigns.follow_catalog(encoder, orders)
-        if self.has_rules and state.item_numbers is not self._digested_numbers:
+    def follow_catalog(self, encoder: FrameEncoder, orders: OrderIndex) -> tuple[bytes, int]:
+        """Return the digest of its rules, and the revision at which its promoted items last changed."""
+        state, indexes = self._campaigns.follow_catalog(encoder, orders), self.campaign_indexes
+        if self._has_rules and state.item_numbers is not self._digested_numbers:
             digests = [self._arm_digest, *map(state.rule_digests.__getitem__, indexes)]
             self._digest = compute_digest(b"".join(digests))[:RULES_DIGEST_SIZE]
             self._digested_numbers = state.item_numbers
-        if request.rules_digest == self._digest and (keeps_rules or not self._digest):
-            if request.catalog_revision >= state.last_revision:
-                return self.switch_fields
-            return self.switch_fields + campaigns.get_updates(encoder, indexes, request.catalog_revision)
-        # A restore may lower the revision, but then no device keeps its library or its rules.
-        if keeps_rules and request.rules_revision > self._revision:
-            raise RefusalError(
-                RefusalCode.RETRY_ELSEWHERE,
-                f"this gateway has rules revision {self._revision}; the device has {request.rules_revision}",
-            )
+        return self._digest, max([state.last_revisions[index] for index in indexes], default=0)
+
+    def encode_rules(self, encoder: FrameEncoder, orders: OrderIndex) -> bytes:
+        state = self._campaigns.follow_catalog(encoder, orders)
         rules = msgspec.structs.replace(
             self._arm_rules,
-            digest=self._digest,
-            revision=self._revision,
-            campaigns=tuple(state.rules[index] for index in indexes),
-            promoted_item_count=len(campaigns.list_promoted_items(state, indexes)),
+            digest=self.follow_catalog(encoder, orders)[0],
+            revision=self.revision,
+            campaigns=tuple(state.rules[index] for index in self.campaign_indexes),
+            promoted_item_count=len(self._campaigns.list_promoted_items(state, self.campaign_indexes)),
         )
-        rules_field = encode_fields(SyncResponse, rules=rules)
-        return self.switch_fields + rules_field + campaigns.get_updates(encoder, indexes, 0)
+        return encode_fields(SyncResponse, rules=rules)
+
+    def get_updates(self, encoder: FrameEncoder, since_revision: int) -> bytes:
+        return self._campaigns.get_updates(encoder, self.campaign_indexes, since_revision)
+
+
+class VariantSource(Protocol):
+    @property
+    def experiments(self) -> Sequence[Experiment]:
+        """The running ones."""
+
+    @property
+    def segment_codes(self) -> Sequence[int]:
+        """Those of the segments that campaigns name, ascending."""
+
+    def get_variant(
+        self, arm_digits: int, arm_code: int, segment_code: int | None, region: str
+    ) -> FeedVariant:
+        """`arm_digits` are as in ArmAssigner, and `arm_code` is -1 for a token without an arm."""
+
+
+class SingleVariant:
+    """A source without experiments, campaigns and switches."""
+
+    experiments: Sequence[Experiment] = ()
+    segment_codes: Sequence[int] = ()
+
+    def __init__(self) -> None:
+        self._variant = FeedVariant(NO_RULES, 0, CampaignTracker({}), (), (), b"")
+
+    def get_variant(
+        self, arm_digits: int, arm_code: int, segment_code: int | None, region: str
+    ) -> FeedVariant:
+        return self._variant

@@ -15,11 +15,11 @@ from splitrank.catalog.segments import Segment, Table, create_table
 from splitrank.catalog.source import SourceEntry, compute_item_keys
 from splitrank.catalog.view import KEYS, REMOVALS, SKU_DTYPE, SKUS, CatalogView
 
-_PRODUCT_MASK = 0xFFFF
+PRODUCT_MASK = 0xFFFF
 
 
 def _create_rows(entries: Sequence[tuple[CatalogItem, int]], is_set: bool) -> tuple[np.ndarray, np.ndarray]:
-    mask, counts = np.uint64(_PRODUCT_MASK), [len(item.skus) for item, _ in entries]
+    mask, counts = np.uint64(PRODUCT_MASK), [len(item.skus) for item, _ in entries]
     sku_keys = compute_item_keys(sku for item, _ in entries for sku in item.skus)
     product_keys = np.repeat(compute_item_keys(item.item_id for item, _ in entries), counts)
     rows = np.zeros(len(sku_keys), SKU_DTYPE)
@@ -53,7 +53,7 @@ def repair_sku_index(view: CatalogView, entries: Iterable[SourceEntry]) -> Segme
 
 
 class SkuIndex:
-    """A sync may use it, so it bisects buffers and calls no NumPy."""
+    """It bisects buffers, because NumPy is slow for one key."""
 
     def __init__(self, tables: Iterable[Table]) -> None:
         """`tables` are those of SKUS, newest first."""
@@ -64,9 +64,9 @@ class SkuIndex:
 
     def find_item_numbers(self, sku_key: int) -> list[int]:
         """Return up to two products with the SKU whose item key is `sku_key`."""
-        item_numbers, seen_keys, last_key = [], set(), sku_key | _PRODUCT_MASK
+        item_numbers, seen_keys, last_key = [], set(), sku_key | PRODUCT_MASK
         for keys, flags, numbers in self._tables:
-            index = bisect_left(keys, last_key - _PRODUCT_MASK)
+            index = bisect_left(keys, last_key - PRODUCT_MASK)
             while index < len(keys) and (key := keys[index]) <= last_key:
                 if flags[index] and key not in seen_keys:
                     item_numbers.append(numbers[index])

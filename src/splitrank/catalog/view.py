@@ -6,7 +6,6 @@ What changes independently has a table of its own, so a change writes and resend
 from collections.abc import Collection, Sequence
 from enum import IntEnum
 from functools import cached_property
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -154,10 +153,6 @@ class CatalogView:
             rows[overrides["is_set"]] = overrides[overrides["is_set"]]
         return rows
 
-    def read_regional_row(self, prefix: str, region: str, item_number: int, *names: str) -> list[Any] | None:
-        row = region and self.get_chain(prefix + region).read_row(item_number, *names, "is_set")
-        return row if row and row.pop(len(names)) else self.get_chain(prefix).read_row(item_number, *names)
-
     def get_price_schedules(self, region: str, item_numbers: ItemNumbers) -> list[str] | None:
         """Return None if none of the items has one."""
         if SCHEDULES not in self._chains:
@@ -168,10 +163,6 @@ class CatalogView:
             for index, each in zip(indexes.tolist(), chain.get_contents(item_numbers[indexes]), strict=True):
                 schedules[index] = each
         return [each.decode() for each in schedules] if any(schedules) else None
-
-    def read_price_schedule(self, region: str, item_number: int) -> str:
-        row = self.read_regional_row(SCHEDULES, region, item_number) if SCHEDULES in self._chains else None
-        return str(row[0], "ascii") if row else ""
 
     def find_first_schedule_revision(self, region: str) -> int:
         """Return 0 if `region` has no schedule. A replaced one may count until it is merged."""
@@ -201,12 +192,6 @@ class CatalogView:
             offsets = chain.get_rows(item_numbers, OFFSET_DTYPE)["popularity_offset"]
             rows["popularity"] = (rows["popularity"] + offsets).clip(0, 255)
         return rows
-
-    def read_priors(self, item_number: int) -> bytes:
-        if POPULARITY_OFFSETS in self._chains:
-            return self.get_priors(np.array([item_number], np.uint32)).tobytes()
-        row = self.get_chain(PRIORS).read_row(item_number, "popularity", "typical_price_bucket")
-        return bytes(row or (0, 0))
 
     def get_related_items(self, item_numbers: ItemNumbers) -> NDArray[np.uint32]:
         """Return MAX_RELATED_COUNT item numbers for each item, padded with NO_ITEM_NUMBER."""

@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
+from splitrank.compilation import kernel
 from splitrank.errors import SplitRankError
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import UInt32
@@ -65,6 +66,10 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True):
         arms[0] = replace(arms[0], fraction=bucket_arms.count(0) / BUCKET_COUNT)
         return replace(self, arms=tuple(arms), bucket_arms=bytes(bucket_arms), changed_at=unix_time)
 
+    def compute_multiplier(self) -> int:
+        """Each name gives another multiplicative hash, so that experiments are independent of each other."""
+        return int.from_bytes(compute_digest(self.name.encode())[:7])
+
     def _list_buckets(self, arm_index: int) -> list[int]:
         return [bucket for bucket, index in enumerate(self.bucket_arms) if index == arm_index]
 
@@ -72,17 +77,20 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True):
         return ExperimentSummary(self.name, self.arms, self.changed_at, self.stopped_at)
 
 
-class ArmAssigner:
-    """Each name gives another multiplicative hash, so that experiments are independent of each other."""
+@kernel
+def compute_bucket(unit_code: int, multiplier: int) -> int:
+    """Return `(unit_code * multiplier >> 32) % BUCKET_COUNT`, from products that fit an int64."""
+    high, low = unit_code * (multiplier >> 28), unit_code * (multiplier & (1 << 28) - 1)
+    return (high + (low >> 28) >> 4) % BUCKET_COUNT
 
+
+class ArmAssigner:
     def __init__(self, *experiments: Experiment) -> None:
-        self._tables = [
-            (int.from_bytes(compute_digest(each.name.encode())[:7]), each.bucket_arms) for each in experiments
-        ]
+        self._tables = [(each.compute_multiplier(), each.bucket_arms) for each in experiments]
 
     def assign_arms(self, unit_code: int) -> int:
         """Return the arm indexes as digits in base MAX_ARM_COUNT, the last experiment's lowest."""
         digits = 0
         for multiplier, bucket_arms in self._tables:
-            digits = digits * MAX_ARM_COUNT + bucket_arms[(unit_code * multiplier >> 32) % BUCKET_COUNT]
+            digits = digits * MAX_ARM_COUNT + bucket_arms[compute_bucket(unit_code, multiplier)]
         return digits

@@ -1,5 +1,16 @@
-"""The limits of one device."""
+"""The limits of one device: its requests in each window, and its response bytes with a leaky bucket.
 
+A window empties the bucket of any ordinary device, so memory is bounded by about one window's throughput.
+A device whose bucket is full still needs removals and prices, so it gets small responses from a reserve.
+"""
+
+from typing import Annotated, TypeAlias
+
+import numpy as np
+
+from splitrank.compilation import entry_point, kernel
+from splitrank.compilation.integers import mix_hash, read_little_endian
+from splitrank.compilation.memory import SPAN, Fields, Record, Span, define_record, view_array
 from splitrank.protocol.datagrams import MAX_PART_COUNT, MAX_TICKET_COUNT, get_message_limit
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 
@@ -10,55 +21,105 @@ EXCHANGE_BYTES = get_message_limit(MAX_PART_COUNT, MAX_TICKET_COUNT)
 _BYTE_REFILL_WINDOW_COUNT = 64
 _RESERVE_BYTES = 10 * EXCHANGE_BYTES  # In each window. A device with hidden blocks syncs every second.
 _MAX_RESERVE_CHARGE_BYTES = 3 * _RESERVE_BYTES  # It is repaid within the shortest default sync interval.
+_MIN_ENTRY_COUNT = 512
+
+_USAGE = define_record("is_used", "id_low", "id_high", "request_count", "byte_count", "reserve_count")
+# `entries` is a hash table with linear probing. It grows, and evicts no device.
+RATE_LIMITER = define_record("request_limit", "byte_limit", "hash_seed", "used_count", entries=SPAN)
+Limiter: TypeAlias = Annotated[Fields, RATE_LIMITER]
 
 
-def _drain_buckets(byte_counts: dict[bytes, int], drained_count: int) -> dict[bytes, int]:
-    return {key: count - drained_count for key, count in byte_counts.items() if count > drained_count}
+@kernel
+def _claim_entry(limiter: Limiter, id_low: int, id_high: int) -> Fields:
+    entries, index = (
+        view_array(limiter.entries, _USAGE),
+        mix_hash(mix_hash(limiter.hash_seed, id_low), id_high),
+    )
+    while True:
+        usage = entries[index & len(entries) - 1]
+        if not usage.is_used:
+            if 2 * limiter.used_count >= len(entries):
+                raise RuntimeError("reserve_entries must precede the request")
+            usage.is_used, usage.id_low, usage.id_high = True, id_low, id_high
+            limiter.used_count += 1
+        if usage.id_low == id_low and usage.id_high == id_high:
+            return usage
+        index += 1
+
+
+@kernel
+def get_usage(limiter: Limiter, device_id: Span) -> Fields:
+    return _claim_entry(limiter, read_little_endian(device_id, 0, 8), read_little_endian(device_id, 8, 8))
+
+
+@kernel
+def admit_request(limiter: Limiter, usage: Fields) -> bool:
+    """Count one request, and return whether it is within the limit."""
+    usage.request_count += 1
+    return bool(usage.request_count <= limiter.request_limit)
+
+
+@kernel
+def limit_response_size(limiter: Limiter, usage: Fields, max_bytes: int) -> int:
+    return min(max_bytes, EXCHANGE_BYTES) if usage.byte_count >= limiter.byte_limit else max_bytes
+
+
+@kernel
+def admit_response(limiter: Limiter, usage: Fields, byte_count: int, has_items: bool) -> bool:
+    """Count `byte_count` bytes, or return False. The reserve requires `has_items`."""
+    if usage.byte_count < limiter.byte_limit:
+        usage.byte_count += byte_count
+    elif has_items and usage.reserve_count < _RESERVE_BYTES:
+        usage.reserve_count += min(byte_count, _MAX_RESERVE_CHARGE_BYTES)
+    else:
+        usage.request_count = limiter.request_limit  # Its next responses are not even built.
+        return False
+    return True
+
+
+@entry_point
+def _copy_entries(target: Limiter, source: Limiter, ends_window: bool) -> None:
+    for usage in view_array(source.entries, _USAGE):
+        request_count, byte_count, reserve_count = usage.request_count, usage.byte_count, usage.reserve_count
+        if ends_window:
+            byte_count = max(byte_count - source.byte_limit // _BYTE_REFILL_WINDOW_COUNT, 0)
+            request_count, reserve_count = 0, max(reserve_count - _RESERVE_BYTES, 0)
+        if request_count or byte_count or reserve_count:
+            copy = _claim_entry(target, usage.id_low, usage.id_high)
+            copy.request_count, copy.byte_count, copy.reserve_count = request_count, byte_count, reserve_count
 
 
 class DeviceRateLimiter:
-    """Limits a device's requests in each window, and its response bytes with a leaky bucket.
-
-    A window empties the bucket of any ordinary device, so memory is bounded by about one window's throughput.
-    A device whose bucket is full still needs removals and prices, so it gets small responses from a reserve.
-    """
+    """Owns the `record` that the kernels take as `limiter`."""
 
     def __init__(self, request_limit: int, byte_limit: int) -> None:
-        self._request_limit = request_limit
-        self._byte_limit = byte_limit
-        self._byte_counts: dict[bytes, int] = {}
-        self._reserve_counts: dict[bytes, int] = {}
-        self._request_counts: dict[bytes, int] = {}
+        self._limits = {"request_limit": request_limit, "byte_limit": byte_limit}
+        self._hash_seed = hash(__name__) & 0x7FFFFFFF  # As secret as that of a dict.
+        entries = np.zeros(_MIN_ENTRY_COUNT, _USAGE)
+        self.record = Record(RATE_LIMITER, hash_seed=self._hash_seed, entries=entries, **self._limits)
+        self._max_used_count = len(entries) // 2
 
-    def admit_request(self, device_id: bytes) -> None:
-        """Count one request, and raise the `rate_limited` refusal if it exceeds the limit."""
-        request_count = self._request_counts[device_id] = self._request_counts.get(device_id, 0) + 1
-        if request_count > self._request_limit:
-            raise self._create_refusal()
-
-    def limit_response_size(self, device_id: bytes, max_bytes: int) -> int:
-        is_full = self._byte_counts.get(device_id, 0) >= self._byte_limit
-        return min(max_bytes, EXCHANGE_BYTES) if is_full else max_bytes
-
-    def admit_response(self, device_id: bytes, byte_count: int, *, has_items: bool = True) -> None:
-        """Count `byte_count` bytes, or raise the `rate_limited` refusal. The reserve requires `has_items`."""
-        if (total_count := self._byte_counts.get(device_id, 0)) < self._byte_limit:
-            self._byte_counts[device_id] = total_count + byte_count
-        elif has_items and (total_count := self._reserve_counts.get(device_id, 0)) < _RESERVE_BYTES:
-            self._reserve_counts[device_id] = total_count + min(byte_count, _MAX_RESERVE_CHARGE_BYTES)
-        else:
-            self._request_counts[device_id] = self._request_limit  # Its next responses are not even built.
-            raise self._create_refusal()
+    def reserve_entries(self, device_count: int) -> None:
+        """Make room for `device_count` further devices."""
+        if (needed_count := int(self.record.fields["used_count"]) + device_count) > self._max_used_count:
+            self._rebuild_table(needed_count, ends_window=False)
 
     def end_window(self) -> None:
-        self._byte_counts = _drain_buckets(self._byte_counts, self._byte_limit // _BYTE_REFILL_WINDOW_COUNT)
-        self._reserve_counts = _drain_buckets(self._reserve_counts, _RESERVE_BYTES)
-        self._request_counts = {}
+        if used_count := int(self.record.fields["used_count"]):
+            self._rebuild_table(used_count, ends_window=True)
 
-    def _create_refusal(self) -> RefusalError:
+    def _rebuild_table(self, device_count: int, *, ends_window: bool) -> None:
+        entries = np.zeros(max(1 << (2 * device_count).bit_length(), _MIN_ENTRY_COUNT), _USAGE)
+        rebuilt = Record(RATE_LIMITER, hash_seed=self._hash_seed, entries=entries)
+        _copy_entries(rebuilt.fields, self.record.fields, ends_window)
+        self.record.set_fields(entries=entries, used_count=rebuilt.fields["used_count"])
+        self._max_used_count = len(entries) // 2
+
+    def create_refusal(self) -> RefusalError:
+        request_limit, byte_limit = self._limits.values()
         return RefusalError(
             RefusalCode.RATE_LIMITED,
-            f"a device may send {self._request_limit} requests in {RATE_WINDOW_SECONDS:.0f} s, and receive "
-            f"{self._byte_limit} bytes in {_BYTE_REFILL_WINDOW_COUNT * RATE_WINDOW_SECONDS:.0f} s",
+            f"a device may send {request_limit} requests in {RATE_WINDOW_SECONDS:.0f} s, and receive "
+            f"{byte_limit} bytes in {_BYTE_REFILL_WINDOW_COUNT * RATE_WINDOW_SECONDS:.0f} s",
             retry_after_ms=int(RATE_WINDOW_SECONDS * 1000),
         )

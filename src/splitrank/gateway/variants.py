@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.candidates.variants import CampaignTracker, FeedVariant
 from splitrank.errors import SplitRankError
-from splitrank.feed_settings.experiments import MAX_ARM_COUNT, Arm, ArmAssigner
+from splitrank.feed_settings.experiments import MAX_ARM_COUNT, Arm
 from splitrank.feed_settings.records import (
     MIN_RENEWED_REVISION,
     SETTINGS_KEY,
@@ -26,7 +26,6 @@ from splitrank.model.weights import carry_over_weights, encode_weights
 from splitrank.protocol.digests import compute_digest, compute_name_code
 from splitrank.protocol.messages import SyncResponse
 from splitrank.protocol.rules import ArmAssignment, FeedRules
-from splitrank.protocol.tokens import TokenClaims
 from splitrank.protocol.versions import Manifest, Model
 from splitrank.protocol.wire import encode_fields
 from splitrank.store.follower import KeyFollower
@@ -125,48 +124,39 @@ def _create_frozen_model(manifest: Manifest, feature_space: bytes) -> Model:
 
 
 class VariantSelector:
-    """The variants of one state of the settings, the switches and the feature space."""
+    """The VariantSource of one state of the settings, the switches and the feature space."""
 
     def __init__(
         self, served: ServedSettings, controls: Controls, feature_space: bytes, switch_revision: int = 0
     ) -> None:
         self.inputs = served, controls, feature_space, switch_revision
-        self._experiments = served.settings.list_running_experiments()
-        self._assign_arms = ArmAssigner(*self._experiments).assign_arms
+        self.experiments = served.settings.list_running_experiments()
         self._segments = {
             compute_name_code(name): name
             for each in served.settings.campaigns.values()
             for name in each.segments
         }
-        self._variants: dict[tuple[int, int | None, str | None, bytes], FeedVariant] = {}
-        self._regions = {
-            name.encode() for each in served.settings.campaigns.values() for name in each.regions
-        }
-        self._common_variant: FeedVariant | None = None  # Set if nothing distinguishes devices.
+        self.segment_codes = sorted(self._segments)
+        self._variants: dict[tuple[int, int, str | None, str], FeedVariant] = {}
+        self._regions = {name for each in served.settings.campaigns.values() for name in each.regions}
         self._campaigns = CampaignTracker(served.settings.campaigns)
 
-    def select_variant(self, claims: TokenClaims) -> FeedVariant:
-        if variant := self._common_variant:
-            return variant
-        key = (
-            self._assign_arms(claims.unit_code) if self._experiments else 0,
-            claims.arm_code,
-            self._segments.get(claims.segment_code),
-            claims.region if claims.region in self._regions else b"",
-        )
+    def get_variant(
+        self, arm_digits: int, arm_code: int, segment_code: int | None, region: str
+    ) -> FeedVariant:
+        segment = None if segment_code is None else self._segments[segment_code]
+        key = arm_digits, arm_code, segment, region if region in self._regions else ""
         variant = self._variants.get(key)
         if variant is None:
             if len(self._variants) >= _MAX_VARIANT_COUNT:
                 del self._variants[next(iter(self._variants))]
             variant = self._variants[key] = self._create_variant(*key)
-            if not (self._experiments or self._segments or self._regions):
-                self._common_variant = variant
         return variant
 
-    def _list_arms(self, arm_digits: int, arm_code: int | None) -> dict[str, Arm]:
+    def _list_arms(self, arm_digits: int, arm_code: int) -> dict[str, Arm]:
         """Return the arm of each experiment, the newest experiment first."""
         arms = {}
-        for experiment in reversed(self._experiments):
+        for experiment in reversed(self.experiments):
             arm_digits, index = divmod(arm_digits, MAX_ARM_COUNT)
             arms[experiment.name] = next(
                 (
@@ -181,7 +171,7 @@ class VariantSelector:
         return arms
 
     def _create_variant(
-        self, arm_digits: int, arm_code: int | None, segment: str | None, region: bytes
+        self, arm_digits: int, arm_code: int, segment: str | None, region: str
     ) -> FeedVariant:
         (settings, manifests, _), controls, feature_space, switch_revision = self.inputs
         arms = self._list_arms(arm_digits, arm_code)
@@ -189,7 +179,7 @@ class VariantSelector:
         campaign_indexes = tuple(
             index
             for index, each in enumerate(settings.campaigns.values())
-            if (not each.regions or region.decode() in each.regions)
+            if (not each.regions or region in each.regions)
             and (not each.segments or segment in each.segments)
             and (not each.arms or arm_paths.intersection(each.arms))
         )

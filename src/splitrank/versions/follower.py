@@ -1,8 +1,7 @@
-"""A process's view of the published versions, and the outcome of a receipt."""
+"""A process's view of the published versions."""
 
 import asyncio
 import contextlib
-from bisect import bisect_left
 
 from splitrank.aggregation.encoding import decode_versioned
 from splitrank.aggregation.final_batches import FinalBatches, read_final_batches
@@ -16,8 +15,6 @@ from splitrank.aggregation.version_records import (
     VersionRecord,
 )
 from splitrank.errors import SplitRankError
-from splitrank.protocol.messages import Outcome, OutcomeStatus
-from splitrank.protocol.receipts import LogPosition
 from splitrank.protocol.versions import Manifest
 from splitrank.store.follower import KeyFollower
 from splitrank.store.interface import StoreUnavailableError
@@ -28,8 +25,6 @@ from splitrank.versions.manifests import require_manifest, require_manifest_and_
 UNVERIFIED_EPOCH_KEY = f"{LATEST_KEY}/unverified-epoch"
 _PRELOADED_VERSION_COUNT = 2048  # A week at the default cadence.
 _MAX_PAGE_LOAD_COUNT = 4
-_PENDING = Outcome(OutcomeStatus.PENDING, 0)
-_LOST = Outcome(OutcomeStatus.LOST, 0)
 
 
 class VersionFollower(KeyFollower):
@@ -113,43 +108,11 @@ class VersionFollower(KeyFollower):
         except VersionError:
             return None
 
-    def _find_outcome(self, position: LogPosition) -> Outcome | int:
-        """Return the outcome, or a version whose page must be loaded first."""
-        version = position.base_version + 1
-        while version <= self.latest_version:
-            if (page := self.records.get_cached_page(version)) is None:
-                return version
-            if position.shard >= len(page[-1].log_ends):
-                return Outcome(OutcomeStatus.INVALID_RECEIPT, 0)
-            if page[-1].log_ends[position.shard] >= position.batch_sequence:
-                record = page[
-                    bisect_left(page, position.batch_sequence, key=lambda r: r.log_ends[position.shard])
-                ]
-                if record.range_epoch != position.epoch:
-                    return _LOST
-                is_stale = position.base_version < record.min_base_version
-                return Outcome(OutcomeStatus.STALE if is_stale else OutcomeStatus.COUNTED, record.version)
-            if page[-1].epoch > position.epoch:
-                return _LOST
-            version = page[-1].version + 1
-        return _PENDING
-
-    def get_outcome(self, position: LogPosition) -> Outcome:
-        """Answer from memory. For versions that are not cached, answer `pending` and start to load them."""
-        result = self._find_outcome(position)
-        if isinstance(result, Outcome):
-            return result
-        page_index = result // PAGE_LENGTH
+    def start_loading_page(self, page_index: int) -> None:
         if page_index not in self._page_loads and len(self._page_loads) < _MAX_PAGE_LOAD_COUNT:
             self._page_loads[page_index] = asyncio.create_task(self._load_page_in_background(page_index))
-        return _PENDING
 
     async def _load_page_in_background(self, page_index: int) -> None:
         with contextlib.suppress(SplitRankError):  # The device asks again with its next sync.
             await self.records.load_page(page_index * PAGE_LENGTH)
         del self._page_loads[page_index]
-
-    async def fetch_outcome(self, position: LogPosition) -> Outcome:
-        while not isinstance(result := self._find_outcome(position), Outcome):
-            await self.records.load_page(result)
-        return result

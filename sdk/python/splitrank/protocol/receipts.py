@@ -7,11 +7,11 @@ from typing import NamedTuple
 
 from splitrank.protocol.digests import compute_digest
 
-_POSITION = struct.Struct("<IHQI")
+POSITION = struct.Struct("<IHQI")
 _MAC_SIZE = 16
 HISTORY_ID_SIZE = 4
-_HISTORY_MARKER = b"hist"  # Precedes a `history_id`, so that it can be told from a MAC without the key.
-RECEIPT_SIZE = _POSITION.size + _MAC_SIZE  # An upload tag may follow.
+HISTORY_MARKER = b"hist"  # Precedes a `history_id`, so that it can be told from a MAC without the key.
+RECEIPT_SIZE = POSITION.size + _MAC_SIZE  # An upload tag may follow.
 UPLOAD_TAG_SIZE = 4
 
 
@@ -37,7 +37,7 @@ def sign_receipt(
     upload_tag: bytes = b"",
 ) -> bytes:
     """`history_id` is empty, or has HISTORY_ID_SIZE bytes and halves the MAC. `upload_tag` may be empty."""
-    packed = _POSITION.pack(*position) + (_HISTORY_MARKER + history_id if history_id else b"")
+    packed = POSITION.pack(*position) + (HISTORY_MARKER + history_id if history_id else b"")
     mac_size = RECEIPT_SIZE - len(packed)
     mac = hashlib.blake2s(device_id + packed + upload_tag, key=receipt_key, digest_size=mac_size).digest()
     return packed + mac + upload_tag
@@ -45,7 +45,7 @@ def sign_receipt(
 
 def parse_receipt(receipt: bytes) -> LogPosition | None:
     is_size_valid = len(receipt) in (RECEIPT_SIZE, RECEIPT_SIZE + UPLOAD_TAG_SIZE)
-    return LogPosition(*_POSITION.unpack_from(receipt)) if is_size_valid else None
+    return LogPosition(*POSITION.unpack_from(receipt)) if is_size_valid else None
 
 
 def parse_upload_tag(receipt: bytes) -> bytes:
@@ -53,11 +53,9 @@ def parse_upload_tag(receipt: bytes) -> bytes:
 
 
 def parse_history_id(receipt: bytes) -> bytes:
-    start = _POSITION.size + len(_HISTORY_MARKER)
+    start = POSITION.size + len(HISTORY_MARKER)
     return (
-        receipt[start : start + HISTORY_ID_SIZE]
-        if receipt[_POSITION.size : start] == _HISTORY_MARKER
-        else b""
+        receipt[start : start + HISTORY_ID_SIZE] if receipt[POSITION.size : start] == HISTORY_MARKER else b""
     )
 
 

@@ -1,0 +1,192 @@
+"""The kernels that admit and answer a batch of requests. See docs/contributor/answers.md."""
+
+from enum import IntEnum
+from typing import Annotated, TypeAlias
+
+from splitrank.candidates.assembly import get_region, write_answer
+from splitrank.candidates.fields import OutcomeField, ResponseField
+from splitrank.candidates.layout import CLAIMS, LIBRARY, REQUEST, SNAPSHOT, Status, Workspace
+from splitrank.candidates.requests import decode_sync
+from splitrank.compilation import entry_point, kernel
+from splitrank.compilation.buffers import (
+    LENGTH_DELIMITED,
+    are_bytes_equal,
+    reserve_bytes,
+    store_little_endian,
+    write_bytes,
+    write_integer_field,
+    write_varint,
+)
+from splitrank.compilation.memory import INT64, SPAN, Fields, define_record, set_span, view_array
+from splitrank.gateway.authentication import AUTHENTICATOR, PLAINTEXT_SIZE, authenticate_device
+from splitrank.gateway.directory import select_gateways
+from splitrank.gateway.outcomes import OUTCOMES, resolve_receipt
+from splitrank.gateway.rate_limits import (
+    RATE_LIMITER,
+    admit_request,
+    admit_response,
+    get_usage,
+    limit_response_size,
+)
+from splitrank.protocol.messages import MAX_RECEIPTS_PER_SYNC, OutcomeStatus
+
+MAX_JOB_COUNT = 128
+MAX_REPORTED_LAG = 5
+
+
+class JobKind(IntEnum):
+    SYNC = 0
+    TOKEN = 1  # The message is the token of an upload, which the interpreter submits once it is admitted.
+    RESUMED_SYNC = 2  # An earlier batch has counted it against the device's limit.
+
+
+class LibraryState(IntEnum):
+    """How much of its library a device held, given the size that it allows."""
+
+    EMPTY = 0
+    FILLING = 1
+    OLD_VECTORS = 2
+    COMPLETE = 3
+
+
+JOB = define_record(
+    message=SPAN,
+    plaintext=SPAN,
+    request=REQUEST,
+    claims=CLAIMS,
+    outcome_statuses=(INT64, MAX_RECEIPTS_PER_SYNC),
+)
+COUNTS = define_record(
+    slates=(INT64, 2),  # By `is_personalized`.
+    libraries=(INT64, len(LibraryState)),
+    lags=(INT64, MAX_REPORTED_LAG + 2),  # The last is for a device without a model.
+    outcomes=(INT64, len(OutcomeStatus)),
+)
+_COLUMN = INT64, MAX_JOB_COUNT
+BATCH = define_record(
+    "job_count",
+    "next_index",  # A call that raises leaves it at the job in progress, where the next call continues.
+    "output_end",  # Of the completed responses.
+    unix_time="f8",
+    messages=SPAN,  # One after another.
+    shared_fields=SPAN,  # What every response has in common.
+    authenticator=SPAN,
+    limiter=SPAN,
+    outcomes=SPAN,
+    directory=SPAN,
+    plaintexts=SPAN,  # Of each job's token.
+    counts=COUNTS,
+    kinds=_COLUMN,
+    message_ends=_COLUMN,
+    byte_limits=_COLUMN,
+    statuses=_COLUMN,
+    response_starts=_COLUMN,  # In the workspace's output.
+    response_ends=_COLUMN,
+    jobs=(JOB, MAX_JOB_COUNT),
+)
+Batch: TypeAlias = Annotated[Fields, BATCH]
+
+
+@kernel
+def _admit_job(batch: Batch, index: int) -> int:
+    """Decode it, and check its token, its revocation and its request limit. Return a Status."""
+    job, start = batch.jobs[index], batch.message_ends[index - 1] if index else 0
+    set_span(job.message, batch.messages, start, batch.message_ends[index] - start)
+    set_span(job.plaintext, batch.plaintexts, index * PLAINTEXT_SIZE, PLAINTEXT_SIZE)
+    if batch.kinds[index] == JobKind.TOKEN:
+        set_span(job.request.token, job.message, 0, job.message.length)
+    elif not decode_sync(job.request, job.message):
+        return Status.MALFORMED.value
+    authenticator = view_array(batch.authenticator, AUTHENTICATOR)[0]
+    status = authenticate_device(authenticator, job.request.token, job.plaintext, batch.unix_time, job.claims)
+    if status == Status.ADMITTED and batch.kinds[index] != JobKind.RESUMED_SYNC:
+        limiter = view_array(batch.limiter, RATE_LIMITER)[0]
+        if not admit_request(limiter, get_usage(limiter, job.claims.device_id)):
+            return Status.RATE_LIMITED.value
+    return status
+
+
+@kernel
+def _write_outcome(writer: Fields, status: int, version: int) -> None:
+    write_varint(writer, ResponseField.OUTCOMES << 3 | LENGTH_DELIMITED)
+    length_offset = reserve_bytes(writer, 1)
+    write_integer_field(writer, OutcomeField.STATUS, status)
+    write_integer_field(writer, OutcomeField.VERSION, version)
+    store_little_endian(writer.buffer, length_offset, 1, writer.end - length_offset - 1)
+
+
+@kernel
+def _write_leading_fields(work: Workspace, batch: Batch, index: int) -> None:
+    job, scratch, outcomes = batch.jobs[index], work.scratch, view_array(batch.outcomes, OUTCOMES)[0]
+    scratch.end = 0
+    write_bytes(scratch, batch.shared_fields)
+    for receipt_index in range(job.request.receipt_count):
+        receipt = job.request.receipts[receipt_index]
+        status, version = resolve_receipt(
+            work.miss, outcomes, job.claims.device_id, receipt, index, receipt_index
+        )
+        _write_outcome(scratch, status, version)
+        job.outcome_statuses[receipt_index] = status
+    set_span(work.leading_fields, scratch.buffer, 0, scratch.end)
+
+
+@kernel
+def _classify_library(work: Workspace, job: Fields) -> LibraryState:
+    request, region = job.request, get_region(work, job.claims)
+    if not (request.block_count and are_bytes_equal(request.library_id, region.library_id)):
+        return LibraryState.EMPTY
+    if request.block_count < min(request.max_block_count, view_array(region.library, LIBRARY)[0].block_count):
+        return LibraryState.FILLING
+    has_space = are_bytes_equal(request.feature_space, view_array(work.snapshot, SNAPSHOT)[0].feature_space)
+    has_vectors = has_space and request.vector_block_count >= request.block_count
+    return LibraryState.COMPLETE if has_vectors else LibraryState.OLD_VECTORS
+
+
+@kernel
+def _count_answer(work: Workspace, counts: Fields, job: Fields) -> None:
+    request = job.request
+    lag = min(view_array(work.snapshot, SNAPSHOT)[0].model_version - request.model_version, MAX_REPORTED_LAG)
+    counts.libraries[_classify_library(work, job).value] += 1
+    counts.slates[work.is_personalized] += 1
+    counts.lags[lag if request.model_version else MAX_REPORTED_LAG + 1] += 1
+    for index in range(request.receipt_count):
+        counts.outcomes[job.outcome_statuses[index]] += 1
+
+
+@kernel
+def _answer_job(work: Workspace, batch: Batch, index: int) -> int:
+    """Return a Status. It changes no count before the response is complete, so it can be repeated."""
+    job, snapshot = batch.jobs[index], view_array(work.snapshot, SNAPSHOT)[0]
+    request, max_bytes = job.request, batch.byte_limits[index]
+    if request.model_version > snapshot.model_version or request.catalog_revision > snapshot.revision:
+        return Status.DEVICE_AHEAD.value
+    limiter = view_array(batch.limiter, RATE_LIMITER)[0]
+    usage = get_usage(limiter, job.claims.device_id)
+    _write_leading_fields(work, batch, index)
+    select_gateways(work, batch.directory, job.claims.device_id)
+    work.output.end = batch.output_end
+    status = write_answer(work, request, job.claims, limit_response_size(limiter, usage, max_bytes))
+    if status != Status.ANSWERED:
+        return status
+    _count_answer(work, batch.counts, job)
+    # Datagrams do not carry a larger body. It counts when the device repeats its request over HTTPS.
+    if not admit_response(
+        limiter, usage, min(work.output.end - batch.output_end, max_bytes), request.block_count > 0
+    ):
+        return Status.RATE_LIMITED.value
+    batch.response_starts[index], batch.response_ends[index] = batch.output_end, work.output.end
+    batch.output_end = work.output.end
+    return status
+
+
+@entry_point
+def process_jobs(work: Workspace, batch: Batch, answers_syncs: bool) -> int:
+    """Admit the RECEIVED jobs from `next_index` on, and answer the ADMITTED syncs. Return the job count."""
+    while batch.next_index < batch.job_count:
+        index = batch.next_index
+        if batch.statuses[index] == Status.RECEIVED:
+            batch.statuses[index] = _admit_job(batch, index)
+        if answers_syncs and batch.statuses[index] == Status.ADMITTED and batch.kinds[index] != JobKind.TOKEN:
+            batch.statuses[index] = _answer_job(work, batch, index)
+        batch.next_index += 1
+    return int(batch.job_count)
