@@ -29,6 +29,7 @@ from splitrank.environment import get_monotonic_time
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT
 
 _MAX_CACHED_OVERLAY_BYTES = 64 << 20  # For all regions, and an eighth of it for one.
+_MAX_FRAGMENT_BYTES = 16 << 20  # Of one region. A planned library has at most a quarter of this.
 # To share its overlay with others, a cursor is rounded down by less than 2**-bits of the changes since.
 _VECTOR_PRECISION_BITS = 3
 _OFFER_PRECISION_BITS = 5, 1  # The second applies while the encoding budget is exhausted.
@@ -57,7 +58,7 @@ class RegionLibrary:
         self._blocks: dict[int, Frames] = {}
         self._vector_blocks: dict[int, Frames] = {}
         self._offers = OverlayCache(budget)
-        self.fragments = FragmentTable()  # Of the current revision and feature space.
+        self.fragments = FragmentTable(_MAX_FRAGMENT_BYTES)  # Of the current revision and feature space.
         self._rows: RowCache = {}
         self.withdrawals = WithdrawalList(step.encoder.region)
         self._fill_revision, self._fill_revision_expiry = 0, 0.0
