@@ -14,6 +14,7 @@ import pytest
 from fixtures.aggregation import erase_stores
 from fixtures.clocks import override_clock
 from fixtures.cluster import create_items
+from fixtures.kernels import fetch_outcome, get_outcome
 from fixtures.waiting import wait_until
 from splitrank.access.change_log import read_entries
 from splitrank.admin.backup import create_backup, restore_backup
@@ -111,7 +112,7 @@ async def test_restore_after_losing_every_disk_starts_a_new_epoch(tmp_path):
                 (after_backup, Outcome(OutcomeStatus.LOST, 0)),
                 (after_restore, Outcome(OutcomeStatus.COUNTED, epoch + 1)),
             ]:
-                assert [await versions.fetch_outcome(position) for position in positions] == [expected] * 4
+                assert [await fetch_outcome(versions, position) for position in positions] == [expected] * 4
             assert (await audit_version(operator.stores, epoch + 1)).is_match
             catalog = await operator.catalog.get_summary()
             assert catalog.item_count == len(ITEMS)
@@ -222,7 +223,7 @@ async def test_backup_after_a_recovery_restores_above_every_later_version(tmp_pa
     async with open_operator(LocalCluster.create(tmp_path / "new").config) as operator:
         manifest = await restore_backup(operator, tmp_path / "backup", ignore_progress)
         await (versions := VersionFollower(operator.stores)).refresh()
-        assert versions.get_outcome(LogPosition(0, 0, 1, 1)).status == OutcomeStatus.LOST
+        assert get_outcome(versions, LogPosition(0, 0, 1, 1)).status == OutcomeStatus.LOST
     assert manifest.model.version > lost_version > 100_000
 
 

@@ -20,6 +20,7 @@ from fixtures.aggregation import (
 )
 from fixtures.clocks import override_clock
 from fixtures.cluster import create_items
+from fixtures.kernels import ReceiptResolver
 from fixtures.seeds import list_seeds
 from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
@@ -32,12 +33,10 @@ from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import load_node_config
 from splitrank.environment import get_environment, get_unix_time
 from splitrank.errors import SplitRankError
-from splitrank.gateway.sync import SyncService
 from splitrank.membership.heartbeats import Heartbeat, MembershipFollower, get_heartbeat_key
-from splitrank.protocol.messages import OutcomeStatus, SyncResponse
+from splitrank.protocol.messages import OutcomeStatus
 from splitrank.protocol.receipts import LogPosition, parse_receipt, parse_upload_tag, sign_receipt
 from splitrank.protocol.refusals import RefusalCode
-from splitrank.protocol.wire import decode_content
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.compatibility import OWN_FORMAT, ClusterFormat
 from splitrank.store.fencing import require_recovery
@@ -89,11 +88,8 @@ async def recover_image(operator, image):
 
 async def fetch_statuses(operator, receipt_key, device_id, receipts):
     await (versions := VersionFollower(operator.stores)).refresh()
-    service = SyncService(operator.config, receipt_key, versions, packs=None)
-    return [
-        decode_content(service._resolve_receipt(device_id, receipt), SyncResponse).outcomes[0].status
-        for receipt in receipts
-    ]
+    resolver = ReceiptResolver(versions, receipt_key)
+    return [resolver.resolve_receipt(device_id, receipt).status for receipt in receipts]
 
 
 async def read_device_digests(store, epoch):

@@ -45,7 +45,7 @@ async def find_products(writer, names):
         (expected,) = orders.find_items(compute_item_key(item.item_id))
         assert orders.find_items(compute_item_key(name) + compute_item_key(item.item_id)) == [expected]
         assert orders.find_items(compute_item_key(name)) == [expected]
-        assert find_item_number(view, name) == expected[0]
+        assert find_item_number(view, name) == expected
     for name in {*names} - items.keys() - {*ITEM_IDS}:  # A removed item keeps its key until a compaction.
         assert not orders.find_items(compute_item_key(name)) and find_item_number(view, name) is None
     return {name: item.item_id for name, item in items.items()}

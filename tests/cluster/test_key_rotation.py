@@ -8,7 +8,9 @@ import pytest
 
 from fixtures.clocks import override_clock
 from fixtures.cluster import run_cluster
+from fixtures.kernels import verify_token
 from fixtures.waiting import wait_until
+from splitrank.candidates.layout import Status
 from splitrank.cluster.deployment import create_node_configs
 from splitrank.cluster.joining import _JoinResponse, _select_key_file, _select_response
 from splitrank.cluster.key_rotation import activate_key, add_key, retire_keys
@@ -18,7 +20,6 @@ from splitrank.gateway.worker import GatewayWorker
 from splitrank.membership.heartbeats import MembershipFollower, send_heartbeat
 from splitrank.membership.probes import NodeState
 from splitrank.protocol.messages import SYNC_PATH, SyncRequest
-from splitrank.protocol.refusals import RefusalError
 from splitrank.protocol.token_format import parse_token
 from splitrank.protocol.tokens import TokenKeys, issue_token
 from splitrank.protocol.wire import encode_message
@@ -114,11 +115,9 @@ class KeyComparison:
     def is_accepted_a_day_later(self, token_keys):
         with override_clock(get_monotonic_time=lambda: time.monotonic() + 86400):
             self.worker._update_staleness()
-        with contextlib.suppress(RefusalError):
-            token = parse_token(issue_token(token_keys, "phone"))
-            self.worker.service.token_verifier.verify_token(token, time.time())
-            return not self.worker.service.key_error
-        return False
+        token = parse_token(issue_token(token_keys, "phone"))
+        status, _ = verify_token(self.worker.authenticator, token, time.time())
+        return status is Status.ADMITTED and not self.worker.service.key_error
 
 
 @pytest.fixture(params=[1, 255], ids=["first_key", "last_key"])

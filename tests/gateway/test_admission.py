@@ -1,10 +1,13 @@
+from collections import Counter
+from contextlib import nullcontext
 from random import Random
 
 import pytest
 
+from fixtures.kernels import Limiter
 from fixtures.seeds import list_seeds
 from splitrank.gateway.admission import AdmissionController, RoundBudget, ShedLevel
-from splitrank.gateway.rate_limits import EXCHANGE_BYTES, DeviceRateLimiter
+from splitrank.gateway.rate_limits import EXCHANGE_BYTES
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 
 
@@ -44,7 +47,7 @@ def test_short_queue_that_never_drains_sheds_uploads():
 
 
 def test_request_limit_applies_to_one_device_for_one_window():
-    limiter = DeviceRateLimiter(request_limit=2, byte_limit=1)
+    limiter = Limiter(request_limit=2, byte_limit=1)
     for device_id in (b"flooding", b"flooding", b"other"):
         limiter.admit_request(device_id)
     with pytest.raises(RefusalError) as raised:
@@ -55,7 +58,7 @@ def test_request_limit_applies_to_one_device_for_one_window():
 
 
 def test_byte_limit_allows_one_burst_and_then_a_low_rate():
-    limiter, admitted_counts = DeviceRateLimiter(request_limit=100, byte_limit=64_000), [0] * 4
+    limiter, admitted_counts = Limiter(request_limit=100, byte_limit=64_000), [0] * 4
     for window in range(4):
         with pytest.raises(RefusalError, match="64000 bytes"):
             while True:
@@ -77,7 +80,7 @@ def test_drops_and_a_queue_of_connections_raise_the_level_although_served_reques
 
 
 def test_device_gets_a_small_response_after_two_downloads_of_very_large_items():
-    limiter = DeviceRateLimiter(request_limit=100, byte_limit=8 << 20)
+    limiter = Limiter(request_limit=100, byte_limit=8 << 20)
     for byte_count in [3_060_000, 1_520_000] * 2:  # The first blocks, and a campaign's items.
         limiter.admit_response(b"device", byte_count)
     limiter.end_window()
@@ -86,7 +89,7 @@ def test_device_gets_a_small_response_after_two_downloads_of_very_large_items():
 
 @pytest.mark.parametrize(("byte_count", "expected_count"), [(EXCHANGE_BYTES, 120), (1_000_000, 4)])
 def test_reserve_of_a_full_bucket_is_bounded(byte_count, expected_count):
-    limiter, admitted_count = DeviceRateLimiter(request_limit=100, byte_limit=8 << 20), 0
+    limiter, admitted_count = Limiter(request_limit=100, byte_limit=8 << 20), 0
     limiter.admit_response(b"replaying", 16 << 20)
     assert limiter.limit_response_size(b"replaying", 1 << 22) == EXCHANGE_BYTES
     assert limiter.limit_response_size(b"other", 1 << 22) == 1 << 22
@@ -128,3 +131,23 @@ def test_budget_is_flat_always_serves_syncs_and_returns_to_idle_after_any_load(s
     for _ in range(40):
         admission.end_window()
     assert admission.budget == RoundBudget()
+
+
+@pytest.mark.parametrize("seed", list_seeds(3))
+def test_limits_hold_while_the_table_grows_and_shrinks(seed):
+    rng, limiter = Random(seed), Limiter(request_limit=2, byte_limit=640)
+    byte_counts = Counter()
+    for device_count in (3000, 10, 900, 3000):
+        request_counts = Counter()
+        for _ in range(2 * device_count):
+            device = b"%d" % rng.randrange(device_count)
+            request_counts[device] += 1
+            is_full = byte_counts[device] >= 640
+            assert (limiter.limit_response_size(device, 1 << 22) == EXCHANGE_BYTES) == is_full
+            with pytest.raises(RefusalError) if request_counts[device] > 2 else nullcontext():
+                limiter.admit_request(device)
+            if not is_full:
+                limiter.admit_response(device, byte_count := rng.choice((5, 330, 650)))
+                byte_counts[device] += byte_count
+        limiter.end_window()
+        byte_counts -= Counter(dict.fromkeys(byte_counts, 10))

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from fixtures.kernels import encode_gateways
 from splitrank.config.gateway import GatewayConfig
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.config.store import StoreConfig
@@ -89,6 +90,6 @@ def test_nodes_adopted_in_steps_give_the_same_encoded_lists():
         stepwise.set_live_nodes(NODES, max_new_count=2)
     for device_id in DEVICE_IDS[:200]:
         expected_field = encode_fields(SyncResponse, gateways=direct.list_gateways(device_id))
-        assert stepwise.encode_gateways(device_id) == expected_field
+        assert encode_gateways(stepwise, device_id) == expected_field
     direct.set_live_nodes(())
-    assert direct.encode_gateways(DEVICE_IDS[0]) == b""
+    assert encode_gateways(direct, DEVICE_IDS[0]) == b""

@@ -13,10 +13,12 @@ import pytest_asyncio
 
 from fixtures.clocks import override_clock
 from fixtures.http_client import HttpConnection
+from fixtures.kernels import charge_response, verify_token
 from fixtures.overload import start_shedding_uploads
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.aggregation.version_records import LATEST_KEY
+from splitrank.candidates.layout import Status
 from splitrank.catalog.head import read_head
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.cluster.launcher import LocalCluster
@@ -42,7 +44,7 @@ from splitrank.protocol.messages import (
 )
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.sync_body import decode_sync_body
-from splitrank.protocol.token_format import parse_token
+from splitrank.protocol.token_format import get_device_id, parse_token
 from splitrank.protocol.tokens import TokenKeys, issue_token
 from splitrank.protocol.versions import Manifest
 from splitrank.protocol.wire import decode_response, encode_message
@@ -257,9 +259,7 @@ async def test_one_token_cannot_pull_unlimited_bytes(gateway):
 async def test_device_over_its_byte_limit_still_gets_a_removal(gateway):
     token, first = gateway.issue_token(), await gateway.sync_to_latest()
     worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)
-    worker._rate_limiter.admit_response(
-        worker.service.token_verifier.verify_token(token, time.time()).device_id, 100 * BYTE_LIMIT
-    )
+    charge_response(worker._rate_limiter, get_device_id(token), 100 * BYTE_LIMIT)
     await gateway.operator.set_recalls([ITEMS[2].item_id], is_recalled=True)
     names = ("model_version", "library_id", "catalog_revision", "block_count", "vector_block_count")
     fields = {name: getattr(first, name) for name in names} | {"feature_space": first.model.feature_space}
@@ -337,7 +337,10 @@ async def test_key_file_that_is_replaced_while_a_worker_starts_is_loaded(gateway
         services = group.create_task(worker.run_services())
         await wait_until(lambda: not worker.get_unready_reason())
         services.cancel()
-    assert worker.service.token_verifier.verify_token(parse_token(issue_token(new_keys, "a")), time.time())
+    assert (
+        verify_token(worker.authenticator, parse_token(issue_token(new_keys, "a")), time.time())[0]
+        is Status.ADMITTED
+    )
 
 
 async def test_retry_parameters_reach_devices(gateway):

@@ -18,6 +18,7 @@ from fixtures.aggregation import (
     create_upload,
     erase_stores,
 )
+from fixtures.kernels import get_outcome
 from fixtures.waiting import wait_until
 from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.log import MissingBatchError, Seal, ShardLog
@@ -157,7 +158,7 @@ async def test_publishers_flush_a_buffer_that_holds_only_a_stale_upload(start_ha
     for coroutine in (follower.run(), *(run_publisher(harness.config, harness.stores) for _ in range(3))):
         harness.start_task(coroutine)
     assert (await follower.wait_for_version(3)).model.weights == create_starting_weights().tobytes()
-    assert follower.get_outcome(position) == Outcome(OutcomeStatus.STALE, 3)
+    assert get_outcome(follower, position) == Outcome(OutcomeStatus.STALE, 3)
 
 
 @pytest.mark.virtual_time
@@ -287,8 +288,8 @@ async def test_outcome_of_an_uncached_version_is_pending_until_it_is_loaded(star
     await restore_backup(harness, await read_entries(harness.stores.control, "shards/"), 5000)
     follower = VersionFollower(harness.stores)
     await follower.refresh()
-    assert follower.get_outcome(position).status == OutcomeStatus.PENDING
-    await wait_until(lambda: follower.get_outcome(position) == Outcome(OutcomeStatus.COUNTED, 2))
+    assert get_outcome(follower, position).status == OutcomeStatus.PENDING
+    await wait_until(lambda: get_outcome(follower, position) == Outcome(OutcomeStatus.COUNTED, 2))
 
 
 async def restore_backup(harness, shard_entries, version_floor, version_entries=None):
@@ -346,8 +347,8 @@ async def test_processes_that_outlive_a_restore_forget_the_lost_history(start_ha
     assert await harness.submit_all(uploads) == positions
     await harness.assert_counted_once(positions)
     await follower.refresh()
-    assert {follower.get_outcome(position).status for position in lost} == {OutcomeStatus.LOST}
-    assert {follower.get_outcome(position).version for position in positions} == {11}
+    assert {get_outcome(follower, position).status for position in lost} == {OutcomeStatus.LOST}
+    assert {get_outcome(follower, position).version for position in positions} == {11}
 
 
 async def test_restore_accepts_logs_that_are_older_than_the_versions(start_harness):

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from fixtures.aggregation import erase_stores
 from fixtures.catalog import open_catalog
+from fixtures.kernels import fetch_outcome
 from splitrank.access.revocations import RevocationFollower
 from splitrank.admin.backup import restore_backup
 from splitrank.admin.operator import Operator
@@ -150,12 +151,14 @@ class Cluster:
         follower = VersionFollower(self.stores)
         await follower.refresh()
         for position in self.ledger.positions:
-            outcome = await follower.fetch_outcome(position)
+            outcome = await fetch_outcome(follower, position)
             assert outcome.status in (OutcomeStatus.COUNTED, OutcomeStatus.STALE)
         # An import into erased stores creates another cluster, which earlier receipts do not belong to.
         is_same_cluster = manifests[0] in self.backups[0].ledger.manifests
         positions = self.positions if is_same_cluster else self.ledger.positions
-        receipt_counts = Counter([(await follower.fetch_outcome(position)).version for position in positions])
+        receipt_counts = Counter(
+            [(await fetch_outcome(follower, position)).version for position in positions]
+        )
         record = await read_latest_record(self.stores.control)
         for manifest in manifests:
             upload_count = sum(tally.delta_count + tally.comparison_count for tally in manifest.tallies)
