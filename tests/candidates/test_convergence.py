@@ -35,7 +35,7 @@ SMALL_LIMITS = {
     "catalog.plans._PLANNING_COST_PER_CHANGE": 20,
     "candidates.offers._CHUNK_ROW_COUNT": 32,
     "candidates.offers._MIN_RESTOCKED_COUNT": -30,
-    "candidates.compact.PACK_BOUNDARIES": (0, 2, 5, 6, 255),
+    "candidates.pack_listing.PACK_BOUNDARIES": (0, 2, 5, 6, 255),
     "candidates.packs.PACK_BOUNDARIES": (0, 2, 5, 6, 255),
     "candidates.packs._MIN_TAIL_ROW_COUNT": 2000,
 }

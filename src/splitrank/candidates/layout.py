@@ -150,6 +150,7 @@ POLICY = define_record(
     "is_busy",
     "is_overloaded",
     "is_encoding_limited",
+    pack_boundaries=SPAN,  # A byte each.
     pack_url_field=SPAN,
 )
 # One device's library, as it changes while its response is assembled. A position is a revision and an index.

@@ -5,7 +5,7 @@ from itertools import accumulate, pairwise
 import numpy as np
 
 from splitrank.candidates.change_counts import count_changes, round_start
-from splitrank.candidates.compact import BOUNDARIES, find_boundary, get_detail_revision
+from splitrank.candidates.compact import find_boundary, get_boundary, get_detail_revision
 from splitrank.candidates.continuations import Cursor
 from splitrank.candidates.encoding_budget import EncodingPendingError
 from splitrank.candidates.fields import encode_value
@@ -57,6 +57,7 @@ class PackLister:
             "lists_packs": self.lists_packs,
             "is_busy": self.is_busy,
             "is_overloaded": self.is_overloaded,
+            "pack_boundaries": bytes(PACK_BOUNDARIES),
             "pack_url_field": self.url_field,
         }
 
@@ -132,15 +133,15 @@ def is_pack_due(work: Workspace, kind: int, step: int) -> bool:
 @kernel
 def _get_pack_range(work: Workspace, kind: int) -> tuple[int, int]:
     """Return the `start` of the first PackKey, and the `block_count` of the last."""
-    update = work.update
+    update, start, end_block = work.update, 0, max(work.update.block_count, 1)
     if kind == PackKind.BLOCKS:
-        return BOUNDARIES[find_boundary(update.block_count + 1) - 1], BOUNDARIES[
-            find_boundary(update.max_count)
-        ]
-    start = (
-        round_start(get_detail_revision(update), work.checkpoint_revision) if kind == PackKind.DETAILS else 0
-    )
-    return start, BOUNDARIES[find_boundary(max(update.block_count, 1))]
+        start, end_block = (
+            get_boundary(work, find_boundary(work, update.block_count + 1) - 1),
+            update.max_count,
+        )
+    elif kind == PackKind.DETAILS:
+        start = round_start(get_detail_revision(update), work.checkpoint_revision)
+    return start, get_boundary(work, find_boundary(work, end_block))
 
 
 @kernel
