@@ -36,6 +36,7 @@ def start_demo(
 
     Example: splitrank demo --nodes 3 --catalog products_export.csv
     """
+    from splitrank.demo.kernels import run_while_compiling
     from splitrank.demo.narration import run_demo
     from splitrank.runtime.signals import run_until_terminated
 
@@ -46,9 +47,11 @@ def start_demo(
         from splitrank.demo.web import run_web_demo
 
         demo = run_web_demo(console, show_progress, node_count, shop_items, port, image_hosts or ())
-        asyncio.run(run_until_terminated(demo))
+        asyncio.run(run_until_terminated(run_while_compiling(demo)))
         return
     has_passed = asyncio.run(
-        run_until_terminated(run_demo(console, show_progress, node_count, shop_items, seed))
+        run_until_terminated(
+            run_while_compiling(run_demo(console, show_progress, node_count, shop_items, seed))
+        )
     )
     raise typer.Exit(0 if has_passed else 1)

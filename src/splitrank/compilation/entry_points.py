@@ -33,6 +33,11 @@ class EntryPoint:
         return result.item() if isinstance(result, np.generic) else result
 
 
+def is_interpreted() -> bool:
+    """Return whether a call of some entry point would be interpreted now."""
+    return any(not (each.compiled_function or each.waits_for_compiler) for each in _entry_points)
+
+
 def list_entry_points(module_name: str) -> list[Callable[..., Any]]:
     """They are compiled into one object file."""
     return [each.function for each in _entry_points if each.function.__module__ == module_name]

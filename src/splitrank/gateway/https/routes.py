@@ -10,6 +10,7 @@ import msgspec
 
 from splitrank.candidates.encoding_budget import EncodingPendingError
 from splitrank.candidates.packs import PackStore
+from splitrank.compilation.entry_points import is_interpreted
 from splitrank.environment import get_unix_time
 from splitrank.gateway.admission import AdmissionController
 from splitrank.gateway.datagram.tickets import TicketSealer
@@ -69,6 +70,7 @@ _LATEST_MANIFEST_HEAD = format_head(HTTPStatus.OK, f"Content-Type: {CONTENT_TYPE
 _HEALTHY = Response(
     format_head(HTTPStatus.OK, "Content-Type: text/plain", "Cache-Control: no-store"), b"ok\n"
 )
+_INTERPRETED = Response(_HEALTHY.head, b"ok, but slow: the kernels are interpreted\n")
 _REPORT_HEAD = format_head(HTTPStatus.OK, "Content-Type: application/json", "Cache-Control: no-store")
 _PREFLIGHT = Response(
     format_head(
@@ -157,7 +159,9 @@ class HttpRoutes:
         if head.path == HEAD_REPORT_PATH:
             return Response(_REPORT_HEAD, msgspec.json.encode(self._get_head_report()))
         reason = self._get_unready_reason() if head.path == "/readyz" else ""
-        return format_refusal(Refusal(RefusalCode.RETRY_ELSEWHERE, reason)) if reason else _HEALTHY
+        if reason:
+            return format_refusal(Refusal(RefusalCode.RETRY_ELSEWHERE, reason))
+        return _INTERPRETED if head.path == "/readyz" and is_interpreted() else _HEALTHY
 
     async def _finish_reply(
         self, head: RequestHead, source_host: str, reply: asyncio.Future[Reply]
