@@ -99,7 +99,7 @@ class SyncAssembler:
         last_key, repeat_count = None, 0
         while True:
             try:
-                return entry_point(self.work.fields, *arguments)
+                return entry_point(self.work, *arguments)
             except MissingFragmentError:
                 key = self._miss.item()
             except BufferFullError:
@@ -160,6 +160,6 @@ class SyncAssembler:
         sync = Record(
             SINGLE_SYNC, max_bytes=max_bytes, message=encode_message(request), claims=claims_record.fields
         )
-        if (status := self.run_kernel(answer_single_sync, sync.fields)) != Status.ANSWERED:
+        if (status := self.run_kernel(answer_single_sync, sync)) != Status.ANSWERED:
             raise create_refusal(status, request.rules_revision)
         return bytes(self.output[: self._output_writer["end"]])

@@ -1,5 +1,6 @@
 """The rules of a device's arms and campaigns, and their promoted items, as cached response fields."""
 
+from bisect import bisect_right
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
 from itertools import accumulate, chain, pairwise, starmap
@@ -9,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.candidates.frames import Change, FrameEncoder, Plan, find_changed_slots
+from splitrank.candidates.frames import Change, FrameEncoder, Plan, SlotRevisions, find_changed_slots
 from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.candidates.overlays import ENTRY_BYTES
 from splitrank.catalog.view import AVAILABILITIES, ITEMS, PRICES, PRIORS, REVISION_DTYPE, Availability
@@ -22,6 +23,7 @@ from splitrank.protocol.rules import NO_RULES, RULES_DIGEST_SIZE, CampaignRule, 
 from splitrank.protocol.wire import encode_fields
 
 _MAX_CACHED_BYTES = 16 << 20
+_MAX_LIBRARY_COUNT = 512
 
 
 class _RegionCampaigns(NamedTuple):
@@ -34,6 +36,15 @@ class _RegionCampaigns(NamedTuple):
     last_revisions: Sequence[int] = ()  # At which the rows of its promoted items last changed.
 
 
+class _PromotedItems(NamedTuple):
+    """The small library of some campaigns in one region, until one of its items changes."""
+
+    last_revision: int
+    plan: Plan
+    slot_revisions: SlotRevisions
+    change_revisions: list[int]  # Ascending. Devices between two of them lack the same changes.
+
+
 class CampaignTracker:
     """All campaigns in one feature space. It follows the catalog once for each region, whatever the arms."""
 
@@ -44,6 +55,7 @@ class CampaignTracker:
         self._item_numbers = np.zeros(0, "<u4")  # Of all campaigns, one after another.
         self._parts: list[slice] = []
         self._regions: dict[str, _RegionCampaigns] = {}
+        self._libraries: dict[tuple[str, bytes], _PromotedItems] = {}  # By region and item numbers.
         self._updates: dict[tuple[object, ...], bytes] = {}
         self._update_bytes = 0
 
@@ -91,19 +103,30 @@ class CampaignTracker:
         """Return the field with what changed after `since_revision`; for 0, with every promoted item."""
         state = self._regions[encoder.region]
         last_revision = max([state.last_revisions[index] for index in indexes], default=0)
-        key = encoder.region, state.item_numbers, indexes, since_revision, last_revision
+        numbers = self.list_promoted_items(state, indexes)
+        library_key = encoder.region, numbers.tobytes()
+        library = self._libraries.get(library_key)
+        if library is None or library.last_revision != last_revision:
+            if len(self._libraries) >= _MAX_LIBRARY_COUNT:
+                del self._libraries[next(iter(self._libraries))]
+            library = self._libraries[library_key] = _read_promoted_items(encoder, numbers, last_revision)
+        key = library_key, last_revision, bisect_right(library.change_revisions, since_revision)
         if key not in self._updates:
-            numbers = self.list_promoted_items(state, indexes)
-            encoder = replace(encoder, plan=Plan(numbers, np.ones(len(numbers), np.uint64)))
-            revisions = encoder.read_slot_revisions(
-                encoder.plan.sorted_slots, None, list(Change)[: Change.RELATED]
-            )
-            frames = encoder.encode_overlay(find_changed_slots(revisions, since_revision), MAX_RESPONSE_BYTES)
+            changed_slots = find_changed_slots(library.slot_revisions, since_revision)
+            frames = replace(encoder, plan=library.plan).encode_overlay(changed_slots, MAX_RESPONSE_BYTES)
             while self._update_bytes > _MAX_CACHED_BYTES:
                 self._update_bytes -= ENTRY_BYTES + len(self._updates.pop(next(iter(self._updates))))
             self._updates[key] = encode_fields(SyncResponse, promoted_updates=frames.content)
             self._update_bytes += ENTRY_BYTES + len(self._updates[key])
         return self._updates[key]
+
+
+def _read_promoted_items(
+    encoder: FrameEncoder, numbers: NDArray[np.uint32], last_revision: int
+) -> _PromotedItems:
+    plan, changes = Plan(numbers, np.ones(len(numbers), np.uint64)), list(Change)[: Change.RELATED]
+    revisions = replace(encoder, plan=plan).read_slot_revisions(plan.sorted_slots, None, changes)
+    return _PromotedItems(last_revision, plan, revisions, np.unique(revisions).tolist())
 
 
 def _create_rule(name: str, campaign: Campaign, item_numbers: bytes) -> CampaignRule:

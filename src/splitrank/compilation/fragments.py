@@ -111,7 +111,7 @@ class FragmentTable:
         if not self._free_count:
             self._resize_entries()
         address, length = locate_buffer(content)
-        _store_entry(self.record.fields, *key, address, length)
+        _store_entry(self.record, *key, address, length)
         size = _OVERHEAD_BYTES + (content.count_bytes() if isinstance(content, Record) else length)
         self._fragments[key] = content, size
         self._byte_count += size
@@ -119,7 +119,7 @@ class FragmentTable:
 
     def discard_fragment(self, key: FragmentKey) -> None:
         if key in self._fragments:
-            _store_entry(self.record.fields, *key, 0, 0)
+            _store_entry(self.record, *key, 0, 0)
             self._byte_count -= self._fragments.pop(key)[1]
 
     def clear_fragments(self) -> None:
@@ -134,6 +134,6 @@ class FragmentTable:
     def _resize_entries(self) -> None:
         entries = np.zeros(self._count_needed_entries(), _ENTRY)
         resized = Record(_TABLE, entries=entries)
-        _copy_entries(resized.fields, self.record.fields)
+        _copy_entries(resized, self.record)
         self.record.set_fields(entries=entries)
         self._free_count = len(entries) // 2 - len(self._fragments)

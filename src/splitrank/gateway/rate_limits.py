@@ -111,7 +111,7 @@ class DeviceRateLimiter:
     def _rebuild_table(self, device_count: int, *, ends_window: bool) -> None:
         entries = np.zeros(max(1 << (2 * device_count).bit_length(), _MIN_ENTRY_COUNT), _USAGE)
         rebuilt = Record(RATE_LIMITER, hash_seed=self._hash_seed, entries=entries)
-        _copy_entries(rebuilt.fields, self.record.fields, ends_window)
+        _copy_entries(rebuilt, self.record, ends_window)
         self.record.set_fields(entries=entries, used_count=rebuilt.fields["used_count"])
         self._max_used_count = len(entries) // 2
 
