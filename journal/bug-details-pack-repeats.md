@@ -14,4 +14,4 @@ The overlay then emptied slots that the pack had just filled, and set the detail
 | Send rows instead of the pack that was just applied | If they exceed one response, the next sync lists the pack again, which sets the details back again |
 | Never round past any assignment | Each swap of the last minute would then need its own overlay of a sale |
 
-**Test.** Seed 69.
+**Test.** `test_offers_after_the_checkpoint_empty_no_slot_that_was_assigned_before_it`. It replaced seed 69, whose history changed with the gateway's draws.

@@ -9,4 +9,4 @@ In the lost history the region had a longer plan of its own. The restored catalo
 
 **Fix.** No step is computed across a change of `catalog_id`.
 
-**Test.** Seed 666.
+**Test.** `test_replica_follows_a_restore_that_lacks_the_longer_plan_of_a_region`. It replaced seed 666, whose history changed with the gateway's draws.

@@ -477,6 +477,19 @@ def test_new_space_has_vectors_for_a_full_slate_while_reassigned_slots_are_empty
     assert sum(any(item.vector) for item in client.get_slate().values()) >= 300
 
 
+def test_offers_after_the_checkpoint_empty_no_slot_that_was_assigned_before_it(catalog, client):
+    """Only the checkpoint's pack would refill it, and the same offers follow that pack."""
+    catalog.apply_changes([create_item(8000, sales_rank=1)], ["item-0"])
+    change_items(catalog, 7000, draw_image)
+    client.catch_up(catalog)
+    change_items(catalog, 300, draw_price)
+    assert next(iter(list_checkpoints(catalog.view))) == client.cache.state.catalog_revision
+    catalog.pack_lister.lists_packs = False
+    response = client.sync_catalog(catalog)
+    assert response.offers and not any(each.emptied_slots for each in response.offers)
+    check_equals_new_library(catalog, client)
+
+
 def test_swaps_and_new_pages_leave_the_checkpoint_as_it_is(catalog):
     weights = create_initial_weights()
     for index in range(4):

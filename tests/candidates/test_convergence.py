@@ -177,10 +177,10 @@ def disturb_client(rng, client, backups):
 
 @pytest.mark.slow
 @pytest.mark.virtual_time
-@pytest.mark.parametrize("seed", list_seeds(4, regression_seeds=(69, 666)))
+@pytest.mark.parametrize("seed", list_seeds(4))
 async def test_offers_are_always_current_and_the_library_converges(seed, tmp_path, monkeypatch):
-    rng = random.Random(seed)
-    monkeypatch.setattr(EncodingBudget, "is_exhausted", property(lambda _: rng.random() < 0.2))
+    rng, budget_rng = random.Random(seed), random.Random(-seed - 1)  # Only the gateway uses the second.
+    monkeypatch.setattr(EncodingBudget, "is_exhausted", property(lambda _: budget_rng.random() < 0.2))
     monkeypatch.setattr("splitrank.candidates.library._OFFER_PRECISION_BITS", (rng.randrange(1, 4), 0))
     monkeypatch.setattr(
         "splitrank.candidates.pack_listing._MAX_BACKLOG_BYTES", 60_000 if seed % 3 else 10_000

@@ -10,6 +10,7 @@ from splitrank.candidates.encoding_budget import EncodingPendingError
 from splitrank.candidates.replica import ADOPTION_INTERVAL_SECONDS, CatalogReplica
 from splitrank.catalog.head import HEAD_KEY, decode_head
 from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.writer import CatalogWriter
 from splitrank.environment import get_monotonic_time
 
 
@@ -25,6 +26,29 @@ async def test_replica_skips_the_older_head_that_precedes_a_new_epoch(tmp_path):
         await start_epoch(catalog.store, catalog.writer, 100)
         await replica.refresh()
         assert replica.get_index(feature_space).revision > lost_revision
+
+
+@pytest.mark.virtual_time
+async def test_replica_follows_a_restore_that_lacks_the_longer_plan_of_a_region(tmp_path):
+    items = [create_item(index, available=index < 50) for index in range(90)]
+    async with open_catalog(tmp_path, items) as catalog:
+        backup, replica = (
+            await catalog.store.get_range("a", "z", 10_000),
+            CatalogReplica(catalog.store, tmp_path),
+        )
+        await catalog.writer.apply_changes(
+            [create_item(index, regions=("DE",)) for index in range(50, 90)], []
+        )
+        await replica.refresh()
+        (feature_space,) = (await catalog.writer.get_summary()).feature_spaces
+        assert len(replica.get_index(feature_space).get_region("DE").library.encoder.plan.item_numbers) == 90
+
+        await catalog.store.commit(expected={}, puts={}, deleted_ranges=[("a", "z")])
+        await catalog.store.commit(expected={}, puts=dict(backup))
+        await start_epoch(catalog.store, writer := CatalogWriter(catalog.store, tmp_path / "restored"), 100)
+        await writer.apply_changes([ItemPatch("item-89", {"price": "9.00"})], [])
+        await replica.refresh()
+        assert len(replica.get_index(feature_space).get_region("DE").library.encoder.plan.item_numbers) == 50
 
 
 @pytest.mark.virtual_time
