@@ -5,26 +5,33 @@ RELEASE_COMMIT_0.2.0 := 8a5399e
 RELEASE_COMMIT_0.3.0 := a0b81d4
 RELEASE_COMMIT_0.4.0 := 9e0d60ba
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
+# Installed wheels share the checkout's compiled kernels.
+export SPLITRANK_KERNEL_CACHE ?= $(CURDIR)/src/splitrank/compilation/__pycache__/kernels
 # Without cached bytecode, each process of each test's cluster compiles the package again.
 unexport PYTHONDONTWRITEBYTECODE
 # A test needs more than one core on average. Unlike pytest's own count of the cores, nproc respects the CPU affinity.
 export PYTEST_XDIST_AUTO_NUM_WORKERS ?= $(shell echo $$((($$(env -u OMP_NUM_THREADS nproc) * 2 + 1) / 3)))
+COMPILE_KERNELS := python -m splitrank.compilation splitrank.gateway.worker
 PARALLEL := --numprocesses auto --dist worksteal
 
-.PHONY: install demo example-app test test-lowest test-prerequisites test-procedures test-quick test-react-native test-seeds test-store test-typescript test-upgrade test-generator lint bench bench-setup etcd go kotlin nginx promtool schema
+.PHONY: install demo example-app test test-lowest test-prerequisites test-procedures test-quick test-react-native test-seeds test-store test-typescript test-upgrade test-generator lint bench bench-setup etcd go kernels kotlin nginx promtool schema
 
 install: .venv/installed
 
 demo: .venv/installed
 	.venv/bin/splitrank demo $(ARGS)
 
-test: .venv/installed-dev etcd go nginx promtool
+test: kernels etcd go nginx promtool
 	.venv/bin/pytest $(PARALLEL) --maxprocesses 24 $(ARGS)
 
-# What several test targets share, so that they can then run at once.
-test-prerequisites: .venv/installed-dev sdk/typescript/node_modules/.package-lock.json etcd go nginx promtool
+# Otherwise the first tests wait for the compiler. With a filled cache, this takes a second.
+kernels: .venv/installed-dev
+	.venv/bin/$(COMPILE_KERNELS) fixtures.kernels
 
-test-quick: .venv/installed-dev etcd
+# What several test targets share, so that they can then run at once.
+test-prerequisites: kernels sdk/typescript/node_modules/.package-lock.json etcd go nginx promtool
+
+test-quick: kernels etcd
 	.venv/bin/pytest $(PARALLEL) --maxprocesses 24 -m 'not slow' $(ARGS)
 
 test-seeds: .venv/installed
@@ -44,7 +51,7 @@ example-app: sdk/typescript/node_modules/.package-lock.json
 # conda-forge's kotlinc needs CONDA_PREFIX, and brings Java.
 test-react-native: export CONDA_PREFIX := $(CURDIR)/.tools/kotlinc/conda
 test-react-native: export PATH := $(PATH):$(CURDIR)/.tools/kotlinc/conda/bin
-test-react-native: .venv/installed-dev example-app kotlin
+test-react-native: kernels example-app kotlin
 	cd sdk/typescript && npx tsc -p ../../examples/expo && \
 		npx prettier --config package.json --check ../react-native ../../examples/expo/*.tsx
 	EXPO_DIRECTORY=examples/expo .venv/bin/pytest $(PARALLEL) --maxprocesses 3 tests/react_native $(ARGS)
@@ -62,6 +69,7 @@ bench: bench-setup
 	.venv/bin/python -m benchmarks.run $(ARGS)
 
 bench-setup: .venv/installed .venv-peers/installed etcd nginx build/fleet-generator
+	.venv/bin/$(COMPILE_KERNELS)
 	-@$(MAKE) build/release-0.4.0/installed
 	@scripts/install-program wrk wrk wrk libluajit-5.1-2
 
@@ -92,7 +100,7 @@ etcd:
 		scripts/install-program etcd etcd etcd-server
 
 # The upgrade from etcd 3.4, and the store's tests again on that release.
-test-store: .venv/installed-dev etcd
+test-store: kernels etcd
 	@TOOLS_DIRECTORY=$(CURDIR)/.tools/etcd-3.4 DEBIAN_SUITES=bookworm \
 		scripts/install-program etcd etcd=3.4 'etcd-server=3.4.*'
 	OLDER_ETCD=$(CURDIR)/.tools/etcd-3.4/bin/etcd .venv/bin/pytest \
@@ -101,17 +109,18 @@ test-store: .venv/installed-dev etcd
 		$(PARALLEL) --maxprocesses 6 tests/store tests/cluster/etcd $(ARGS)
 
 # Every ordered pair of the documented operator procedures. `make test` runs a sample of them.
-test-procedures: .venv/installed-dev etcd
+test-procedures: kernels etcd
 	ALL_PROCEDURE_PAIRS=1 .venv/bin/pytest $(PARALLEL) --maxprocesses 16 \
 		tests/procedures/test_pairs.py $(ARGS)
 
 # A short run on the lowest version of each dependency that pyproject.toml allows.
 test-lowest: .venv-lowest/installed etcd
+	.venv-lowest/bin/$(COMPILE_KERNELS) fixtures.kernels
 	.venv-lowest/bin/pytest $(PARALLEL) --maxprocesses 4 $(ARGS) tests/cli tests/catalog tests/model \
 		tests/privacy tests/admin/test_api.py tests/gateway/test_worker.py tests/store/test_contract.py
 
 # Upgrades clusters and device storage of each release to this checkout, by the documented steps.
-test-upgrade: .venv/installed-dev etcd
+test-upgrade: kernels etcd
 	$(MAKE) --jobs $(RELEASES:%=build/release-%/installed)
 	rm -f dist/wheels/splitrank-*.whl
 	.venv/bin/pip wheel --quiet --constraint constraints.txt --wheel-dir dist/wheels .
