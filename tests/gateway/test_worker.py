@@ -18,12 +18,14 @@ from fixtures.overload import start_shedding_uploads
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.aggregation.version_records import LATEST_KEY
+from splitrank.candidates.index import CandidateIndex
 from splitrank.candidates.layout import Status
 from splitrank.catalog.head import read_head
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.feed_settings.records import SETTINGS_KEY
 from splitrank.gateway.admission import RoundBudget
+from splitrank.gateway.batches import MAX_JOB_COUNT
 from splitrank.gateway.https.messages import RequestHead
 from splitrank.gateway.rate_limits import EXCHANGE_BYTES
 from splitrank.gateway.service import Reply, RequestBatch
@@ -462,3 +464,38 @@ async def test_worker_that_was_paused_during_a_recall_serves_it_in_its_first_ans
     finally:
         services.cancel()
         await asyncio.wait([services])
+
+
+async def test_each_request_of_a_large_batch_gets_its_own_reply_although_one_fails(gateway, monkeypatch):
+    """The responses for new libraries together exceed the kernels' output buffer."""
+    get_region = CandidateIndex.get_region
+    monkeypatch.setattr(
+        CandidateIndex,
+        "get_region",
+        lambda index, name: 1 / 0 if name == "FAULTY" else get_region(index, name),
+    )
+
+    def create_sync(region):
+        token = gateway.operator.issue_token(f"device-{next(device_numbers)}", region=region)
+        return SyncRequest, encode_message(SyncRequest(token=parse_token(token)))
+
+    requests, expected = [], []
+    for index in range(MAX_JOB_COUNT // 2):
+        requests += [create_sync(f"R{index}"), create_sync("FAULTY"), (SyncRequest, b"short")]
+        requests += [(SyncRequest, encode_message(SyncRequest(token=b"invalid"))), (UploadRequest, b"")]
+        expected += [f"R{index}", "unavailable", "malformed", "invalid_token", "malformed"]
+    worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)
+    async with asyncio.TaskGroup() as group:
+        services = group.create_task(worker.run_services())
+        await wait_until(lambda: not worker.get_unready_reason())
+        batch = RequestBatch(*zip(*requests, strict=True), [1 << 20] * len(requests))
+        replies = worker.service.answer_batch(batch, RoundBudget())
+        contents = [(each if isinstance(each, Reply) else await each).content for each in replies]
+        services.cancel()
+    assert sum(len(each) for each in contents[:MAX_JOB_COUNT] if isinstance(each, bytes)) > 1 << 20
+    assert expected == [
+        decode_sync_body(each).response.library_id[-len(label) :].decode()
+        if isinstance(each, bytes)
+        else each.code
+        for each, label in zip(contents, expected, strict=True)
+    ]
