@@ -70,8 +70,10 @@ class SyncAssembler:
         self._set_buffers(_BUFFER_BYTES, 0)
 
     def _set_buffers(self, size: int, kept_count: int) -> None:
+        """The first `kept_count` bytes of the output are kept."""
         output, self._scratch = np.empty(size, np.uint8), np.empty(size, np.uint8)
-        output[:kept_count] = self.output[:kept_count] if kept_count else ()
+        if kept_count:
+            output[:kept_count] = self.output[:kept_count]
         self.output: memoryview = output.data
         self._output_writer["buffer"] = locate_buffer(output)
         self.work.fields["scratch"]["buffer"] = locate_buffer(self._scratch)
@@ -152,10 +154,8 @@ class SyncAssembler:
             server_time=server_time,
             is_personalized=is_personalized,
         )
-        arm_code, region = (
-            -1 if claims.arm_code is None else claims.arm_code,
-            claims.region.ljust(MAX_REGION_BYTES, b"\0"),
-        )
+        arm_code = -1 if claims.arm_code is None else claims.arm_code
+        region = claims.region.ljust(MAX_REGION_BYTES, b"\0")
         claims_record = Record(CLAIMS, **claims._asdict() | {"arm_code": arm_code, "region": region})
         sync = Record(
             SINGLE_SYNC, max_bytes=max_bytes, message=encode_message(request), claims=claims_record.fields

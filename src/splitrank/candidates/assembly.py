@@ -207,6 +207,20 @@ def _finish_body(work: Workspace, start: int) -> None:
 
 
 @kernel
+def _write_head(
+    work: Workspace, region: Fields, variant: Fields, request: Request, claims: Claims, has_space: bool
+) -> bool:
+    """Write the fields that no size limit omits. Return False if the device has later rules."""
+    snapshot, library = view_array(work.snapshot, SNAPSHOT)[0], view_array(region.library, LIBRARY)[0]
+    _write_model(work, snapshot, request, claims, has_space)
+    write_bytes(work.output, region.encoded_fields)
+    write_withdrawals(work.output, library.withdrawals, request.catalog_revision)
+    has_rules = _write_rules(work, library, request, variant, has_space and work.update.kept_count > 0)
+    _write_orders_and_dictionary(work, snapshot)
+    return has_rules
+
+
+@kernel
 def write_answer(work: Workspace, request: Request, claims: Claims, max_bytes: int) -> int:
     """Append a body that exceeds `max_bytes` only for the model, the rules and a slate's items.
 
@@ -217,38 +231,28 @@ def write_answer(work: Workspace, request: Request, claims: Claims, max_bytes: i
     snapshot, region = view_array(work.snapshot, SNAPSHOT)[0], get_region(work, claims)
     library, update, output = view_array(region.library, LIBRARY)[0], work.update, work.output
     work.region_index, work.early_request_count = region.region_index, 0
-    variant, has_space = (
-        _get_variant(work, snapshot, claims),
-        are_bytes_equal(request.feature_space, snapshot.feature_space),
-    )
+    variant = _get_variant(work, snapshot, claims)
+    has_space = are_bytes_equal(request.feature_space, snapshot.feature_space)
     find_ordered_items(work.slate, snapshot.orders, claims.order_keys)
     step = read_little_endian(claims.device_id, 8, 4) + request.slate_counter
     has_cursor = decode_continuation(update.sent, request.continuation)
-    held_count = (
-        request.block_count if has_cursor and are_bytes_equal(request.library_id, region.library_id) else 0
-    )
+    has_library = has_cursor and are_bytes_equal(request.library_id, region.library_id)
+    held_count = request.block_count if has_library else 0
     start, max_count, is_personalized = output.end, request.max_block_count, work.is_personalized != 0
-    while True:
+    while True:  # A further pass starts a new library.
         max_end = reserve_bytes(output, FRAME_HEADER_SIZE) + FRAME_HEADER_SIZE + max_bytes
         write_bytes(output, work.leading_fields)
         if not has_cursor or update.sent[Cursor.DIRECTORY_CODE] != work.directory_code:
             write_bytes(output, work.gateways_field)
         start_update(work, library, request, held_count, max_count, has_space)
-        _write_model(work, snapshot, request, claims, has_space)
-        write_bytes(output, region.encoded_fields)
-        write_withdrawals(output, library.withdrawals, request.catalog_revision)
-        if not _write_rules(work, library, request, variant, has_space and update.kept_count > 0):
+        if not _write_head(work, region, variant, request, claims, has_space):
             return Status.RULES_AHEAD.value
-        _write_orders_and_dictionary(work, snapshot)
         # All devices change the space within a minute, so that response has only the vectors of a slate.
-        add_first_blocks(
-            work, library, max_end - output.end - _MIN_SLATE_BYTES - CURSOR_BYTES if has_space else 0
-        )
+        block_bytes = max_end - output.end - _MIN_SLATE_BYTES - CURSOR_BYTES if has_space else 0
+        add_first_blocks(work, library, block_bytes)
         has_slate = _write_library(work, region, variant, request, step, max_end, is_personalized)
-        if (
-            output.end - start + update.frame_bytes >= MAX_RESPONSE_BYTES
-            and max_count > _FALLBACK_BLOCK_COUNT
-        ):
+        is_too_large = output.end - start + update.frame_bytes >= MAX_RESPONSE_BYTES
+        if is_too_large and max_count > _FALLBACK_BLOCK_COUNT:
             max_count, is_personalized = _FALLBACK_BLOCK_COUNT, False
         elif has_slate:
             _finish_body(work, start)

@@ -98,7 +98,7 @@ SNAPSHOT = define_record(
     model_fields=SPAN,  # MODEL_FIELDS.
     versions_with_weights=SPAN,  # Integers: the versions that are known to have the model's weights.
     dictionary=SPAN,  # Empty for a catalog without items.
-    orders=SPAN,  # ORDER_INDEX.
+    orders=SPAN,  # The record of an OrderIndex.
     experiments=SPAN,  # An EXPERIMENT for each running one.
     segment_codes=SPAN,  # Integers: those of the segments that campaigns name, ascending.
     fragments=SPAN,
@@ -133,7 +133,7 @@ LIBRARY = define_record(
     first_assignments=SPAN,  # Integers by block: the earliest revision that assigned a slot from it on.
     offer_counts=SPAN,  # CHANGE_COUNTS.
     detail_counts=SPAN,
-    withdrawals=SPAN,  # WITHDRAWALS.
+    withdrawals=SPAN,  # See withdrawals.py.
     offer_overlays=SPAN,  # A table.
     fragments=SPAN,
 )

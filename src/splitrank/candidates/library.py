@@ -130,10 +130,8 @@ class RegionLibrary:
             case Fragment.BLOCK:
                 key, content = (kind, argument, second, 0), self._create_block(*key[1:])
             case Fragment.DETAIL_LOG:
-                key, content = (
-                    (kind, argument, 0, 0),
-                    encode_details(self.last_step, self._rows, second, argument),
-                )
+                key = (kind, argument, 0, 0)
+                content = encode_details(self.last_step, self._rows, second, argument)
             case Fragment.CHANGED_VECTORS:
                 slots = self.encoder.select_visible(self.last_step.find_slots([Change.WHOLE_ITEM], argument))
                 content = _deflate_frames(self.encoder.encode_slot_vectors(slots).content)
@@ -190,10 +188,8 @@ class RegionLibrary:
             or not self.budget.executor
             or self._fill_revision < self._find_slate_revision(self.min_block_count) < MAX_INT64
         ):
-            self._fill_revision, self._fill_revision_expiry = (
-                self.encoder.revision,
-                now + _FILL_REVISION_SECONDS,
-            )
+            self._fill_revision = self.encoder.revision
+            self._fill_revision_expiry = now + _FILL_REVISION_SECONDS
         return self._fill_revision
 
     def _create_block(self, block_index: int, is_held: int, since_revision: int) -> Record:

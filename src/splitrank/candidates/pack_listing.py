@@ -135,10 +135,8 @@ def _get_pack_range(work: Workspace, kind: int) -> tuple[int, int]:
     """Return the `start` of the first PackKey, and the `block_count` of the last."""
     update, start, end_block = work.update, 0, max(work.update.block_count, 1)
     if kind == PackKind.BLOCKS:
-        start, end_block = (
-            get_boundary(work, find_boundary(work, update.block_count + 1) - 1),
-            update.max_count,
-        )
+        start = get_boundary(work, find_boundary(work, update.block_count + 1) - 1)
+        end_block = update.max_count
     elif kind == PackKind.DETAILS:
         start = round_start(get_detail_revision(update), work.checkpoint_revision)
     return start, get_boundary(work, find_boundary(work, end_block))

@@ -70,11 +70,9 @@ class Authenticator:
 
 @kernel
 def _is_revoked(authenticator: Fields, device_id: Span) -> bool:
-    low, high, lows = (
-        read_little_endian(device_id, 0, 8),
-        read_little_endian(device_id, 8, 8),
-        authenticator.revoked_lows,
-    )
+    low = read_little_endian(device_id, 0, 8)
+    high = read_little_endian(device_id, 8, 8)
+    lows = authenticator.revoked_lows
     index = bisect_right(lows, low)
     while index and get_integer(lows, index - 1) == low:
         index -= 1

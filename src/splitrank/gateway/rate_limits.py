@@ -31,10 +31,8 @@ Limiter: TypeAlias = Annotated[Fields, RATE_LIMITER]
 
 @kernel
 def _claim_entry(limiter: Limiter, id_low: int, id_high: int) -> Fields:
-    entries, index = (
-        view_array(limiter.entries, _USAGE),
-        mix_hash(mix_hash(limiter.hash_seed, id_low), id_high),
-    )
+    entries = view_array(limiter.entries, _USAGE)
+    index = mix_hash(mix_hash(limiter.hash_seed, id_low), id_high)
     while True:
         usage = entries[index & len(entries) - 1]
         if not usage.is_used:
