@@ -125,3 +125,24 @@ def test_change_without_skus_keeps_the_variants(catalog):
     change_item(catalog, "S", price="20")
     change_item(catalog, "p", skus=None)
     assert {each.price for each in catalog["p"].variants} == {"10", "20"}
+
+
+@pytest.mark.xfail(strict=True, reason="the SKU of a removed product names nothing")
+def test_late_price_that_adds_a_removed_variant_again_restores_its_product(tmp_path):
+    catalog = StoredCatalog(tmp_path)
+    catalog.import_file(FILES["plain"])
+    catalog.send_request(removed_item_ids=["S"], source_version=1)
+    catalog.send_request(removed_item_ids=["M"], source_version=3)
+    catalog.send_request(upserts=[{"item_id": "S", "price": "8"}], source_version=2)
+    assert catalog.list_prices() == {"p": "8"}
+
+
+@pytest.mark.xfail(strict=True, reason="beyond the recent changes, the title is applied again afterwards")
+def test_late_removal_of_the_last_variant_is_not_undone_by_an_earlier_title(tmp_path, monkeypatch):
+    catalog = StoredCatalog(tmp_path)
+    catalog.import_file(FILES["plain"])
+    monkeypatch.setattr("splitrank.catalog.source_versions.MAX_RECENT_COUNT", 0)
+    catalog.send_request(upserts=[{"item_id": "p", "title": "New"}], source_version=2)
+    catalog.send_request(removed_item_ids=["M"], source_version=3)
+    catalog.send_request(removed_item_ids=["S"], source_version=1)
+    assert not catalog.entries
