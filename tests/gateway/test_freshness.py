@@ -86,8 +86,11 @@ class Shop:
 
 
 @contextlib.asynccontextmanager
-async def open_shop(directory, node_count=3, gateway_node_count=0, worker_count=1):
-    settings = {"gateway": {"worker_count": worker_count}, "store": {"absent_member_timeout_seconds": 3600}}
+async def open_shop(directory, node_count=3, gateway_node_count=0, **gateway_settings):
+    settings = {
+        "gateway": {"worker_count": 1, **gateway_settings},
+        "store": {"absent_member_timeout_seconds": 3600},
+    }
     async with (
         VirtualFaults(directory, node_count=node_count, kinds=(), settings=settings) as faults,
         open_operator(faults.cluster.config) as operator,
@@ -149,6 +152,18 @@ async def test_isolated_node_answers_only_a_device_that_found_no_other_gateway(t
         results = [await shop.sync(node, "phone", counter) for counter in (7, 7, 8, 9, 11)]
         assert results == [RefusalCode.RETRY_ELSEWHERE, *[old_revision] * 3, RefusalCode.RETRY_ELSEWHERE]
         assert await is_gateway_ready(node.config)  # A balancer must keep the last running node.
+
+
+async def test_isolated_node_behind_a_balancer_answers_only_the_fifth_attempt(tmp_path):
+    """A retry through a balancer may return to the same node, although others are current."""
+    async with open_shop(tmp_path, load_balancer_url="https://feed.example.com") as shop:
+        old_revision = await shop.sync(shop.nodes[0])
+        shop.cut_off([shop.nodes[2]])
+        await shop.recall_item()
+        await asyncio.sleep(LEASE_SECONDS)
+        counters, refusal = [6, 6, *[7] * 6, 8, 10], RefusalCode.RETRY_ELSEWHERE
+        results = [await shop.sync(shop.nodes[2], "phone", counter) for counter in counters]
+        assert results == [*[refusal] * 6, *[old_revision] * 3, refusal]
 
 
 @pytest.mark.parametrize("fault", ["paused_etcd", "killed_nodes", "silent_store_nodes", "silent_leader"])
