@@ -6,6 +6,8 @@ An independent model-run review read every change since 0.4.0 to the existing te
 
 | Change | What was lost | Now |
 |---|---|---|
+| `IndexClient.sync` syncs until the library is current | Catalog tests allowed a removal or a price up to 60 syncs, where they had allowed one | After each of those syncs, every listed item must be available and have its final price. A first version also required it to stay in the library, which a later plan need not do |
+| The bounds of `test_libraries.py` rose by 500 bytes, and its count of rows went | Compact offers have no row for each item. A sale of 3,000 takes 4,805 bytes, and the other cases under 700 | 4,900 and 1,000 |
 | The balancer's test was rewritten | A response of over three datagrams, and an upload over HTTPS | Both are asserted again |
 | The bound for a sale of 4,000 items rose from 2,000 to 6,000 bytes | The old bound was for plain syncs. Compact offers take 5,085 | 5,200 |
 
@@ -13,7 +15,7 @@ An independent model-run review read every change since 0.4.0 to the existing te
 
 | Change | Reason |
 |---|---|
-| The convergence test dropped seed 27, and runs 0 to 3, 69 and 666 | Its draws changed, so the number meant nothing. With the fix of [hidden blocks](bug-hidden-block-keeps-price.md) reverted, those six seeds pass, and both cases of the directed test in `test_compact.py` fail |
+| The convergence test dropped seed 27, and later 69 and 666 | Its draws changed, so the numbers meant nothing, and each has a directed test. With the fix of [hidden blocks](bug-hidden-block-keeps-price.md) reverted, seeds 0 to 3, 69 and 666 passed, and both cases of its test in `test_compact.py` failed |
 | `VirtualPhone.run_for` never moves its clock back | The fixture broke a monotonic clock's contract after a long suspension |
 | The TypeScript fault test's modes use `seed % 80` | The 80 default seeds are unchanged. vitest's timeout of 60 s only ends a hung test |
 | The simulation lost its draw of a new deployment | No file tells one any longer. Imports now also race the loss of every machine, which that draw had excluded |
@@ -28,6 +30,7 @@ An independent model-run review read every change since 0.4.0 to the existing te
 | `test_plans.py` allows no packs | It still counts the kept blocks after one sync |
 | The datagram cluster's requests retry | Not after `rate_limited`, which the test of replays is about. `test_datagram_endpoint.py` checks that a flood displaces no sync |
 | The tests of pauses, staleness and pending withdrawals are deleted | `test_freshness.py` has their cases |
+| The compiled answers | The assertions are unchanged, and the limits that tests patch reach the kernels as arguments |
 | The fleet benchmark | Its verdict has three more conditions, and its default fleet reconnects instead of holding WebSockets |
 | CI uses tmpfs | A killed process never tested `fsync`, and the tests of power loss mount ext4. Commits are faster, so races with a slow disk rest on `test_slow_disks.py` |
 

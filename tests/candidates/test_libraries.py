@@ -38,17 +38,17 @@ def test_device_of_any_age_catches_up_to_exactly_the_current_items(seed, monkeyp
 def test_repricing_and_stockouts_behind_the_first_slots_resend_no_item():
     catalog, client = LocalCatalog(create_items(3000)), IndexClient()
     client.sync(catalog.get_index())
-    for count, values in [
-        (120, {"price": "1.00"}),
-        (3000, {"sale_price": "0.50"}),
-        (2000, {"available": False}),
-        (2000, {"available": True}),
+    for count, values, max_bytes in [
+        (120, {"price": "1.00"}, 1000),
+        (3000, {"sale_price": "0.50"}, 4900),
+        (2000, {"available": False}, 1000),
+        (2000, {"available": True}, 1000),
     ]:
         catalog.apply_changes([ItemPatch(f"item-{index}", values) for index in range(3000 - count, 3000)])
         body = client.sync_once(catalog.get_index())
         assert body.response.kept_block_count == 12 and client.is_current()
         assert body.updates and all(table.attributes is None for table in body.updates)
-        assert client.response_size < 2000 + count
+        assert client.response_size < max_bytes
         check_client(catalog, client)
 
 
