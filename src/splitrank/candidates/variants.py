@@ -94,17 +94,18 @@ class CampaignTracker:
         )
         return state
 
-    def list_promoted_items(self, state: _RegionCampaigns, indexes: Sequence[int]) -> NDArray[np.uint32]:
-        """They form a second, small library."""
-        lists = (state.item_numbers[index] for index in indexes if self._campaigns[index][1].action != "bury")
-        return np.unique(np.frombuffer(b"".join(lists), "<u4"))
+    def join_promoted_items(self, state: _RegionCampaigns, indexes: Sequence[int]) -> bytes:
+        """They form a second, small library. An item may repeat."""
+        return b"".join(
+            state.item_numbers[each] for each in indexes if self._campaigns[each][1].action != "bury"
+        )
 
     def get_updates(self, encoder: FrameEncoder, indexes: tuple[int, ...], since_revision: int) -> bytes:
         """Return the field with what changed after `since_revision`; for 0, with every promoted item."""
         state = self._regions[encoder.region]
         last_revision = max([state.last_revisions[index] for index in indexes], default=0)
-        numbers = self.list_promoted_items(state, indexes)
-        library_key = encoder.region, numbers.tobytes()
+        numbers = self.join_promoted_items(state, indexes)
+        library_key = encoder.region, numbers
         library = self._libraries.get(library_key)
         if library is None or library.last_revision != last_revision:
             if len(self._libraries) >= _MAX_LIBRARY_COUNT:
@@ -121,9 +122,12 @@ class CampaignTracker:
         return self._updates[key]
 
 
-def _read_promoted_items(
-    encoder: FrameEncoder, numbers: NDArray[np.uint32], last_revision: int
-) -> _PromotedItems:
+def _list_distinct_items(item_numbers: bytes) -> NDArray[np.uint32]:
+    return np.unique(np.frombuffer(item_numbers, "<u4"))
+
+
+def _read_promoted_items(encoder: FrameEncoder, item_numbers: bytes, last_revision: int) -> _PromotedItems:
+    numbers = _list_distinct_items(item_numbers)
     plan, changes = Plan(numbers, np.ones(len(numbers), np.uint64)), list(Change)[: Change.RELATED]
     revisions = replace(encoder, plan=plan).read_slot_revisions(plan.sorted_slots, None, changes)
     return _PromotedItems(last_revision, plan, revisions, np.unique(revisions).tolist())
@@ -177,12 +181,13 @@ class FeedVariant:
 
     def encode_rules(self, encoder: FrameEncoder, orders: OrderIndex) -> bytes:
         state = self._campaigns.follow_catalog(encoder, orders)
+        promoted_items = self._campaigns.join_promoted_items(state, self.campaign_indexes)
         rules = msgspec.structs.replace(
             self._arm_rules,
             digest=self.follow_catalog(encoder, orders)[0],
             revision=self.revision,
             campaigns=tuple(state.rules[index] for index in self.campaign_indexes),
-            promoted_item_count=len(self._campaigns.list_promoted_items(state, self.campaign_indexes)),
+            promoted_item_count=len(_list_distinct_items(promoted_items)),
         )
         return encode_fields(SyncResponse, rules=rules)
 
