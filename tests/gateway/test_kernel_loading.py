@@ -13,6 +13,7 @@ from splitrank.cluster.launcher import LocalCluster
 from splitrank.compilation.cache import DIRECTORY_VARIABLE, list_directories
 from splitrank.compilation.entry_points import load_kernels
 from splitrank.gateway.worker import SERVE_INTERPRETED_VARIABLE
+from splitrank.membership.probes import NodeState, probe_gateway
 from splitrank.protocol.messages import SYNC_PATH, SyncRequest
 from splitrank.protocol.token_format import parse_token
 from splitrank.protocol.wire import encode_message
@@ -49,6 +50,8 @@ async def test_readiness_tells_whether_the_kernels_are_compiled(tmp_path, monkey
             readiness, answer = await send_request("/readyz"), await send_request(SYNC_PATH, sync)
             assert readiness.status == answer.status == (200 if serves_interpreted else 503)
             assert (b"are interpreted" if serves_interpreted else b"is compiling") in readiness.body
+            health = await probe_gateway(cluster.config, cluster.config.address)
+            assert health.state is (NodeState.READY if serves_interpreted else NodeState.STARTING)
 
             for path in compiled_paths:
                 shutil.copy(path, cache)

@@ -31,7 +31,11 @@ class GatewayHealth(msgspec.Struct, frozen=True, array_like=True):
     detail: str = ""
 
 
-_STATE_BY_PHRASE = {"catching up": NodeState.STARTING, "draining": NodeState.DRAINING}
+_STATE_BY_PHRASE = {
+    "catching up": NodeState.STARTING,
+    "compiling": NodeState.STARTING,
+    "draining": NodeState.DRAINING,
+}
 
 
 def create_probe_session() -> aiohttp.ClientSession:
