@@ -1,5 +1,7 @@
 """A node with another receipt key would call the cluster's receipts invalid, which is a final outcome."""
 
+import contextlib
+import itertools
 from pathlib import Path
 
 import pytest
@@ -49,15 +51,24 @@ async def test_gateway_node_takes_and_keeps_the_key_of_most_store_nodes(tmp_path
 
         await wait_until(lambda: has_state(corrupt_node.config.name, NodeState.FAILING))
         await stopped_node.kill()
-        for index in range(6):  # The order of the two answers is random.
-            config_path = await join_cluster(
-                tmp_path / f"joined-{index}",
-                [node.config.address for node in cluster.store_nodes],
-                format_join_credential(cluster.secret_files),
-                NodeAddress(f"joined-{index}", "127.0.0.1"),
-                core_count=1,
-                settings={},
-            )
+        names = (f"joined-{index}" for index in itertools.count())
+
+        async def join_node() -> Path | None:
+            """The votes are read from the store, so a join is refused while that elects a leader."""
+            name = next(names)
+            with contextlib.suppress(StoreUnavailableError):
+                return await join_cluster(
+                    tmp_path / name,
+                    [node.config.address for node in cluster.store_nodes],
+                    format_join_credential(cluster.secret_files),
+                    NodeAddress(name, "127.0.0.1"),
+                    core_count=1,
+                    settings={},
+                )
+            return None
+
+        for _ in range(6):  # The order of the two answers is random.
+            config_path = await wait_until(join_node)
             assert (
                 SecretFiles(load_node_config(config_path).secrets_directory).receipt_key.read_bytes() == key
             )
