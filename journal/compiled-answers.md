@@ -60,3 +60,23 @@ The second and third rows are differences between runs.
 | A batch of 1 | 26 (24.5 to 27.5) | The interpreter takes 18 µs for each batch |
 
 So the kernels are within a factor of about two of their floor, and the interpreter's share of a batch matters as much. That goes when the transports call `process_jobs` themselves.
+
+## In a whole worker
+
+`python -m benchmarks.fleet local steady --nodes 1 --items 100000 --devices 30000`, with the reference shop and 565 syncs a second. The releases before and after
+ran at the same time, and exchanged their cores after each run. Cells are the worker's percentage of a core, in the two parts of a run.
+
+| The host | Interpreted | Compiled | p99 in ms, interpreted and compiled |
+|---|--:|--:|--:|
+| Oversubscribed 5 times | 42, 40 | 44, 37 | 140 and 150 |
+| Oversubscribed 5 times | 39, 38 | 24, 26 | 150 and 220 |
+| Busy | 34, 33 | 36, 31 | 16 and 24 |
+| Busy | 29, 31 | 28, 29 | 13 and 38 |
+
+**At this load, the runs show no reliable gain, and the compiled worker's p99 was higher in all four.** Its cause was not found. The node took 60 to 100 MiB more.
+No run had a wrong answer. The first two missed the latency targets, and three of their four sides also the tile target, while the benchmark's own devices lagged.
+
+In a profile of the second pair, `answer_batch` had 23% of 4,731 samples, against 32% of 6,611: half as many. Of those 23 points, misses took 10, the kernels with their calls 6,
+and the interpreter's work for each batch the rest. Misses and batches cost about the same at any load, so 565 syncs a second spread them over too few.
+A worker also starts to coalesce its rounds only at 30% of a core, which may hide a gain near that figure. Neither explanation has been tested: a run at 80,000 devices was
+abandoned, because the host gave each worker a quarter of a core. The gain in capacity is therefore not measured here.
