@@ -23,6 +23,16 @@ and answers it when it returns with the same `slate_counter`. Released apps do t
 **Wrong guess.** The first version let a worker vote for an outage whenever its last read was old. A worker that resumed from a pause did so at once, and in a cluster of one node that is a majority:
 `test_worker_that_was_paused_during_a_recall_serves_it_in_its_first_answer` failed. It now first gives its read 0.55 s.
 
+**Second wrong guess.** A late read at most nodes was taken to mean that nothing commits. An independent model-run test ended a partition and recalled an item at once: the followers' connections were still in TCP's backoff,
+and every node served the item for over 1.5 s. A vote now dates from a serializable read of the voter's own member, since every majority has a member with each commit. If the store fails before any worker has loaded such a withdrawal,
+the feed stops for 10 s.
+
+**Not yet measured on an idle machine.** In `benchmarks.fleet local capacity` with 8,000 devices and four nodes on two cores, on a host whose load average rose to 140, leases expired on all four nodes twice, for 3 to 5 s.
+About 1,400 syncs waited, for up to 1.2 s. The worst windows of that run had a p99 of 1.2 and 1.4 s. Whether the lease or the starvation caused that was not separated.
+The margin is thin: an outage is confirmed only up to the follower's last progress record, which is up to 0.5 s old.
+
+Three more ways to a recalled item, and their fixes, are in [the fault runs of 0.5.0](fault-runs-0.5.0.md).
+
 **Assumption.** A refused connection counts as a gateway that is not running. A firewall that rejects, instead of dropping, every connection to most nodes therefore looks like an outage.
 Counting it as silence would redirect each device of the last node after every ordinary stop of the others.
 
