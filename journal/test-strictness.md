@@ -8,6 +8,7 @@ An independent model-run review read every change since 0.4.0 to the existing te
 |---|---|---|
 | `IndexClient.sync` syncs until the library is current | Catalog tests allowed a removal or a price up to 60 syncs, where they had allowed one | After each of those syncs, every listed item must be available and have its final price. A first version also required it to stay in the library, which a later plan need not do |
 | The bounds of `test_libraries.py` rose by 500 bytes, and its count of rows went | Compact offers have no row for each item. A sale of 3,000 takes 4,805 bytes, and the other cases under 700 | 4,900 and 1,000 |
+| The receipt key's test retries a refused join | A wrong key still fails, but a refusal for one order of the answers would pass | The table of answers has both orders |
 | The balancer's test was rewritten | A response of over three datagrams, and an upload over HTTPS | Both are asserted again |
 | The bound for a sale of 4,000 items rose from 2,000 to 6,000 bytes | The old bound was for plain syncs. Compact offers take 5,085 | 5,200 |
 
@@ -31,6 +32,7 @@ An independent model-run review read every change since 0.4.0 to the existing te
 | The datagram cluster's requests retry | Not after `rate_limited`, which the test of replays is about. `test_datagram_endpoint.py` checks that a flood displaces no sync |
 | The tests of pauses, staleness and pending withdrawals are deleted | `test_freshness.py` has their cases |
 | The compiled answers | The assertions are unchanged, and the limits that tests patch reach the kernels as arguments |
+| A removal by SKU takes only that variant | The tests and their model assert the new result as exactly as the old one, and draw more removals |
 | The fleet benchmark | Its verdict has three more conditions, and its default fleet reconnects instead of holding WebSockets |
 | CI uses tmpfs | A killed process never tested `fsync`, and the tests of power loss mount ext4. Commits are faster, so races with a slow disk rest on `test_slow_disks.py` |
 
@@ -42,6 +44,7 @@ An independent model-run review read every change since 0.4.0 to the existing te
 | [Health checks have no priority on port 7400](bug-health-check-shed.md) | They need port 7401, whose test under overload remains |
 | [An import is ordered at its registration](bug-clock-skew-overrides-import.md) | It overwrites a change that is confirmed while its process starts |
 | [Epochs come from the clock](epochs-from-the-clock.md) | A right clock replaces a right `--version-floor` among the assumptions |
+| [A file may lack its last products](bug-truncated-catalog-file.md) if it omits others too | A cut of 2 products passes at 3% of omissions, and one of 13 at 50%. A cut of 32 rows never does. 0.4.0 accepted all of these |
 | The sample of procedure pairs is fixed | It has every procedure, but later commits try no other pairs. Only `make test-procedures` does |
 
 ## Known issues that became assumptions

@@ -85,6 +85,7 @@ async def test_gateway_node_takes_and_keeps_the_key_of_most_store_nodes(tmp_path
     ("answers", "current_key", "expected"),
     [
         ([(b"corrupt", 1), (b"valid", 2)], None, b"valid"),
+        ([(b"valid", 2), (b"corrupt", 1)], None, b"valid"),
         ([(b"corrupt", 0), (b"valid", 0)], None, None),
         ([(b"corrupt", 0), (b"valid", 0)], b"valid", b"valid"),
         ([(b"corrupt", 1)], b"valid", b"valid"),
