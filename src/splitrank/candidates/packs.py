@@ -23,6 +23,7 @@ from splitrank.catalog.view import (
     PRIORS,
     RELATED,
     RETIREMENTS,
+    REVISION_DTYPE,
     VECTORS,
     CatalogView,
 )
@@ -112,6 +113,20 @@ def _weigh_segment(segment: Segment, earlier_names: set[str]) -> float:
     return row_count
 
 
+def _continues_revision(segment: Segment, earlier_view: CatalogView, revision: int) -> bool:
+    """Return whether `segment` has a row of `revision` that `earlier_view` lacks.
+
+    A revision may span two segments. But a delta that was merged during a compaction only repeats its rows.
+    """
+    for name, table in segment.items():
+        keys = table.keys[table.columns["revision"] == revision]
+        if len(keys) and not name.startswith(PAGES):
+            earlier_rows = earlier_view.get_chain(name).get_rows(keys, REVISION_DTYPE)
+            if (earlier_rows["revision"] != revision).any():
+                return True
+    return False
+
+
 def list_checkpoints(view: CatalogView) -> dict[int, list[Segment]]:
     """Return segments by revision: first the checkpoint of `view`, then those that later views may select."""
     segments, items = list(view.segments), view.segments[0].get(ITEMS)
@@ -124,8 +139,7 @@ def list_checkpoints(view: CatalogView) -> dict[int, list[Segment]]:
         if free_row_count < 0:
             break
         revision = _get_revision(segments)
-        columns = (table.columns["revision"] for name, table in last.items() if not name.startswith(PAGES))
-        if not any(revision in column for column in columns):  # A revision may span two segments.
+        if not _continues_revision(last, CatalogView(segments), revision):
             checkpoints[revision] = segments
     return dict(reversed(checkpoints.items()))
 
