@@ -65,8 +65,8 @@ Every run is listed. None had a wrong answer or a violation. At least 99.1% of t
 - **POST** raises the handshakes from 283 to 433 a second. Its CPU time, expected to be about 3% of a core, is within the noise.
 - **The fixes since 0.4.0** cost the worker nothing measurable. The other processes fell from 22% of a core to 14% before the release. A node's memory rose by about 250 MiB with the simple shop.
 - **A stall of 1 to 3 s near the release** fails half of the runs with the simple shop, at any load and with each server. In the three that were examined, the generator was
-  on time, and gateways refused 120 to 320 syncs a second as `overloaded` over those 10 s. Its cause is not identified.
+  on time, and gateways refused 120 to 320 syncs a second as `overloaded` over those 10 s. [A later entry](release-stalls.md) has a probable cause.
 - **The refill** is estimated from the 82 s after the release, so packs that are not yet encoded count heavily. A worker encodes the packs of all eight regions in one queue, under one budget.
-  That is a suspect, and was not profiled. The difference between f9be209f and 47fea987 is unexplained: it may be a regression, or chance, because each series prepared its own cluster.
+  That was the suspect. [The cause that was reproduced](release-stalls.md) is a race with a compaction, which would also explain the difference between f9be209f and 47fea987.
 
 Wrong guess: that the reference shop would fail by CPU time or by tiles. It first fails with idle workers, and even a run with a p99 of 41 s had 99.2% valid tiles, because devices re-rank their libraries.
