@@ -66,7 +66,32 @@ Every run is listed. None had a wrong answer or a violation. At least 99.1% of t
 - **The fixes since 0.4.0** cost the worker nothing measurable. The other processes fell from 22% of a core to 14% before the release. A node's memory rose by about 250 MiB with the simple shop.
 - **A stall of 1 to 3 s near the release** fails half of the runs with the simple shop, at any load and with each server. In the three that were examined, the generator was
   on time, and gateways refused 120 to 320 syncs a second as `overloaded` over those 10 s. [A later entry](release-stalls.md) has a probable cause.
-- **The refill** is estimated from the 82 s after the release, so packs that are not yet encoded count heavily. A worker encodes the packs of all eight regions in one queue, under one budget.
-  That was the suspect. [The cause that was reproduced](release-stalls.md) is a race with a compaction, which would also explain the difference between f9be209f and 47fea987.
+- **The refill** is estimated from the 82 s after the release. The difference between f9be209f and 47fea987 first looked like a regression, but the next series shows that it varies by itself.
 
 Wrong guess: that the reference shop would fail by CPU time or by tiles. It first fails with idle workers, and even a run with a p99 of 41 s had 99.2% valid tiles, because devices re-rank their libraries.
+
+## With the compiled answers
+
+The same method with the reference shop, on another VM. Commit 3883727d ran three loads beside one of 0.4.0, three times. The single runs came first, without 0.4.0.
+None had a wrong answer or a violation, and at least 99.9% of the tiles were valid.
+
+| Server | Devices a core | p99, worst 10 s (ms) | Refill (min) | CPU | Passes |
+|---|--:|--:|--:|--:|--:|
+| 0.4.0 | 15,000 | 1,200, 4,200; 70, 190; 2,700, 23,000 | 18, 16, 16 | 31, 50 | 1 of 3 |
+| 3883727d | 2,500 | 64, 74 | 12 | 13, 20 | 1 of 1 |
+| 3883727d | 7,500 | 65, 83; 82, 1,300; 1,100, 2,600 | 14, 14, 14 | 26, 29 | 1 of 3 |
+| 3883727d | 15,000 | 66, 91; 71, 200; 110, 1,300 | 15, **175, 140** | 32, 42 | 1 of 3 |
+| 3883727d | 22,000 | 89, 250 | **260** | 35, 51 | 0 of 1 |
+| 3883727d | 30,000 | 68, 250; 70, 250; 110, 1,100 | 16, 16, 16 | 40, 48 | 2 of 3 |
+| 3883727d | 40,000 | 360, 1,300 | **250** | 42, 66 | 0 of 1 |
+| 3883727d | 55,000 | 1,300, 3,900 | **1,325** | 49, 76 | 0 of 1 |
+
+**No load passed three of three, and the verdict hardly depends on the load.** Two intermittent defects decide it, and both servers have them:
+
+1. **Refills stop.** In each bold run, the rate was 25 to 100 a second in the release's first 10 s, and 0 from 30 s after it at the latest, on all survivors. In the others
+   it stayed level. Workers were busier in the failing runs (43% and 48% against 34%, at 15,000). The cause is not identified. A suspect is the
+   queue of packs: a worker encodes those of all regions in turn, and a device that needs a pack of details gets no vectors before it.
+2. **The stall near the release**, as above.
+
+The compiled answers do lower the cost: at 30,000 a core the survivors' workers took 48%, where 0.4.0 took 70% at 25,000 and collapsed at 33,000 in the first series.
+The first 7,500 devices take 26% of a core, and each further 7,500 about 5%. So most of the shop's cost does not grow with the syncs.
