@@ -22,3 +22,5 @@ No selection of chunks can now omit an offer without emptying its slot.
 
 **Test.** `test_hidden_block_gets_the_offer_of_a_slot_that_was_assigned_just_before_the_cursor`. Three earlier drafts passed without the fix: the first response must not round
 past the assignment, the offer must change before the first sale, and the slot's row must not fit the last one.
+
+With the compiled answers and every later fix, `SPLITRANK_SEED_COUNT=1000 pytest tests/candidates/test_convergence.py` passed all 1,000 seeds in one run.

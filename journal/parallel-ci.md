@@ -53,3 +53,4 @@ Two tests of store supervision also timed out in that run.
 | About 15 cores, before the sessions and the reserved cores | Over 1,600 s | 19 tests failed, and one hung |
 | About 12 cores, before the reserved cores | 893 s | An outdated bound, and two vitest timings |
 | About 5 cores | 670 s | Two defects and one chance failure, all fixed |
+| About 3 cores, for the first minutes | **542 s** | Passed. The installation took 61 s, the upgrade tests 480 s, the main suite 458 s and the seeds 452 s |

@@ -89,7 +89,7 @@ None had a wrong answer or a violation, and at least 99.9% of the tiles were val
 **No load passed three of three, and the verdict hardly depends on the load.** Two intermittent defects decide it, and both servers have them:
 
 1. **Refills stop.** In each bold run, the rate was 25 to 100 a second in the release's first 10 s, and 0 from 30 s after it at the latest, on all survivors. In the others
-   it stayed level. Workers were busier in the failing runs (43% and 48% against 34%, at 15,000). The cause is not identified. A suspect is the
+   it stayed level. Workers were busier in the failing runs (43% and 48% against 34%, at 15,000). [A likely cause](release-stalls.md) was fixed after these runs. Another suspect is the
    queue of packs: a worker encodes those of all regions in turn, and a device that needs a pack of details gets no vectors before it.
 2. **The stall near the release**, as above.
 
