@@ -34,8 +34,16 @@ Each has a test in `tests/gateway/test_freshness.py` that fails without its fix.
 
 The last cannot reach zero, because a node cannot tell whether the balancer has others. Failing `/readyz` instead would stop the feed of the last running node wherever a balancer does not fail open.
 
-**Not tried.** A device's HTTPS probe repeats a sync at the same gateway, which an isolated node without a balancer would answer. By reading, that needs a late datagram and no answer from the next gateway.
-None of 16 devices missed a recall beside a cut-off node, but their datagrams were on time.
+**A fifth way was found by reading.** A device's HTTPS probe repeats a late datagram at the same gateway, and an isolated node took that as the device's return from the others.
+None of 16 devices missed a recall beside a cut-off node, because their datagrams were on time. But such a node first holds each sync for up to 2 s, which makes it late.
+In virtual time, the second of the two requests got the recalled item, in either order of arrival. Probes are now counted apart from other attempts.
+
+| Option | Result |
+|---|---|
+| Refuse a probe that follows a datagram | The datagram can arrive second, and would then be answered |
+| Never count a probe | A device that has not yet found out that its network blocks UDP would get no answer from the last running node |
+| Answer the second probe | Only some rounds have a probe, so with three nodes a third of such devices would probe this one twice in a row |
+| Answer the fifth probe | Chosen. It is the same risk as behind a balancer, for fewer devices |
 
 ## Other runs
 

@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import itertools
+import json
 import math
 from random import Random
 
 import pytest
 
 from fixtures.catalog import create_items
+from fixtures.datagram_client import create_exchange
 from fixtures.http_client import HttpConnection
 from fixtures.seeds import list_seeds
 from fixtures.waiting import wait_until
@@ -28,6 +30,7 @@ from splitrank.gateway.freshness import (
 from splitrank.gateway.redirections import RedirectionTable
 from splitrank.gateway.witnesses import compute_majority_time
 from splitrank.membership.probes import is_gateway_ready
+from splitrank.protocol.datagrams import PROBE_QUERY, TICKETS_QUERY, ResponseStatus, parse_tickets
 from splitrank.protocol.messages import SYNC_PATH, SyncRequest
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.sync_body import decode_sync_body
@@ -60,17 +63,42 @@ class Shop:
         await retry_while_unavailable(lambda: self.operator.set_recalls([item_id], is_recalled=True))
         return (await read_head(self.operator.stores.control)).withdrawal_revision
 
-    async def sync(self, node, device=None, slate_counter=0):
-        """Return the response's catalog revision, or the refusal's code."""
+    def encode_sync(self, device=None, slate_counter=0):
         token = parse_token(self.operator.issue_token(device or f"device-{next(self._device_numbers)}"))
-        request = SyncRequest(token=token, accepts_compact=True, slate_counter=slate_counter)
+        return encode_message(SyncRequest(token=token, accepts_compact=True, slate_counter=slate_counter))
+
+    async def post_sync(self, node, message, query):
         address = node.config.address
         connection = HttpConnection(*await asyncio.open_connection(address.host, address.gateway_port))
         with contextlib.closing(connection):
-            response = await connection.send_request(SYNC_PATH, encode_message(request))
+            return await connection.send_request(SYNC_PATH + (query and f"?{query}"), message)
+
+    async def sync(self, node, device=None, slate_counter=0, query=""):
+        """Return the response's catalog revision, or the refusal's code."""
+        response = await self.post_sync(node, self.encode_sync(device, slate_counter), query)
         if response.status != 200:
             return response.refusal.code
         return decode_sync_body(response.body).response.catalog_revision
+
+    async def sync_by_datagram(self, node, ticket, device, slate_counter):
+        exchange, response = (
+            create_exchange(ticket, self.encode_sync(device, slate_counter)),
+            asyncio.Future(),
+        )
+
+        class Receiver(asyncio.DatagramProtocol):
+            def datagram_received(self, datagram, address):
+                if complete_response := exchange.receive_datagram(datagram):
+                    response.set_result(complete_response)
+
+        address = node.config.address.host, node.config.address.gateway_port
+        transport, _ = await get_current_process().create_datagram_endpoint(Receiver, remote_addr=address)
+        with contextlib.closing(transport):
+            transport.sendto(exchange.create_datagram(0))
+            status, _, message = await response
+        if status == ResponseStatus.REFUSED:
+            return json.loads(message)["code"]
+        return decode_sync_body(message).response.catalog_revision
 
     async def sync_repeatedly(self, node, seconds, interval_seconds=0.25):
         """Return the results of an open loop of new devices, and the longest latency."""
@@ -152,6 +180,43 @@ async def test_isolated_node_answers_only_a_device_that_found_no_other_gateway(t
         results = [await shop.sync(node, "phone", counter) for counter in (7, 7, 8, 9, 11)]
         assert results == [RefusalCode.RETRY_ELSEWHERE, *[old_revision] * 3, RefusalCode.RETRY_ELSEWHERE]
         assert await is_gateway_ready(node.config)  # A balancer must keep the last running node.
+
+
+@pytest.mark.parametrize("probe_delay_seconds", [0.1, -0.1])
+async def test_probe_beside_a_late_datagram_does_not_show_that_no_other_gateway_runs(
+    tmp_path, probe_delay_seconds
+):
+    """A sync waits for the lease's renewal, so it is late, and the device may probe the same gateway."""
+    async with open_shop(tmp_path, worker_count=2) as shop:
+        node, old_revision = shop.nodes[2], await shop.sync(shop.nodes[0])
+        response = await shop.post_sync(node, shop.encode_sync("phone"), TICKETS_QUERY)
+        tickets = parse_tickets(response.headers["splitrank-tickets"])
+        shop.cut_off([node])
+        await shop.recall_item()
+        await asyncio.sleep(LEASE_SECONDS)
+
+        async def send_later(delay_seconds, sync):
+            await asyncio.sleep(delay_seconds)
+            return await sync
+
+        results = await asyncio.gather(
+            send_later(-probe_delay_seconds, shop.sync_by_datagram(node, tickets[0], "phone", 7)),
+            send_later(probe_delay_seconds, shop.sync(node, "phone", 7, PROBE_QUERY)),
+        )
+        assert results == [RefusalCode.RETRY_ELSEWHERE] * 2
+        # The next round at this node follows one at each other gateway.
+        assert await shop.sync_by_datagram(node, tickets[1], "phone", 7) == old_revision
+        assert [await shop.sync(node, "phone", each, PROBE_QUERY) for each in (7, 8)] == [old_revision] * 2
+
+
+async def test_last_running_node_answers_the_fifth_probe_from_a_network_that_blocks_udp(tmp_path):
+    async with open_shop(tmp_path) as shop:
+        old_revision, refusal = await shop.sync(shop.nodes[0]), RefusalCode.RETRY_ELSEWHERE
+        shop.cut_off([shop.nodes[2]])
+        await asyncio.sleep(LEASE_SECONDS)
+        results = [await shop.sync(shop.nodes[2], "phone", 7, PROBE_QUERY) for _ in range(5)]
+        assert results == [*[refusal] * 4, old_revision]
+        assert await shop.sync(shop.nodes[2], "phone", 8) == old_revision
 
 
 async def test_isolated_node_behind_a_balancer_answers_only_the_fifth_attempt(tmp_path):

@@ -1,14 +1,17 @@
 """Which syncs an isolated node has already sent to other gateways."""
 
 import os
+import struct
 import zlib
 from pathlib import Path
 
 _SLOT_COUNT = 1 << 21
-_SLOT_BYTES = 4
-_VALUE_COUNT = 1 << 8 * _SLOT_BYTES
+_SLOT = struct.Struct("<HIBB")  # The device's checksum, `slate_counter`, and the refused attempts and probes.
+_ANSWERED = 255  # As the number of attempts.
 # A balancer may send each retry to this node again. Of three nodes, it picks one five times in 0.4% of syncs.
 _BALANCED_REFUSAL_COUNT = 4
+# Only some rounds have a probe, so a device whose datagrams are lost picks this node by chance too.
+_PROBE_REFUSAL_COUNT = _BALANCED_REFUSAL_COUNT
 
 
 class RedirectionTable:
@@ -22,24 +25,27 @@ class RedirectionTable:
         self._path = path
         self._refusal_count = _BALANCED_REFUSAL_COUNT if has_load_balancer else 1
 
-    def admit_sync(self, device_id: bytes, slate_counter: int) -> bool:
-        """Return whether to answer the sync."""
-        offset = int.from_bytes(device_id[-4:]) % _SLOT_COUNT * _SLOT_BYTES
-        # A slot holds `base_value` plus the index of the last attempt, up to `max_index` for an answer.
-        max_index = self._refusal_count
-        base_value = zlib.crc32(device_id) + (max_index + 1) * slate_counter
+    def admit_sync(self, device_id: bytes, slate_counter: int, *, is_probe: bool = False) -> bool:
+        """Return whether to answer the sync.
+
+        A probe repeats a datagram at the same gateway, in either order of arrival. So it is counted apart.
+        """
+        offset = int.from_bytes(device_id[-4:]) % _SLOT_COUNT * _SLOT.size
+        checksum = zlib.crc32(device_id) & 0xFFFF
         try:
             descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
             try:
-                stored_value = int.from_bytes(os.pread(descriptor, _SLOT_BYTES, offset))
-                index = (stored_value + 1 - base_value) % _VALUE_COUNT
-                if index in (0, max_index + 1):  # This node answered the previous sync, or this one.
-                    index = max_index
-                elif index > max_index:
-                    index = 0
-                os.pwrite(descriptor, ((base_value + index) % _VALUE_COUNT).to_bytes(_SLOT_BYTES), offset)
+                slot = os.pread(descriptor, _SLOT.size, offset).ljust(_SLOT.size, b"\0")
+                last_checksum, last_counter, attempt_count, probe_count = _SLOT.unpack(slot)
+                max_step = attempt_count == _ANSWERED
+                if last_checksum != checksum or not 0 <= slate_counter - last_counter <= max_step:
+                    attempt_count = probe_count = 0
+                counts = attempt_count + (not is_probe), probe_count + is_probe
+                if is_admitted := counts[0] > self._refusal_count or counts[1] > _PROBE_REFUSAL_COUNT:
+                    counts = _ANSWERED, 0
+                os.pwrite(descriptor, _SLOT.pack(checksum, slate_counter, *counts), offset)
             finally:
                 os.close(descriptor)
         except OSError:
             return True  # Otherwise the last running node would never answer.
-        return index == max_index
+        return bool(is_admitted)

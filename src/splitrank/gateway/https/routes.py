@@ -121,6 +121,7 @@ class HttpRoutes:
                 [_REQUEST_TYPES[request.head.path] for request in device_requests],
                 [request.body for request in device_requests],
                 [MAX_RESPONSE_BYTES] * len(device_requests),
+                [PROBE_QUERY in request.head.query for request in device_requests],
             )
             self._admission.record_requests(len(device_requests), queue_delay)
             replies = self._answer_batch(batch, self._admission.budget)
