@@ -11,5 +11,9 @@ So did a refunded or returned gift card without a SKU.
 of its order if an unused column calls it a gift card, a coupon or the like, and has another value in the order's items. That condition keeps a
 `tender` column with `gift card` in every row from hiding a real refund. A refunded row with a smaller amount than one of the items is not the order.
 
+**Items without a name.** The first fix required a value in the items' rows, because a column that only refunds fill looks the same. So the gift card still voided an order whose items had only a SKU.
+The column's name tells the two apart: `refund_to` or `reason` describes a refund, and `name`, `note` or `coupon_code` a line. A column such as `tender` fits both, so the file is refused with both remedies.
+A column that decides is no longer reported as ignored, because following that warning with `--column ignore=name` voided the order again.
+
 **Not changed.** A negative line with no item and no description cannot be told from a refund, and stays one. In an experiment's report, such lines still reduce the
 order's revenue, as the file states.

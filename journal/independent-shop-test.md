@@ -28,7 +28,7 @@ A rollback survived imports of views and orders after both switches, a catalog i
 | A `units_sold` of `1k+` was dropped silently | It is named |
 | A payment line called `E-Gift` or `Reward points` voided its order | Both count as payments |
 
-Not changed: a gift card's line without a SKU still counts as a refund if the order's items have no name, because a column that only refunds fill looks the same.
+A gift card's line without a SKU also counted as a refund if the order's items had no name. That was [fixed later](bug-gift-card-voids-purchase.md).
 
 ## Changes beyond the last 16
 

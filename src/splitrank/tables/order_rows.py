@@ -45,6 +45,8 @@ _ADJUSTMENT_TEXT = re.compile(
     r"gift(card|cert)|voucher|coupon|discount|promo|storecredit|loyalty|gutschein|geschenkkarte|guthaben|rabatt"
     r"|cadeau|regalo|^egift|rewardpoint|^(tip|fee|shipping|donation)s?$"
 )
+_TENDER_NAME = re.compile(r"tender|payment|method|gateway|paid|zahlung|zahlart|paiement|pago")
+_AMOUNT = re.compile(r"\W*([A-Z]{3} )?[\d.,' ]+([A-Z]{3})?\W*")
 _TRUE_VALUE = re.compile(r"true|t|yes|y|x|ja|wahr|oui|vrai|s[ií]|-?1(\.0)?", re.IGNORECASE)
 _SET_VALUE = re.compile(rf"{_TRUE_VALUE.pattern}|(?=.*\d{{4}}|\d\d?[-./]\d).*", re.IGNORECASE)
 _ZERO_PADDING = re.compile(r"[.,](00?|0{4,})$|(?<=[.,]\d)(0|0{3,})$|(?<=[.,]\d\d)0{2,}$")  # Not of 1,200.
@@ -273,15 +275,33 @@ def _mark_adjustments(table: StoredTable, rows: Sequence[OrderRow]) -> None:
     order_ids = {row.order_id for row in candidates}
     item_lines = {row.order_id: row.line_number for row in rows if row.item_id and row.order_id in order_ids}
     candidates = [row for row in candidates if row.order_id in item_lines]
+    ambiguous_cells: list[tuple[OrderRow, str, str]] = []
     for index in table.list_unused_indexes() if candidates else ():
-        cells = table.read_cells_by_line(index)
-        is_flag_column = _names_adjustment(table.header[index])
+        cells, name = table.read_cells_by_line(index), table.normalized_header[index]
+        if REVERSAL_TEXT.search(name) or "reason" in name:  # It describes a refund.
+            continue
+        is_flag_column = _names_adjustment(name)
         for row in candidates:
             cell, item_cell = cells[row.line_number], cells[item_lines[row.order_id]]
-            if item_cell and cell != item_cell:
-                row.is_adjustment |= _names_adjustment(cell) or bool(
-                    is_flag_column and FALSE_VALUE.fullmatch(item_cell) and _TRUE_VALUE.fullmatch(cell)
-                )
+            is_flagged = is_flag_column and UNSET_VALUE.fullmatch(item_cell) and _is_flag_or_code(cell)
+            if cell == item_cell or not (is_flagged or _names_adjustment(cell)):
+                continue
+            if not item_cell and _TENDER_NAME.search(name):
+                ambiguous_cells.append((row, cell, table.header[index]))
+            else:
+                row.is_adjustment = True
+                table.merged_indexes.add(index)
+    for row, cell, name in ambiguous_cells:
+        if row.is_refund and not row.is_adjustment:
+            raise TableError(
+                f"line {row.line_number}: {cell[:40]!r} in the column {name[:60]!r} may be a payment or a"
+                " refund; give a payment's line a SKU, or pass --column ignore=NAME if such lines are refunds"
+            )
+
+
+def _is_flag_or_code(cell: str) -> bool:
+    """An amount in a column such as `discount` may be the part of a refund that it names."""
+    return bool(_TRUE_VALUE.fullmatch(cell) or not (UNSET_VALUE.fullmatch(cell) or _AMOUNT.fullmatch(cell)))
 
 
 def _names_adjustment(text: str) -> bool:
