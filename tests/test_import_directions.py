@@ -11,7 +11,7 @@ pytestmark = pytest.mark.slow
 SDK_DIRECTORY = Path(__file__).parents[1] / "sdk/python/splitrank"
 SOURCE_DIRECTORIES = (SDK_DIRECTORY, Path(__file__).parents[1] / "src/splitrank")
 PURE = {"errors", "protocol", "model", "privacy"}
-SERVER_BASE = PURE | {"environment", "config", "runtime", "store", "tables", "compilation"}
+SERVER_BASE = PURE | {"environment", "config", "runtime", "store", "files", "tables", "compilation"}
 SERVICES = SERVER_BASE | {"access", "membership", "catalog", "candidates", "aggregation", "versions"}
 SERVICES |= {"feed_settings"}
 SERVER = SERVICES | {"gateway", "admin", "cluster"}
@@ -25,6 +25,7 @@ ALLOWED_IMPORTS = {
     "compilation": {"errors"},
     "runtime": PURE | {"environment", "config"},
     "store": {"errors", "protocol", "environment", "config", "runtime"},
+    "files": {"errors", "environment", "config", "runtime", "store"},
     "tables": {"errors", "protocol"} | {"environment"},
     "access": SERVER_BASE,
     "membership": SERVER_BASE,

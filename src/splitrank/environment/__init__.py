@@ -14,6 +14,7 @@ from random import Random, SystemRandom
 from typing import IO, Any
 
 from splitrank.environment.clock import Clock
+from splitrank.environment.disk import Disk
 
 
 def _lock_file(file: IO[Any]) -> None:
@@ -24,6 +25,7 @@ def _lock_file(file: IO[Any]) -> None:
 class Environment:
     clock: Clock = field(default_factory=Clock)
     random: Random = field(default_factory=SystemRandom)
+    disk: Disk = field(default_factory=Disk)  # For the store's files.
     # Locks a file until it is closed or the process exits. Raises BlockingIOError if another holds the lock.
     lock_file: Callable[[IO[Any]], None] = _lock_file
     # gRPC bypasses the event loop, so a simulation supplies the channel to a URL.

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from splitrank.config.node import ConfigError, NodeConfig
+from splitrank.files.local import attach_local_holder
 from splitrank.membership.fixed_settings import check_fixed_settings
 from splitrank.membership.placement import get_client_url, get_group_count, get_group_nodes
 from splitrank.runtime.secrets import SecretFiles
@@ -62,7 +63,8 @@ async def open_stores(config: NodeConfig, *, is_command: bool = False) -> Stores
     """Connections are made on first use, so this succeeds while the store is down."""
     quota_bytes = config.store.quota_bytes
     if config.store.backend == "sqlite":
-        return Stores((SqliteStore(get_sqlite_path(config), quota_bytes, is_command=is_command),))
+        store = SqliteStore(get_sqlite_path(config), quota_bytes, is_command=is_command)
+        return Stores((attach_local_holder(store, get_sqlite_path(config).with_name("files")),))
     if config.is_gateway_node:
         from splitrank.membership.proxied_store import ProxiedStore
 

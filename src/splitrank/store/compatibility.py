@@ -25,6 +25,7 @@ class ClusterFormat(IntEnum):
 
 
 OWN_FORMAT = max(ClusterFormat)
+FILES_FORMAT = ClusterFormat.RELEASE_0_5  # From here on, a group may list files.
 
 
 class OutdatedNodeError(StoreUnavailableError):

@@ -11,6 +11,7 @@ from aetcd import rpc
 
 from splitrank.environment import get_environment, get_monotonic_time
 from splitrank.errors import SplitRankError
+from splitrank.runtime.events import discard_future
 from splitrank.runtime.files import get_file_stamp
 from splitrank.runtime.secrets import SecretFiles, read_secret
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
@@ -295,8 +296,3 @@ class EtcdClient:
 
 def describe_error(error: Exception) -> str:
     return str(error.details() if isinstance(error, RpcError) else error)
-
-
-def discard_future(future: asyncio.Future[Any]) -> None:
-    future.cancel()
-    future.add_done_callback(lambda done: done.cancelled() or done.exception())

@@ -8,7 +8,8 @@ from typing import NamedTuple
 from aetcd import rpc
 
 from splitrank.environment import get_monotonic_time
-from splitrank.store.etcd_client import REQUIRE_LEADER, MemberConnection, RpcError, discard_future
+from splitrank.runtime.events import discard_future
+from splitrank.store.etcd_client import REQUIRE_LEADER, MemberConnection, RpcError
 
 # A watch on a silent member reports nothing, so the watched keys are read at this interval.
 READ_INTERVAL_SECONDS = 2.0

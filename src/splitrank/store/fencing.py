@@ -39,6 +39,7 @@ class FencedStore(Store):
         self._store = store
         self.incarnation = incarnation
         self.quota_bytes = store.quota_bytes
+        self.file_holders = store.file_holders
 
     async def check_incarnation(self) -> None:
         if await self._store.get_value(INCARNATION_KEY) != self.incarnation:
@@ -69,6 +70,9 @@ class FencedStore(Store):
 
     async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
         return await self._store.wait_for_change(key, known_value, timeout)
+
+    async def get_local_value(self, key: str) -> bytes | None:
+        return await self._store.get_local_value(key)
 
     def read_snapshot(self) -> AsyncIterator[list[tuple[str, bytes]]]:
         return self._store.read_snapshot()

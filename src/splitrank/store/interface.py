@@ -41,10 +41,18 @@ class StoreReader(ABC):
         """
 
 
+class FileAccess(ABC):
+    """The connections to a group's files, which `splitrank.files` implements and uses."""
+
+    @abstractmethod
+    async def close(self) -> None: ...
+
+
 class Store(StoreReader):
     """Adds durable writes, and the management of space."""
 
     quota_bytes: int = DEFAULT_QUOTA_BYTES
+    file_holders: FileAccess | None = None  # None if the group has no files, or this process no access.
 
     @abstractmethod
     async def commit(

@@ -52,12 +52,12 @@ from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores, open_topology_store
 from splitrank.membership.placement import get_client_url
 from splitrank.membership.topology import get_topology
+from splitrank.runtime.events import discard_future
 from splitrank.store.etcd_client import (
     REQUEST_TIMEOUT_SECONDS,
     DivergedCopyError,
     RpcError,
     describe_error,
-    discard_future,
 )
 from splitrank.store.etcd_maintenance import (
     COMPACTION_INTERVAL_SECONDS,

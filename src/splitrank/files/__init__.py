@@ -1,0 +1,1 @@
+"""Immutable files, which a store group lists and its nodes hold. See journal/store-at-scale.md."""

@@ -1,0 +1,106 @@
+"""One node's copies of a group's files. Several processes may use the directory at once."""
+
+import asyncio
+import errno
+import os
+from collections.abc import AsyncIterable, Awaitable, Callable
+from pathlib import Path
+
+from splitrank.environment import get_environment, get_monotonic_time
+from splitrank.files.entries import ContentHash, FileEntry, parse_name
+from splitrank.files.format import (
+    TEMPORARY_SUFFIX,
+    Content,
+    FileWriter,
+    get_final_name,
+    read_local_range,
+)
+from splitrank.files.holders import PART_BYTES, CopySource
+from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.quota import StoreFullError
+
+_SYNC_INTERVAL_BYTES = 4 * PART_BYTES  # A longer flush would delay the fsync of etcd's log.
+_SLOW_SYNC_SECONDS = 0.1
+_MAX_YIELD_SECONDS = 1.0
+
+
+class FileDirectory(CopySource):
+    name = "this node's disk"
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    async def read_range(self, entry: FileEntry, offset: int, length: int) -> bytes:
+        return await asyncio.to_thread(read_local_range, self.path / entry.name, offset, length)
+
+    def list_copies(self) -> tuple[set[str], dict[str, FileEntry]]:
+        """Return the names of the durable copies, and the file of each copy and temporary file by name."""
+        try:
+            # One listing can miss both names of a file that is being renamed.
+            names = os.listdir(self.path) + os.listdir(self.path)
+            get_environment().disk.sync_path(self.path)  # A killed process may have left a rename unsynced.
+        except FileNotFoundError:
+            names = []
+        entries = {
+            name: entry
+            for name in sorted(set(names))
+            if (entry := parse_name(get_final_name(name) if name.endswith(TEMPORARY_SUFFIX) else name))
+        }
+        return {name for name, entry in entries.items() if name == entry.name}, entries
+
+    def delete_copies(self, names: list[str]) -> None:
+        """Durably delete the copies and temporary files `names`, in that order."""
+        disk = get_environment().disk
+        for name in names:
+            disk.delete_file(self.path / name)
+        if names:
+            disk.sync_path(self.path)
+
+    def _create_file(self, writer: FileWriter, min_free_bytes: int) -> None:
+        disk = get_environment().disk
+        disk.create_directory(self.path)
+        for parent in self.path.parents[:3]:  # Up to the data directory. Any of them may be new.
+            disk.sync_path(parent)
+        if (free_bytes := disk.get_free_bytes(self.path)) < min_free_bytes:
+            raise StoreFullError(f"{self.path} has {free_bytes:,} free bytes, and needs {min_free_bytes:,}")
+        writer.create_file()
+
+    async def write_copy(
+        self,
+        entry: FileEntry,
+        parts: AsyncIterable[Content],
+        reserved_bytes: int,
+        check_entry: Callable[[], Awaitable[None]],
+    ) -> None:
+        """Return once the verified copy is durable. An earlier copy stays until then.
+
+        `check_entry` runs while the temporary file is empty, so a purge that it precedes finds that file.
+        """
+        writer, content_hash = FileWriter(self.path / entry.name), ContentHash()
+
+        def write_part(part: Content) -> float:
+            """Return the duration of the fsync, if one was due."""
+            content_hash.add_part(part)
+            writer.append_part(part)
+            start_time = get_monotonic_time()
+            if writer.length % _SYNC_INTERVAL_BYTES == 0:
+                writer.sync_content()
+            return get_monotonic_time() - start_time
+
+        try:
+            await asyncio.to_thread(self._create_file, writer, reserved_bytes + entry.size)
+            await check_entry()
+            async for part in parts:
+                if (sync_seconds := await asyncio.to_thread(write_part, part)) > _SLOW_SYNC_SECONDS:
+                    await asyncio.sleep(min(sync_seconds, _MAX_YIELD_SECONDS))  # Leaves the disk to etcd.
+            if (writer.length, content_hash.get_digest()) != (entry.size, entry.digest):
+                raise StoreUnavailableError(f"the received content does not match the name {entry.name}")
+            await asyncio.to_thread(writer.finish, is_durable=True)
+        except BaseException as error:
+            await asyncio.shield(asyncio.to_thread(writer.discard_file))
+            if isinstance(error, OSError):
+                is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+                raise (StoreFullError if is_full else StoreUnavailableError)(
+                    f"cannot write to {self.path}: {error.strerror or error}"
+                ) from error
+            raise

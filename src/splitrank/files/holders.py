@@ -1,0 +1,81 @@
+"""How a process reaches the nodes that hold a group's files."""
+
+import math
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from enum import IntEnum
+from pathlib import Path
+
+from splitrank.environment import get_monotonic_time
+from splitrank.files.entries import FileEntry
+from splitrank.files.format import Content
+from splitrank.store.interface import FileAccess, StoreUnavailableError
+
+PART_BYTES = 1 << 20  # The unit of transfers.
+_SUSPICION_SECONDS = 30.0
+
+
+class SpacePriority(IntEnum):
+    """A higher one may leave less of a holder's disk free."""
+
+    LOW = 0  # Data that can wait in the store, such as upload segments.
+    NORMAL = 1
+    URGENT = 2  # The replacement of a file or of a damaged copy, which frees as much.
+
+
+class FileUnavailableError(StoreUnavailableError):
+    """No reachable node has a valid copy."""
+
+
+class FileLostError(FileUnavailableError):
+    """Every active holder has answered that it has no valid copy. The file may have just been deleted."""
+
+
+class HolderStoppedError(StoreUnavailableError):
+    """No connection to a holder could be made."""
+
+
+class CopySource(ABC):
+    name: str
+    _suspected_until = -math.inf
+
+    @property
+    def is_suspected(self) -> bool:
+        """Whether a recent call was late. Such a source is read last, and a majority does not wait for it."""
+        return get_monotonic_time() < self._suspected_until
+
+    def set_suspected(self, is_suspected: bool) -> None:
+        self._suspected_until = get_monotonic_time() + _SUSPICION_SECONDS if is_suspected else -math.inf
+
+    @abstractmethod
+    async def read_range(self, entry: FileEntry, offset: int, length: int) -> bytes:
+        """Return verified bytes, at most PART_BYTES. Raise DamagedFileError or StoreUnavailableError."""
+
+
+class Holder(CopySource):
+    @abstractmethod
+    async def store_copy(self, entry: FileEntry, content: Content, priority: SpacePriority) -> None:
+        """Return once the copy is durable. Raise StoreFullError or StoreUnavailableError."""
+
+    @abstractmethod
+    async def purge_copies(self) -> bool:
+        """Delete the copies of the files that had no entry before this call. False if a backup holds some."""
+
+
+class HolderSet(FileAccess):
+    """The holders of one group."""
+
+    local_disk: CopySource | None = None  # If this node holds copies.
+    local_path: Path | None = None  # Their directory.
+
+    @abstractmethod
+    async def is_writable(self) -> bool:
+        """Return whether every registered node reads files."""
+
+    @abstractmethod
+    async def read_active_holders(self) -> Sequence[Holder]:
+        """The result reflects every change of the nodes that was committed before this call."""
+
+    @abstractmethod
+    def list_known_holders(self, *, includes_leaving: bool) -> Sequence[Holder]:
+        """Return them by this node's topology, which may be outdated. This node's own is first."""
