@@ -28,8 +28,7 @@ take 12.5 KB, and an exchange has about 10 KB, so two such catalogs get the same
 A larger bound only moves that limit, because a product page can give a device a tile of any item, and a million prices exceed any response that every device can get.
 Keeping the tile without its price fails in the same way, for the items' availability. The guarantees state this as an assumption.
 
-**Still open.** The list of withdrawals ends at 64 items, or 256 bytes, which is far below that bound. The reference shop changes 69 items a minute, so a sync interval often exceeds it.
-Installed SDKs refuse a longer list, so it needs a new field. `test_tile_outside_the_library_stays_while_100_other_prices_change` is expected to fail.
+The list of withdrawals ended far below that bound, at 64 items. [A later entry](bug-short-withdrawal-list.md) extends it.
 
 **Test.** `test_tiles_stay_with_current_prices_while_their_items_change_slots` and `tile-list.test.ts`. `test_tile_stays_after_its_item_has_left_the_library_until_its_offer_changes` and
 `test_tile_has_its_new_price_or_is_removed_while_the_changed_prices_exceed_one_response` cover the other two cases.

@@ -213,7 +213,6 @@ def test_tile_stays_after_its_item_has_left_the_library_until_its_offer_changes(
     assert all(phone.device.refresh_tile(tile).price == tile.price for tile in others)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a response lists at most 64 withdrawals")
 def test_tile_outside_the_library_stays_while_100_other_prices_change():
     catalog = LocalCatalog(create_items(3000), slot_count=1024)
     phone = CatalogPhone(catalog)

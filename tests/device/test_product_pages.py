@@ -158,9 +158,12 @@ def test_sync_withdraws_exactly_the_unavailable_tiles_outside_the_library(seed):
         phone.sync_again()
         assert [bool(phone.device.refresh_tile(tile)) for tile in tiles] == [False, count < 2, True]
     assert list_next_ids(phone, 1) == [outside_ids[5]]
-    # A response lists only the latest 64 items.
-    withdraw_items([outside_ids[2]])
+    # These exceed `withdrawn_item_numbers`, so that the earlier ones need `earlier_withdrawals`.
     withdraw_items([f"item-{1400 + index}" for index in range(70)])
+    phone.sync_again()
+    assert phone.device.refresh_tile(tiles[2])
+    withdraw_items([outside_ids[2]])
+    withdraw_items([f"item-{1510 + index}" for index in range(70)])
     phone.sync_again()
     assert phone.device.refresh_tile(tiles[2]) is None
 

@@ -67,6 +67,32 @@ test("a sync withdraws the unavailable tiles outside the library", async () => {
   expect(listNextIds(1)).toEqual(["lamp-4"]);
 });
 
+test("a tile outside the library stays while thousands of other offers change", async () => {
+  await phone.listOrder();
+  phone.device.setRelatedItems(
+    [1999, 2000, 4000].map((item_number) => ({
+      item_id: `lamp-${item_number}`,
+      item_number,
+      catalog_revision: 1,
+    })),
+  );
+  const tiles = phone.device.getNextTiles(3);
+  const sync = async (catalogRevision: number, earlierWithdrawals: Uint8Array) => {
+    phone.slate = createSlate({
+      catalogRevision,
+      withdrawalStartRevision: catalogRevision,
+      earlierWithdrawals,
+      earlierWithdrawalStartRevision: catalogRevision - 1,
+    });
+    await runFor(76);
+    return tiles.filter((tile) => phone.device.refreshTile(tile)).map((tile) => tile.itemId);
+  };
+  const first2000Items = Uint8Array.of(0x80, 0xf4, 0x03, ...Array<number>(250).fill(0xff));
+  expect(await sync(2, first2000Items)).toEqual(["lamp-2000", "lamp-4000"]);
+  expect(await sync(3, Uint8Array.of(32 + 11, 0xfa, 0x10))).toEqual(["lamp-4000"]); // Only item 2000.
+  expect(await sync(4, new Uint8Array())).toEqual([]); // The list did not fit.
+});
+
 test("a view's category and brand are normalized like the catalog's", () => {
   phone.device.recordView("lamp 1", { category: "Home > Desk lamps", brand: "Acme Light" });
   phone.device.recordView("lamp\x7f1", { category: "Home>Desk  lamps>", brand: "Acme\u00a0Light" });

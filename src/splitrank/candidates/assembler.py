@@ -152,6 +152,7 @@ class SyncAssembler:
             leading_fields=leading_fields,
             gateways_field=gateways_field,
             server_time=server_time,
+            unix_time=server_time,
             is_personalized=is_personalized,
         )
         arm_code = -1 if claims.arm_code is None else claims.arm_code

@@ -36,7 +36,7 @@ from splitrank.candidates.ordered_items import find_ordered_items
 from splitrank.candidates.pack_listing import charge_early_requests
 from splitrank.candidates.requests import FRAME_HEADER_SIZE, decode_sync
 from splitrank.candidates.slate_assembly import get_page_selection, write_page, write_personal_groups
-from splitrank.candidates.withdrawals import ITEM_NUMBER_SIZE, write_withdrawals
+from splitrank.candidates.withdrawals import ITEM_NUMBER_SIZE, is_recent_minute, write_withdrawals
 from splitrank.compilation import entry_point, kernel
 from splitrank.compilation.buffers import (
     are_bytes_equal,
@@ -214,7 +214,6 @@ def _write_head(
     snapshot, library = view_array(work.snapshot, SNAPSHOT)[0], view_array(region.library, LIBRARY)[0]
     _write_model(work, snapshot, request, claims, has_space)
     write_bytes(work.output, region.encoded_fields)
-    write_withdrawals(work.output, library.withdrawals, request.catalog_revision)
     has_rules = _write_rules(work, library, request, variant, has_space and work.update.kept_count > 0)
     _write_orders_and_dictionary(work, snapshot)
     return has_rules
@@ -238,6 +237,7 @@ def write_answer(work: Workspace, request: Request, claims: Claims, max_bytes: i
     has_cursor = decode_continuation(update.sent, request.continuation)
     has_library = has_cursor and are_bytes_equal(request.library_id, region.library_id)
     held_count = request.block_count if has_library else 0
+    has_tiles = has_library and is_recent_minute(work, update.sent[Cursor.SYNC_MINUTE])
     start, max_count, is_personalized = output.end, request.max_block_count, work.is_personalized != 0
     while True:  # A further pass starts a new library.
         max_end = reserve_bytes(output, FRAME_HEADER_SIZE) + FRAME_HEADER_SIZE + max_bytes
@@ -247,6 +247,8 @@ def write_answer(work: Workspace, request: Request, claims: Claims, max_bytes: i
         start_update(work, library, request, held_count, max_count, has_space)
         if not _write_head(work, region, variant, request, claims, has_space):
             return Status.RULES_AHEAD.value
+        withdrawal_bytes = (max_end - output.end - _MIN_SLATE_BYTES - CURSOR_BYTES) // 2 if has_tiles else 0
+        write_withdrawals(work, library, request.catalog_revision, withdrawal_bytes)
         # All devices change the space within a minute, so that response has only the vectors of a slate.
         block_bytes = max_end - output.end - _MIN_SLATE_BYTES - CURSOR_BYTES if has_space else 0
         add_first_blocks(work, library, block_bytes)

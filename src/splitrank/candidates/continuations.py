@@ -29,6 +29,7 @@ class Cursor(IntEnum):
     PACK_FIRST_BLOCK = 7
     PACK_BLOCK_COUNT = 8
     FILLED_LAG = 9  # The distance of `get_filled_revision` below the details' revision.
+    SYNC_MINUTE = 10  # When the response was written; see withdrawals.py.
 
 
 _MAX_VALUES = np.full(len(Cursor), MAX_UINT53)

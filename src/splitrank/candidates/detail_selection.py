@@ -14,6 +14,7 @@ from splitrank.candidates.pack_listing import (
     write_packs,
 )
 from splitrank.candidates.packs import PackKind
+from splitrank.candidates.withdrawals import get_sync_minute
 from splitrank.compilation import kernel
 from splitrank.compilation.buffers import write_bytes, write_field_prefix, write_integer_field, write_slice
 from splitrank.compilation.fragments import find_fragment, report_miss, require_fragment
@@ -128,6 +129,7 @@ def _write_cursor(work: Workspace, library: Library, filled_revision: int) -> No
         successor[Cursor.DETAIL_INDEX] = update.row_index
     if detail_lag:
         successor[Cursor.FILLED_LAG] = max(get_detail_revision(update) - filled_revision, 0)
+    successor[Cursor.SYNC_MINUTE] = get_sync_minute(work)
     write_continuation(writer, successor)
     write_integer_field(writer, ResponseField.HIDDEN_BLOCK_COUNT, update.block_count - update.shown_count)
     write_integer_field(writer, ResponseField.DETAIL_LAG, detail_lag)

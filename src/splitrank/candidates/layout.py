@@ -29,6 +29,7 @@ class Fragment(IntEnum):
     DETAIL_LOG = auto()  # The block count: DETAIL_LOG.
     MOVE_REVISIONS = auto()  # Integers: when the items of each table of moved offers moved, descending.
     MOVED_OFFERS = auto()  # An index in those: that field.
+    EARLIER_WITHDRAWALS = auto()  # The first index in the region's withdrawals: those fields.
     SLATE_REVISION = auto()  # The block count: one integer.
     SLATE_POSITION = auto()  # The block count: the two integers of a position in the details.
     PAGE_SELECTION = auto()  # The block count: PAGE_SELECTION.
@@ -171,8 +172,8 @@ UPDATE = define_record(
     "has_successor",  # Whether `successor` describes hidden blocks or packs.
     "frame_count",
     "frame_bytes",
-    sent=(INT64, 10),  # The continuations of the request and of the response, by `Cursor`.
-    successor=(INT64, 10),
+    sent=(INT64, 11),  # The continuations of the request and of the response, by `Cursor`.
+    successor=(INT64, 11),
     frames=(SPAN, MAX_BLOCK_COUNT + 2),
 )
 SLATE = define_record(
@@ -188,6 +189,7 @@ WORKSPACE = define_record(
     "early_refill_us",  # The token bucket of early requests.
     "early_request_count",  # Of the response in progress. They are charged once it is complete.
     "server_time",
+    "unix_time",
     "is_personalized",
     "checkpoint_revision",
     "region_index",  # Of the response in progress.

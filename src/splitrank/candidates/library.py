@@ -145,6 +145,8 @@ class RegionLibrary:
                     self.last_step, self.is_available
                 )
                 content = moves.revisions if kind == Fragment.MOVE_REVISIONS else moves.encode_field(argument)
+            case Fragment.EARLIER_WITHDRAWALS:
+                content = self.withdrawals.encode_earlier_fields(argument)
             case Fragment.SLATE_REVISION:
                 content = np.array([self._find_slate_revision(argument)], np.int64)
             case Fragment.SLATE_POSITION:

@@ -3,15 +3,22 @@
 import numpy as np
 
 from splitrank.candidates.fields import ResponseField
+from splitrank.candidates.layout import Fragment, Library, Workspace
 from splitrank.catalog.view import AVAILABILITIES, PRICES, REVISION_DTYPE, Availability, CatalogView
 from splitrank.compilation import kernel
-from splitrank.compilation.buffers import write_field_prefix, write_integer_field, write_slice
+from splitrank.compilation.buffers import write_bytes, write_field_prefix, write_integer_field, write_slice
+from splitrank.compilation.fragments import require_fragment
 from splitrank.compilation.integers import bisect_right, get_integer
-from splitrank.compilation.memory import SPAN, Fields, Record, Span, define_record, view_array
-from splitrank.protocol.messages import MAX_WITHDRAWAL_COUNT
+from splitrank.compilation.memory import SPAN, Record, define_record, view_array
+from splitrank.protocol.integers import encode_rice_list
+from splitrank.protocol.messages import MAX_EARLIER_WITHDRAWAL_COUNT, MAX_WITHDRAWAL_COUNT, SyncResponse
+from splitrank.protocol.wire import encode_fields
 
 ITEM_NUMBER_SIZE = 4
-_WITHDRAWALS = define_record(revisions=SPAN, item_numbers=SPAN)
+_MINUTE_MODULUS = 2**16 - 1
+_MAX_RECENT_MINUTES = 6  # A device that has not synced for longer has only expired tiles.
+# The items from `latest_index` on fit `withdrawn_item_numbers`.
+_WITHDRAWALS = define_record("latest_index", revisions=SPAN, item_numbers=SPAN)
 
 
 class WithdrawalList:
@@ -22,37 +29,78 @@ class WithdrawalList:
         self._followed_revision = 0
         self._revisions = np.zeros(1, np.int64)  # The start revision, and then each item's, ascending.
         self._item_numbers = np.zeros(0, "<u4")
+        self._latest_index = 0
         self.record = Record(_WITHDRAWALS, revisions=self._revisions, item_numbers=self._item_numbers)
 
     def follow_view(self, view: CatalogView) -> None:
-        region = self._region
+        region, since_revision = self._region, self._followed_revision
         prefixes = (AVAILABILITIES, PRICES)
         chains = [view.get_chain(prefix + suffix) for prefix in prefixes for suffix in ("", region)]
-        if (last_revision := max(chain.max_revision for chain in chains)) <= self._followed_revision:
+        if (last_revision := max(chain.max_revision for chain in chains)) <= since_revision:
             return
+        start_revision = int(self._revisions[0])
+        if not since_revision:  # Every price has changed for a device before the oldest one.
+            tables = (chain.tables[0] for chain in chains[2:] if chain.tables)
+            start_revision = min((int(table.columns["revision"].min()) for table in tables), default=0)
+        if view.dropped_removal_revision > since_revision:
+            start_revision = max(start_revision, view.dropped_removal_revision)
         changed_numbers = [
-            view.list_changed_items(each, region, self._followed_revision) for each in prefixes
+            view.list_changed_items(each, region, max(since_revision, start_revision)) for each in prefixes
         ]
-        numbers = np.unique(np.concatenate([self._item_numbers, *changed_numbers]))
+        numbers = np.unique(np.concatenate(changed_numbers), return_counts=True)[0]  # Sorting beats hashing.
         row_revisions = [chain.get_rows(numbers, REVISION_DTYPE)["revision"] for chain in chains]
         is_unavailable = view.get_availabilities(region, numbers) != Availability.AVAILABLE
         revisions = np.maximum(
             np.maximum(*row_revisions[:2]) * is_unavailable, np.maximum(*row_revisions[2:])
         )
+        is_kept = ~np.isin(self._item_numbers, numbers)
+        numbers = np.concatenate([self._item_numbers[is_kept], numbers])
+        revisions = np.concatenate([self._revisions[1:][is_kept], revisions.astype(np.int64)])
         order = np.argsort(revisions, kind="stable")
-        start_revision = int(revisions[order[:-MAX_WITHDRAWAL_COUNT]].max(initial=int(self._revisions[0])))
+        start_revision = int(revisions[order[:-MAX_EARLIER_WITHDRAWAL_COUNT]].max(initial=start_revision))
         order = order[revisions[order] > start_revision]
         self._item_numbers = numbers[order].astype("<u4")
-        self._revisions = np.array([start_revision, *revisions[order].tolist()], np.int64)
+        self._revisions = np.append(start_revision, revisions[order])
+        latest_start_revision = self._revisions[max(len(order) - MAX_WITHDRAWAL_COUNT, 0)]
+        self._latest_index = int(self._revisions.searchsorted(latest_start_revision, "right")) - 1
         self._followed_revision = last_revision
-        self.record.set_fields(revisions=self._revisions, item_numbers=self._item_numbers)
+        self.record.set_fields(
+            latest_index=self._latest_index, revisions=self._revisions, item_numbers=self._item_numbers
+        )
+
+    def encode_earlier_fields(self, index: int) -> bytes:
+        """Return the fields for the items from `index` on that `withdrawn_item_numbers` has no room for."""
+        numbers = np.sort(self._item_numbers[index : self._latest_index]).astype(np.int64)
+        return encode_fields(
+            SyncResponse,
+            earlier_withdrawals=encode_rice_list(np.diff(numbers, prepend=-1) - 1),
+            earlier_withdrawal_start_revision=int(self._revisions[index]),
+        )
 
 
 @kernel
-def write_withdrawals(writer: Fields, withdrawals: Span, since_revision: int) -> None:
+def get_sync_minute(work: Workspace) -> int:
+    """Return the value of Cursor.SYNC_MINUTE for a response, which is never 0."""
+    return int(work.unix_time // 60 % _MINUTE_MODULUS + 1)
+
+
+@kernel
+def is_recent_minute(work: Workspace, sync_minute: int) -> bool:
+    """The gateway that wrote `sync_minute` may have a later clock."""
+    distance = (get_sync_minute(work) - sync_minute + _MAX_RECENT_MINUTES) % _MINUTE_MODULUS
+    return bool(sync_minute != 0 and distance <= 2 * _MAX_RECENT_MINUTES)
+
+
+@kernel
+def write_withdrawals(work: Workspace, library: Library, since_revision: int, max_earlier_bytes: int) -> None:
     """Write the response's fields for a device whose `catalog_revision` is `since_revision`."""
-    record = view_array(withdrawals, _WITHDRAWALS)[0]
-    index = max(bisect_right(record.revisions, since_revision) - 1, 0)
+    record, writer = view_array(library.withdrawals, _WITHDRAWALS)[0], work.output
+    index = bisect_right(record.revisions, since_revision) - 1
+    if 0 <= index < record.latest_index and max_earlier_bytes > 0:
+        fields = require_fragment(work.miss, library.fragments, Fragment.EARLIER_WITHDRAWALS, index, 0, 0)
+        if fields.length <= max_earlier_bytes:
+            write_bytes(writer, fields)
+    index = max(index, record.latest_index)
     start, end = ITEM_NUMBER_SIZE * index, record.item_numbers.length
     write_field_prefix(writer, ResponseField.WITHDRAWN_ITEM_NUMBERS, end - start)
     write_slice(writer, record.item_numbers, start, end)

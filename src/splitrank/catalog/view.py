@@ -10,9 +10,9 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.catalog.segments import Segment, TableChain, group_tables, merge_segments
+from splitrank.catalog.segments import Segment, TableChain, create_table, group_tables, merge_segments
 from splitrank.protocol.items import ITEM_DTYPE, NO_ITEM_NUMBER, ItemArray
-from splitrank.protocol.messages import MAX_WITHDRAWAL_COUNT
+from splitrank.protocol.messages import MAX_EARLIER_WITHDRAWAL_COUNT, MAX_WITHDRAWAL_COUNT
 from splitrank.protocol.tables import MAX_RELATED_COUNT, PRIOR_DTYPE
 
 DEFAULT_REGION = ""  # Stands for every region that has no row of its own.
@@ -42,6 +42,8 @@ RETIREMENTS = "retirements/"  # One row, set while the region has returned from 
 PAGES = "pages/"  # One row, whose content is a PageSets.
 DICTIONARY = "dictionary"  # One row, whose content is the display dictionary.
 HELD_OUT = "held_out/"  # One row for each source, whose content is its held-out sequences.
+# One row, which `compact_segments` writes. Its key is no item's, so a compaction of release 0.4.0 deletes it.
+COMPACTION = "compaction"
 SINGLE_KEY = np.zeros(1, np.uint32)
 
 
@@ -56,6 +58,8 @@ VECTOR_DTYPE = _select_fields("vector")
 OFFSET_DTYPE = np.dtype([("popularity_offset", "i1")])
 EXPIRATION_DTYPE = np.dtype([("time", "<u4")])
 REVISION_DTYPE = np.dtype([("revision", "<u8")])
+# The last revision that was merged, and the last one of a removal that was dropped.
+COMPACTION_DTYPE = np.dtype([*REVISION_DTYPE.descr, ("dropped_revision", "<u8")])
 EDIT_DTYPE = np.dtype([("base_revision", "<u8"), ("kept_length", "<u2")])
 # A regional row without `is_set` records that the default applies again.
 OVERRIDE_DTYPE = np.dtype([("is_set", "?")])
@@ -125,6 +129,17 @@ class CatalogView:
             for region in self.list_suffixes(PLANS)
             if not len(self.list_overrides(RETIREMENTS + region))
         }
+
+    @cached_property
+    def dropped_removal_revision(self) -> int:
+        """AVAILABILITIES has a row for every removal after this revision."""
+        if row := self.get_chain(COMPACTION).read_row(NO_ITEM_NUMBER, "dropped_revision"):
+            return int(row[0])
+        if not (table := self.segments[0].get(AVAILABILITIES)):
+            return 0
+        # Release 0.4.0 kept the removals that a response could list, and the one before them.
+        revisions = np.sort(table.columns["revision"][table.columns["availability"] == Availability.HIDDEN])
+        return int(revisions[:-MAX_WITHDRAWAL_COUNT].max(initial=0))
 
     def list_overrides(self, name: str) -> ItemNumbers:
         """Return the keys whose newest row in a regional table is set."""
@@ -262,7 +277,7 @@ def compact_segments(segments: Sequence[Segment], feature_spaces: Collection[byt
         {
             name: table
             for name, table in segment.items()
-            if name in kept_vectors or not (name.startswith(VECTORS) or name in retired_names)
+            if name in kept_vectors or not (name.startswith((VECTORS, COMPACTION)) or name in retired_names)
         }
         for segment in segments
     )
@@ -272,7 +287,7 @@ def compact_segments(segments: Sequence[Segment], feature_spaces: Collection[byt
     ]
     planned = [table.columns["item_number"] for name, table in merged.items() if name.startswith(PLANS)]
     stored_numbers = np.concatenate([no_keys, *visible])
-    related_numbers = _list_related_removals(merged)
+    related_numbers, dropped_revision = _list_related_removals(merged), view.dropped_removal_revision
     for name, table in merged.items():
         if name == REMOVALS:
             merged[name] = table.select_rows(np.isin(table.keys, related_numbers))
@@ -286,11 +301,13 @@ def compact_segments(segments: Sequence[Segment], feature_spaces: Collection[byt
             name == AVAILABILITIES
         ):  # A device of any age must learn that an item of its library was removed.
             is_kept = np.isin(table.keys, np.concatenate([stored_numbers, *planned]))
-            # Responses list the latest removals of other items, and the revision of the one before them.
-            others = np.flatnonzero(~is_kept)
-            order = np.argsort(table.columns["revision"][others], kind="stable")
-            is_kept[others[order[-MAX_WITHDRAWAL_COUNT - 1 :]]] = True
+            # Responses list the latest removals of other items.
+            others, revisions = np.flatnonzero(~is_kept), table.columns["revision"]
+            order = np.argsort(revisions[others], kind="stable")
+            is_kept[others[order[-MAX_EARLIER_WITHDRAWAL_COUNT:]]] = True
+            dropped_revision = max(dropped_revision, int(revisions[~is_kept].max(initial=0)))
             merged[name] = table.select_rows(is_kept)
         elif name != PAIRS and not name.startswith((PLANS, RETIREMENTS, PAGES, DICTIONARY, HELD_OUT)):
             merged[name] = table.select_rows(np.isin(table.keys, stored_numbers))
-    return merged
+    row = np.array([(view.get_max_revision(""), dropped_revision)], COMPACTION_DTYPE)
+    return merged | {COMPACTION: create_table(np.array([NO_ITEM_NUMBER], np.uint32), row)}

@@ -22,6 +22,7 @@ MAX_RECEIPTS_PER_SYNC = 16
 MAX_DICTIONARY_BYTES = 1 << 15
 UPLOAD_ID_SIZE = 16
 MAX_WITHDRAWAL_COUNT = 64
+MAX_EARLIER_WITHDRAWAL_COUNT = 8192
 MAX_MOVED_TABLE_COUNT = 16
 MAX_PACK_COUNT = 32
 MAX_PACK_BYTES = 4 << 20
@@ -164,6 +165,8 @@ class SyncResponse(Message, frozen=True, kw_only=True):
     is_draining: bool = False
     switch_revision: UInt53 = 0
     first_schedule_revision: UInt53 = 0
+    earlier_withdrawals: bytes = b""
+    earlier_withdrawal_start_revision: UInt53 = 0
 
 
 class UploadKind(IntEnum):

@@ -10,10 +10,12 @@ import {
   uint53,
 } from "../protocol/framing.js";
 import type { SyncResponse } from "../protocol/messages.js";
+import { decodeEarlierWithdrawals } from "../protocol/sync-body.js";
 import { readRecord } from "./records.js";
 import type { Records } from "./storage.js";
 
-const MAX_ITEM_COUNT = 1024;
+const [MIN_ITEM_COUNT, MAX_ITEM_COUNT] = [1024, 16_384];
+const RETENTION_SECONDS = 360; // Of the items beyond MIN_ITEM_COUNT. Any older tile has expired.
 
 const WithdrawalsRecord = defineRecord({
   libraryId: bytes,
@@ -26,8 +28,8 @@ export class Withdrawals {
   startRevision = 0; // An item that became unavailable at or before it may be missing.
   private endRevision = 0;
   private libraryId: Uint8Array = NO_BYTES;
-  // By item number, the revision of the last response that listed it. The oldest is first.
-  private revisions = new Map<number, number>();
+  // By item number, the revision and `unixTime` of the last response that listed it. The oldest is first.
+  private listings = new Map<number, number[]>();
 
   /** An install stores the list from before its response, which the cursor's record holds. */
   encodeRecords(): Records {
@@ -37,7 +39,7 @@ export class Withdrawals {
         libraryId,
         startRevision,
         endRevision,
-        entries: [...this.revisions],
+        entries: Array.from(this.listings, ([itemNumber, listing]) => [itemNumber, ...listing]),
       }),
     };
   }
@@ -46,21 +48,29 @@ export class Withdrawals {
     const stored = readRecord(records, "withdrawals", WithdrawalsRecord);
     if (!stored) return;
     const { entries, ...fields } = stored;
-    Object.assign(this, fields, { revisions: new Map(entries as [number, number][]) });
+    const listings = new Map(entries.map(([itemNumber, ...listing]) => [itemNumber, listing]));
+    Object.assign(this, fields, { listings });
   }
 
   followCursor({ libraryId, catalogRevision, withdrawnItemNumbers, ...cursor }: SyncResponse): void {
     const isSameLibrary = areBytesEqual(libraryId, this.libraryId);
-    let startRevision = cursor.withdrawalStartRevision;
+    const { earlierWithdrawals, unixTime } = cursor;
+    let startRevision =
+      earlierWithdrawals.length > 0 ? cursor.earlierWithdrawalStartRevision : cursor.withdrawalStartRevision;
     if (this.libraryId.length > 0 && !isSameLibrary) startRevision = catalogRevision;
     else if (isSameLibrary && startRevision <= this.endRevision)
       startRevision = Math.min(startRevision, this.startRevision);
-    for (const itemNumber of new Uint32Array(new Uint8Array(withdrawnItemNumbers).buffer)) {
-      this.revisions.delete(itemNumber);
-      this.revisions.set(itemNumber, catalogRevision);
+    const latest = new Uint32Array(new Uint8Array(withdrawnItemNumbers).buffer);
+    const listing = [catalogRevision, unixTime];
+    for (const itemNumber of [...decodeEarlierWithdrawals(earlierWithdrawals), ...latest]) {
+      this.listings.delete(itemNumber);
+      this.listings.set(itemNumber, listing);
     }
-    for (const [itemNumber, revision] of [...this.revisions].slice(0, -MAX_ITEM_COUNT)) {
-      this.revisions.delete(itemNumber);
+    // The entries of an earlier SDK have no time.
+    for (const [itemNumber, [revision, listingTime = 0]] of this.listings) {
+      const isRecent = Math.abs(unixTime - listingTime) <= RETENTION_SECONDS;
+      if (this.listings.size <= (isRecent ? MAX_ITEM_COUNT : MIN_ITEM_COUNT)) break;
+      this.listings.delete(itemNumber);
       startRevision = Math.max(startRevision, revision);
     }
     [this.libraryId, this.startRevision, this.endRevision] = [libraryId, startRevision, catalogRevision];
@@ -68,6 +78,6 @@ export class Withdrawals {
 
   /** Return whether an item's offer at `revision` may no longer apply. */
   mayBeWithdrawn(itemNumber: number, revision: number): boolean {
-    return revision < Math.max(this.startRevision, this.revisions.get(itemNumber) ?? 0);
+    return revision < Math.max(this.startRevision, this.listings.get(itemNumber)?.[0] ?? 0);
   }
 }

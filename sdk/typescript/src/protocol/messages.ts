@@ -193,6 +193,8 @@ export const SyncResponse = defineMessage("SyncResponse", {
   priceSchedules: [40, defineRepeated(defineNested(PriceSchedule))],
   movedOffers: [41, defineRepeated(BYTES)],
   firstScheduleRevision: [42, UINT64],
+  earlierWithdrawals: [43, BYTES],
+  earlierWithdrawalStartRevision: [44, UINT64],
 });
 export type SyncResponse = Decoded<typeof SyncResponse>;
 

@@ -26,6 +26,7 @@ const MAX_GROUP_COUNT = 64;
 const MAX_SLATE_ROW_COUNT = 2048;
 const MAX_DICTIONARY_BYTES = 1 << 15;
 const MAX_PACK_COUNT = 32;
+const MAX_EARLIER_WITHDRAWAL_COUNT = 8192;
 const ZERO_OFFSET = 128;
 
 export interface SyncBody {
@@ -33,6 +34,16 @@ export interface SyncBody {
   updates: Table[]; // With those of the applied packs, the offers and the rows.
   groups: Table[];
   promotedUpdates: Table[];
+}
+
+export function decodeEarlierWithdrawals(content: Uint8Array): number[] {
+  let itemNumber = -1;
+  const itemNumbers = Array.from(decodeRiceList(content), (gap) => (itemNumber += gap + 1));
+  check(
+    itemNumbers.length <= MAX_EARLIER_WITHDRAWAL_COUNT && itemNumber < 2 ** 32,
+    `earlier_withdrawals must have at most ${MAX_EARLIER_WITHDRAWAL_COUNT} numbers below 2^32`,
+  );
+  return itemNumbers;
 }
 
 function checkLimits(response: SyncResponse, downloadedPackCount: number): void {
@@ -67,6 +78,7 @@ function checkLimits(response: SyncResponse, downloadedPackCount: number): void 
     check(value <= maximum, `${name} must be at most ${maximum}, got ${value}`);
   check(response.orderedItemNumbers.length % 4 === 0, "ordered_item_numbers has a partial number");
   check(response.withdrawnItemNumbers.length % 4 === 0, "withdrawn_item_numbers has a partial number");
+  decodeEarlierWithdrawals(response.earlierWithdrawals);
   check(
     listSizes.every((size) => size % 4 === 0),
     "item_numbers has a partial number",
@@ -172,7 +184,8 @@ export function* decodeSyncBody(body: Uint8Array, packs: Uint8Array[] = []): Ste
   }
   for (const content of response.movedOffers) yield* decodeTable(content, BLOCK_SIZE);
   const schedules = new Map(response.priceSchedules.map((each) => [each.itemNumber, each.schedule]));
-  for (const table of yield* decodeRows(response.rows)) addUpdate(addSchedules(table, schedules));
+  const rowTables = yield* decodeRows(response.rows); // QuickJS cannot compile for-of over yield*.
+  for (const table of rowTables) addUpdate(addSchedules(table, schedules));
   for (const group of response.groups) yield addGroup(addSchedules(decodeGroup(group), schedules));
   for (const frame of iterateFrames(response.promotedUpdates)) {
     check(promotedUpdates.length < MAX_PROMOTED_UPDATE_COUNT, "promoted_updates has too many tables");

@@ -1,0 +1,124 @@
+"""Tiles of items that the device does not hold, while many other offers change."""
+
+import random
+
+import msgspec
+import numpy as np
+import pytest
+
+from fixtures.catalog import create_items
+from fixtures.catalog_phone import CatalogPhone
+from fixtures.seeds import list_seeds
+from splitrank.candidates.local import LocalCatalog
+from splitrank.candidates.withdrawals import WithdrawalList
+from splitrank.catalog import view as view_module
+from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.product_pages import describe_related_items
+from splitrank.catalog.view import COMPACTION, CatalogView, compact_segments
+from splitrank.device.withdrawals import Withdrawals
+from splitrank.protocol.framing import ProtocolError, decode_frame, encode_frame
+from splitrank.protocol.integers import encode_rice_list
+from splitrank.protocol.messages import SYNC_PATH, SyncResponse
+from splitrank.protocol.sync_body import decode_sync_body
+
+PAGE_IDS = [f"item-{index}" for index in range(5000, 5008)]
+
+
+def open_product_page():
+    """Return a phone, and the tiles of PAGE_IDS, which are outside its library."""
+    catalog = LocalCatalog(create_items(6000), related_items={"item-1": PAGE_IDS}, slot_count=1024)
+    phone = CatalogPhone(catalog)
+    phone.open_feed()
+    phone.device.set_related_items(msgspec.to_builtins(describe_related_items(catalog.view, "item-1")))
+    tiles = [tile for tile in phone.device.get_next_tiles(64) if tile.item_id in PAGE_IDS]
+    assert len(tiles) >= 4 and not any(tile.is_in_library for tile in tiles)
+    return phone, tiles
+
+
+def compact_catalog(catalog):
+    return compact_segments(catalog.view.segments, [catalog.feature_space])
+
+
+@pytest.mark.parametrize("seed", list_seeds(4))
+def test_only_tiles_whose_offers_changed_are_removed(seed):
+    rng, (phone, tiles) = random.Random(seed), open_product_page()
+    catalog, changed_ids = phone.catalog, set()
+    other_ids = [f"item-{index}" for index in range(1100, 5000)]
+    for round_index in range(4):
+        for _ in range(rng.randint(1, 3)):
+            item_ids = rng.sample(other_ids, rng.choice([1, 63, 64, 65, 300, min(900, len(other_ids))]))
+            if rng.random() < 0.3 and (tile_id := rng.choice(tiles[1:]).item_id) not in changed_ids:
+                item_ids.append(tile_id)
+            changed_ids.update(item_ids)
+            if values := rng.choice([None, {"available": False}, {"price": f"{round_index + 1}.01"}]):
+                catalog.apply_changes([ItemPatch(item_id, values) for item_id in item_ids])
+            else:
+                catalog.apply_changes([], item_ids[-300:])
+                other_ids = sorted(set(other_ids) - set(item_ids[-300:]))
+            if rng.random() < 0.3:
+                catalog.view = CatalogView([compact_catalog(catalog)])
+        phone.sync_again()
+        kept_ids = {tile.item_id for tile in tiles if phone.device.refresh_tile(tile)}
+        assert kept_ids == {tile.item_id for tile in tiles} - changed_ids
+
+
+def test_device_without_a_recent_sync_gets_no_earlier_withdrawals():
+    phone, _ = open_product_page()
+    responses, answer = [], phone.answer
+
+    def record_response(path, *request):
+        status, body = answer(path, *request)
+        responses.extend([decode_sync_body(body).response] if path == SYNC_PATH else [])
+        return status, body
+
+    phone.device.end_session()
+    phone.answer = record_response
+    for index, (idle_seconds, expected) in enumerate([(240, True), (480, False)]):
+        phone.run_for(idle_seconds)
+        patches = [ItemPatch(f"item-{2000 + each}", {"price": f"{index + 1}.01"}) for each in range(100)]
+        phone.catalog.apply_changes(patches)
+        responses.clear()
+        phone.device.request_sync()
+        phone.run_for(5)
+        assert bool(responses[0].earlier_withdrawals) == expected
+
+
+@pytest.mark.parametrize("is_release_0_4", [False, True])
+def test_list_starts_after_the_removals_that_a_compaction_dropped(monkeypatch, is_release_0_4):
+    catalog, withdrawals = LocalCatalog(create_items(1500), slot_count=1024), WithdrawalList("")
+    withdrawals.follow_view(catalog.view)
+    catalog.apply_changes([], ["item-1100"])
+    dropped_revision = catalog.revision
+    catalog.apply_changes([], [f"item-{1200 + index}" for index in range(70)])
+    monkeypatch.setattr(view_module, "MAX_EARLIER_WITHDRAWAL_COUNT", 65 if is_release_0_4 else 70)
+    segment = compact_catalog(catalog)
+    if is_release_0_4:
+        del segment[COMPACTION]
+    withdrawals.follow_view(CatalogView([segment]))
+    assert withdrawals._revisions[0] == dropped_revision + is_release_0_4
+
+
+def create_response(revision, unix_time, gaps):
+    return SyncResponse(
+        model_version=1,
+        catalog_revision=revision,
+        unix_time=unix_time,
+        withdrawal_start_revision=revision,
+        earlier_withdrawals=encode_rice_list(np.array(gaps)),
+        earlier_withdrawal_start_revision=revision - 1,
+    )
+
+
+def test_device_keeps_a_long_list_only_while_tiles_may_need_it():
+    withdrawals = Withdrawals(1).add_response(create_response(2, 1000, [0] * 3000), 1)
+    withdrawals = decode_frame(encode_frame(withdrawals), Withdrawals)
+    withdrawals = withdrawals.add_response(create_response(3, 1300, [5000]), 2)
+    assert [withdrawals.may_be_withdrawn(each, 1) for each in (0, 2999, 3000, 5000)] == [1, 1, 0, 1]
+    withdrawals = withdrawals.add_response(create_response(4, 1400, [5001]), 3)
+    assert (len(withdrawals.revisions), withdrawals.start_revision) == (1024, 2)
+
+
+@pytest.mark.parametrize("gaps", [[0] * 8193, [2**31 - 1] * 3], ids=["count", "item number"])
+def test_list_beyond_the_limits_is_refused(gaps):
+    with pytest.raises(ProtocolError, match="earlier_withdrawals"):
+        Withdrawals().add_response(create_response(2, 1000, gaps), 1)
