@@ -39,9 +39,22 @@ With 24 bits it would be once in 170.
 
 The price is that older apps download the lists too, and that a new image sends the list again.
 
-An item's text has at most 3,000 bytes, so that a slate fits a response. That leaves room for about 500 codes, or 900 short entries. No coding carries the catalog's limit of 4,096 random
-SKUs: at the same rate of false matches they take 11 KB, and an inline item must fit an exchange of about 10 KB. Prefixes of SKUs would fit, but would match products that the device does not hold.
-That bound applies only to inline items, and the library could get longer lists in a pack, so the limit is a known issue.
+## Lists that do not fit the display fields
+
+An item's text has at most 3,000 bytes, so that a slate fits a response. That leaves room for about 500 codes, or 900 short entries. The first version cut the list there,
+so an order of a later SKU left the product in the feed. Shopify allows 2,048 variants, and the catalog 4,096, whose codes take 22 KB.
+
+| Option | Result |
+|---|---|
+| Longer display fields | Released SDKs never show an item with over 4,096 bytes |
+| Only a Bloom filter in those bytes | By calculation, 0.2% of unknown names pass one of 1,000 SKUs, 2% one of 2,048 and 14% one of 4,096. Each would hide the product |
+| The device downloads each long list | A connection for each, a new kind of request in every scheduler, and the product would wait for it |
+| Only the codes, in a field of their own | An inline item must fit an exchange of about 10 KB, the first blocks 4 MiB, and a gateway of 0.4.0 sends no such field |
+| **The filter in the display fields, and the codes in a field of their own** | Chosen. No SKU is ever missed, and a device that has the codes ignores the filter |
+
+The codes travel with the item in blocks, packs, rows and promoted items, and the plan counts their bytes. They are omitted for inline items, and beyond 3 MB for the first
+blocks together or for one pack, which is 220 products of 2,048 SKUs. The filter alone then errs only toward leaving the product out. A row over 4,000 bytes is sent even if the response then needs HTTPS,
+because it would otherwise block all later rows.
 
 ## On the device
 

@@ -30,7 +30,7 @@ from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.items import create_external_item, unpack_vectors
 from splitrank.protocol.messages import SyncRequest, UploadRequest
-from splitrank.protocol.sku_lists import decode_sku_codes
+from splitrank.protocol.sku_lists import decode_sku_codes, may_have_sku
 from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.protocol.token_format import get_device_id, parse_token
 from splitrank.protocol.wire import encode_message
@@ -92,7 +92,8 @@ def evaluate_tiles(body, unix_time):
 
 
 def evaluate_sku_list(item_id, sku_list):
-    return {"codes": list(decode_sku_codes(item_id, sku_list))}
+    passing_codes = [code for code in range(0, 2**32, 123_456_789) if may_have_sku(sku_list, [code])]
+    return {"codes": list(decode_sku_codes(item_id, sku_list)), "passing_codes": passing_codes}
 
 
 def describe_items(cache):

@@ -67,6 +67,11 @@ SKU_LISTS = [
     ("tee", "#AQAAA"),
     ("tee", "#AQAA+AAA"),
     ("tee", "#"),
+    ("tee", "%o#"),
+    ("tee", "%oN7oo_Z0k#"),
+    ("tee", "%oN7#AQAAAA"),
+    ("tee", "%oN7"),
+    ("tee", "%#"),
     ("t" * 255, " ".join(["0x"] * 150)),
 ]
 

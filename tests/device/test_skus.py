@@ -17,7 +17,8 @@ from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.product_pages import describe_related_items
 from splitrank.catalog.validation import MAX_SKU_COUNT, clean_skus
 from splitrank.device import block_records
-from splitrank.protocol.sku_lists import compute_sku_code, decode_sku_codes, encode_sku_list
+from splitrank.protocol.displays import MAX_DISPLAY_LENGTH
+from splitrank.protocol.sku_lists import compute_sku_code, decode_sku_codes, encode_sku_list, may_have_sku
 
 EXCLUDING_CALLS = ("record_order", "hide_item", "record_view", "record_cart_addition", "record_search_click")
 
@@ -43,12 +44,14 @@ def restart_offline(phone):
 
 
 @given(st.text("ab ü🧥-", min_size=1), st.lists(st.text("ab0 ü🧥#-", max_size=90)), st.integers(-9, 600))
-def test_sku_list_has_leading_skus_and_fits_its_limit(item_id, names, max_bytes):
+def test_sku_list_has_every_sku_and_a_filter_if_it_exceeds_its_limit(item_id, names, max_bytes):
     skus = clean_skus(names)
-    sku_list = encode_sku_list(item_id, skus, max_bytes)
-    codes = list(decode_sku_codes(item_id, sku_list))
-    assert codes == [compute_sku_code(sku) for sku in skus[: len(codes)]]
-    assert len(sku_list.encode()) <= max(max_bytes, 0) and len(codes) >= min(len(skus), (max_bytes - 1) // 6)
+    sku_list, codes = encode_sku_list(item_id, skus, max_bytes), list(map(compute_sku_code, skus))
+    assert list(decode_sku_codes(item_id, sku_list)) == codes and not may_have_sku(sku_list, codes)
+    if len(sku_list.encode()) > max(max_bytes, 64):
+        sku_filter = sku_list[: sku_list.index("#") + 1]
+        assert len(sku_filter) <= max(max_bytes, 64) + 2 and not decode_sku_codes(item_id, sku_filter)
+        assert all(may_have_sku(sku_filter, [code]) for code in codes)
 
 
 @pytest.mark.parametrize("call_name", EXCLUDING_CALLS)
@@ -143,13 +146,68 @@ def test_each_of_500_unrelated_skus_names_its_product(seed):
     assert sorted(list_next_ids(phone)) == ["item-0", "item-1"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an item's text has at most 3,000 bytes")
-def test_last_of_1000_unrelated_skus_names_its_product():
-    random = Random(0)
-    product = create_product(3, *(random.randbytes(8).hex() for _ in range(1000)))
-    phone = open_phone(LocalCatalog([product, *map(create_product, range(4, 40))]))
+def create_large_product(index, sku_count, seed=0, **fields):
+    random = Random(f"{index} {seed}")
+    return create_product(index, *(random.randbytes(8).hex() for _ in range(sku_count)), **fields)
+
+
+@pytest.mark.parametrize(("sku_count", "url_length"), [(1000, 9), (2048, 9), (MAX_SKU_COUNT, 9), (30, 2900)])
+@pytest.mark.parametrize("arrival", ["first block", "pack", "new row", "edit", "other SKUs"])
+def test_each_sku_of_a_long_list_names_its_product(sku_count, url_length, arrival):
+    product = create_large_product(1500 if arrival == "pack" else 3, sku_count, url="u" * url_length)
+    others = [
+        create_large_product(4, 2048),
+        *map(create_product, range(5, 1400 if arrival == "pack" else 40)),
+    ]
+    first_versions = {
+        "new row": [],
+        "edit": [msgspec.structs.replace(product, skus=product.skus[:3])],
+        "other SKUs": [create_large_product(3, sku_count, 1, url=product.url)],
+    }
+    catalog = LocalCatalog([*others, *first_versions.get(arrival, [product])])
+    phone = open_phone(catalog)
+    catalog.apply_changes([product])
+    phone.run_for(160)
+    restart_offline(phone)
+    candidates = phone.device._feed.candidates
+    assert {candidates.find_named_row(sku) for sku in product.skus} == {candidates.find_row(product.item_id)}
+    for index in range(200):
+        phone.device.hide_item(f"unknown-{index}")
     phone.device.record_order(product.skus[-1])
-    assert product.item_id not in list_next_ids(phone)
+    assert sorted(list_next_ids(phone)) == sorted(item.item_id for item in others)
+
+
+def test_related_item_outside_the_library_has_its_whole_list():
+    product = create_large_product(1500, MAX_SKU_COUNT)
+    items = [*map(create_product, range(1500)), product]
+    catalog = LocalCatalog(items, related_items={"item-1": ["item-1500"]}, slot_count=1024)
+    (related,) = describe_related_items(catalog.view, "item-1")
+    assert list(decode_sku_codes("item-1500", related.sku_list)) == list(map(compute_sku_code, product.skus))
+
+
+def test_filter_excludes_a_product_whose_codes_exceed_the_response():
+    products = [create_large_product(index, MAX_SKU_COUNT) for index in range(150)]
+    phone = open_phone(LocalCatalog(products))
+    feed = phone.device._feed
+    product = next(each for each in products if feed.candidates.find_named_row(each.skus[0]) is None)
+    tile = feed.create_tile(feed.candidates.find_row(product.item_id))
+    assert phone.device.refresh_tile(tile)
+    phone.device.record_order(product.skus[-1])
+    assert phone.device.refresh_tile(tile) is None
+    item_ids = list_next_ids(phone)
+    assert product.item_id not in item_ids and len(item_ids) > 135
+
+
+def test_earlier_sdk_shows_a_product_with_a_long_list(monkeypatch):
+    for module in ("tables", "sync_body"):
+        monkeypatch.setattr(f"splitrank.protocol.{module}.append_sku_codes", lambda table, _: table)
+    catalog = LocalCatalog([create_large_product(0, MAX_SKU_COUNT)])
+    phone = open_phone(catalog)
+    catalog.apply_changes([create_large_product(index, 2048) for index in range(2)])
+    phone.run_for(240)
+    library = phone.device._feed.candidates.cache.library
+    assert max(len(library.get_text("display", slot)) for slot in range(2)) <= MAX_DISPLAY_LENGTH
+    assert sorted(list_next_ids(phone)) == ["item-0", "item-1"]
 
 
 def test_library_of_an_earlier_sdk_resolves_skus_after_the_upgrade(monkeypatch):

@@ -34,7 +34,7 @@ import { encodeMessage } from "../src/protocol/wire.js";
 import { listServerOrder, retrieveRows } from "../src/model/retrieval.js";
 import { computeCrc32, computeDigest, readOrSkip } from "../src/protocol/framing.js";
 import { CACHED_IMAGE_BONUS, TileSelector } from "../src/model/ranking.js";
-import { decodeSkuCodes } from "../src/protocol/sku-lists.js";
+import { decodeSkuCodes, filterSkuCodes } from "../src/protocol/sku-lists.js";
 import { decodeSyncBody } from "../src/protocol/sync-body.js";
 import { runSteps } from "../src/device/clock.js";
 import { compareModels, trainSession } from "../src/model/training.js";
@@ -156,7 +156,12 @@ export const evaluators: Record<string, (input: any) => object> = {
     };
   },
 
-  sku_lists: ({ item_id, sku_list }) => ({ codes: decodeSkuCodes(item_id, sku_list) }),
+  sku_lists: ({ item_id, sku_list }) => ({
+    codes: decodeSkuCodes(item_id, sku_list),
+    passing_codes: filterSkuCodes(sku_list, [
+      new Set(Array.from({ length: 35 }, (_, index) => index * 123_456_789)),
+    ]),
+  }),
 
   compact_syncs: evaluateCompactSyncs,
 

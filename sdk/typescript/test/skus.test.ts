@@ -4,7 +4,7 @@ import { expect, test } from "vitest";
 import { encodeCacheChanges } from "../src/device/cache-records.js";
 import { runSteps } from "../src/device/clock.js";
 import { SKUS } from "../src/device/library.js";
-import { encodeText } from "../src/protocol/framing.js";
+import { encodeText, hashText } from "../src/protocol/framing.js";
 import { createItems, createRange, createSlate } from "./gateway.js";
 import { failNetwork, phone, runFor } from "./phone.js";
 
@@ -100,6 +100,36 @@ test("related items are named and recognized by SKU", async () => {
   expect(tiles.map((tile) => tile.itemId)).toEqual(["93", "lamp-2"]);
   phone.device.recordOrder("lamp-2-S");
   expect(phone.device.refreshTile(tiles[1])).toBeUndefined();
+});
+
+test("a list of 4,096 SKUs arrives after the display fields", async () => {
+  const codes = Uint32Array.from(createRange(0, 4096), (index) => hashText(`sku-${index}`));
+  const digits = encodeText(Buffer.from(codes.buffer).toString("base64url"));
+  const product = {
+    ...createItems([3], encodeText("\x013\tTee\t\t\t\t/\x03\t%o#")),
+    skuCodes: [{ slot: 3, digits }],
+  };
+  phone.slate = createSlate({ updates: [createItems(createRange(0, 100)), product] });
+  phone.answer = phone.serve;
+  phone.device.requestSync();
+  await runFor(80);
+  await restartOffline();
+  phone.device.recordOrder("unknown");
+  const tile = phone.device.getNextTiles(100).find(({ itemId }) => itemId === "3")!;
+  expect(phone.device.refreshTile(tile)).toBeDefined();
+  phone.device.recordOrder("sku-4095");
+  expect(phone.device.refreshTile(tile)).toBeUndefined();
+});
+
+test("a product with only a filter is left out once an unknown name passes it", async () => {
+  await syncProducts({ 3: "%o#", 4: "%0#" });
+  phone.device.recordOrder("7");
+  const tile = phone.device.getNextTiles(100).find(({ itemId }) => itemId === "3")!;
+  expect(phone.device.refreshTile(tile)).toBeDefined();
+  phone.device.recordOrder("unknown");
+  expect(phone.device.refreshTile(tile)).toBeUndefined();
+  await restartOffline();
+  expect(listNextIds().filter((itemId) => ["3", "4"].includes(itemId))).toEqual(["4"]);
 });
 
 test("the library of an earlier SDK resolves SKUs after the upgrade", async () => {

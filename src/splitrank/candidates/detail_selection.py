@@ -31,6 +31,8 @@ from splitrank.compilation.memory import Fields, view_array
 MAX_SLATE_ROW_BYTES = 3_500_000  # For the rows that a slate lacks. It exceeds the size of a planned library.
 _BACKLOG_INTERVAL_MS = 15_000  # While over _SHORT_BACKLOG_BYTES of details remain.
 _SHORT_BACKLOG_BYTES = 20_000
+# A longer row, which has SKU codes, may never fit an exchange of datagrams. The response then needs HTTPS.
+_MAX_SHORT_ROW_BYTES = 4000
 
 
 @kernel
@@ -100,6 +102,9 @@ def _write_details(
         max_bytes = min(max_bytes, work.policy.overload_row_bytes)
     elif remaining_bytes > max_bytes:
         max_bytes -= _select_moved_offers(work, library, max_bytes // 2, False)
+        row_bytes = remaining_bytes - _count_remaining_bytes(log, start + 1) if remaining_bytes else 0
+        if row_bytes > _MAX_SHORT_ROW_BYTES:
+            max_bytes = max(max_bytes, row_bytes)
     if not has_rows_before(update, slate_position):
         slate_bytes = remaining_bytes - _count_remaining_bytes(log, _find_row(log, slate_position))
         max_bytes = max(max_bytes, min(slate_bytes, MAX_SLATE_ROW_BYTES))

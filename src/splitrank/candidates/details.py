@@ -10,10 +10,11 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.candidates.fields import encode_price_schedule, list_offsets
+from splitrank.candidates.fields import encode_price_schedule, encode_sku_codes, list_offsets
 from splitrank.candidates.frames import Change, FrameEncoder
 from splitrank.candidates.steps import DETAIL_CHANGES, LibraryStep
 from splitrank.compilation.memory import SPAN, Record, define_record
+from splitrank.protocol.displays import split_display
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.rows import encode_rows
 from splitrank.protocol.tables import ItemTable
@@ -26,7 +27,9 @@ _ROW_KINDS = (
     (Change.RELATED, FrameEncoder.read_related),
 )
 
-RowCache = dict[int, tuple[bytes, bytes]]  # A row and its schedule's field, by the index of its position.
+RowCache = dict[
+    int, tuple[bytes, bytes]
+]  # A row and the fields that accompany it, by the index of its position.
 
 DETAIL_LOG = define_record(
     "since_revision",  # It has every row after this revision.
@@ -34,7 +37,7 @@ DETAIL_LOG = define_record(
     indexes=SPAN,
     content=SPAN,
     offsets=SPAN,  # Of each row in `content`, and then of its end.
-    schedules=SPAN,  # The `price_schedules` fields of the rows.
+    schedules=SPAN,  # The `price_schedules` and `sku_codes` fields of the rows.
     total_offsets=SPAN,  # Each of `offsets` plus the row's offset in `schedules`.
 )
 
@@ -50,6 +53,13 @@ def _encode_scheduled_rows(table: ItemTable) -> list[tuple[bytes, bytes]]:
     if table.price_schedules and table.attributes is not None:
         item_numbers = table.attributes["item_number"].tolist()
         fields = list(map(encode_price_schedule, item_numbers, table.price_schedules))
+    if table.displays and table.slots is not None:
+        displays = list(table.displays)
+        for index, slot in enumerate(table.slots.tolist()):
+            if not (table.kept_lengths and table.kept_lengths[index]):
+                displays[index], digits = split_display(displays[index])
+                fields[index] += encode_sku_codes(slot, digits)
+        table = replace(table, displays=displays)
     return list(zip(encode_rows(table), fields, strict=True))
 
 

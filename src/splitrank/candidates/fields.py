@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from splitrank.compilation.buffers import LENGTH_DELIMITED
 from splitrank.protocol.integers import encode_varint
-from splitrank.protocol.messages import PriceSchedule, SyncResponse
+from splitrank.protocol.messages import PriceSchedule, SkuCodes, SyncResponse
 from splitrank.protocol.wire import MESSAGE_CLASSES, encode_fields
 
 
@@ -29,6 +29,11 @@ def encode_price_schedule(item_number: int, schedule: str) -> bytes:
     if not schedule:
         return b""
     return encode_fields(SyncResponse, price_schedules=(PriceSchedule(item_number, schedule),))
+
+
+def encode_sku_codes(slot: int, digits: bytes) -> bytes:
+    """Return the field that accompanies a row."""
+    return encode_fields(SyncResponse, sku_codes=(SkuCodes(slot, digits),)) if digits else b""
 
 
 def encode_value(field_name: str, value: int | bytes | str) -> bytes:

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from splitrank.catalog.edits import read_edits
 from splitrank.catalog.segments import TableChain
+from splitrank.catalog.sku_codes import read_displays
 from splitrank.catalog.view import (
     AVAILABILITIES,
     DICTIONARY,
@@ -32,10 +33,10 @@ from splitrank.catalog.view import (
 )
 from splitrank.model.arrays import IndexArray
 from splitrank.protocol.compression import deflate
-from splitrank.protocol.displays import PLAIN_PREFIX, decode_names
+from splitrank.protocol.displays import EXTENSIBLE_PREFIX, PLAIN_PREFIX, decode_names
 from splitrank.protocol.framing import create_frame, read_frame
 from splitrank.protocol.items import NO_ITEM_NUMBER
-from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
+from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT
 from splitrank.protocol.tables import (
     ATTRIBUTE_DTYPE,
     DERIVED_BUCKETS,
@@ -47,6 +48,8 @@ from splitrank.protocol.tables import (
 from splitrank.protocol.wire import parse_message
 
 _ROW_BYTES = 32
+# A pack, or the first blocks together, have SKU codes as far as their display fields fit this size.
+_MAX_TEXT_BYTES = 3_000_000
 _EMPTY_DISPLAY = PLAIN_PREFIX + b"\t" * 6
 _LENGTH_DTYPE = np.dtype([("length", "<u4")])
 _BUCKET_DTYPE = np.dtype(ATTRIBUTE_DTYPE.descr[1:])
@@ -234,7 +237,10 @@ class FrameEncoder:
 
     def encode_block(self, block_index: int, count: int = 1) -> Frames:
         slots = self._list_visible_slots(block_index, count)
-        return self._join_frames([encode_table(self.read_whole_items(slots))] if len(slots) else [], slots)
+        first_count = min(len(self.plan.item_numbers), MIN_BLOCK_COUNT * BLOCK_SIZE)
+        max_text_bytes = _MAX_TEXT_BYTES * min(len(slots) / max(first_count, 1), 1)
+        frames = [encode_table(self.read_whole_items(slots, max_text_bytes))] if len(slots) else []
+        return self._join_frames(frames, slots)
 
     def encode_vectors(self, block_index: int, count: int = 1) -> Frames:
         return self.encode_slot_vectors(self._list_visible_slots(block_index, count))
@@ -254,7 +260,9 @@ class FrameEncoder:
             content = create_frame(message.SerializeToString()) + content[end:]
         return frames._replace(content=content, feature_space=self.feature_space)
 
-    def encode_overlay(self, changed: ChangedSlots, max_item_bytes: int) -> Frames:
+    def encode_overlay(
+        self, changed: ChangedSlots, max_item_bytes: int, max_text_bytes: int = _MAX_TEXT_BYTES
+    ) -> Frames:
         frames, numbers, max_block_count = [], self.plan.item_numbers, MAX_BLOCK_COUNT
         slots, whole_slots = changed.availabilities, changed.items
         if len(changed.items):
@@ -266,7 +274,7 @@ class FrameEncoder:
             if fitting_count < len(whole_slots):
                 max_block_count = int(whole_slots[fitting_count]) // BLOCK_SIZE
             if len(whole_slots := whole_slots[:fitting_count]):
-                frames.append(encode_table(self.read_whole_items(whole_slots)))
+                frames.append(encode_table(self.read_whole_items(whole_slots, max_text_bytes)))
             # A device may still hold the previous item of a reassigned slot, which is not the hidden one.
             if (is_reassigned := self.plan.revisions[hidden_slots] > self.plan.first_revision).any():
                 frames.append(self._encode_empty_rows(hidden_slots[is_reassigned]))
@@ -282,9 +290,9 @@ class FrameEncoder:
                 frames.append(encode_table(read_table(visible_slots)))
         return self._join_frames(frames, whole_slots)._replace(max_block_count=max_block_count)
 
-    def read_whole_items(self, slots: IndexArray) -> ItemTable:
+    def read_whole_items(self, slots: IndexArray, max_text_bytes: float = np.inf) -> ItemTable:
         item_numbers = self.plan.item_numbers[slots]
-        columns = self._get_item_columns(item_numbers)
+        columns = self._get_item_columns(item_numbers, max_text_bytes)
         if not (is_available := self.get_availabilities(slots) == Availability.AVAILABLE).all():
             columns["availabilities"] = is_available
         if self.has_related_items:
@@ -293,8 +301,12 @@ class FrameEncoder:
 
     def read_edits(self, slots: IndexArray) -> ItemTable:
         item_numbers = self.plan.item_numbers[slots]
-        lengths = read_edits(self.view, item_numbers)["kept_length"].tolist()
-        displays = zip(self.view.get_chain(ITEMS).get_contents(item_numbers), lengths, strict=True)
+        contents, lengths = (
+            read_displays(self.view, item_numbers),
+            read_edits(self.view, item_numbers)["kept_length"],
+        )
+        lengths = np.where([each.startswith(EXTENSIBLE_PREFIX) for each in contents], 0, lengths).tolist()
+        displays = zip(contents, lengths, strict=True)
         return _create_table(
             slots, kept_lengths=lengths, displays=[each[length:] for each, length in displays]
         )
@@ -337,12 +349,12 @@ class FrameEncoder:
             slots, attributes=attributes, displays=displays, availabilities=availabilities
         )
 
-    def _get_item_columns(self, item_numbers: ItemNumbers) -> dict[str, Any]:
+    def _get_item_columns(self, item_numbers: ItemNumbers, max_text_bytes: float) -> dict[str, Any]:
         items = self.view.get_chain(ITEMS)
         attributes = np.zeros(len(item_numbers), ATTRIBUTE_DTYPE)
         attributes["item_number"] = item_numbers
         attributes[["category", "department", "brand"]] = items.get_rows(item_numbers, _BUCKET_DTYPE)
-        displays = items.get_contents(item_numbers)
+        displays = read_displays(self.view, item_numbers, max_text_bytes)
         if self.omits_buckets:
             is_derived = [_has_ascii_names(each, self.view.display_dictionary) for each in displays]
             attributes[["category", "department", "brand"]][is_derived] = DERIVED_BUCKETS

@@ -22,6 +22,7 @@ from splitrank.protocol.messages import MAX_RESPONSE_BYTES, SyncResponse
 from splitrank.protocol.rules import NO_RULES, RULES_DIGEST_SIZE, CampaignRule, FeedRules, RuleAction
 from splitrank.protocol.wire import encode_fields
 
+_MAX_PROMOTED_TEXT_BYTES = 750_000  # With SKU codes. A response also has room for the first blocks.
 _MAX_CACHED_BYTES = 16 << 20
 _MAX_LIBRARY_COUNT = 512
 
@@ -114,7 +115,9 @@ class CampaignTracker:
         key = library_key, last_revision, bisect_right(library.change_revisions, since_revision)
         if key not in self._updates:
             changed_slots = find_changed_slots(library.slot_revisions, since_revision)
-            frames = replace(encoder, plan=library.plan).encode_overlay(changed_slots, MAX_RESPONSE_BYTES)
+            frames = replace(encoder, plan=library.plan).encode_overlay(
+                changed_slots, MAX_RESPONSE_BYTES, _MAX_PROMOTED_TEXT_BYTES
+            )
             while self._update_bytes > _MAX_CACHED_BYTES:
                 self._update_bytes -= ENTRY_BYTES + len(self._updates.pop(next(iter(self._updates))))
             self._updates[key] = encode_fields(SyncResponse, promoted_updates=frames.content)

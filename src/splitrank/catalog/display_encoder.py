@@ -17,6 +17,7 @@ from splitrank.protocol.displays import (
     CODE_END,
     CODE_POINT_BIT_COUNT,
     ESCAPE_SYMBOL,
+    EXTENSIBLE_PREFIX,
     FIELD_END,
     ITEM_ID_REFERENCE,
     LENGTH_END,
@@ -29,8 +30,10 @@ from splitrank.protocol.displays import (
     DisplayFields,
     compute_slug,
     read_codes,
+    read_sku_list,
 )
 from splitrank.protocol.messages import MAX_DICTIONARY_BYTES
+from splitrank.protocol.sku_lists import FILTER_PREFIX
 
 _WORD_PATTERN = re.compile(r"[^\W_]*+.")
 _MIN_REFERENCE_LENGTH = 3  # Shorter text also occurs by chance.
@@ -175,7 +178,9 @@ def encode_displays(displays: Iterable[DisplayFields], dictionary: bytes) -> lis
     columns = map(_FieldEncoder.encode_column, _create_field_encoders(dictionary), zip(*rows, strict=True))
     for texts, codes in zip(rows, zip(*columns, strict=True), strict=True):
         digits, plain = "1" + "".join(codes), FIELD_END.join(texts).encode()
-        if (size := (len(digits) + 7) // 8) <= len(plain) and size <= MAX_CODED_BYTES:
+        if FILTER_PREFIX in texts[-1] and read_sku_list(texts[-1]).startswith(FILTER_PREFIX):
+            encoded_displays.append(EXTENSIBLE_PREFIX + plain)
+        elif (size := (len(digits) + 7) // 8) <= len(plain) and size <= MAX_CODED_BYTES:
             encoded_displays.append((int(digits, 2) << 8 * size - len(digits)).to_bytes(size))
         else:
             encoded_displays.append(PLAIN_PREFIX + plain)

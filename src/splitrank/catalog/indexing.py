@@ -16,6 +16,7 @@ from splitrank.catalog.price_schedules import compute_schedules, has_later_perio
 from splitrank.catalog.related_items import find_sequence_items
 from splitrank.catalog.returning_items import find_previous_numbers, index_removals
 from splitrank.catalog.segments import Segment, assign_revision, create_table, merge_segments
+from splitrank.catalog.sku_codes import SKU_CODES, read_displays
 from splitrank.catalog.sku_index import index_sku_changes
 from splitrank.catalog.source import SourceEntry, compute_item_keys
 from splitrank.catalog.validation import MAX_ITEM_DISPLAY_BYTES, MAX_REGION_COUNT
@@ -44,14 +45,14 @@ from splitrank.catalog.view import (
     CatalogView,
     ItemNumbers,
 )
-from splitrank.protocol.displays import DisplayFields, decode_display
+from splitrank.protocol.displays import EXTENSIBLE_PREFIX, DisplayFields, decode_display, split_display
 from splitrank.protocol.items import (
     compute_bucket,
     compute_department,
     compute_identifier_code,
     compute_price_bucket,
 )
-from splitrank.protocol.sku_lists import encode_sku_list
+from splitrank.protocol.sku_lists import FILTER_PREFIX, encode_sku_list
 from splitrank.protocol.tables import PRIOR_DTYPE
 
 # A prior is rewritten, and so sent to devices, only once it is off by this much: a factor of 2.
@@ -113,7 +114,10 @@ def _split_entries(entries: Iterable[SourceEntry]) -> tuple[ItemNumbers, list[Ca
 
 def _sample_displays(entries: Sequence[SourceEntry]) -> list[DisplayFields]:
     items = _split_entries(entries[:: len(entries) // _DICTIONARY_SAMPLE_SIZE + 1])[1]
-    return list(map(get_display_fields, items))
+    displays = map(get_display_fields, items)
+    return [
+        each._replace(sku_list="") if each.sku_list.startswith(FILTER_PREFIX) else each for each in displays
+    ]
 
 
 def find_better_dictionary(
@@ -152,7 +156,14 @@ def index_descriptions(
     for start in range(0, len(items), _BATCH_SIZE):
         fields = (get_display_fields(item, item_ids) for item in items[start : start + _BATCH_SIZE])
         displays += encode_displays(fields, dictionary)
-    return {
+    segment = {}
+    if indexes := [index for index, each in enumerate(displays) if each.startswith(EXTENSIBLE_PREFIX)]:
+        codes = []
+        for index in indexes:
+            displays[index], digits = split_display(displays[index])
+            codes.append(digits)
+        segment[SKU_CODES] = create_table(item_numbers[indexes], None, codes)
+    return segment | {
         ITEMS: create_table(item_numbers, rows, displays),
         KEYS: create_table(compute_item_keys(item.item_id for item in items), key_rows),
     }
@@ -163,7 +174,7 @@ def find_outdated_displays(
 ) -> set[str]:
     """Return the items whose stored display fields have another SKU list than they would get now."""
     item_numbers, items = _split_entries(entry for entry in entries if entry.item and entry.item.skus)
-    contents = view.get_chain(ITEMS).get_contents(item_numbers)
+    contents = read_displays(view, item_numbers)
     return {
         item.item_id
         for item, content in zip(items, contents, strict=True)

@@ -13,10 +13,10 @@ from splitrank.catalog.indexing import finish_segment
 from splitrank.catalog.pages import PAGE_SIZE, SLATE_SIZE, plan_pages
 from splitrank.catalog.related_items import estimate_related_counts, find_sequence_items, relate_items
 from splitrank.catalog.segments import Segment, Table, assign_revision, create_table, merge_segments
+from splitrank.catalog.sku_codes import measure_displays
 from splitrank.catalog.view import (
     AVAILABILITIES,
     DEFAULT_REGION,
-    ITEMS,
     LOST_RELATIVES,
     OVERRIDE_DTYPE,
     PLANS,
@@ -52,7 +52,6 @@ _FREE_PLANNING_COST = 5000
 _PLANNING_COST_PER_CHANGE = 200
 _MAX_PLANNING_COST = 250_000  # Other changes wait for the commit.
 _STOCK_DTYPE = np.dtype(OVERRIDE_DTYPE.descr + REVISION_DTYPE.descr)
-_LENGTH_DTYPE = np.dtype([("length", "<u4")])
 
 
 class _Candidates(NamedTuple):
@@ -124,7 +123,7 @@ def plan_libraries(
     """
     item_numbers = view.list_item_numbers()
     records = view.get_records(item_numbers)
-    text_sizes = view.get_chain(ITEMS).get_rows(item_numbers, _LENGTH_DTYPE)["length"]
+    text_sizes = measure_displays(view, item_numbers)
     related_items = view.get_related_items(item_numbers)
     related_counts = np.maximum(
         (related_items != NO_ITEM_NUMBER).sum(axis=1), estimate_related_counts(view, item_numbers)

@@ -4,10 +4,10 @@ from typing import Any
 
 import numpy as np
 
+from splitrank.catalog.sku_codes import read_displays
 from splitrank.catalog.sku_index import find_item_number
 from splitrank.catalog.view import (
     AVAILABILITIES,
-    ITEMS,
     PRICE_DTYPE,
     PRICES,
     Availability,
@@ -25,7 +25,7 @@ def describe_related_items(view: CatalogView, item_id: str, region: str = "") ->
     item_numbers = view.get_related_items(np.array([number], np.uint32)).ravel()
     item_numbers = item_numbers[view.get_availabilities(region, item_numbers) == Availability.AVAILABLE]
     offers = view.get_regional_rows(PRICES, region, item_numbers, PRICE_DTYPE)
-    contents, items = view.get_chain(ITEMS).get_contents(item_numbers), []
+    contents, items = read_displays(view, item_numbers), []
     for item_number, offer, content in zip(item_numbers.tolist(), offers, contents, strict=True):
         display = decode_display(content, view.display_dictionary)
         fields: dict[str, Any] = display._asdict() | {"attributes": dict(display.attributes)}

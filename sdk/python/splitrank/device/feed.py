@@ -41,7 +41,7 @@ from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.displays import DisplayFields
 from splitrank.protocol.related_item import RelatedItem
 from splitrank.protocol.rules import RuleAction
-from splitrank.protocol.sku_lists import compute_sku_code, decode_sku_codes, strip_sku_marks
+from splitrank.protocol.sku_lists import compute_sku_code, decode_sku_codes, may_have_sku, strip_sku_marks
 
 MAX_DISPLAYED_COUNT = 100_000  # A longer session may repeat its oldest tiles.
 UNREPEATED_TILE_COUNT = 40  # This many leading tiles of a session avoid those of the previous session.
@@ -234,6 +234,9 @@ class Feed:
             excluded = (*self.behaviour.hidden_items, *self.behaviour.ordered_items)
             if tile.reset_count != self._reset_count or any(each.key == key for each in excluded):
                 return None
+            sku_list = tile.sku_list if row is None else candidates.get_display(row).sku_list
+            if may_have_sku(sku_list, (each.sku_code for each in excluded if each.sku_code)):
+                return None
             if row is None:
                 state, now = candidates.cache.state, self._clock.get_unix_time()
                 if tile.library_id != state.library_id:
@@ -384,7 +387,7 @@ class Feed:
                     is_withheld(item, cache) or withdrawals.may_be_withdrawn(item.item_number, revision)
                 )
             self._resolve_skus(tile, tile.item_number)
-            if is_allowed and not self._is_excluded(compute_item_key(tile.item_id)):
+            if is_allowed and not self._is_excluded(compute_item_key(tile.item_id), tile):
                 self._page.record_tile()
                 self._remove_rows(self._find_item_rows([tile.item_number], [tile.item["identifier_code"]]))
                 self._display_state = self._display_state.add_tile(int(tile.item["category"]))
@@ -478,8 +481,9 @@ class Feed:
         numbers = [number for _, number, _ in self._verified_items.intersection(items) if number is not None]
         self._remove_rows(self._adopted.find_rows(numbers))
 
-    def _is_excluded(self, key: bytes) -> bool:
-        return key in self._excluded_keys or key in self._displayed_keys
+    def _is_excluded(self, key: bytes, tile: Tile) -> bool:
+        is_known = key in self._excluded_keys or key in self._displayed_keys
+        return is_known or may_have_sku(tile.sku_list, self._unresolved_codes)
 
     def _remove_rows(self, rows: list[int] | NDArray[np.int32]) -> None:
         self._is_available = self._is_available.copy()  # A Ranking refers to the previous mask.
@@ -493,7 +497,7 @@ class Feed:
                 # Only a hostile server repeats an item_id, to learn from the time for its copies who hid it.
                 is_copy = self._adopted.get_column("identifier_code") == tile.item["identifier_code"]
                 excluded_rows += np.flatnonzero(is_copy).tolist()
-            elif self._is_excluded(key) or key in selected_keys:
+            elif self._is_excluded(key, tile) or key in selected_keys:
                 self._recognized_keys.add(key)
                 excluded_rows.append(row)
             selected_keys.add(key)

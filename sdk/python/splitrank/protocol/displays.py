@@ -11,14 +11,17 @@ from typing import NamedTuple
 
 from splitrank.protocol.compression import inflate
 from splitrank.protocol.framing import ProtocolError
+from splitrank.protocol.sku_lists import CODES_PREFIX
 
 MAX_DISPLAY_LENGTH = 4096  # Bytes of a plain line, and characters of any line at each step of decoding.
+MAX_EXTENDED_BYTES = 28672  # Of a line with EXTENSIBLE_PREFIX. Its length adds to MAX_DISPLAY_LENGTH.
 MAX_CODED_BYTES = 1024
 MAX_DICTIONARY_TEXT_BYTES = 1 << 17
 MAX_CODE_LENGTH = 16
 ESCAPE_SYMBOL = ""  # A code point of CODE_POINT_BIT_COUNT bits follows it.
 CODE_POINT_BIT_COUNT = 21
 PLAIN_PREFIX = b"\0"  # UTF-8 follows it. A coded line starts with a 1 bit instead.
+EXTENSIBLE_PREFIX = b"\1"  # Likewise. The codes that end its SKU list travel in a field of their own.
 FIELD_END = "\t"
 ATTRIBUTE_SEPARATOR = "\x1f"
 # A line refers to its own fields with these characters, which are expanded in this order.
@@ -113,7 +116,9 @@ def _decode_symbols(encoded: bytes | memoryview, dictionary: bytes, field_count:
 
 def decode_fields(encoded: bytes | memoryview, dictionary: bytes) -> list[str]:
     """Return the text of each field. Missing ones are empty, and additional ones are ignored."""
-    _check_length(len(encoded))
+    is_extensible = encoded[:1] == EXTENSIBLE_PREFIX
+    _check_length(len(encoded), MAX_EXTENDED_BYTES if is_extensible else MAX_DISPLAY_LENGTH)
+    max_length = MAX_DISPLAY_LENGTH + is_extensible * len(encoded)
     try:
         line = _decode_symbols(encoded, dictionary) if encoded[0] >> 7 else str(encoded[1:], "utf-8")
     except (IndexError, ValueError) as error:
@@ -123,7 +128,7 @@ def decode_fields(encoded: bytes | memoryview, dictionary: bytes) -> list[str]:
         if reference in line:
             text = (line + padding).split(FIELD_END, index + 1)[index]
             text = compute_slug(text) if reference == SLUG_REFERENCE else text
-            _check_length(len(line) + line.count(reference) * (len(text) - 1))
+            _check_length(len(line) + line.count(reference) * (len(text) - 1), max_length)
             line = line.replace(reference, text)
     return (line + padding).split(FIELD_END, _FIELD_COUNT)[:-1]
 
@@ -132,6 +137,12 @@ def decode_names(encoded: bytes, dictionary: bytes) -> list[str]:
     """Return the category and the brand of valid display fields, which refer to no other field."""
     line = _decode_symbols(encoded, dictionary, 4) if encoded[0] >> 7 else encoded[1:].decode()
     return line.split(FIELD_END)[2:4]
+
+
+def split_display(encoded: bytes) -> tuple[bytes, bytes]:
+    """Return the part that every release accepts, and the digits of the SKU codes after it."""
+    end = encoded.rfind(CODES_PREFIX.encode()) + 1 if encoded.startswith(EXTENSIBLE_PREFIX) else len(encoded)
+    return encoded[:end], encoded[end:]
 
 
 def read_sku_list(attribute_text: str) -> str:

@@ -121,6 +121,11 @@ class PriceSchedule(Message, frozen=True):
     schedule: Annotated[str, msgspec.Meta(pattern=rf"\A{SCHEDULE_SOURCE}\Z")]
 
 
+class SkuCodes(Message, frozen=True):
+    slot: UInt32
+    digits: bytes
+
+
 class SyncResponse(Message, frozen=True, kw_only=True):
     """The first frame of the answer to a sync. The library's updates and the slate's groups follow it."""
 
@@ -167,6 +172,7 @@ class SyncResponse(Message, frozen=True, kw_only=True):
     first_schedule_revision: UInt53 = 0
     earlier_withdrawals: bytes = b""
     earlier_withdrawal_start_revision: UInt53 = 0
+    sku_codes: tuple[SkuCodes, ...] = ()
 
 
 class UploadKind(IntEnum):

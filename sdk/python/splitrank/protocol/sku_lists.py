@@ -4,15 +4,18 @@ import base64
 import re
 import struct
 import zlib
-from collections.abc import Iterator, Sequence
-from itertools import accumulate, pairwise
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import pairwise
 from os.path import commonprefix
 
 _MAX_DECODED_LENGTH = 32768  # Of all SKUs of a list. It bounds the time for one tile.
-_CODES_PREFIX = "#"
+CODES_PREFIX, FILTER_PREFIX = "#", "%"
 _KEEP_NONE = "-"
 _SPACE_SUBSTITUTE = "\x1e"
 _MAX_TEXT_LENGTH_PER_SKU = 9  # Longer entries take more bytes than codes. See journal/device-skus.md.
+_FILTER_HASH_COUNT, _FILTER_BIT_COUNT = 4, 6  # The second is for each character.
+_MIN_FILTER_LENGTH = 64
+_FILTER_PATTERN = re.compile(r"%[0-o]+#")
 _BASE64_PATTERN = re.compile(r"[\w-]*", re.ASCII)
 
 
@@ -34,22 +37,47 @@ def _encode_entry(previous: str, sku: str) -> str:
     return chr(ord("0") + len(dropped)) + sku[kept_length:].replace(" ", _SPACE_SUBSTITUTE)
 
 
+def _encode_codes(codes: Sequence[int]) -> str:
+    return base64.urlsafe_b64encode(struct.pack(f"<{len(codes)}I", *codes)).decode().rstrip("=")
+
+
+def _list_filter_bits(code: int, length: int) -> Iterator[tuple[int, int]]:
+    """Yield the index of a character and of its bit."""
+    for index in range(_FILTER_HASH_COUNT):
+        yield divmod((code + index * (code >> 16)) % (_FILTER_BIT_COUNT * length), _FILTER_BIT_COUNT)
+
+
+def _encode_filter(codes: Sequence[int], length: int) -> str:
+    values = [0] * length
+    for code in codes:
+        for index, bit in _list_filter_bits(code, length):
+            values[index] |= 1 << bit
+    return "".join(chr(ord("0") + value) for value in values)
+
+
 def encode_sku_list(item_id: str, skus: Sequence[str], max_bytes: int) -> str:
-    """Return a list of at most `max_bytes` with as many leading `skus` as possible. Sorting shortens it."""
-    entries = [_encode_entry(*pair) for pair in pairwise((item_id, *skus))]
-    ends = accumulate(len(entry.encode()) + 1 for entry in entries)
-    decoded_ends = accumulate(len(sku.encode()) for sku in skus)
-    entry_count = sum(
-        end <= max_bytes and decoded_end <= _MAX_DECODED_LENGTH
-        for end, decoded_end in zip(ends, decoded_ends, strict=True)
-    )
-    code_count = min(len(skus), max(max_bytes - 1, 0) * 6 // 32)
-    text = " ".join(entries[:entry_count])
-    is_short = len(text.encode()) <= _MAX_TEXT_LENGTH_PER_SKU * entry_count
-    if entry_count > code_count or (entry_count == code_count and is_short):
+    """Sorted `skus` have a shorter list. One over `max_bytes` starts with a filter of about that size."""
+    if not skus:
+        return ""
+    text = " ".join(_encode_entry(*pair) for pair in pairwise((item_id, *skus)))
+    size, codes_size = len(text.encode()), 1 + (32 * len(skus) + 5) // 6
+    is_short = size <= _MAX_TEXT_LENGTH_PER_SKU * len(skus) or codes_size > max_bytes
+    if is_short and size <= max_bytes and sum(len(sku.encode()) for sku in skus) <= _MAX_DECODED_LENGTH:
         return text
-    codes = struct.pack(f"<{code_count}I", *map(compute_sku_code, skus[:code_count]))
-    return _CODES_PREFIX + base64.urlsafe_b64encode(codes).decode().rstrip("=")
+    codes = list(map(compute_sku_code, skus))
+    if codes_size <= max(max_bytes, _MIN_FILTER_LENGTH):
+        return CODES_PREFIX + _encode_codes(codes)
+    sku_filter = _encode_filter(codes, max(max_bytes, _MIN_FILTER_LENGTH))
+    return FILTER_PREFIX + sku_filter + CODES_PREFIX + _encode_codes(codes)
+
+
+def may_have_sku(sku_list: str, codes: Iterable[int]) -> bool:
+    """Return whether `sku_list` has only a filter, and one of `codes` passes it."""
+    length = len(sku_list) - 2
+    return bool(_FILTER_PATTERN.fullmatch(sku_list)) and any(
+        all(ord(sku_list[1 + index]) - ord("0") >> bit & 1 for index, bit in _list_filter_bits(code, length))
+        for code in codes
+    )
 
 
 def _decode_entries(sku: str, sku_list: str) -> Iterator[str]:
@@ -64,9 +92,9 @@ def _decode_entries(sku: str, sku_list: str) -> Iterator[str]:
 
 def decode_sku_codes(item_id: str, sku_list: str) -> Sequence[int]:
     """Return the code of each SKU of the item. Every `sku_list` is valid."""
-    if not sku_list.startswith(_CODES_PREFIX):
+    if not sku_list.startswith((CODES_PREFIX, FILTER_PREFIX)):
         return list(map(compute_sku_code, _decode_entries(item_id, sku_list))) if sku_list else ()
-    if not _BASE64_PATTERN.fullmatch(digits := sku_list[1:]):
+    if not _BASE64_PATTERN.fullmatch(digits := sku_list.partition(CODES_PREFIX)[2]):
         return ()
     content = base64.urlsafe_b64decode(digits + "A" * (-len(digits) % 4))
     return struct.unpack_from(f"<{len(digits) * 6 // 32}I", content)

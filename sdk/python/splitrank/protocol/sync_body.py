@@ -13,7 +13,13 @@ from splitrank.protocol.integers import decode_rice_list, decode_slot_list
 from splitrank.protocol.messages import BLOCK_SIZE, Offers, SlateGroup, SyncResponse
 from splitrank.protocol.rows import decode_items, decode_rows, format_price
 from splitrank.protocol.rules import MAX_PROMOTED_ITEM_COUNT
-from splitrank.protocol.tables import SALE_PERIOD_DTYPE, ItemTable, decode_planes, decode_table
+from splitrank.protocol.tables import (
+    SALE_PERIOD_DTYPE,
+    ItemTable,
+    append_sku_codes,
+    decode_planes,
+    decode_table,
+)
 from splitrank.protocol.wire import decode_content
 
 MAX_UPDATE_COUNT = 2048
@@ -165,6 +171,7 @@ def decode_sync_body(body: bytes, packs: Sequence[bytes] = ()) -> SyncBody:
     offers = chain.from_iterable(map(_decode_offers, response.offers))
     schedules = {each.item_number: each.schedule for each in response.price_schedules}
     rows = (_add_schedules(table, schedules) for table in decode_rows(response.rows))
+    rows = (append_sku_codes(table, response.sku_codes) for table in rows)
     tables = chain(map(decode_table, frames), offers, rows)
     updates = _limit_tables(tables, "updates", MAX_UPDATE_COUNT, MAX_UPDATE_ROW_COUNT)
     if any(update.slots is None for update in updates):

@@ -4,8 +4,8 @@ A table is one frame, so a gateway encodes it once and sends it to every device 
 """
 
 import re
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import Any
 
@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from splitrank.protocol.compression import deflate, inflate
+from splitrank.protocol.displays import split_display
 from splitrank.protocol.framing import ProtocolError, create_frame
 from splitrank.protocol.items import VECTOR_DIMENSION
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
@@ -112,7 +113,7 @@ def decode_planes(column: bytes, row_count: int, dtype: DTypeLike) -> NDArray[An
 
 def encode_table(table: ItemTable) -> bytes:
     """Return the frame of a table with at least one row."""
-    columns: dict[str, bytes] = {}
+    columns: dict[str, Any] = {}
     if table.slots is not None:
         columns["slots"] = _encode_planes(compute_slot_gaps(table.slots), "<u2")
     for name, dtype in _ARRAY_COLUMNS.items():
@@ -124,8 +125,12 @@ def encode_table(table: ItemTable) -> bytes:
     if table.vectors is not None:
         columns.update(feature_space=table.feature_space or b"", vectors=table.vectors.tobytes())
     if table.displays is not None:
-        columns["display_lengths"] = _encode_planes(np.array(list(map(len, table.displays))), "<u2")
-        columns["displays"] = b"".join(table.displays)
+        displays, codes = zip(*map(split_display, table.displays), strict=True)
+        columns["display_lengths"] = _encode_planes(np.array(list(map(len, displays))), "<u2")
+        columns["displays"] = b"".join(displays)
+        if table.slots is not None and any(codes):
+            pairs = zip(table.slots.tolist(), codes, strict=True)
+            columns["sku_codes"] = [{"slot": slot, "digits": digits} for slot, digits in pairs if digits]
     if table.related_slots is not None:
         is_used = table.related_slots != NO_SLOT
         low_and_high = table.related_slots[is_used].astype("<u2").tobytes()
@@ -162,6 +167,15 @@ def _decode_related_slots(column: bytes, row_count: int) -> NDArray[np.uint16]:
     return related_slots
 
 
+def append_sku_codes(table: ItemTable, entries: Iterable[Any]) -> ItemTable:
+    """`entries` are SkuCodes."""
+    by_slot = {each.slot: each.digits for each in entries}
+    if not by_slot or table.displays is None or table.slots is None:
+        return table
+    pairs = zip(table.slots.tolist(), table.displays, strict=True)
+    return replace(table, displays=[display + by_slot.get(slot, b"") for slot, display in pairs])
+
+
 def decode_table(content: bytes, max_row_count: int = MAX_SLOT_COUNT) -> ItemTable:
     """Return the table in a frame's content. Its display fields stay compressed."""
     message = parse_message(content, "ItemTable")
@@ -186,4 +200,5 @@ def decode_table(content: bytes, max_row_count: int = MAX_SLOT_COUNT) -> ItemTab
         columns["displays"] = _split_displays(message.display_lengths, message.displays, row_count)
     if column := message.related_slots:
         columns["related_slots"] = _decode_related_slots(column, row_count)
-    return ItemTable(row_count=row_count, feature_space=message.feature_space, **columns)
+    table = ItemTable(row_count=row_count, feature_space=message.feature_space, **columns)
+    return append_sku_codes(table, message.sku_codes)

@@ -151,6 +151,8 @@ export const PriceSchedule = defineMessage("PriceSchedule", {
   schedule: [2, STRING],
 });
 
+export const SkuCodes = defineMessage("SkuCodes", { slot: [1, UINT32], digits: [2, BYTES] });
+
 export const SyncResponse = defineMessage("SyncResponse", {
   modelVersion: [1, UINT32],
   model: [2, defineNested(Model)],
@@ -195,6 +197,7 @@ export const SyncResponse = defineMessage("SyncResponse", {
   firstScheduleRevision: [42, UINT64],
   earlierWithdrawals: [43, BYTES],
   earlierWithdrawalStartRevision: [44, UINT64],
+  skuCodes: [50, defineRepeated(defineNested(SkuCodes))],
 });
 export type SyncResponse = Decoded<typeof SyncResponse>;
 
@@ -217,6 +220,7 @@ export const ItemTable = defineMessage("ItemTable", {
   deflatedVectors: [16, BYTES],
   priceSchedules: [17, BYTES],
   itemNumbers: [18, BYTES],
+  skuCodes: [19, defineRepeated(defineNested(SkuCodes))],
 });
 
 export const UploadRequest = defineMessage("UploadRequest", {

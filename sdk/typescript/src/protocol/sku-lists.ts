@@ -8,10 +8,23 @@ const MAX_DECODED_LENGTH = 32768; // Of all SKUs of a list. It bounds the time f
 /** Return the code of `name` as the catalog spells a SKU, without the marks that spreadsheets add to a number. */
 export const hashSku = (name: string) => hashText(name.replace(/^'/, "").replace(/^(\d+)\.0$/, "$1"));
 
+/** Return the codes of `codeSets` that pass the filter of `skuList`, if it has only a filter. */
+export const filterSkuCodes = (skuList: string, codeSets: ReadonlySet<number>[]) =>
+  /^%[0-o]+#$/.test(skuList)
+    ? codeSets
+        .flatMap((codes) => [...codes])
+        .filter((code) =>
+          [0, 1, 2, 3].every((index) => {
+            const bit = (code + index * (code >>> 16)) % (6 * skuList.length - 12);
+            return ((skuList.charCodeAt(1 + bit / 6) - 48) >> (bit % 6)) & 1;
+          }),
+        )
+    : [];
+
 /** Return the code of each SKU of the item `sku`. Every `skuList` is valid. */
 export function decodeSkuCodes(sku: string, skuList = ""): number[] {
-  if (skuList[0] === "#") {
-    const { buffer, length } = decodeBase64(/^#[\w-]*$/.test(skuList) ? skuList.slice(1) : "");
+  if (/^[#%]/.test(skuList)) {
+    const { buffer, length } = decodeBase64(/^[^#]*#([\w-]*)$/.exec(skuList)?.[1] ?? "");
     return Array.from(new Uint32Array(buffer, 0, length >> 2));
   }
   const codes = [];

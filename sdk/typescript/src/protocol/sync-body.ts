@@ -14,7 +14,7 @@ import {
 } from "./messages.js";
 import { SCHEDULE_PATTERN } from "./price-schedules.js";
 import { decodeItems, decodeRows, formatPrice } from "./rows.js";
-import { type Table, decodePlanes, decodeTable } from "./tables.js";
+import { type Table, appendSkuCodes, decodePlanes, decodeTable } from "./tables.js";
 import type { Steps } from "../device/clock.js";
 
 const MAX_UPDATE_COUNT = 2048;
@@ -185,7 +185,7 @@ export function* decodeSyncBody(body: Uint8Array, packs: Uint8Array[] = []): Ste
   for (const content of response.movedOffers) yield* decodeTable(content, BLOCK_SIZE);
   const schedules = new Map(response.priceSchedules.map((each) => [each.itemNumber, each.schedule]));
   const rowTables = yield* decodeRows(response.rows); // QuickJS cannot compile for-of over yield*.
-  for (const table of rowTables) addUpdate(addSchedules(table, schedules));
+  for (const table of rowTables) addUpdate(appendSkuCodes(addSchedules(table, schedules), response.skuCodes));
   for (const group of response.groups) yield addGroup(addSchedules(decodeGroup(group), schedules));
   for (const frame of iterateFrames(response.promotedUpdates)) {
     check(promotedUpdates.length < MAX_PROMOTED_UPDATE_COUNT, "promoted_updates has too many tables");

@@ -11,7 +11,7 @@ import {
 } from "pako";
 import { VECTOR_SIZE } from "./items.js";
 import { BLOCK_SIZE, ItemTable, MAX_BLOCK_COUNT } from "./messages.js";
-import { check, decodeText } from "./framing.js";
+import { check, decodeText, joinBytes } from "./framing.js";
 import { MAX_SCHEDULE_LENGTH, PRICE_SOURCE, SCHEDULE_PATTERN } from "./price-schedules.js";
 import type { Steps } from "../device/clock.js";
 
@@ -135,6 +135,15 @@ function decodeRelatedSlots(column: Uint8Array, rowCount: number): Uint16Array {
   return slots;
 }
 
+export function appendSkuCodes(table: Table, entries: { slot: number; digits: Uint8Array }[]): Table {
+  const bySlot = new Map(entries.map((each) => [each.slot, each.digits]));
+  table.displays &&= table.displays.map((display, row) => {
+    const digits = bySlot.get(table.slots?.[row] ?? -1);
+    return digits ? joinBytes([display, digits]) : display;
+  });
+  return table;
+}
+
 /** Each column is one step. */
 export function* decodeTable(content: Uint8Array, maxRowCount = MAX_SLOT_COUNT): Steps<Table> {
   const message = ItemTable.decode(content);
@@ -167,5 +176,5 @@ export function* decodeTable(content: Uint8Array, maxRowCount = MAX_SLOT_COUNT):
   }
   if (message.relatedSlots.length > 0)
     table.relatedSlots = decodeRelatedSlots(message.relatedSlots, rowCount);
-  return table;
+  return appendSkuCodes(table, message.skuCodes);
 }
