@@ -33,7 +33,7 @@ One that keeps running without the store for that whole day calls tagged receipt
 the server that a device was in the batch tells that to any reader of the store.
 
 The recovery also keeps the replaced write. If that is a version, its number had other contents on the lost disks. No rule on the two disks avoids that,
-because they are the same if the version was published and only one disk was lost, and it must then stay. A change of the protocol would, by making the disks differ: see [confirmed exposure](store-at-scale.md#confirmed-exposure). It is not built.
+because they are the same if the version was published and only one disk was lost, and it must then stay. A change of the protocol does, by making the disks differ: see [confirmed exposure](confirmed-exposure.md).
 
 **Test.** `test_upload_is_lost_if_a_recovery_keeps_the_batch_that_it_replaced`, `test_replaced_batch_is_recognized_after_its_digests_expired` and
 `test_receipts_get_tags_after_the_upgrade_and_a_retry_keeps_its_receipt` in `tests/admin/test_epochs.py`.

@@ -225,9 +225,7 @@ Starting both survivors on private ports would save the rebuild, but a declared 
 One number can still have two contents: the surviving log may end with an uncommitted version or catalog head, which a lost and an old disk had replaced. [The disks equal](bug-replaced-batch-reads-counted.md) those after a
 committed one, which must stay. For a resume that would be a wrong library, so the disks must be made to differ.
 
-A writer commits twice: it stores the content under its number, and then makes it the latest. Readers see only the latter. Any writer finishes a stored version, and none reuses a stored revision.
-A surviving second commit proves that the first was committed, so its number has one content. An epoch skips a number that lacks it.
-It costs one entry for each version or revision, and none for uploads, whose tags already cover this.
+A writer therefore commits twice, and the first commit binds the number to its content. [That entry](confirmed-exposure.md) has the design as built. Uploads need no such commit, because their tags cover this.
 
 ## Migration
 
@@ -345,3 +343,4 @@ Property tests compare the runs with the shipped index, verdict for verdict. Rea
 - [Leadership leaves a slow disk](slow-disk-leader.md).
 - [A hung etcd restarts without the operator](bug-override-in-seed-751.md).
 - [Readiness waits for the aggregator](bug-ready-before-aggregator.md).
+- [Confirmed exposure](confirmed-exposure.md), package D.

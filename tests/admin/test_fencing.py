@@ -57,7 +57,8 @@ def suspend_once(harness, is_suspension_point, interrupt):
 
 
 def is_publication(name, keywords):
-    return is_writing(keywords, "versions/latest")
+    """The first of a version's two commits decides whether it is published."""
+    return is_writing(keywords, "versions/prepared")
 
 
 async def erase_and_restore(harness):
@@ -96,6 +97,19 @@ async def test_suspended_publication_of_a_dropped_space_is_refused(harness, is_r
     operator = suspend_once(harness, is_publication, reencode_repeatedly)
     with pytest.raises(SplitRankError, match="feature space"):
         await (operator.roll_back(source.model.version) if is_rollback else operator.reencode_catalog())
+
+
+async def test_rollback_that_is_suspended_between_its_commits_precedes_a_later_release(harness):
+    await harness.operator.reencode_catalog()
+    operator = suspend_once(
+        harness,
+        lambda _, keywords: is_writing(keywords, "versions/latest"),
+        harness.operator.reencode_catalog,
+    )
+    rollback = await operator.roll_back(1)
+    first, *_, published, _, release = await read_manifests(harness.stores.control, 1, 10)
+    assert published == rollback and rollback.model.feature_space == first.model.feature_space
+    assert release.model.feature_space != first.model.feature_space
 
 
 async def test_weights_are_not_published_in_a_later_feature_space(harness):

@@ -83,18 +83,20 @@ async def test_aggregator_killed_or_paused_around_an_append_counts_each_upload_o
     await harness.assert_counted_once(positions)
 
 
-async def test_publisher_killed_or_paused_around_its_commit_leaves_one_lineage(harness):
+@pytest.mark.parametrize("key_fragment", ["versions/prepared", "/manifests/"])
+async def test_publisher_killed_or_paused_around_either_commit_leaves_one_lineage(harness, key_fragment):
     positions = []
     for moment, signal_name in FAULTS:
         positions += await harness.submit_all([create_upload() for _ in range(20)])
         parent = await read_latest_record(harness.stores.control)
         async with start_faulty_process(
-            harness.config, "publisher", "/manifests/", moment, signal_name
+            harness.config, "publisher", key_fragment, moment, signal_name
         ) as process:
             await wait_until(lambda: has_faulted(process))
             positions += await harness.submit_all([create_upload() for _ in range(20)])
             replacement = await harness.publish()
-            assert replacement.model.version == parent.version + (1 if moment == "before" else 2)
+            is_prepared = (key_fragment, moment) != ("versions/prepared", "before")
+            assert replacement.model.version == parent.version + 1 + is_prepared
             if signal_name == "SIGSTOP":
                 process.send_signal(signal.SIGCONT)
                 assert await process.stdout.readline() == (

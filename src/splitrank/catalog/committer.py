@@ -7,7 +7,14 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from splitrank.catalog.blobs import MissingBlobError
-from splitrank.catalog.head import COMMIT_LEASE_KEY, HEAD_KEY, CatalogHead, commit_head, decode_head
+from splitrank.catalog.head import (
+    COMMIT_LEASE_KEY,
+    HEAD_KEY,
+    CatalogHead,
+    commit_head,
+    decode_head,
+    skip_claimed_revision,
+)
 from splitrank.catalog.item import CatalogBusyError, CatalogError
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.store.interface import Store
@@ -49,6 +56,7 @@ class Committer:
                 return head
             async with hold_lease(self._store, COMMIT_LEASE_KEY):
                 for _ in range(_MAX_ATTEMPT_COUNT):
+                    await skip_claimed_revision(self._store)
                     if head := await self._attempt_update(build_head, {}):
                         return head
         raise CatalogBusyError(

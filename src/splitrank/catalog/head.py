@@ -10,11 +10,14 @@ from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.item import CatalogError
 from splitrank.environment import get_random
 from splitrank.store.compatibility import ClusterFormat, read_cluster_format, require_cluster_format
-from splitrank.store.interface import Store, StoreReader
+from splitrank.store.interface import Store, StoreReader, get_prefix_range
+from splitrank.store.prepared_commits import commit_after_prepared
 from splitrank.versions.manifests import require_manifest
 
 HEAD_KEY = "catalog/head"
 SPACES_KEY = "catalog/spaces"  # Changes with the head's list of feature spaces; absent until then.
+# The revision that one attempt may commit. See journal/confirmed-exposure.md.
+_CLAIM_KEY = "catalog/claimed-revision"
 COMMIT_LEASE_KEY = "catalog/leases/commit"
 REBUILD_LEASE_KEY = "catalog/leases/snapshot"  # Taken before the commit lease, and held much longer.
 FORMAT_VERSION = 7  # Covers the head and every blob that it refers to.
@@ -132,9 +135,17 @@ async def read_served_space(store: Store) -> bytes | None:
 
 
 async def commit_head(
-    store: Store, stored_head: bytes | None, new_head: CatalogHead, conditions: Mapping[str, bytes] = {}
+    store: Store,
+    stored_head: bytes | None,
+    new_head: CatalogHead,
+    conditions: Mapping[str, bytes] = {},
+    *,
+    abandoned_claim: bytes | None = None,
 ) -> bool:
-    """Replace `stored_head`, unless it, a new blob or the served space that `new_head` rests on changed."""
+    """Replace `stored_head`, unless it, a new blob or the served space that `new_head` rests on changed.
+
+    A new revision is claimed first, which fails if another attempt has a claim. `conditions` apply to that.
+    """
     old_head = decode_head(stored_head) if stored_head else None
     version = _CLUSTER_FORMATS.get(new_head.format_version)
     if version and not (old_head and old_head.format_version >= new_head.format_version):
@@ -142,7 +153,7 @@ async def commit_head(
     old_blobs = set(old_head.list_blobs() if old_head else ())
     new_blobs = [blob for blob in new_head.list_blobs() if blob not in old_blobs]
     marker_keys = [blob.marker_key for blob in new_blobs if not blob.content]
-    expected = {HEAD_KEY: stored_head, **dict.fromkeys(marker_keys, PENDING), **conditions}
+    expected = {HEAD_KEY: stored_head, **dict.fromkeys(marker_keys, PENDING)}
     puts = {HEAD_KEY: encode_head(new_head), **dict.fromkeys(marker_keys, COMMITTED)}
     if old_head and old_head.feature_spaces != new_head.feature_spaces:
         puts[SPACES_KEY] = get_random().randbytes(8)
@@ -155,4 +166,33 @@ async def commit_head(
             and new_head.served_feature_spaces[:1] != (served_space,)
         ):
             return False
-    return await store.commit(expected=expected, puts=puts)
+    deleted_ranges = []
+    if old_head and new_head.revision > old_head.revision:
+        claim = {_CLAIM_KEY: b"%d" % new_head.revision}
+        if not await store.commit(
+            expected={**expected, **conditions, _CLAIM_KEY: abandoned_claim}, puts=claim
+        ):
+            return False
+        deleted_ranges.append(get_prefix_range(_CLAIM_KEY))
+        expected |= claim
+    else:
+        expected |= conditions
+    if LATEST_KEY in expected:
+        return await commit_after_prepared(store, expected=expected, puts=puts, deleted_ranges=deleted_ranges)
+    return await store.commit(expected=expected, puts=puts, deleted_ranges=deleted_ranges)
+
+
+async def skip_claimed_revision(store: Store) -> None:
+    """Pass the revision of an attempt that has not finished, by a later revision that changes nothing.
+
+    A leader that was cut off may hold that attempt's head, and a recovery may keep it.
+    """
+    if not (claim := await store.get_value(_CLAIM_KEY)) or not (encoded := await store.get_value(HEAD_KEY)):
+        return
+    if (head := decode_head(encoded)).revision < int(claim):
+        next_head = msgspec.structs.replace(head, revision=int(claim) + 1)
+        await commit_head(store, encoded, next_head, abandoned_claim=claim)
+    else:  # An epoch or an earlier release has passed it.
+        await store.commit(
+            expected={_CLAIM_KEY: claim}, puts={}, deleted_ranges=[get_prefix_range(_CLAIM_KEY)]
+        )

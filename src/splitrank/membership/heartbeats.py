@@ -22,6 +22,7 @@ from splitrank.store.compatibility import (
 )
 from splitrank.store.follower import DECODING_ERRORS
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError, get_prefix_range
+from splitrank.store.prepared_commits import commit_after_prepared
 
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 MAX_MISSED_HEARTBEATS = 3
@@ -102,7 +103,7 @@ async def update_controls(store: Store, epoch: int = 0, /, **changes: bool) -> C
         revision = max(_decode_controls_revision(value) + 1, _compute_min_revision(epoch))
         switches = msgspec.structs.asdict(_decode_controls(value)) | changes
         encoded = msgspec.msgpack.encode(switches | {f"{_REVISION_NAME_PREFIX}{revision}": True})
-        if await store.commit(expected={CONTROLS_KEY: value}, puts={CONTROLS_KEY: encoded}):
+        if await commit_after_prepared(store, expected={CONTROLS_KEY: value}, puts={CONTROLS_KEY: encoded}):
             return _decode_controls(encoded)
 
 

@@ -8,6 +8,7 @@ from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.environment import get_monotonic_time
 from splitrank.protocol.framing import Message
 from splitrank.store.interface import Store, StoreReader
+from splitrank.store.prepared_commits import commit_after_prepared
 
 CLOCK_KEY = "versions/clock"
 _MAX_STEP_SECONDS = 60.0  # Wall time. Bounds the effect of a jump of the monotonic clock.
@@ -48,7 +49,9 @@ class ClockDriver:
         observed = decode_versioned(self._observed_value, ClusterTime)
         seconds = observed.seconds + min(now - self._observed_at, _MAX_STEP_SECONDS) * self._time_scale
         value = encode_versioned(ClusterTime(seconds, observed.version))
-        if not await self._store.commit(expected={CLOCK_KEY: self._observed_value}, puts={CLOCK_KEY: value}):
+        # This also finishes the version of a writer that failed between its two steps.
+        expected = {CLOCK_KEY: self._observed_value}
+        if not await commit_after_prepared(self._store, expected=expected, puts={CLOCK_KEY: value}):
             return None
         self._observed_value, self._observed_at = value, now
         self.previous_time, self.latest_time = observed.seconds, seconds

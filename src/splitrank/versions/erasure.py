@@ -12,6 +12,7 @@ from splitrank.aggregation.version_records import RecordCache, read_latest_recor
 from splitrank.config.node import NodeConfig
 from splitrank.protocol.token_format import compute_shard
 from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.prepared_commits import finish_prepared_commit
 from splitrank.store.stores import Stores
 from splitrank.versions.quality import anonymize_reports
 from splitrank.versions.releases import publish_now
@@ -36,6 +37,7 @@ async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collecti
     ):
         if error:
             raise error
+    await finish_prepared_commit(stores.control)  # It may hold reports.
     latest = await read_latest_record(stores.control)
     if latest and any(
         each.last_comparison_sequence > latest.log_ends[shard] for shard, each in erasers.items()

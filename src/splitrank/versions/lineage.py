@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -40,6 +41,7 @@ from splitrank.protocol.versions import Manifest, Mechanism, Model, ModelShape, 
 from splitrank.store.compatibility import ClusterFormat, read_cluster_format, require_cluster_format
 from splitrank.store.fencing import RESTORING_KEY, read_staged_writes
 from splitrank.store.interface import Store, get_prefix_range
+from splitrank.store.prepared_commits import commit_in_two_steps
 from splitrank.versions.clock import CLOCK_KEY, ClusterTime
 from splitrank.versions.gate import open_gate
 from splitrank.versions.gated_manifests import create_cohort_seed
@@ -256,6 +258,9 @@ async def commit_version(
     version, feature_space = manifest.model.version, manifest.model.feature_space
     is_restore = manifest.kind is VersionKind.RESTORE
     records = RecordCache(store)
+    commit: Callable[..., Awaitable[bool]] = partial(
+        commit_in_two_steps, store, immutable_key=get_manifest_key(version)
+    )
     await require_manifest_readers(store)
     await wait_until_unix_time(version)
     while True:
@@ -290,10 +295,11 @@ async def commit_version(
             puts[ALERT_KEY] = draft.encoded_alert
         expected = {LATEST_KEY: latest_value, CLOCK_KEY: clock_value, get_manifest_key(version): None}
         deleted_ranges = await list_expired_ranges(store, manifest)
-        if is_restore:
+        if is_restore:  # No other attempt has the number of its epoch, so one step is enough.
+            commit = store.commit
             puts |= await read_staged_writes(store)
             deleted_ranges.append(get_prefix_range(RESTORING_KEY))
-        if await store.commit(
+        if await commit(
             expected={**expected, **space_condition, **draft.conditions},
             puts=puts,
             deleted_ranges=deleted_ranges,

@@ -8,6 +8,7 @@ from splitrank.environment import get_unix_time
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message
 from splitrank.store.interface import MAX_COMMIT_BYTES, Store
+from splitrank.store.prepared_commits import commit_after_prepared
 from splitrank.store.quota import wait_for_space
 from splitrank.versions.validation_set import RegionalValidationSet, ValidationSet, Validator
 
@@ -57,7 +58,8 @@ async def save_validation_set(
             part = encoded[offset : offset + _PART_BYTES]
             await store.commit(expected={}, puts={f"{_SET_PREFIX}{name}/{offset}": part})
     head = ValidationHead(number, name, feature_space, held_out_revision, get_unix_time())
-    await store.commit(
+    await commit_after_prepared(
+        store,
         expected=condition,
         puts={_HEAD_KEY: encode_versioned(head)},
         deleted_ranges=[(_SET_PREFIX, f"{_SET_PREFIX}{max(number + 1 - _RETAINED_SET_COUNT, 0):010}")],

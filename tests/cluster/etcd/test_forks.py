@@ -5,17 +5,22 @@ import shutil
 import pytest
 from aetcd import rpc
 
-from fixtures.aggregation import FEATURE_SPACE, create_table, create_upload
+from fixtures.aggregation import FEATURE_SPACE, create_table, create_upload, intercept_stores, is_writing
+from fixtures.cluster import create_items
 from fixtures.etcd import EtcdCluster, back_up_first_version, write_value
 from fixtures.waiting import wait_until
 from splitrank.admin.epoch_numbers import save_epoch
+from splitrank.admin.operator import Operator
 from splitrank.aggregation.log import EMPTY_HEAD, ShardLog
 from splitrank.cluster.etcd.process import EtcdProcess
 from splitrank.cluster.etcd.recovery import override_waiting_members
 from splitrank.membership.connections import open_stores
+from splitrank.model.shapes import DEFAULT_SHAPE, get_layout
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.etcd_client import RpcError
+from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.records import encode_record
+from splitrank.versions.manifests import get_manifest_key, read_manifest, require_manifest
 from splitrank.versions.releases import publish_initial_version
 
 pytestmark = pytest.mark.slow
@@ -243,22 +248,49 @@ async def test_group_restarts_although_no_disk_records_a_removal_and_two_predate
         await assert_value_survives(cluster)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="the old disk cannot be told from that of a follower that was behind"
-)
-async def test_recovery_with_one_lost_and_one_old_disk_keeps_no_replaced_write(tmp_path):
+async def test_recovery_with_one_lost_and_one_old_disk_keeps_no_replaced_version(tmp_path):
+    """The leader is isolated with the last commit of version 2, and the others then publish their own."""
+    priors, requests = get_layout(DEFAULT_SHAPE).priors, []
+
+    async def isolate_leader(name, keywords, call):
+        if not requests and is_writing(keywords, get_manifest_key(2)):
+            puts = [
+                {"request_put": {"key": f"splitrank/{key}".encode(), "value": encode_record(key, value)}}
+                for key, value in keywords["puts"].items()
+            ]
+            requests.append(rpc.TxnRequest(success=puts))
+            followers = [*cluster.list_processes(old), *cluster.list_processes(lost)]
+            for process in followers:
+                process.suspend()
+            with pytest.raises(RpcError):
+                await stores.control.client.members[0].kv.Txn(requests[0], timeout=0.3)
+            await cluster.kill(leader)
+            for process in followers:
+                process.kill()  # Their supervisors restart them, without the entry in their sockets.
+        if requests:
+            raise StoreUnavailableError("the leader is isolated")
+        return await call()
+
     async with EtcdCluster(tmp_path / "cluster") as cluster:
+        await Operator(cluster.configs[0], cluster.stores).import_catalog(create_items())
         leader = await cluster.find_leader()
         old, lost = (leader + 1) % 3, (leader + 2) % 3
+        await cluster.kill(old)
+        shutil.copytree(cluster.get_store_directory(old), tmp_path / "image")
+        cluster.start(old)
+        await cluster.wait_until_healthy()
         async with await open_stores(cluster.configs[leader]) as stores:
-            await stores.control.get_value("key")
-            await cluster.kill(old, lost)
-            request = rpc.PutRequest(key=b"splitrank/key", value=encode_record("key", b"replaced"))
-            with pytest.raises(RpcError):  # This races with the end of the leadership.
-                await stores.control.client.members[0].kv.Put(request, timeout=0.5)
-        await cluster.kill(leader)
-        # The two disks are the same if the others now commit a write, and `old` is then rolled back.
+            operator = Operator(cluster.configs[leader], intercept_stores(stores, isolate_leader))
+            with pytest.raises(StoreUnavailableError):
+                await operator.publish_weights(2 * priors)
+        await write_value(cluster, "key")
+        await Operator(cluster.configs[old], cluster.stores).publish_weights(3 * priors)
+        published = await require_manifest(cluster.stores.control, 2)
+        await cluster.kill(old, lost)
+        cluster.erase_disk(old)
+        (tmp_path / "image").rename(cluster.get_store_directory(old))
         cluster.start(leader, old)
         await override_waiting_members(cluster.configs[leader])
         await cluster.wait_until_healthy()
-        assert await cluster.stores.control.get_value("key") != b"replaced"
+        assert await cluster.stores.control.get_value("key") is None
+        assert await read_manifest(cluster.stores.control, 2) in (None, published)
