@@ -1,6 +1,6 @@
 # The slow refill and the stall at a release
 
-[The reference shop's runs](reference-shop.md) left two misses with idle workers. The first has a reproduced cause and a fix. The second has a reproduced mechanism, and no fix yet.
+[The reference shop's runs](reference-shop.md) left two misses with idle workers. Each has a reproduced mechanism and a fix.
 
 **Method.** `benchmarks.fleet local capacity`, with temporary wrappers that logged each checkpoint, pack encoding, blob download, refusal by message, garbage collection and
 gap of an event loop, and each thread's CPU time. The host had a load average of 20 to 230 on 32 cores. Counts and CPU times are usable, but latencies are not.
@@ -36,8 +36,8 @@ so their difference was probably this race. Four nodes with 1M items have not be
 - That the new encoder's typical prices give every device a backlog of details, whose pack precedes the vectors. They come from a random sample, but `MIN_PRIOR_CHANGE` filters the noise:
   a release added 133 changes, and a pack needs 6,400.
 
-**What remains.** A compaction of the snapshot drops the rows of removed items. If its last revision was a removal, the repeated rows are absent from it, and the checkpoint still moves.
-The queue should therefore also skip packs of replaced checkpoints, and take vectors before blocks.
+**Second fix.** A compaction of the snapshot drops the rows of removed items. If it had merged a removal last, the repeated rows were absent from it, and the checkpoint still moved.
+A compaction now records its last revision, which is then known to be complete. The queue also drops the packs of a replaced checkpoint, and takes vectors first.
 
 ## The stall: a removal waits for a large blob
 
@@ -63,9 +63,15 @@ The other candidate is that etcd delays the lease's reads while it writes the bl
 **Not found**, in the one-node runs at 100,000 and 500,000 items that had no such contention: a garbage collection of over 20 ms in a worker, or a gap of over 150 ms in its event loop around the release.
 Page faults were not counted.
 
-| Proposed fix | Assessment |
+**Fix.** A writer announces a large blob before it commits the head, and waits for the workers that report loading it. A change does that under the commit lease, because its rows' revision is assigned there.
+That needs no new format, and covers imports and large changes too. It delays concurrent changes, so a recall is confirmed up to 12 s later, instead of being confirmed while every feed stalls.
+Workers register themselves, so the writer needs no list of live nodes. In `test_recall_that_follows_a_large_blob_delays_no_sync`, a load of 4 s on a store node and a gateway node now delays no sync by 50 ms.
+
+| Other option | Assessment |
 |---|---|
-| Upload a large blob before the commit lease is taken, announce it in a key, and commit once the workers have cached it, or after a timeout | Preferred. No head then needs a long download. It suits compactions as they are. A re-encoding assigns its rows' revision inside the commit, so that must move from the blob to its reference: a new format |
+| Upload a large blob before the commit lease is taken, announce it in a key, and commit once the workers have cached it, or after a timeout | Chosen for compactions. A re-encoding assigns its rows' revision inside the commit, so that must move from the blob to its reference: a new format |
 | Keep the previous chain after a compaction, and add only the later deltas until the merged blob has arrived | It covers only compactions, and workers would disagree on checkpoints for longer |
 | Start a download when the 0.4 s poll first sees the blob, instead of at the next adoption | Small, and it halves the exposed time, but the stall remains |
+| Wait for a fixed time instead of reports | A cluster whose nodes already have the file would wait as long |
+| Assign a revision ahead of the head, and upload outside the lease | The corrections for concurrent changes then need a second segment, which moves the checkpoint again |
 | Adopt the removal without the delta | Wrong: the delta also has priors, which devices would then skip |

@@ -1,12 +1,18 @@
+import asyncio
 import random
 
 import numpy as np
 import pytest
 
+from fixtures.catalog import create_items
 from fixtures.seeds import list_seeds
-from splitrank.candidates.packs import list_checkpoints
+from splitrank.candidates import packs
+from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
+from splitrank.candidates.local import LocalCatalog
+from splitrank.candidates.packs import PackKey, PackKind, PackStore, list_checkpoints
+from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.segments import assign_revision, create_table, merge_segments
-from splitrank.catalog.view import AVAILABILITIES, PRICES, CatalogView
+from splitrank.catalog.view import AVAILABILITIES, PRICES, CatalogView, compact_segments
 
 
 def create_segment(revision, keys, name=PRICES):
@@ -39,3 +45,43 @@ def test_no_checkpoint_ends_inside_a_revision(keys, name):
     snapshot = merge_segments([create_segment(1, range(100)), create_segment(2, [7])])
     delta = merge_segments([create_segment(2, keys, name), create_segment(3, [50])])
     assert list(list_checkpoints(CatalogView([snapshot, delta]))) == [3]
+
+
+def test_compaction_that_ends_in_a_removal_leaves_the_checkpoint_as_it_is():
+    catalog = LocalCatalog(create_items(300))
+    snapshot = catalog.view.segments[0]
+    catalog.apply_changes([ItemPatch("item-1", {"price": "1.00"})])
+    removal = merge_segments([*catalog.view.segments[1:], create_removal(catalog, "item-1")])
+    compacted, revision = compact_segments([snapshot, removal], [catalog.feature_space]), catalog.revision
+    for index in range(2, 6):
+        catalog.apply_changes([ItemPatch(f"item-{index}", {"price": "1.00"})])
+        assert get_checkpoint_revision(compacted, merge_segments(catalog.view.segments[1:])) == revision
+
+
+def create_removal(catalog, item_id):
+    catalog.apply_changes([], [item_id], plans_libraries=False)
+    return catalog.view.segments[-1]
+
+
+async def test_queue_takes_vectors_first_and_skips_replaced_checkpoints(monkeypatch):
+    catalog, budget, encoded_keys = LocalCatalog(create_items(300)), EncodingBudget(), []
+    budget.start_enforcing()
+    store, encode_pack = PackStore(budget), packs._encode_pack
+    monkeypatch.setattr(
+        packs, "_encode_pack", lambda *inputs: encoded_keys.append(inputs[1]) or encode_pack(*inputs)
+    )
+
+    def request_packs():
+        store.adopt_view(b"catalog", catalog.view)
+        for kind in (PackKind.BLOCKS, PackKind.DETAILS, PackKind.VECTORS):
+            with pytest.raises(EncodingPendingError) as pending:
+                store.get_pack(PackKey(kind, store.revision, catalog.feature_space, 0, 4, ""), has_token=True)
+            futures.append(pending.value.future)
+
+    futures = []
+    request_packs()
+    catalog.reencode()
+    request_packs()
+    await asyncio.gather(*futures)
+    expected_kinds = [PackKind.VECTORS, PackKind.DETAILS, PackKind.BLOCKS]
+    assert [key[:2] for key in encoded_keys] == [(kind, catalog.revision) for kind in expected_kinds]

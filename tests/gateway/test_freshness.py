@@ -18,6 +18,7 @@ from splitrank.admin.operator import open_operator
 from splitrank.catalog.blobs import BlobStore
 from splitrank.catalog.head import read_head
 from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.writer import CatalogWriter
 from splitrank.environment import get_monotonic_time
 from splitrank.environment.virtual.runner import get_current_process
 from splitrank.gateway.freshness import (
@@ -348,6 +349,48 @@ async def test_syncs_wait_for_a_recall_that_follows_a_slow_download(tmp_path, mo
         results = await asyncio.gather(*(shop.sync(shop.nodes[0]) for _ in range(5)))
         assert (results.count(revision), results.count(RefusalCode.OVERLOADED)) == (4, 1)
         assert not blocked_stores[0].is_urgent
+
+
+@pytest.mark.parametrize("operation", ["reencode", "compact"])
+async def test_recall_that_follows_a_large_blob_delays_no_sync(tmp_path, monkeypatch, operation):
+    """Each large blob takes a store node and a gateway node 4 s to load."""
+    async with open_shop(tmp_path, gateway_node_count=1) as shop:
+        nodes, get_blob = shop.nodes[2:], BlobStore.get_blob
+        workers = [shop.get_process(node, "gateway") for node in nodes]
+        await shop.operator.import_catalog(create_items(400))
+        await asyncio.sleep(10)
+        loading_workers = set()
+
+        async def get_blob_slowly(blobs, reference):
+            if get_current_process() in workers and reference.size >= 6000:
+                loading_workers.add(get_current_process())
+                await asyncio.sleep(4)
+            return await get_blob(blobs, reference)
+
+        monkeypatch.setattr(BlobStore, "get_blob", get_blob_slowly)
+        monkeypatch.setattr("splitrank.catalog.announcements.MIN_ANNOUNCED_BYTES", 6000)
+        async with asyncio.TaskGroup() as group:
+            runs = [group.create_task(shop.sync_repeatedly(node, 12)) for node in nodes]
+            await getattr(CatalogWriter(shop.operator.stores.control, tmp_path / "writer"), operation)()
+            revision = await shop.recall_item()
+        assert loading_workers == set(workers)
+        for results, max_latency in (run.result() for run in runs):
+            assert revision in results and max_latency < 0.05
+
+
+async def test_node_that_stops_during_an_announcement_only_delays_the_commit(tmp_path, monkeypatch):
+    async with open_shop(tmp_path) as shop:
+        worker, get_blob = shop.get_process(shop.nodes[2], "gateway"), BlobStore.get_blob
+
+        async def get_blob_or_hang(blobs, reference):
+            await asyncio.sleep(1000 * (get_current_process() is worker))
+            return await get_blob(blobs, reference)
+
+        monkeypatch.setattr(BlobStore, "get_blob", get_blob_or_hang)
+        monkeypatch.setattr("splitrank.catalog.announcements.MIN_ANNOUNCED_BYTES", 0)
+        start_time = get_monotonic_time()
+        await shop.operator.apply_catalog_changes([ItemPatch("item-1", {"price": "1"})], [])
+        assert 12 <= get_monotonic_time() - start_time < 14
 
 
 async def test_sync_is_refused_while_a_recall_cannot_be_loaded_unless_the_store_is_down():

@@ -8,7 +8,7 @@ import asyncio
 import re
 from enum import IntEnum
 from functools import partial
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from splitrank.candidates.change_counts import round_start
 from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
@@ -16,6 +16,7 @@ from splitrank.candidates.frames import Change, FrameEncoder, Plan, deflate_vect
 from splitrank.candidates.overlays import ENTRY_BYTES
 from splitrank.catalog.segments import Segment
 from splitrank.catalog.view import (
+    COMPACTION,
     DICTIONARY,
     ITEMS,
     PAGES,
@@ -116,8 +117,11 @@ def _weigh_segment(segment: Segment, earlier_names: set[str]) -> float:
 def _continues_revision(segment: Segment, earlier_view: CatalogView, revision: int) -> bool:
     """Return whether `segment` has a row of `revision` that `earlier_view` lacks.
 
-    A revision may span two segments. But a delta that was merged during a compaction only repeats its rows.
+    A revision may span two segments. But a delta that was merged during a compaction only repeats its rows,
+    or has those of a removed item, which the compaction dropped.
     """
+    if earlier_view.get_chain(COMPACTION).max_revision == revision:
+        return False
     for name, table in segment.items():
         keys = table.keys[table.columns["revision"] == revision]
         if len(keys) and not name.startswith(PAGES):
@@ -167,6 +171,20 @@ def _encode_pack(view: CatalogView, key: PackKey) -> Pack:
     return Pack(content, is_usable, reference.digest, field, block_count)
 
 
+_ENCODING_ORDER: tuple[int, ...] = (
+    PackKind.VECTORS,
+    PackKind.DETAILS,
+    PackKind.BLOCKS,
+)  # Every device awaits the first.
+
+
+class _EncodingQueue:
+    def __init__(self) -> None:
+        self.budget = EncodingBudget(_MAX_TIME_FRACTION)
+        self.views: dict[PackKey, CatalogView] = {}  # In the order of arrival.
+        self.task: asyncio.Task[None] | None = None
+
+
 class PackStore:
     """A worker's packs, of all regions and feature spaces."""
 
@@ -174,24 +192,30 @@ class PackStore:
         self.revision = 0  # Of the checkpoint whose packs are listed in responses.
         self._budget = budget
         # Requests without a token have their own queue, so that they cannot delay the packs of syncs.
-        self._queues = [(asyncio.Lock(), EncodingBudget(_MAX_TIME_FRACTION)) for _ in range(2)]
+        self._queues = _EncodingQueue(), _EncodingQueue()
         self._catalog_id = b""
         self._checkpoints: dict[int, list[Segment]] = {}
         self._retained: dict[int, tuple[float, list[Segment]]] = {}  # With the time of expiry.
         self._packs: dict[PackKey, Pack] = {}  # The least recently used is first.
         self._byte_count = 0
-        self._pending: dict[PackKey, asyncio.Future[Any]] = {}
+        self._pending: dict[PackKey, asyncio.Future[None]] = {}
+        self._downloaded_keys: set[PackKey] = set()  # The pending ones that a download awaits.
         self._regions: set[str] = set()
 
     def adopt_view(self, catalog_id: bytes, view: CatalogView) -> None:
         if catalog_id != self._catalog_id:
             self._catalog_id, self._byte_count = catalog_id, 0
-            self._checkpoints, self._retained, self._packs, self._pending = {}, {}, {}, {}
+            self._checkpoints, self._retained, self._packs = {}, {}, {}
+            for key in list(self._pending):
+                self._end_encoding(key)
         previous, now = self._checkpoints.get(self.revision), get_monotonic_time()
         if previous:
             self._retained[self.revision] = now + RETENTION_SECONDS, previous
         self._checkpoints, self._regions = list_checkpoints(view), view.named_regions | {""}
         self.revision = next(iter(self._checkpoints))
+        for key in list(self._queues[True].views):
+            if key.revision != self.revision and key not in self._downloaded_keys:  # No response lists it.
+                self._end_encoding(key)
         self.release_expired_checkpoints()
 
     def release_expired_checkpoints(self) -> None:
@@ -229,23 +253,36 @@ class PackStore:
                 return self._add_pack(key, _encode_pack(view, key))
             if len(self._pending) >= _MAX_PENDING_COUNT << has_token:
                 raise RefusalError(RefusalCode.OVERLOADED, "too many packs are being encoded")
-            self._pending[key] = asyncio.create_task(
-                self._encode_in_turn(view, key, self._pending, has_token)
-            )
+            queue = self._queues[has_token]
+            self._pending[key], queue.views[key] = asyncio.get_running_loop().create_future(), view
+            if queue.task is None or queue.task.done():
+                queue.task = asyncio.create_task(self._drain_queue(queue))
+        if not has_token:
+            self._downloaded_keys.add(key)
         raise EncodingPendingError(self._pending[key])
 
-    async def _encode_in_turn(
-        self, view: CatalogView, key: PackKey, pending: dict[PackKey, asyncio.Future[Any]], has_token: bool
-    ) -> None:
-        lock, budget = self._queues[has_token]
-        try:
-            async with lock:
-                await asyncio.sleep(budget.get_wait_seconds())
-                pack = await asyncio.to_thread(budget.run_encoding, partial(_encode_pack, view, key))
-            if pending is self._pending:
-                self._add_pack(key, pack)
-        finally:
-            del pending[key]
+    def _end_encoding(self, key: PackKey, error: Exception | None = None) -> None:
+        self._downloaded_keys.discard(key)
+        for queue in self._queues:
+            queue.views.pop(key, None)
+        if not (future := self._pending.pop(key)).done():
+            future.set_exception(error) if error else future.set_result(None)
+
+    async def _drain_queue(self, queue: _EncodingQueue) -> None:
+        while queue.views:
+            await asyncio.sleep(queue.budget.get_wait_seconds())
+            if not (key := min(queue.views, key=lambda key: _ENCODING_ORDER.index(key.kind), default=None)):
+                return
+            future, encode = self._pending[key], partial(_encode_pack, queue.views.pop(key), key)
+            try:
+                pack = await asyncio.to_thread(queue.budget.run_encoding, encode)
+            except Exception as error:
+                if self._pending.get(key) is future:
+                    self._end_encoding(key, error)
+            else:
+                if self._pending.get(key) is future:  # Otherwise the catalog has been replaced.
+                    self._add_pack(key, pack)
+                    self._end_encoding(key)
 
     def _add_pack(self, key: PackKey, pack: Pack) -> Pack:
         while self._byte_count > _MAX_CACHED_BYTES:

@@ -14,6 +14,8 @@ from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.candidates.packs import PackStore
 from splitrank.candidates.slates import CatalogCounts
 from splitrank.candidates.steps import compute_steps
+from splitrank.catalog.announcements import AnnouncementFollower
+from splitrank.catalog.blobs import BlobReference
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head, read_head
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.environment import get_monotonic_time, get_unix_time
@@ -26,6 +28,7 @@ ADOPTION_INTERVAL_SECONDS = 6.0  # Each adopted revision costs every worker a fe
 WITHDRAWAL_INTERVAL_SECONDS = 0.4  # A removal or recall waits only this long. It divides the other interval.
 _MIN_POLL_SECONDS = 0.01  # A timer may fire just before a multiple of an interval.
 _ADOPTION_BURST_COUNT = 8
+_ANNOUNCEMENT_RETENTION_SECONDS = 120.0  # Of a loaded blob that no head has named yet.
 _MAX_WARMING_CPU_SECONDS = 0.5  # No further cache is warmed after this time.
 
 _REPLICAS = Gauge(
@@ -53,6 +56,7 @@ class CatalogReplica(KeyFollower):
         cache_directory: Path,
         time_scale: float = 1.0,
         report_progress: Callable[[], None] = lambda: None,
+        node_name: str = "",
     ) -> None:
         """`report_progress` is called after each change of `revision` or `last_read`."""
         super().__init__(store, HEAD_KEY)
@@ -64,6 +68,8 @@ class CatalogReplica(KeyFollower):
         self._next_adoption_time = 0.0
         self._has_pending_withdrawal = asyncio.Event()
         self._builder = RevisionBuilder(store, cache_directory)
+        self._announcements = AnnouncementFollower(store, node_name, self._load_announced_blob)
+        self._announced_blobs: dict[BlobReference, float] = {}  # With the time of expiry.
         self._adoption_interval = ADOPTION_INTERVAL_SECONDS / time_scale
         self._budget = EncodingBudget()
         self.packs = PackStore(self._budget)
@@ -77,7 +83,12 @@ class CatalogReplica(KeyFollower):
         _REPLICAS.set(1)
         async with asyncio.TaskGroup() as group:
             group.create_task(self._poll_withdrawals())
+            group.create_task(self._announcements.run())
             await super().run()
+
+    async def _load_announced_blob(self, blob: BlobReference) -> None:
+        await self._builder.load_segment(blob)
+        self._announced_blobs[blob] = get_monotonic_time() + _ANNOUNCEMENT_RETENTION_SECONDS
 
     async def check_withdrawals(self) -> None:
         start_time = get_monotonic_time()
@@ -159,7 +170,12 @@ class CatalogReplica(KeyFollower):
         self._update_urgency()
         for feature_space in new_indexes:
             _LOADED_REPLICAS.labels(feature_space.hex()).set(1)
-        self._builder.release_unused_blobs(head)
+        self._announced_blobs = {
+            blob: expiry_time
+            for blob, expiry_time in self._announced_blobs.items()
+            if blob not in head.index and get_monotonic_time() < expiry_time
+        }
+        self._builder.release_unused_blobs(head, self._announced_blobs)
         steps.clear()
         previous.clear()
         await asyncio.to_thread(old_states.clear)  # Unmapping a large file takes milliseconds.

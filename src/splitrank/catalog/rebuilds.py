@@ -14,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from splitrank.catalog import indexing
+from splitrank.catalog.announcements import announce_blob
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.compaction import merge_chains
 from splitrank.catalog.encoder import ItemEncoder, compute_feature_space, fit_encoder, serialize_encoder
@@ -33,6 +34,8 @@ from splitrank.environment import get_random, get_unix_time
 from splitrank.store.interface import Store
 from splitrank.store.leases import hold_lease
 from splitrank.store.quota import allow_reserved_space, wait_for_space
+
+_ANNOUNCEMENT_TIMEOUT_SECONDS = 60.0  # Of a compaction, during which changes continue.
 
 ReportProgress = Callable[[str, float], None]
 
@@ -177,6 +180,8 @@ class Rebuilder:
             _, base_head = await self._committer.require_head()
             with allow_reserved_space():  # It frees more than it writes.
                 source, index, histories = await merge_chains(self._blobs, base_head, is_full)
+                if index.merged != index.original:
+                    await announce_blob(self._store, index.merged[-1], _ANNOUNCEMENT_TIMEOUT_SECONDS)
 
             async def replace_blobs(head: CatalogHead) -> CatalogHead:
                 return replace(

@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
+from splitrank.catalog.announcements import announce_blob
 from splitrank.catalog.blobs import BlobReference, BlobStore
 from splitrank.catalog.encoder import ItemEncoder, deserialize_encoder
 from splitrank.catalog.head import (
@@ -38,6 +39,7 @@ Chain = tuple[BlobReference, ...]  # A snapshot, then deltas from oldest to newe
 # A commit merges only deltas below this size, which bounds its latency. Compaction merges the others.
 SMALL_DELTA_BYTES = 1 << 17
 _RETIREMENT_FORMAT_VERSION = 5
+_ANNOUNCEMENT_TIMEOUT_SECONDS = 12.0  # Other changes wait meanwhile. A paced download takes up to 10 s.
 _MERGE_RATIO = 2  # Each delta is at least this many times larger than the next, so chains are logarithmic.
 
 _Decoded = TypeVar("_Decoded")
@@ -87,8 +89,8 @@ class RevisionBuilder:
         self.blobs = BlobStore(store, cache_directory)
         self._decoded: dict[BlobReference, Any] = {}
 
-    def release_unused_blobs(self, head: CatalogHead) -> None:
-        used = set(head.list_blobs())
+    def release_unused_blobs(self, head: CatalogHead, kept_blobs: Iterable[BlobReference] = ()) -> None:
+        used = {*head.list_blobs(), *kept_blobs}
         self._decoded = {blob: decoded for blob, decoded in self._decoded.items() if blob in used}
 
     async def _load_blob(self, blob: BlobReference, decode: Callable[[memoryview], _Decoded]) -> _Decoded:
@@ -99,8 +101,11 @@ class RevisionBuilder:
             self._decoded[blob] = decoded
         return decoded
 
+    async def load_segment(self, blob: BlobReference) -> Segment:
+        return await self._load_blob(blob, decode_segment)
+
     async def load_view(self, head: CatalogHead) -> CatalogView:
-        return CatalogView([await self._load_blob(blob, decode_segment) for blob in head.index])
+        return CatalogView([await self.load_segment(blob) for blob in head.index])
 
     async def load_encoders(self, head: CatalogHead) -> dict[bytes, ItemEncoder]:
         return {
@@ -219,7 +224,9 @@ class RevisionBuilder:
         if any(name.startswith(RETIREMENTS) for name in segment):
             head = replace(head, format_version=max(head.format_version, _RETIREMENT_FORMAT_VERSION))
         content = await asyncio.to_thread(encode_segment, segment)
-        return replace(head, index=await self.append_delta(head.index, content, merge_index_blobs))
+        index = await self.append_delta(head.index, content, merge_index_blobs)
+        await announce_blob(self._store, index[-1], _ANNOUNCEMENT_TIMEOUT_SECONDS)
+        return replace(head, index=index)
 
     async def append_delta(
         self, chain: Chain, content: bytes, merge_blobs: Callable[[_Blobs], bytes]

@@ -63,6 +63,7 @@ def _lower_thread_priority(config: NodeConfig) -> bool:
 
 
 async def _run_follower(config: NodeConfig, stores: Stores, relay_path: Path) -> None:
+    from splitrank.catalog.announcements import PROGRESS_PREFIX
     from splitrank.membership.heartbeats import MembershipFollower
 
     membership, services, get_range = MembershipFollower(config, RelayedStore(relay_path)), [], None
@@ -79,7 +80,8 @@ async def _run_follower(config: NodeConfig, stores: Stores, relay_path: Path) ->
     if services:
         services.append(membership.run())
     await asyncio.gather(
-        StoreRelay(stores.control, get_range, (TOKEN_ARMS_PREFIX,)).serve(relay_path), *services
+        StoreRelay(stores.control, get_range, (TOKEN_ARMS_PREFIX, PROGRESS_PREFIX)).serve(relay_path),
+        *services,
     )
 
 

@@ -12,6 +12,7 @@ from splitrank.access.formats import CREDENTIALS_NAME, REVOKED_PREFIX
 from splitrank.access.gateway_nodes import GatewayAuthenticator, NodeCredentialError
 from splitrank.access.records import ACCESS_PREFIX, REVISIONS_KEY
 from splitrank.admin.reports import NodeReport, get_report_key
+from splitrank.catalog.announcements import LOADED, LOADING, PROGRESS_PREFIX
 from splitrank.catalog.blobs import CHUNK_PREFIX
 from splitrank.catalog.head import HEAD_KEY
 from splitrank.environment import get_monotonic_time
@@ -166,6 +167,8 @@ class _Commit(_Call, frozen=True, tag="commit"):
         for key, value in self.puts.items():
             if key in own_types:
                 _check_node_record(value, own_types[key], node_name)
+            elif key == PROGRESS_PREFIX + node_name and value in (LOADING, LOADED):
+                continue
             elif value != b"1" or all(
                 key != TOKEN_ARMS_PREFIX + name for name in (await read_settings(store.direct)).experiments
             ):
