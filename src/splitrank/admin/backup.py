@@ -1,7 +1,13 @@
-"""Backup of every store group to one SQLite file, and its restore as a new epoch."""
+"""Backup of every store group to one file, and its restore as a new epoch.
 
+A backup is a SQLite database of the records, followed by the contents of the store's files.
+"""
+
+import asyncio
+import contextlib
 import sys
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -11,6 +17,7 @@ from splitrank.access.change_log import CHANGES_PREFIX, merge_change_logs
 from splitrank.access.credentials import suspend_credentials
 from splitrank.access.formats import CREDENTIALS_NAME
 from splitrank.access.records import ACCESS_PREFIX, AccessRecords, list_record_names, read_stored_record
+from splitrank.admin.backup_files import BackupFiles, list_backup_entries
 from splitrank.admin.epoch_numbers import choose_epoch, load_saved_epoch
 from splitrank.admin.epochs import start_epoch
 from splitrank.admin.operator import Operator, ProgressCallback
@@ -19,9 +26,12 @@ from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.catalog.blobs import BlobStore, get_cache_directory
 from splitrank.catalog.head import HEAD_KEY, read_head
 from splitrank.config.node import NodeConfig
-from splitrank.environment import get_unix_time
+from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.records import SETTINGS_KEY, merge_settings
+from splitrank.files.client import FileStore
+from splitrank.files.entries import ENTRY_PREFIX, FILES_PREFIX, PENDING_PREFIX, FileEntry
+from splitrank.files.local import LocalHolderSet
 from splitrank.membership.heartbeats import CONTROLS_KEY, is_node_record
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.files import sync_directory
@@ -36,15 +46,35 @@ from splitrank.store.fencing import (
     fence_store,
     start_incarnation,
 )
-from splitrank.store.interface import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, Store, get_prefix_range
+from splitrank.store.interface import (
+    MAX_COMMIT_BYTES,
+    MAX_COMMIT_OPERATIONS,
+    Store,
+    StoreUnavailableError,
+    get_prefix_range,
+)
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
 from splitrank.versions.follower import UNVERIFIED_EPOCH_KEY
 from splitrank.versions.lineage import read_parent
 
 _SUMMARY_KEY = "backup/summary"
+# Replaces that key in a backup with files, which an earlier release would restore without them.
+_FILES_SUMMARY_KEY = "backup/summary-with-files"
 _SHARD_PREFIX = "shards/"
+_REPLACED_PREFIXES = (
+    _SHARD_PREFIX,
+    "versions/",
+    "validation/",
+    "catalog/",
+    CONTROLS_KEY,
+    ENTRY_PREFIX,
+    PENDING_PREFIX,
+)
 _MERGED_PREFIXES = (ACCESS_PREFIX, CHANGES_PREFIX, SETTINGS_KEY)
+_UNCOPIED_PREFIXES = (*_MERGED_PREFIXES, _SUMMARY_KEY, ENTRY_PREFIX)
+_FILE_TIMEOUT_SECONDS = 30.0  # An election must not discard minutes of a restore.
+_RETRY_DELAY_SECONDS = 0.2
 _MAX_PUT_BYTES = MAX_COMMIT_BYTES - INCARNATION_BYTES  # The limit also covers compared values.
 _HAS_VERSIONS_MESSAGE = (
     "this cluster already has versions; to replace them, stop every node, erase its data directory "
@@ -71,14 +101,21 @@ async def _write_entries(store: Store, entries: Iterable[tuple[str, bytes]]) -> 
         await store.commit(expected={}, puts=puts)
 
 
-async def _restore_trial_copy(config: NodeConfig, path: Path, version: int) -> None:
-    """Restore the backup to a store in its own directory, and read the whole catalog from that store."""
+async def _restore_trial_copy(config: NodeConfig, path: Path, files: BackupFiles, version: int) -> None:
+    """Restore the backup to a store in its own directory, and read the whole catalog from that store.
+
+    That store reads the backup's `files` where they are, so they take no space again.
+    """
     directory = path.with_name("trial")
     config = replace(config, data_directory=directory, secrets_directory=directory)
     async with SqliteStore(directory / "store", quota_bytes=sys.maxsize) as store:
+        store.file_holders = holders = LocalHolderSet(store, directory / "files")
+        holders.local_disk = files
         try:
             operator = Operator(config, Stores((store,)))
-            manifest = await restore_backup(operator, path, lambda *_: None, trial_epoch=version + 1)
+            manifest = await restore_backup(
+                operator, path, lambda *_: None, trial_epoch=version + 1, copies_files=False
+            )
             head = await read_head(store)
             if head is None or not head.find_space(manifest.model.feature_space):
                 raise SplitRankError(f"the catalog lacks the feature space of version {version}")
@@ -90,35 +127,48 @@ async def _restore_trial_copy(config: NodeConfig, path: Path, version: int) -> N
             ) from error
 
 
-async def create_backup(operator: Operator, path: Path, report_progress: ProgressCallback) -> BackupSummary:
-    """Copy one snapshot of each group while the cluster runs. `path` appears only after a trial restore."""
+def _is_backed_up(key: str) -> bool:
+    return key.startswith(ENTRY_PREFIX) or not (
+        key.startswith((FENCE_PREFIX, FILES_PREFIX)) or is_node_record(key)
+    )
+
+
+async def _copy_snapshots(
+    config: NodeConfig, stores: Stores, backup: Store, report_progress: ProgressCallback
+) -> tuple[int, int]:
+    """Return the numbers of records and of their bytes."""
+    expected_bytes = (
+        sum([await store.get_usage_fraction() for store in stores.groups]) * config.store.quota_bytes
+    )
+    record_count = byte_count = 0
+    # The control group goes first, so that the logs hold every upload that its versions count.
+    for store in stores.groups:
+        async for page in store.read_snapshot():
+            entries = [
+                (key, value)
+                for key, value in page
+                # A change of `log_group_count` could once leave a log in its former group.
+                if _is_backed_up(key) and _get_destination(stores, key) is store
+            ]
+            await _write_entries(backup, entries)
+            record_count += len(entries)
+            byte_count += sum(len(value) for _, value in entries)
+            report_progress("Copying records", byte_count / expected_bytes)
+    return record_count, byte_count
+
+
+async def _write_backup(
+    operator: Operator, path: Path, report_progress: ProgressCallback
+) -> tuple[BackupSummary, BackupFiles]:
     config, stores = operator.config, operator.stores
-    exists_error = SplitRankError(f"{path} exists; choose another name for the backup")
-    if path.exists():
-        raise exists_error
     # A recovery that waits for nodes has one copy left. An unfinished restore has no version.
     fenced_stores = [await fence_store(store, allows_restore=True) for store in stores.groups]
     await read_parent(config.aggregation, stores.control)  # Raises if nothing is published.
-    usages = [await store.get_usage_fraction() for store in stores.groups]
-    expected_bytes = sum(usages) * config.store.quota_bytes
-    record_count = byte_count = 0
-    with create_staging_directory(path.parent) as directory:
-        temporary_path = directory / "backup"
-        async with SqliteStore(temporary_path) as backup:
-            # The control group goes first, so that the logs hold every upload that its versions count.
-            for store in stores.groups:
-                async for page in store.read_snapshot():
-                    entries = [
-                        (key, value)
-                        for key, value in page
-                        if not (key.startswith(FENCE_PREFIX) or is_node_record(key))
-                        # A change of `log_group_count` could once leave a log in its former group.
-                        and _get_destination(stores, key) is store
-                    ]
-                    await _write_entries(backup, entries)
-                    record_count += len(entries)
-                    byte_count += sum(len(value) for _, value in entries)
-                    report_progress("Copying records", byte_count / expected_bytes)
+    async with contextlib.AsyncExitStack() as holds:
+        for store in fenced_stores:  # Unlike a snapshot, these keep none of etcd's history.
+            await holds.enter_async_context(FileStore(store).hold_files())
+        async with SqliteStore(path) as backup:
+            record_count, byte_count = await _copy_snapshots(config, stores, backup, report_progress)
             for fenced_store in fenced_stores:  # Snapshots from both sides of a restore do not match.
                 await fenced_store.check_incarnation()
             record = (await read_parent(config.aggregation, backup)).record
@@ -127,12 +177,30 @@ async def create_backup(operator: Operator, path: Path, report_progress: Progres
                     raise SplitRankError(
                         "no backup was written, because uploads expired during it; repeat it"
                     )
-            version = record.version
+            entries = await list_backup_entries(backup)
+            byte_count += sum(entry.size for entry in entries)
             key_digest = compute_receipt_key_digest(SecretFiles(config.secrets_directory))
-            summary = BackupSummary(version, record_count, byte_count, key_digest)
-            await backup.commit(expected={}, puts={_SUMMARY_KEY: msgspec.json.encode(summary)})
+            summary = BackupSummary(record.version, record_count, byte_count, key_digest)
+            summary_key = _FILES_SUMMARY_KEY if entries else _SUMMARY_KEY
+            await backup.commit(expected={}, puts={summary_key: msgspec.json.encode(summary)})
+        files = BackupFiles(path, entries)
+        await files.process_entries(
+            lambda entry: files.write_content(entry, FileStore(_get_destination(stores, entry.key))),
+            partial(report_progress, "Copying files"),
+        )
+    return summary, files
+
+
+async def create_backup(operator: Operator, path: Path, report_progress: ProgressCallback) -> BackupSummary:
+    """Copy one snapshot of each group while the cluster runs. `path` appears only after a trial restore."""
+    exists_error = SplitRankError(f"{path} exists; choose another name for the backup")
+    if path.exists():
+        raise exists_error
+    with create_staging_directory(path.parent) as directory:
+        temporary_path = directory / "backup"
+        summary, files = await _write_backup(operator, temporary_path, report_progress)
         report_progress("Restoring a trial copy", 0)
-        await _restore_trial_copy(config, temporary_path, version)
+        await _restore_trial_copy(operator.config, temporary_path, files, summary.version)
         temporary_path.chmod(0o600)
         try:
             path.touch(0o600, exist_ok=False)  # Another backup may have taken the name meanwhile.
@@ -144,13 +212,15 @@ async def create_backup(operator: Operator, path: Path, report_progress: Progres
 
 
 def _get_destination(stores: Stores, key: str) -> Store:
+    """`key` is that of a record or of a file."""
+    key = key.removeprefix(ENTRY_PREFIX)
     return stores.get_shard_store(int(key.split("/")[1])) if key.startswith(_SHARD_PREFIX) else stores.control
 
 
 async def _verify_backup(
     backup: Store, path: Path, stores: Stores, report_progress: ProgressCallback
-) -> BackupSummary:
-    encoded_summary = await backup.get_value(_SUMMARY_KEY)
+) -> tuple[BackupSummary, BackupFiles]:
+    encoded_summary = await backup.get_value(_SUMMARY_KEY) or await backup.get_value(_FILES_SUMMARY_KEY)
     if encoded_summary is None:
         raise SplitRankError(f"{path} is not a file written by `splitrank store backup`")
     summary, record_count = msgspec.json.decode(encoded_summary, type=BackupSummary), -1
@@ -164,13 +234,18 @@ async def _verify_backup(
         raise SplitRankError(
             f"{path} has {record_count} of {summary.record_count} records; use another backup"
         )
+    files = BackupFiles(path, await list_backup_entries(backup))
+    for entry in files.entries:
+        if (store := _get_destination(stores, entry.key)).file_holders is None:
+            byte_counts[store] += entry.size
     for index, (store, byte_count) in enumerate(byte_counts.items()):
         if byte_count > store.quota_bytes:
             raise SplitRankError(
                 f"{path} has {byte_count:,} bytes for store group {index}, which exceeds store.quota_bytes "
                 f"({store.quota_bytes:,}); raise that setting on every node, and restart them"
             )
-    return summary
+    await files.verify_contents(partial(report_progress, "Verifying files"))
+    return summary, files
 
 
 async def _merge_settings(store: Store, backup: Store) -> dict[str, bytes]:
@@ -200,44 +275,64 @@ async def _merge_records(records: AccessRecords, backup: Store) -> None:
     await _write_entries(records.store, (await _merge_settings(records.store, backup)).items())
 
 
+async def _restore_file(stores: Stores, files: BackupFiles, entry: FileEntry) -> None:
+    """The file gets a new name, because a holder may be deleting the copy of an interrupted restore."""
+    store, content = _get_destination(stores, entry.key), await files.read_range(entry, 0, entry.size)
+    if store.file_holders is None:
+        raise SplitRankError(f"a store in an existing etcd cannot hold the backup's file {entry.key}")
+    file_store, deadline = FileStore(store), get_monotonic_time() + _FILE_TIMEOUT_SECONDS
+    restored = None
+    while restored is None:
+        try:
+            restored = await file_store.put_file(entry.key, content, metadata=entry.metadata)
+            restored = restored or await file_store.get_entry(entry.key)  # An earlier attempt listed it.
+        except StoreUnavailableError:
+            if get_monotonic_time() > deadline:
+                raise
+            await asyncio.sleep(_RETRY_DELAY_SECONDS)
+    if restored.digest != entry.digest:
+        raise files.create_damage_error(entry)
+
+
 async def _copy_records(
     backup: Store, stores: Stores, summary: BackupSummary, report_progress: ProgressCallback
 ) -> None:
+    """Copy all but the catalog's head and the entries of files."""
     for store in stores.groups:  # Removes what an interrupted restore of another backup has left.
-        ranges = [
-            get_prefix_range(prefix)
-            for prefix in (_SHARD_PREFIX, "versions/", "validation/", "catalog/", CONTROLS_KEY)
-        ]
-        await store.commit(expected={}, puts={}, deleted_ranges=ranges)
+        await store.commit(expected={}, puts={}, deleted_ranges=[*map(get_prefix_range, _REPLACED_PREFIXES)])
     record_count = 0
     async for page in backup.read_snapshot():
         entries_by_store: dict[Store, list[tuple[str, bytes]]] = {store: [] for store in stores.groups}
         for key, value in page:
             if is_node_record(key):  # A backup of release 0.1.0 has its nodes' heartbeats.
                 continue
-            if key not in (_SUMMARY_KEY, HEAD_KEY, LATEST_KEY) and not key.startswith(_MERGED_PREFIXES):
+            if key not in (HEAD_KEY, LATEST_KEY) and not key.startswith(_UNCOPIED_PREFIXES):
                 entries_by_store[_get_destination(stores, key)].append((key, value))
         for store, entries in entries_by_store.items():
             await _write_entries(store, entries)
         record_count += len(page)
         report_progress("Restoring records", record_count / summary.record_count)
-    # Gateways follow the catalog's head, so it comes after everything that it refers to.
-    await _write_entries(stores.control, await backup.get_range(HEAD_KEY, f"{HEAD_KEY}\0", 1))
 
 
 async def restore_backup(
-    operator: Operator, path: Path, report_progress: ProgressCallback, *, trial_epoch: int = 0
+    operator: Operator,
+    path: Path,
+    report_progress: ProgressCallback,
+    *,
+    trial_epoch: int = 0,
+    copies_files: bool = True,
 ) -> Manifest:
     """Load `path` into a running cluster that has no version yet, and publish the first of a new epoch.
 
     Nothing is served or acknowledged before that version. An interrupted restore can be repeated, and the
     repetition fences it. `trial_epoch` is for a copy that no device sees, and need not wait for the clock.
+    Without `copies_files`, the store must have one group, which can read the backup's files.
     """
     config = operator.config
     if await operator.get_latest_version():
         raise SplitRankError(_HAS_VERSIONS_MESSAGE)
     async with SqliteStore(path, is_read_only=True) as backup:
-        summary = await _verify_backup(backup, path, operator.stores, report_progress)
+        summary, files = await _verify_backup(backup, path, operator.stores, report_progress)
         parent = await read_parent(config.aggregation, backup)  # Raises if shard_count differs.
         epoch = trial_epoch or await choose_epoch(
             backup, parent.manifest, load_saved_epoch(config), get_unix_time()
@@ -247,6 +342,13 @@ async def restore_backup(
         if (stores := await start_incarnation(operator.stores, {LATEST_KEY: None})) is None:
             raise SplitRankError(_HAS_VERSIONS_MESSAGE)
         await _copy_records(backup, stores, summary, report_progress)
+        if copies_files:
+            restore_file = partial(_restore_file, stores, files)
+            await files.process_entries(restore_file, partial(report_progress, "Restoring files"))
+        else:
+            await _write_entries(stores.control, ((each.store_key, each.encode()) for each in files.entries))
+        # Gateways follow the catalog's head, so it comes after everything that it refers to.
+        await _write_entries(stores.control, await backup.get_range(HEAD_KEY, f"{HEAD_KEY}\0", 1))
         if summary.receipt_key_digest != compute_receipt_key_digest(SecretFiles(config.secrets_directory)):
             await _write_entries(stores.control, [(UNVERIFIED_EPOCH_KEY, str(epoch - 1).encode())])
         await _merge_records(operator.get_access_records(stores), backup)
