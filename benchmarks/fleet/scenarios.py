@@ -4,6 +4,7 @@ import argparse
 import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from itertools import groupby
 from typing import Any
 
 import msgspec
@@ -33,6 +34,7 @@ TRANSPORTS = {
     "websocket": {"udp_fraction": 0.0, "uses_web_sockets": True, "reconnect_fraction": 1.0},
 }
 MAX_SLATE_P99_MS = 100
+MAX_SUMMARY_LENGTH = 460  # Four fit 2,000 characters with their labels.
 POWER_LOSS_SECONDS = 5
 WINDOW_SECONDS = 10
 _MAX_WINDOW_P99_MS = 250
@@ -110,6 +112,15 @@ def _find_worst_window(scenario: Scenario, result: LoadResult, seconds: range) -
     starts = range(scenario.create_plan().warmup_seconds, seconds.stop - WINDOW_SECONDS + 1)
     windows = ((result.get_latency_ms("sync", range(each, each + WINDOW_SECONDS)), each) for each in starts)
     return max(windows, default=(math.nan, 0))
+
+
+def _list_slow_seconds(scenario: Scenario, result: LoadResult, seconds: range) -> list[int]:
+    """Return those after the warm-up whose syncs alone exceed the bound of a window."""
+    return [
+        second
+        for second in range(scenario.create_plan().warmup_seconds, seconds.stop)
+        if result.get_latency_ms("sync", range(second, second + 1)) > _MAX_WINDOW_P99_MS
+    ]
 
 
 def _get_tile_fractions(result: LoadResult, seconds: range) -> tuple[float, float]:
@@ -217,6 +228,7 @@ def summarize_run(scenario: Scenario, result: LoadResult, verdict: Verdict, seco
             for kind in sorted(result.latencies)
         },
         "worst_window_p99_ms_and_start_s": _find_worst_window(scenario, result, seconds),
+        "slow_seconds": _list_slow_seconds(scenario, result, seconds),
         "valid_and_fallback_tile_fractions": _get_tile_fractions(result, seconds),
         "checked_upload_count": verdict.details["acknowledged_upload_count"],
         "violations": {name: check.examples[:2] for name, check in verdict.checks.items() if check.examples},
@@ -233,21 +245,31 @@ def _format_utilization(utilizations: Sequence[dict[str, float]]) -> str:
     return " ".join(f"{role[:4]}={100 * used / len(utilizations):.0f}" for role, used in totals.most_common())
 
 
+def _format_seconds(seconds: Sequence[int]) -> str:
+    """Return ascending `seconds` as ranges, such as 3-5,9."""
+    runs = (
+        [each for _, each in run] for _, run in groupby(enumerate(seconds), lambda pair: pair[1] - pair[0])
+    )
+    return ",".join(f"{run[0]}-{run[-1]}" if run[1:] else str(run[0]) for run in runs) or "none"
+
+
 def format_summary(report: dict[str, Any]) -> str:
-    """Return the main figures of a report of one host, in three short lines."""
+    """Return the main figures of a report of one host, in three lines and at most MAX_SUMMARY_LENGTH."""
     p99_ms = {kind: quantiles[1] for kind, quantiles in report["p50_p99_p999_ms"].items()}
     rates = report["rates_per_s"]
     verdict = "PASS" if report["is_well_served"] else f"MISS({','.join(report['misses'])})"
     worst_ms, worst_second = report["worst_window_p99_ms_and_start_s"]
     valid_fraction, fallback_fraction = report["valid_and_fallback_tile_fractions"]
     window_ms = " ".join(f"{each:g}" for each in report["p99_ms_by_window"].get("sync", ()))
-    return (
+    summary = (
         f"{verdict} p99={p99_ms.get('sync', math.nan):g}ms worst={worst_ms:g}ms@{worst_second}s"
-        f" tiles={valid_fraction:.2%} fallback={fallback_fraction:.2%}"
+        f" tiles={valid_fraction:.1%} fallback={fallback_fraction:.1%}"
         f" lag={p99_ms.get('generator_lag', math.nan):g}ms release={report.get('release_s')}s"
         f" refill={report.get('refill_minutes')}min syncs={rates.get('slate', 0):.0f}/s"
-        f" handshakes={rates.get('handshake', 0):.0f}/s {report['memory_mib_per_node']}MiB\n"
-        f"  p99 by 10 s: {window_ms} {str(report['wrong_answers'] or report['violations'] or '')[:150]}\n"
-        f"  CPU% before: {_format_utilization(report['utilization_before'])}"
-        f"; after: {_format_utilization(report['utilization_after'])}"
+        f" tls={rates.get('handshake', 0):.0f}/s {report['memory_mib_per_node']}MiB\n"
+        f" CPU% before: {_format_utilization(report['utilization_before'])}"
+        f"; after: {_format_utilization(report['utilization_after'])}\n"
+        f" slow s: {_format_seconds(report['slow_seconds'])[:50]}; p99 by 10 s: {window_ms}"
+        f" {report['wrong_answers'] or report['violations'] or ''}"
     )
+    return summary[:MAX_SUMMARY_LENGTH]
