@@ -8,7 +8,7 @@ variation that was published again counted as in stock.
 
 **Fix.** `CatalogItem.unlisted_variants` stores such rows, each with the status fields that unlist it (`catalog/unlisted_variants.py`). Only a row
 that states all of those fields, or an import, lists it again. A WooCommerce variation is also unlisted while it has no price and another has one.
-The module rewrites a patch before the existing variant code sees it, into a removal or an addition, so that code did not change.
+The module rewrites a patch before the existing variant code sees it, into a removal or an addition, so that code did not change. [The rows model](catalog-rows.md) has since replaced both.
 
 | Option | Result |
 |---|---|

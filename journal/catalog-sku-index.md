@@ -41,7 +41,7 @@ A removal by SKU first removed the product, as a recall hides it. An independent
 | Store it as unpublished | Only a file with that column could add it again |
 | **Store it as an unlisted variant without prices** | Chosen. A stock feed leaves it, and a price adds it, as it adds an unknown SKU in `catalog update` |
 
-`sku_variants.py` makes each of a product's `skus` a variant once a request names one, so other products cost no more storage. What a SKU names is decided when the patch is applied, and again in
+`products/skus.py` makes each of a product's `skus` a variant once a request names one, so other products cost no more storage. What a SKU names is decided when the patch is applied, and again in
 each replay. A file's only variant can have two identifiers, so the readers now store such a variant. A SKU beside stored variants is taken for the product's own. In a catalog of 0.4.0 that
 includes the SKUs of unpublished variants, and two identifiers of one variant count as two variants, until the import that follows the upgrade.
 

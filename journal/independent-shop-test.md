@@ -39,7 +39,7 @@ The guess was that a busy product's stream would end with a wrong price or stock
 | 40 changes: stock, prices, sales, regions, hiding, and removals of some variants | Jitter; one in ten 17 to 60 late; a replay | 0 of 450 |
 | 6 changes of those kinds, and removals of products | One late, with no recent changes kept | 0 of 900 |
 | The same | Shuffled | 1 of 900: a `sale_price` without dates keeps the last sale's end only if it arrives before that |
-| 6 changes that can remove every variant | Both | 5 of 300, which is a [known issue](../docs/known-issues.md) |
+| 6 changes that can remove every variant | Both | 5 of 300, which [the rows model](catalog-rows.md) has fixed |
 | 6 changes that drop and add `skus` | Both | 16 of 300. Of four that were reduced, one was a bug that took a new SKU for an alias, and is fixed. The others differed in what a new variant inherits before its own first change |
 
 These ran on the first form of the SKU fix. The model test of `test_source_versions.py` passed 100 seeds on the last.

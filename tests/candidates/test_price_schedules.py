@@ -14,10 +14,10 @@ from fixtures.clocks import override_clock
 from fixtures.seeds import list_seeds
 from fixtures.shop_model import CURRENCIES, DAY, START_TIME, draw_shop, list_tiles, write_file
 from splitrank.candidates.local import LocalCatalog
-from splitrank.catalog.item import CatalogItem
+from splitrank.catalog.item import CatalogItem, Variant
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers.files import read_catalog
-from splitrank.catalog.variant_patches import refresh_prices
+from splitrank.catalog.variants import resolve_item
 from splitrank.catalog.view import SCHEDULES, CatalogView, compact_segments
 from splitrank.device.candidates import build_candidate_set
 from splitrank.device.library import EMPTY_TEXTS
@@ -159,8 +159,8 @@ def test_held_item_without_a_sale_gets_and_loses_a_schedule(tmp_path):
 @pytest.mark.parametrize("has_first_item", [False, True])
 @pytest.mark.parametrize("is_upgraded", [False, True])
 def test_library_of_an_earlier_sdk_gets_its_schedules_after_the_upgrade(has_first_item, is_upgraded):
-    variants = CatalogItem("", price="100", sale_price="40", sale_end=START_TIME), CatalogItem("", price="60")
-    item = refresh_prices(CatalogItem("a", "A", variants=variants), START_TIME - DAY)
+    variants = Variant(price="100", sale_price="40", sale_end=START_TIME), Variant(price="60")
+    item = resolve_item(CatalogItem("a", "A", variant_rows=variants), START_TIME - DAY)
     catalog, client = LocalCatalog(create_items(1100) + [item] * has_first_item), CompactClient()
     sync = partial(client.catch_up, catalog)
     sync()

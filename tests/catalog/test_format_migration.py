@@ -1,16 +1,24 @@
 """records-0.1.0.msgpack holds what release 0.1.0 stored and served after a re-encoding and two changes."""
 
 import asyncio
+import zlib
 from pathlib import Path
+from random import Random
 
 import msgspec
 import pytest
 
 from fixtures.catalog import open_catalog
+from fixtures.catalog_files import StoredCatalog
+from fixtures.seeds import list_seeds
 from splitrank.catalog.differences import create_change, list_operations
 from splitrank.catalog.head import HEAD_KEY
+from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.maintenance import GarbageCollector
 from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.products.skus import create_sku_patch
+from splitrank.catalog.rules import ChangeRules
+from splitrank.catalog.source import SourceEntry
 from splitrank.catalog.writer import CatalogWriter
 
 
@@ -65,3 +73,50 @@ async def test_catalog_of_0_4_0_keeps_its_format_until_it_gets_a_source_version(
         served = await catalog.get_served_items(region="DE")
     expected = {"item-1": "9.00", "item-3": "3.00", "item-4": "4.00", "item-5": "10.00"}
     assert {item_id: item.offer.price for item_id, item in served.items()} == expected
+
+
+def read_products_of_0_4_0():
+    """Return the products that release 0.4.0 stored during random histories, and their prices.
+
+    The prices are those by default and in DE, each at the time of the histories and 100 s later.
+    """
+    content = zlib.decompress(Path(__file__).with_name("products-0.4.0.msgpack.zlib").read_bytes())
+    return msgspec.msgpack.decode(content, type=list[tuple[CatalogItem, list[str | None]]])
+
+
+def list_prices(catalog, item):
+    catalog.entries = {"a": SourceEntry("a", 0, item)} if item else {}
+    times = (catalog.unix_time, catalog.unix_time + 100)
+    return [catalog.list_prices(region, unix_time).get("a") for region in ("", "DE") for unix_time in times]
+
+
+def test_products_of_0_4_0_keep_their_tiles_in_either_format(tmp_path):
+    catalog = StoredCatalog(tmp_path)
+    for item, expected in read_products_of_0_4_0():
+        assert list_prices(catalog, item) == expected, item
+        for has_format_7 in (False, True):
+            rules = ChangeRules(
+                requires_description=True, unix_time=catalog.unix_time, has_format_7=has_format_7
+            )
+            changed = rules.apply_upsert(item, ItemPatch("a", {"title": "New"}))
+            assert (list_prices(catalog, changed), changed.needs_format_7) == (expected, has_format_7), item
+
+
+def test_changes_during_a_rolling_upgrade_give_the_tiles_of_format_7(tmp_path):
+    catalog, products = StoredCatalog(tmp_path), read_products_of_0_4_0()
+    choices = [{"available": False}, {"available": True}, {"price": "45"}, {"sale_price": "9"}]
+    for seed in list_seeds(100):
+        random = Random(seed)
+        items = dict.fromkeys((False, True), random.choice(products)[0])
+        for _ in range(6):
+            values = random.choice([each := random.choice(choices), {"offers": {"DE": each}}])
+            patch = random.choice(
+                [ItemPatch("a", values), create_sku_patch("a", random.choice("SML"), values)]
+            )
+            for has_format_7, item in items.items():
+                rules = ChangeRules(
+                    requires_description=True, unix_time=catalog.unix_time, has_format_7=has_format_7
+                )
+                items[has_format_7] = rules.apply_upsert(item, patch)
+            assert not items[False].needs_format_7
+            assert list_prices(catalog, items[False]) == list_prices(catalog, items[True]), seed

@@ -17,11 +17,12 @@ from fixtures.waiting import wait_until
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.changes import ChangeWriter
 from splitrank.catalog.head import HEAD_KEY, encode_head, read_head
-from splitrank.catalog.item import CatalogItem, Offer
+from splitrank.catalog.item import Offer, Variant
 from splitrank.catalog.maintenance import GarbageCollector
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.product_pages import describe_related_items
 from splitrank.catalog.readers.files import read_catalog
+from splitrank.catalog.variants import resolve_item
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key, send_heartbeat
 from splitrank.store.compatibility import OutdatedNodeError
@@ -277,7 +278,7 @@ async def test_variants_are_stored_only_once_every_node_reads_them(tmp_path):
             await catalog.writer.apply_changes(patches, [])
         await send_heartbeat(store, "old", is_ready=True)
         await catalog.writer.apply_changes(patches, [])
-        assert (await read_head(store)).format_version == 6
+        assert (await read_head(store)).format_version == 7
 
 
 @pytest.mark.parametrize("absent_count", [0, 200], ids=["small", "large"])
@@ -335,11 +336,18 @@ async def test_recall_of_a_float_identifier_leaves_the_integer_one_visible(tmp_p
         assert (await catalog.get_served_items()).keys() == {"12.0", "12", "13"}
 
 
+def create_product(index, sale_end, expiration_date=None):
+    variants = (
+        Variant(price="100", sale_price="40", sale_end=sale_end, expiration_date=expiration_date),
+        Variant(price="60", expiration_date=expiration_date),
+    )
+    return resolve_item(create_item(index, variant_rows=variants), time.time())
+
+
 async def test_expiration_does_not_wait_for_all_products_that_change_their_variant(tmp_path, monkeypatch):
     monkeypatch.setattr("splitrank.catalog.changes._MAX_REFRESHED_VARIANT_COUNT", 2, raising=False)
     date = int(time.time()) + 86400
-    variants = (CatalogItem("", price="100", sale_price="40", sale_end=date), CatalogItem("", price="60"))
-    items = [create_item(index, variants=variants) for index in range(4)]
+    items = [create_product(index, date) for index in range(4)]
     async with open_catalog(tmp_path, [*items, create_item(4, expiration_date=date + 1)]) as catalog:
         commits, commit_changes = [], ChangeWriter._commit_large_changes
 
@@ -357,9 +365,7 @@ async def test_expiration_does_not_wait_for_all_products_that_change_their_varia
 async def test_product_that_waits_for_its_new_variant_expires_in_the_next_commit(tmp_path, monkeypatch):
     monkeypatch.setattr("splitrank.catalog.changes._MAX_REFRESHED_VARIANT_COUNT", 2)
     date = int(time.time()) + 86400
-    variants = (CatalogItem("", price="100", sale_price="40", sale_end=date), CatalogItem("", price="60"))
-    items = [create_item(index, variants=variants) for index in range(9)]
-    items.append(create_item(9, variants=variants, expiration_date=date + 1))
+    items = [*(create_product(index, date) for index in range(9)), create_product(9, date, date + 1)]
     async with open_catalog(tmp_path, items) as catalog:
         is_served, commit_changes = [], ChangeWriter._commit_large_changes
 

@@ -104,15 +104,19 @@ class Shop:
         name = event["item_id"]
         item_id = name if name in ITEM_IDS else f"item-{name[0]}"
         if "is_removal" in event:
-            if name != item_id and len(variants := self.products[item_id]["variants"]) > 1:
-                del variants[name]
+            if name != item_id:
+                del self.products[item_id]["variants"][name]
             else:
                 self.products.pop(item_id, None)
             return
         product = self.products.setdefault(item_id, {"attributes": {}, "variants": {"": {"offers": {}}}})
+        if not product["variants"] and event.keys() >= {"title", "price"}:
+            product["variants"][""] = product.get("stated", {"offers": {}})
         product["title"] = event.get("title", product.get("title"))
         product["attributes"] |= event.get("attributes", {})
-        for variant in product["variants"].values() if name == item_id else [product["variants"][name]]:
+        # A later variant takes what was stated for its product while that had none.
+        variants = product["variants"].values() or [product.setdefault("stated", {"offers": {}})]
+        for variant in variants if name == item_id else [product["variants"][name]]:
             variant |= {key: event[key] for key in ("price", "sale_price", "available") if key in event}
             if event.get("available") is False:
                 for offer in variant["offers"].values():
@@ -230,7 +234,8 @@ async def test_catalog_converges_in_any_order_of_delivery(tmp_path, monkeypatch,
                     await GarbageCollector(catalog.store, 0).collect_garbage()
                 case "import":
                     version = random.randint(import_version, min(import_version + 25, len(events)))
-                    if (shop := Shop(events[:version])).products.keys() == shop.describe_products().keys():
+                    shop = Shop(events[:version])
+                    if all(each["title"] and each["variants"] for each in shop.products.values()):
                         import_version = version
                         await asyncio.gather(
                             import_shop(writers[1], shop, source_version=version), deliver_events()

@@ -11,7 +11,7 @@ from fixtures.seeds import list_seeds
 from splitrank.admin.catalog_api import CatalogChangesBody
 from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.catalog.head import HEAD_KEY, encode_head, read_head
-from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.item import CatalogError, Variant
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.product_pages import describe_related_items
 from splitrank.catalog.sku_index import find_item_number
@@ -23,10 +23,8 @@ ITEM_IDS = [f"item-{index}" for index in range(8)]
 
 def create_product(index):
     skus = (f"{index}-M", f"{index}-S")
-    variants = tuple(
-        CatalogItem("", price=price, skus=(sku,)) for sku, price in zip(skus, ("20", "10"), strict=True)
-    )
-    return create_item(index, price="10", skus=skus, variants=variants)
+    variants = tuple(Variant((sku,), price) for sku, price in zip(skus, ("20", "10"), strict=True))
+    return create_item(index, price="10", skus=skus, variant_rows=variants)
 
 
 async def send_change(writer, **body):
@@ -115,6 +113,30 @@ async def test_change_by_sku_prices_and_removes_the_variant(tmp_path, monkeypatc
         assert (await catalog.writer.find_items(["0-S"]))["0-S"].brand == "New"
         with pytest.raises(CatalogError, match="'item-0' is both changed and removed"):
             await send_change(catalog.writer, upserts=upserts[:1], removed_item_ids=["item-0"])
+
+
+async def test_product_without_variants_is_withdrawn_until_one_returns(tmp_path):
+    async with open_catalog(tmp_path, [*map(create_product, range(2))]) as catalog:
+        result = await send_change(catalog.writer, removed_item_ids=["0-S", "0-M"])
+        head, view = await catalog.writer.load_view()
+        assert (result.removed_count, head.item_count, head.withdrawal_revision) == (1, 1, result.revision)
+        assert find_item_number(view, "0-S") is None
+        await catalog.writer.compact()
+        await send_change(catalog.writer, upserts=[{"item_id": "item-0", "title": "New"}])
+        assert await list_prices(catalog) == {"item-1": "10"}
+        result = await send_change(catalog.writer, upserts=[{"item_id": "0-M", "price": "8"}])
+        item = (await catalog.get_served_items())["item-0"]
+        assert (result.added_count, item.display.title, item.offer.price) == (1, "New", "8")
+        assert await find_products(catalog.writer, ["0-S"]) == {"0-S": "item-0"}
+
+
+@pytest.mark.parametrize("removed_skus", [["0-M"], ["0-S", "0-M"]])
+async def test_removed_sku_names_the_product_that_takes_it_over(tmp_path, removed_skus):
+    async with open_catalog(tmp_path, [create_product(0), create_item(1)]) as catalog:
+        await send_change(catalog.writer, removed_item_ids=removed_skus)
+        await send_change(catalog.writer, upserts=[{"item_id": "item-1", "skus": ["0-M"]}])
+        result = await send_change(catalog.writer, upserts=[{"item_id": "0-M", "price": "8"}])
+        assert result.item_ids_by_sku == {"0-M": "item-1"}
 
 
 @pytest.mark.parametrize("source_version", [None, 5])

@@ -35,13 +35,13 @@ from splitrank.catalog.item import CatalogBusyError, CatalogError, CatalogItem
 from splitrank.catalog.journal import Journal, keep_imports
 from splitrank.catalog.patches import Upsert
 from splitrank.catalog.prepared import prepare_delta
+from splitrank.catalog.products.upserts import may_unlist_variants
 from splitrank.catalog.rebuilds import RebuildBase, Rebuilder, is_rebuilt
 from splitrank.catalog.recalls import ItemFinder
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.segments import Segment
 from splitrank.catalog.sku_changes import find_sku_owners
 from splitrank.catalog.source import SourceEntry, compute_item_keys, find_entries, find_skus, select_entries
-from splitrank.catalog.unlisted_variants import may_unlist_variants
 from splitrank.catalog.validation import clean_item_id
 from splitrank.catalog.view import (
     EXPIRATION_DTYPE,
@@ -190,7 +190,7 @@ class ChangeWriter:
             if item_ids:
                 tables = await self._builder.load_tables(head.source)
                 for entry in (await asyncio.to_thread(find_entries, tables, item_ids)).values():
-                    if entry.item and entry.item.variants:
+                    if entry.item and entry.item.has_variants:
                         products.append((_find_next_expiration(entry.item), entry.item))
                         del item_ids[entry.item_id]
             item_ids |= dict.fromkeys(item.item_id for date, item in products if date <= unix_time)

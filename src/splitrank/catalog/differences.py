@@ -14,6 +14,8 @@ from splitrank.catalog.encoder import compute_numbering_key
 from splitrank.catalog.histories import Histories, HistoryEntry, encode_history
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch, Upsert
+from splitrank.catalog.products.format_6 import upgrade_item
+from splitrank.catalog.products.upserts import list_skipped_rows
 from splitrank.catalog.rules import ChangeRules
 from splitrank.catalog.sku_changes import SkuOwners, can_name_sku, redirect_operation
 from splitrank.catalog.source import SourceEntry, apply_entries
@@ -28,7 +30,6 @@ from splitrank.catalog.source_versions import (
     is_superseded,
     list_changes_after_import,
 )
-from splitrank.catalog.unlisted_variants import list_skipped_rows
 from splitrank.catalog.validation import check_item, check_unique_ids, clean_item_id
 
 _MAX_ITEM_NUMBER = 2**32 - 1
@@ -148,6 +149,8 @@ class Differences:
     outdated_item_ids: list[str] = field(default_factory=list)
     recalled_item_ids: list[str] = field(default_factory=list)
     unchanged_count: int = 0
+    unlisted_count: int = 0  # Of the `updates` that take an item's last listed variant.
+    relisted_count: int = 0  # Of those that give it one again.
     change: Change = Change(())  # From `resolve_batch`: the request, with products in place of its SKUs.
 
     @property
@@ -161,9 +164,9 @@ class Differences:
         """`is_journaled` says that a running import will replay the change on its own items."""
         return ChangeResult(
             revision=revision,
-            added_count=len(self.added_items),
-            updated_count=len(self.updates),
-            removed_count=len(self.removals),
+            added_count=len(self.added_items) + self.relisted_count,
+            updated_count=len(self.updates) - self.relisted_count - self.unlisted_count,
+            removed_count=len(self.removals) + self.unlisted_count,
             unchanged_count=self.unchanged_count,
             unknown_item_ids=[] if is_journaled else self.unknown_item_ids,
             pending_item_ids=[*dict.fromkeys(self.unknown_item_ids * is_journaled + self.pending_item_ids)],
@@ -233,6 +236,9 @@ class _Resolver:
             differences.added_items.append(check_item(item))
         elif entry.item != item:
             differences.updates.append(SourceEntry(item_id, entry.item_number, check_item(item)))
+            was_listed = bool(entry.item and entry.item.has_listed_variant)
+            differences.unlisted_count += was_listed > item.has_listed_variant
+            differences.relisted_count += was_listed < item.has_listed_variant
         else:
             differences.unchanged_count += 1
 
@@ -285,7 +291,9 @@ class _Resolver:
             is_pending = upsert and operation.source_version is not None and self._import_number is None
             (differences.pending_item_ids if is_pending else differences.unknown_item_ids).append(name)
         elif old and outcome.item and isinstance(upsert, ItemPatch) and upsert.variants:
-            differences.unknown_item_ids += list_skipped_rows(old, upsert, self._rules.unix_time)
+            differences.unknown_item_ids += list_skipped_rows(
+                upgrade_item(old), upsert, self._rules.unix_time
+            )
 
 
 def resolve_operations(

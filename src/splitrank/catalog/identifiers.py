@@ -29,7 +29,7 @@ def find_item_indexes(items: Iterable[CatalogItem], identifiers: Sequence[str]) 
             by_id[item.item_id] = index
         elif (plain_id := strip_zero_fraction(item.item_id)) in names:
             by_id.setdefault(plain_id, index)
-        for sku in names.intersection(item.skus):
+        for sku in names.intersection(item.skus if item.has_listed_variant else ()):
             by_sku[sku] = -1 if sku in by_sku else index
     indexes = by_id | by_sku if len(by_sku) > len(by_id) else by_sku | by_id
     return np.array([indexes.get(exact, indexes.get(plain, -1)) for exact, plain in spellings], np.intp)

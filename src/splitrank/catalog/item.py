@@ -1,6 +1,9 @@
 """One product, as the readers produce it and the index consumes it."""
 
 import math
+from collections.abc import Iterator
+from enum import StrEnum
+from typing import TYPE_CHECKING, Self
 
 import msgspec
 from msgspec.structs import replace
@@ -29,7 +32,7 @@ class Offer(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, forbid_un
     expiration_date: int | None = None  # The item's own applies too.
     has_derived_sale: bool = False
     is_sold_out: bool = False  # `available` became false in a variant's row, so it says nothing of others.
-    own_stock: tuple[bool | None] | None = None  # As in CatalogItem.
+    own_stock: tuple[bool | None] | None = None  # Only in `CatalogItem.format_6_variants`.
 
 
 DEFAULT_OFFER = Offer("")
@@ -39,13 +42,114 @@ PRICE_FIELDS = ("price", "currency", *SALE_FIELDS, "has_derived_sale")
 # Of CatalogItem and Offer. They are not part of an upsert.
 INTERNAL_FIELDS = (
     "passed_expiration_date", "has_derived_sale", "variants", "variant_period", "implied_fields",
-    "row_fields", "is_sold_out", "shared_prices", "own_stock", "request_digest", "unlisted_variants",
-    "unlisted_by",
+    "row_fields", "is_sold_out", "shared_prices", "own_stock", "request_digest", "variant_rows",
 )  # fmt: skip
 
 
-class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, forbid_unknown_fields=True):
-    """Text fields hold no control characters; an empty one is unknown."""
+class Unlisting(StrEnum):
+    """Why a variant is not sold, apart from a status field such as `published`."""
+
+    REMOVAL = "removal"  # By its SKU. A price of its own ends it, as do `skus` that have it.
+    NO_PRICE = "price"  # A price of its own ends it.
+    ROW = "row"  # Its last row was left out, for example as expired.
+
+
+class _OfferRows(msgspec.Struct, frozen=True, gc=False):
+    """A default row, which is the struct's own fields, and a row for each region with exceptions."""
+
+    if TYPE_CHECKING:
+
+        @property
+        def offers(self) -> tuple[Offer, ...]: ...
+        @property
+        def currency(self) -> str: ...
+
+    def get_offer(self, region: str) -> Offer:
+        """Return the exceptions for `region`, which may be none."""
+        return next((offer for offer in self.offers if offer.region == region), None) or Offer(region)
+
+    def get_row(self, region: str) -> Self | Offer:
+        return self.get_offer(region) if region else self
+
+    def get_currency(self, region: str) -> str:
+        return self.get_offer(region).currency or self.currency
+
+
+class Variant(_OfferRows, frozen=True, gc=False, array_like=True, omit_defaults=True):
+    """What the shop has stated for one variant. The fields up to `implied_fields` are those of CatalogItem.
+
+    The order of the fields is part of catalog format 7. New ones go last.
+    """
+
+    skus: tuple[str, ...] = ()  # Its identifiers, which include option values and WooCommerce IDs.
+    price: str = ""
+    currency: str = ""
+    available: bool = True  # Its own stock.
+    offers: tuple[Offer, ...] = ()
+    sale_price: str = ""
+    has_derived_sale: bool = False
+    sale_start: int | None = None
+    sale_end: int | None = None
+    expiration_date: int | None = None
+    regions: tuple[str, ...] = ()
+    implied_fields: tuple[str, ...] = ()
+    # Where the whole product was hidden after this variant's last restock. "" stands for its default row.
+    hidden_regions: tuple[str, ...] = ()
+    unlisted_by: tuple[str, ...] = ()  # Status fields and Unlisting values. Only without any is it sold.
+    is_placeholder: bool = False  # It stands for a product that was added again without its variants.
+
+    @property
+    def is_listed(self) -> bool:
+        return not self.unlisted_by
+
+    @property
+    def has_price(self) -> bool:
+        return bool(self.price or self.sale_price or any(offer.price for offer in self.offers))
+
+    def has_stock(self, region: str = "") -> bool:
+        available = self.get_offer(region).available
+        return self.available if available is None else available
+
+    def is_shown(self, region: str) -> bool:
+        """Whether it has stock in `region` that no change of the whole product hides."""
+        is_default = self.get_offer(region).available is None
+        is_hidden = region in self.hidden_regions or (is_default and "" in self.hidden_regions)
+        return self.has_stock(region) and not is_hidden
+
+    def list_withdrawals(self) -> Iterator[str]:
+        """Yield the regions in which something other than its stock hides it."""
+        yield from self.hidden_regions
+        yield from (each.region for each in self.offers if each.available is False and not each.is_sold_out)
+
+    def create_item(self) -> "CatalogItem":
+        """Return the item that it would be alone."""
+        offers = self.offers
+        if regions := [region for region in self.hidden_regions if region]:
+            hidden = (replace(self.get_offer(each), available=False, is_sold_out=False) for each in regions)
+            by_region = {offer.region: offer for offer in (*offers, *hidden)}
+            offers = tuple(by_region[region] for region in sorted(by_region))
+        return CatalogItem(
+            "",
+            skus=self.skus,
+            price=self.price,
+            currency=self.currency,
+            available=self.available and "" not in self.hidden_regions,
+            offers=offers,
+            sale_price=self.sale_price,
+            has_derived_sale=self.has_derived_sale,
+            sale_start=self.sale_start,
+            sale_end=self.sale_end,
+            expiration_date=self.expiration_date,
+            regions=self.regions,
+            implied_fields=self.implied_fields,
+        )
+
+
+class CatalogItem(_OfferRows, frozen=True, gc=False, omit_defaults=True, forbid_unknown_fields=True):
+    """Text fields hold no control characters; an empty one is unknown.
+
+    With `variant_rows`, its prices, availability and regions are only derived, by `resolve_item`.
+    """
 
     item_id: str
     title: str = ""
@@ -71,23 +175,46 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
     is_recalled: bool = False
     # The next fields were added with catalog format 6.
     has_derived_sale: bool = False  # `sale_price` was given as the price, and `price` as a compare-at price.
-    # Each has offer fields, `regions`, and its identifiers in `skus`. The item has the cheapest one's prices.
-    variants: "tuple[CatalogItem, ...]" = ()
-    # Unix times between which that choice holds, and that between the item's sale and a regional one; 0 is
-    # unbounded. An equal tuple would not count as the default, and so be encoded, which 0.3.0 refuses.
+    # `variant_rows` as nodes of release 0.4.0 read and write them; see products/format_6.py.
+    format_6_variants: "tuple[CatalogItem, ...]" = msgspec.field(default=(), name="variants")
+    # Unix times between which the cheapest variant stays the same, as does the choice between the item's sale
+    # and a regional one; 0 is unbounded. An equal tuple would be encoded, which 0.3.0 refuses.
     variant_period: tuple[int, int] | None = None
     implied_fields: tuple[str, ...] = ()  # Those with a value from a fallback, which another may replace.
     # Reader fields that the last import's rows had without a column. The next import counts them as columns.
-    # It also has the marks of parent_fields.py.
+    # It also has the marks of products/descriptions.py.
     row_fields: tuple[str, ...] = ()
-    shared_prices: tuple[tuple[str, str], ...] = ()  # Field names and regions; see shared_prices.py.
-    own_stock: tuple[bool | None] | None = None  # A variant's `available` before it took its product's.
+    shared_prices: tuple[tuple[str, str], ...] = ()  # Field names and regions; see products/additions.py.
+    own_stock: tuple[bool | None] | None = None  # In `format_6_variants`: the stock of a hidden variant.
     request_digest: bytes = b""  # Of the last change, if it restated prices that its own edit then replaced.
-    # The remaining fields were added with catalog format 7. See unlisted_variants.py.
-    unlisted_variants: "tuple[CatalogItem, ...]" = ()
-    unlisted_by: tuple[
-        str, ...
-    ] = ()  # Of such a variant: the status fields that unlist it, such as `published`.
+    # Added with catalog format 7. Empty if the item's own fields say all about its only variant.
+    variant_rows: tuple[Variant, ...] = ()
+
+    @property
+    def has_variants(self) -> bool:
+        return bool(self.variant_rows or self.format_6_variants)
+
+    @property
+    def has_listed_variant(self) -> bool:
+        """If false, the item is stored only for its variants' return. An item without variants is its own."""
+        return not self.variant_rows or any(each.is_listed for each in self.variant_rows)
+
+    @property
+    def variants(self) -> "tuple[CatalogItem, ...]":
+        """The listed variants. Each call converts them."""
+        return self.format_6_variants or tuple(
+            each.create_item() for each in self.variant_rows if each.is_listed
+        )
+
+    @property
+    def removed_skus(self) -> set[str]:
+        removed = (each for each in self.variant_rows if Unlisting.REMOVAL in each.unlisted_by)
+        return {sku for each in removed for sku in each.skus}
+
+    @property
+    def has_implied_regions(self) -> bool:
+        """Whether `regions` only follows from the regions of its rows."""
+        return "regions" in self.implied_fields
 
     @property
     def is_listed(self) -> bool:
@@ -98,11 +225,11 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
     def needs_format_6(self) -> bool:
         has_marks = self.has_derived_sale or self.implied_fields or self.row_fields or self.shared_prices
         has_marked_offer = any(offer.has_derived_sale or offer.is_sold_out for offer in self.offers)
-        return bool(has_marks or has_marked_offer or self.variants or self.variant_period)
+        return bool(has_marks or has_marked_offer or self.has_variants or self.variant_period)
 
     @property
     def needs_format_7(self) -> bool:
-        return bool(self.unlisted_variants)
+        return bool(self.variant_rows)
 
     def is_offer_available(self, offer: Offer = DEFAULT_OFFER) -> bool:
         has_expired = self.passed_expiration_date and any(
@@ -118,9 +245,9 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
         )
         return [*dates, self.expiration_date] if self.expiration_date else dates
 
-    def get_offer(self, region: str) -> Offer:
-        """Return the exceptions for `region`, which may be none."""
-        return next((offer for offer in self.offers if offer.region == region), None) or Offer(region)
+    def list_variant_names(self) -> set[str]:
+        """Return the identifiers of the stored variants, also of the unlisted ones."""
+        return {name for each in self.variant_rows or self.format_6_variants for name in each.skus}
 
     def resolve_offer(self, region: str) -> Offer:
         """Return the offer that applies in `region`, with the item's own values filled in."""

@@ -1,8 +1,8 @@
 """Partial changes of an item. As in JSON Merge Patch (RFC 7396), an absent field keeps its value."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from enum import StrEnum
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -10,12 +10,12 @@ from msgspec.structs import replace
 from splitrank.catalog.item import (
     DEFAULT_OFFER,
     INTERNAL_FIELDS,
-    PRICE_FIELDS,
     SALE_DATES,
     SALE_FIELDS,
     CatalogError,
     CatalogItem,
     Offer,
+    Variant,
 )
 
 DESCRIPTIVE_FIELDS = ("title", "category", "image")
@@ -27,6 +27,9 @@ _FORMAT_6_KEYS = frozenset({CURRENCY_CANDIDATES, IS_SELLING_PRICE, *INTERNAL_FIE
 _KEEPS_STATED_DATES = "keeps_stated_dates"  # Only in a completed patch.
 _EMPTY_ITEM = CatalogItem("")
 _NO_SALE_PERIOD = dict.fromkeys(SALE_DATES)
+_CLEARED_OFFER = dict.fromkeys(("price", "sale_price", "available", "expiration_date"))
+
+_Rows = TypeVar("_Rows", CatalogItem, Variant)
 
 
 class VariantMode(StrEnum):
@@ -58,12 +61,12 @@ class ItemPatch(msgspec.Struct, frozen=True, omit_defaults=True):
     is_removal: bool = False  # Of a variant that its row unlists.
     is_parent_row: bool = False  # If true, an empty `price` says nothing about the prices of variants.
     has_variant_description: bool = False  # Whether `title`, `image` and `url` are from a variant's row.
-    parent_fields: tuple[str, ...] = ()  # Those that the product's own row supplies. See parent_fields.py.
+    parent_fields: tuple[str, ...] = ()  # Those that the product's own row supplies.
     is_import: bool = False  # If true, `values` without `variants` are those of the only variant.
     # Of a variant: each status field that its row states, such as `published`, and whether it lists it.
     statuses: tuple[tuple[str, bool], ...] = ()
     requires_price: bool = False  # Of a variant that its shop does not sell without a price.
-    is_named_by_sku: bool = False  # A request has named the only one of `variants`; see sku_variants.py.
+    is_named_by_sku: bool = False  # A request has named the only one of `variants`; see products/skus.py.
 
     @property
     def needs_format_6(self) -> bool:
@@ -81,7 +84,31 @@ class ItemPatch(msgspec.Struct, frozen=True, omit_defaults=True):
 Upsert = CatalogItem | ItemPatch  # A CatalogItem replaces every field.
 
 
-def complete_patch(item: CatalogItem, patch: ItemPatch, unix_time: float) -> ItemPatch:
+def create_regional_patch(item_id: str, by_region: Mapping[str, Mapping[str, Any]]) -> ItemPatch:
+    """The values of the region "" are the default ones."""
+    offers = {region: values for region, values in by_region.items() if region}
+    return ItemPatch(item_id, {**by_region.get("", {}), **({"offers": offers} if offers else {})})
+
+
+def list_values_by_region(patch: ItemPatch, regions: Iterable[str] = ()) -> dict[str, Mapping[str, Any]]:
+    """Return what `patch` states for "", for its own regions and for `regions`, also by clearing offers."""
+    offers, cleared = patch.values.get("offers", {}), dict.fromkeys(patch.replaced_offer_fields or ())
+    by_region: dict[str, Mapping[str, Any]] = {"": patch.values}
+    for region in sorted({*regions, *(offers or ())} - {""}):
+        values = None if offers is None else offers.get(region, {})
+        by_region[region] = _CLEARED_OFFER if values is None else cleared | values
+    return by_region
+
+
+def has_dates_only(values: Mapping[str, Any]) -> bool:
+    return "sale_price" not in values and not values.keys().isdisjoint(SALE_DATES)
+
+
+def apply_values(item: _Rows, patch: ItemPatch, unix_time: float) -> _Rows:
+    return apply_patch(item, _complete_patch(item, patch, unix_time))
+
+
+def _complete_patch(item: CatalogItem | Variant, patch: ItemPatch, unix_time: float) -> ItemPatch:
     """Make `patch` also change the stored values of `item` that would cancel or falsify its effect.
 
     Those are an ended sale's dates, for a new sale; any sale, if its currency changes; a derived sale, for a
@@ -103,7 +130,7 @@ def complete_patch(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Ite
     return ItemPatch(patch.item_id, values)
 
 
-def _complete_implied_fields(item: CatalogItem, patch: ItemPatch, values: dict[str, Any]) -> None:
+def _complete_implied_fields(item: CatalogItem | Variant, patch: ItemPatch, values: dict[str, Any]) -> None:
     """A product that has regional rows only is limited to their regions, and described by them."""
     implied_fields = set(values.get("implied_fields") or ()) | ({*item.implied_fields} - values.keys())
     has_regional_rows_only = "regions" in implied_fields
@@ -114,7 +141,7 @@ def _complete_implied_fields(item: CatalogItem, patch: ItemPatch, values: dict[s
         elif name in implied_fields or not getattr(item, name):
             values[name] = value
             implied_fields.add(name)
-    is_whole = patch.replaced_offer_fields is not None or item == CatalogItem(item.item_id)
+    is_whole = patch.replaced_offer_fields is not None or item in (CatalogItem(patch.item_id), Variant())
     if is_whole and row_regions and "" not in row_regions:
         if stated_regions := () if has_regional_rows_only else values.get("regions", item.regions):
             row_regions = row_regions.intersection(stated_regions) or set(stated_regions)
@@ -142,14 +169,16 @@ def _check_currency(values: dict[str, Any], currency: str) -> None:
         )
 
 
-def _check_relabeling(sale: CatalogItem | Offer, values: Mapping[str, Any], old: str, new: str) -> None:
+def _check_relabeling(
+    sale: CatalogItem | Variant | Offer, values: Mapping[str, Any], old: str, new: str
+) -> None:
     if old and new and old != new and sale.price and "price" not in values:
         raise CatalogError(
             f"the price {sale.price} is in {old}; to change the currency to {new}, add a price"
         )
 
 
-def _complete_currency(item: CatalogItem, values: dict[str, Any]) -> str:
+def _complete_currency(item: CatalogItem | Variant, values: dict[str, Any]) -> str:
     """Return the item's currency after `values`."""
     if len(candidates := values.get(CURRENCY_CANDIDATES, ())) == 1 and not (item.currency and item.price):
         values.setdefault("currency", candidates[0])
@@ -159,11 +188,11 @@ def _complete_currency(item: CatalogItem, values: dict[str, Any]) -> str:
     return currency
 
 
-def _has_ended(sale: CatalogItem | Offer, unix_time: float) -> bool:
+def _has_ended(sale: CatalogItem | Variant | Offer, unix_time: float) -> bool:
     return sale.sale_end is not None and sale.sale_end <= unix_time
 
 
-def _is_new_sale(sale: CatalogItem | Offer, values: Mapping[str, Any]) -> bool:
+def _is_new_sale(sale: CatalogItem | Variant | Offer, values: Mapping[str, Any]) -> bool:
     """A repeated request or file states the stored sale again, which must not restart it."""
     if not values.get("sale_price"):
         return False
@@ -173,7 +202,11 @@ def _is_new_sale(sale: CatalogItem | Offer, values: Mapping[str, Any]) -> bool:
 
 
 def _complete_sale(
-    sale: CatalogItem | Offer, values: dict[str, Any], old_currency: str, currency: str, unix_time: float
+    sale: CatalogItem | Variant | Offer,
+    values: dict[str, Any],
+    old_currency: str,
+    currency: str,
+    unix_time: float,
 ) -> None:
     """`values` change `sale`, which is an item or an offer whose amounts are then in `currency`."""
     is_scheduled = (sale.sale_start or sale.sale_end) and not _has_ended(sale, unix_time)
@@ -188,7 +221,9 @@ def _complete_sale(
         values.update(_NO_SALE_PERIOD | values)
 
 
-def _complete_derived_sale(sale: CatalogItem | Offer, values: dict[str, Any], unix_time: float) -> None:
+def _complete_derived_sale(
+    sale: CatalogItem | Variant | Offer, values: dict[str, Any], unix_time: float
+) -> None:
     """A new `price` replaces the selling price, which is in `sale.sale_price`."""
     if any(values.get(name) != getattr(sale, name) for name in SALE_DATES if name in values):
         new_price, old_price = float(values.get("sale_price") or 0), float(sale.sale_price)
@@ -206,7 +241,11 @@ def _complete_derived_sale(sale: CatalogItem | Offer, values: dict[str, Any], un
 
 
 def _complete_offers(
-    item: CatalogItem, patch: ItemPatch, item_values: Mapping[str, Any], item_currency: str, unix_time: float
+    item: CatalogItem | Variant,
+    patch: ItemPatch,
+    item_values: Mapping[str, Any],
+    item_currency: str,
+    unix_time: float,
 ) -> dict[str, Any]:
     offers: dict[str, Any] = {offer.region: {} for offer in item.offers} | item_values.get("offers", {})
     for region, stated_values in offers.items():
@@ -236,9 +275,9 @@ def _complete_offers(
     return offers
 
 
-def apply_patch(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
+def apply_patch(item: _Rows, patch: ItemPatch) -> _Rows:
     values = _fill_defaults(patch.values, _EMPTY_ITEM)
-    if isinstance(values.get("attributes"), Mapping):
+    if isinstance(item, CatalogItem) and isinstance(values.get("attributes"), Mapping):
         attributes = dict(item.attributes) | values["attributes"]
         values["attributes"] = tuple(sorted(pair for pair in attributes.items() if pair[1]))
     if isinstance(values.get("offers"), Mapping):
@@ -255,50 +294,12 @@ def apply_patch(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
 
 def _fill_defaults(values: Mapping[str, Any], defaults: CatalogItem | Offer) -> dict[str, Any]:
     filled = {name: getattr(defaults, name) if value is None else value for name, value in values.items()}
-    if "available" in filled:
-        filled.setdefault("own_stock", None)
     keeps_stated_dates = filled.pop(_KEEPS_STATED_DATES, False)
     if filled.get("sale_price") != "":
         return filled
     # Dates that outlived their sale would silently limit the next one.
     no_sale = {name: getattr(defaults, name) for name in (*SALE_FIELDS, "has_derived_sale")}
     return no_sale | filled if keeps_stated_dates else filled | no_sale
-
-
-def drop_restated_prices(item: CatalogItem, patch: ItemPatch) -> ItemPatch:
-    """If `patch` is an edited `describe_item(item)`, return it without the prices that it leaves as they are.
-
-    They are those of the cheapest variant, and must not become those of the others.
-    """
-    names = (*DESCRIPTIVE_FIELDS, "skus", "price", "currency", *SALE_FIELDS)
-    is_request = not (patch.variants or patch.is_import or patch.needs_format_6)
-    if not is_request or any(getattr(item, name) and name not in patch.values for name in names):
-        return patch
-
-    def drop_prices(source: CatalogItem | Offer, values: Mapping[str, Any]) -> dict[str, Any]:
-        equal_names = {name for name in PRICE_FIELDS if values.get(name) == getattr(source, name)}
-        if {"price", "currency"} & values.keys() - equal_names:
-            return dict(values)  # A new price would replace or end the sale, unless that is stated.
-        if source.sale_price and "sale_price" not in values:
-            return dict(values)
-        if "sale_price" not in equal_names:
-            equal_names.difference_update(SALE_DATES)
-        is_shown = values.get("available") and source.available and patch.values.get("available") is not False
-        if is_shown and isinstance(source, Offer):
-            equal_names.add("available")  # It may follow from one variant's stock.
-        kept = {name: value for name, value in values.items() if name not in equal_names}
-        if source.has_derived_sale and any(map(kept.get, SALE_DATES)):
-            kept["has_derived_sale"] = False  # The stated `price` applies outside the dates.
-        return kept
-
-    values = drop_prices(item, patch.values)
-    if offers := values.get("offers"):
-        is_same_currency = values.get("currency", item.currency) == item.currency
-        values["offers"] = {
-            region: drop_prices(item.get_offer(region), each) if each and is_same_currency else each
-            for region, each in offers.items()
-        }
-    return replace(patch, values=values)
 
 
 def describe_item(item: CatalogItem) -> dict[str, Any]:
@@ -308,6 +309,8 @@ def describe_item(item: CatalogItem) -> dict[str, Any]:
         return {name: value for name, value in values.items() if name not in INTERNAL_FIELDS}
 
     values = drop_internal_fields(msgspec.to_builtins(item))
+    if removed_skus := item.removed_skus:
+        values["skus"] = [sku for sku in item.skus if sku not in removed_skus]
     if item.attributes:
         values["attributes"] = dict(item.attributes)
     if item.offers:

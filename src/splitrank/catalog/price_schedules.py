@@ -1,8 +1,7 @@
 """The later prices of an item, so that a device changes its variant or its sale without a sync."""
 
 from splitrank.catalog.item import CatalogItem, Offer
-from splitrank.catalog.variant_patches import refresh_prices
-from splitrank.catalog.variants import choose_sales
+from splitrank.catalog.variants import choose_sales, refresh_prices
 from splitrank.catalog.view import DEFAULT_REGION
 from splitrank.protocol.price_schedules import UNKNOWN_PRICES, Prices, encode_schedule
 
@@ -36,7 +35,7 @@ def compute_schedules(item: CatalogItem) -> dict[str, str]:
         return {}
     states = {0: item}
     while item.variant_period and (date := item.variant_period[1]) and len(states) <= _MAX_DATE_COUNT:
-        item = states[date] = refresh_prices(item, date) if item.variants else choose_sales(item, date)
+        item = states[date] = refresh_prices(item, date) if item.has_variants else choose_sales(item, date)
     end_date = item.variant_period and item.variant_period[1]  # The first beyond _MAX_DATE_COUNT, or 0.
     last_entries = [(end_date, UNKNOWN_PRICES)] if end_date else []
     offers = (offer for state in states.values() for offer in state.offers)

@@ -69,7 +69,8 @@ def upgrade_format(head: CatalogHead, entries: Iterable[SourceEntry]) -> Catalog
 
 def mark_withdrawals(head: CatalogHead, entries: Iterable[SourceEntry]) -> CatalogHead:
     """`entries` belong to the revision after `head`."""
-    has_withdrawal = any(entry.item is None or entry.item.is_recalled for entry in entries)
+    items = (entry.item for entry in entries)
+    has_withdrawal = any(item is None or item.is_recalled or not item.has_listed_variant for item in items)
     return replace(head, withdrawal_revision=head.revision + 1) if has_withdrawal else head
 
 

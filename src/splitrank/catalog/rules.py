@@ -8,11 +8,11 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogError, CatalogItem
-from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, Upsert
+from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, Upsert
+from splitrank.catalog.products.format_6 import downgrade_item, drop_optional_fields, upgrade_item
+from splitrank.catalog.products.upserts import patch_product
 from splitrank.catalog.recalls import Recalls
-from splitrank.catalog.sku_variants import patch_sku_variants
-from splitrank.catalog.variant_patches import drop_optional_fields, refresh_prices
-from splitrank.catalog.variants import choose_sales
+from splitrank.catalog.variants import choose_sales, refresh_prices
 from splitrank.environment import get_unix_time
 
 _DESCRIPTION_SAMPLE_SIZE = 256
@@ -46,15 +46,9 @@ class ChangeRules:
     def apply_upsert(self, stored: CatalogItem | None, upsert: Upsert) -> CatalogItem | None:
         """Return the item after `upsert`.
 
-        None stands for a new item that lacks a required description, or for one without a remaining variant.
+        None stands for a removed item, or for a new one that lacks a required description.
         """
-        if isinstance(upsert, CatalogItem):
-            item = upsert
-        elif patched := patch_sku_variants(stored or CatalogItem(upsert.item_id), upsert, self.unix_time):
-            item = patched if self.has_format_6 else drop_optional_fields(patched)
-            if item.unlisted_variants and not self.has_format_7:
-                item = replace(item, unlisted_variants=())
-        else:
+        if (item := upsert if isinstance(upsert, CatalogItem) else self._apply_patch(stored, upsert)) is None:
             return None
         if self.requires_description and not has_description(item):
             if stored is None:
@@ -65,9 +59,18 @@ class ChangeRules:
                 )
         return self.restrict_item(item)
 
+    def _apply_patch(self, stored: CatalogItem | None, patch: ItemPatch) -> CatalogItem | None:
+        item = upgrade_item(stored) if stored else CatalogItem(patch.item_id)
+        patched = patch_product(item, patch, self.unix_time)
+        if stored and patched == item:  # An unchanged item keeps its format.
+            return stored
+        if patched and not self.has_format_7:
+            patched = downgrade_item(patched)
+        return patched if self.has_format_6 or patched is None else drop_optional_fields(patched)
+
     def restrict_item(self, item: CatalogItem) -> CatalogItem:
         """Return `item` with its current recall, expiration and cheapest variant."""
-        if item.variants:
+        if item.has_variants:
             item = refresh_prices(item, self.unix_time)
         elif self.has_format_6 and (item.offers or item.variant_period):
             item = choose_sales(item, self.unix_time)

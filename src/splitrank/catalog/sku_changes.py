@@ -7,8 +7,8 @@ import numpy as np
 from splitrank.catalog.identifiers import normalize_sku
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, Upsert
-from splitrank.catalog.sku_index import SkuIndex
-from splitrank.catalog.sku_variants import create_sku_patch
+from splitrank.catalog.products.skus import create_sku_patch
+from splitrank.catalog.sku_index import UNLISTED_PREFIX, SkuIndex
 from splitrank.catalog.source import SourceEntry, SourceTable, compute_item_keys, find_entries
 from splitrank.catalog.source_versions import Operation
 from splitrank.catalog.view import ITEMS, SKUS, CatalogView
@@ -27,9 +27,10 @@ def can_name_sku(upsert: Upsert | None) -> bool:
 def find_sku_owners(
     view: CatalogView, tables: Sequence[SourceTable], names: Iterable[str]
 ) -> dict[str, SourceEntry]:
-    """Return the products that have one of `names` as a SKU, but at most two for each."""
+    """Return the products that have one of `names` as a SKU, but only a few for each."""
     index = SkuIndex(reversed(view.get_chain(SKUS).tables))
-    keys = compute_item_keys(map(normalize_sku, names)).tolist()
+    skus = list(map(normalize_sku, names))
+    keys = compute_item_keys([*skus, *(UNLISTED_PREFIX + sku for sku in skus)]).tolist()
     numbers = np.array([number for key in keys for number in index.find_item_numbers(key)], np.uint32)
     displays = filter(None, view.get_chain(ITEMS).get_contents(numbers))
     return find_entries(tables, {decode_display(each, view.display_dictionary).item_id for each in displays})
@@ -53,9 +54,11 @@ class SkuOwners:
                 self._item_ids.setdefault(sku, set()).add(entry.item_id)
 
     def find_product(self, name: str) -> CatalogItem | None:
-        """A SKU of several products names none."""
+        """A SKU of several products names none, unless it has been removed from all but one."""
         items = map(self._items.get, self._item_ids.get(sku := normalize_sku(name), ()))
         products = [item for item in items if item and sku in item.skus]
+        if len(products) > 1:
+            products = [item for item in products if item.has_listed_variant and sku not in item.removed_skus]
         return products[0] if len(products) == 1 else None
 
 

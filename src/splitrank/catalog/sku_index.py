@@ -16,11 +16,19 @@ from splitrank.catalog.source import SourceEntry, compute_item_keys
 from splitrank.catalog.view import KEYS, REMOVALS, SKU_DTYPE, SKUS, CatalogView
 
 PRODUCT_MASK = 0xFFFF
+# Precedes the SKUs of a product without a listed variant, so that only writers find it.
+UNLISTED_PREFIX = "unlisted variant:"
+
+
+def _list_names(item: CatalogItem | None) -> Sequence[str]:
+    if item is None or item.has_listed_variant:
+        return item.skus if item else ()
+    return [UNLISTED_PREFIX + sku for sku in item.skus]
 
 
 def _create_rows(entries: Sequence[tuple[CatalogItem, int]], is_set: bool) -> tuple[np.ndarray, np.ndarray]:
     mask, counts = np.uint64(PRODUCT_MASK), [len(item.skus) for item, _ in entries]
-    sku_keys = compute_item_keys(sku for item, _ in entries for sku in item.skus)
+    sku_keys = compute_item_keys(sku for item, _ in entries for sku in _list_names(item))
     product_keys = np.repeat(compute_item_keys(item.item_id for item, _ in entries), counts)
     rows = np.zeros(len(sku_keys), SKU_DTYPE)
     rows["is_set"], rows["item_number"] = is_set, np.repeat([number for _, number in entries], counts)
@@ -31,7 +39,7 @@ def index_sku_changes(changes: Iterable[tuple[CatalogItem | None, SourceEntry]])
     """Each of `changes` is an item before, and its entry afterwards."""
     old_items, new_items = [], []
     for old, entry in changes:
-        if (old.skus if old else ()) != (entry.item.skus if entry.item else ()):
+        if _list_names(old) != _list_names(entry.item):
             old_items += [(old, entry.item_number)] if old else []
             new_items += [(entry.item, entry.item_number)] if entry.item else []
     if not (old_items or new_items):

@@ -143,9 +143,8 @@ def find_owner_ids(tables: Iterable[SourceTable], identifiers: frozenset[str]) -
     return {
         item.item_id
         for item in (items if identifiers else ())
-        if any(
-            not identifiers.isdisjoint(each.skus) for each in (item, *item.variants, *item.unlisted_variants)
-        )
+        if not identifiers.isdisjoint(item.skus)
+        or (item.has_variants and not identifiers.isdisjoint(item.list_variant_names()))
         or (keys and any(keys & list_spreadsheet_keys(name) for name in (item.item_id, *item.skus)))
     }
 

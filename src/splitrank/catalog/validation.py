@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from splitrank.catalog.identifiers import normalize_sku
-from splitrank.catalog.item import INTERNAL_FIELDS, CatalogError, CatalogItem, Offer
+from splitrank.catalog.item import INTERNAL_FIELDS, CatalogError, CatalogItem, Offer, Variant
 from splitrank.catalog.patches import ItemPatch, apply_patch
 from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.items import MAX_ITEM_ID_LENGTH, normalize_category
@@ -204,7 +204,8 @@ def validate_item(item: CatalogItem) -> CatalogItem:
 
     def list_values(struct: CatalogItem | Offer) -> dict[str, Any]:
         values = msgspec.structs.asdict(struct)
-        return {name: values[name] for name in values if name not in (*INTERNAL_FIELDS, "is_recalled")}
+        omitted_names = (*INTERNAL_FIELDS, "format_6_variants", "is_recalled")
+        return {name: values[name] for name in values if name not in omitted_names}
 
     values = list_values(item)
     values["attributes"] = dict(item.attributes)
@@ -220,6 +221,12 @@ def check_item(item: CatalogItem) -> CatalogItem:
     return item
 
 
+def check_offers(item_id: str, variant: Variant) -> Variant:
+    if cause := _find_offer_violation(variant):
+        raise CatalogError(f"item {item_id[:80]!r}: {cause}")
+    return variant
+
+
 def _find_violation(item: CatalogItem) -> str | None:
     text = "".join((item.item_id, item.title, item.category, item.brand, item.price, item.image, item.url))
     text += "".join(map("".join, item.attributes))
@@ -230,12 +237,16 @@ def _find_violation(item: CatalogItem) -> str | None:
         )
     if len(item.attributes) > MAX_ATTRIBUTE_COUNT:
         return f"attributes must have at most {MAX_ATTRIBUTE_COUNT} names, got {len(item.attributes)}"
+    return _find_offer_violation(item)
+
+
+def _find_offer_violation(item: CatalogItem | Variant) -> str | None:
     if len(item.offers) > MAX_REGION_COUNT:
         return f"offers must have at most {MAX_REGION_COUNT} regions, got {len(item.offers)}"
     for offer in item.offers:
         if offer.currency and not offer.price:
             return f"the offer for {offer.region} has a currency, so it needs a price of its own"
-    sales: tuple[CatalogItem | Offer, ...] = (item, *item.offers)
+    sales: tuple[CatalogItem | Variant | Offer, ...] = (item, *item.offers)
     for sale in sales:
         if sale.sale_start and sale.sale_end and sale.sale_start >= sale.sale_end:
             return f"sale_start must precede sale_end, got Unix times {sale.sale_start} and {sale.sale_end}"

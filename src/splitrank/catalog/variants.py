@@ -6,14 +6,52 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem, Offer, get_current_price
+from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem, Offer, Variant, get_current_price
 
 AVAILABILITY_FIELDS = ("available", "expiration_date")
 VARIANT_FIELDS = (*PRICE_FIELDS, *AVAILABILITY_FIELDS, "regions", "offers")
 
 
-def select_values(source: CatalogItem | Offer, names: Iterable[str]) -> dict[str, Any]:
+def select_values(source: CatalogItem | Variant | Offer, names: Iterable[str]) -> dict[str, Any]:
     return {name: getattr(source, name) for name in names}
+
+
+def create_variant(item: CatalogItem) -> Variant:
+    """Return the only variant of `item`, which holds it in its own fields."""
+    implied_fields = ("regions",) if item.has_implied_regions else ()
+    return Variant(item.skus, **select_values(item, VARIANT_FIELDS), implied_fields=implied_fields)
+
+
+def list_sold_variants(variants: Sequence[Variant]) -> Sequence[Variant]:
+    """Return the listed variants or, without any, all."""
+    return [each for each in variants if each.is_listed] or variants
+
+
+def resolve_item(item: CatalogItem, unix_time: float) -> CatalogItem:
+    """Return `item` with the prices, availability and regions that its `variant_rows` give at `unix_time`."""
+    if not (variants := item.variants):
+        first = item.variant_rows[0]
+        regions = ("", *(offer.region for offer in first.offers if offer.available))
+        variants = (replace(first, hidden_regions=regions).create_item(),)
+    period = find_choice_period(variants, unix_time)
+    item = fold_variants(item, variants, unix_time)
+    if period and len(variants) == 1:
+        item = choose_prices(item, variants, unix_time)
+    implied_fields = {*item.implied_fields} - {"regions"}
+    if item.regions and any(each.implied_fields for each in variants):
+        implied_fields.add("regions")
+    return replace(item, variant_period=period, implied_fields=tuple(sorted(implied_fields)))
+
+
+def refresh_prices(item: CatalogItem, unix_time: float) -> CatalogItem:
+    """Return `item` with the prices of the variants that are cheapest at `unix_time`."""
+    start, end = item.variant_period or (0, 0)
+    if start <= unix_time < (end or math.inf):
+        return item
+    if item.variant_rows:
+        return resolve_item(item, unix_time)
+    period = find_choice_period(item.format_6_variants, unix_time)
+    return replace(choose_prices(item, item.format_6_variants, unix_time), variant_period=period)
 
 
 def fold_variants(product: CatalogItem, variants: Sequence[CatalogItem], unix_time: float) -> CatalogItem:

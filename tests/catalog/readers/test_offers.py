@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
 from splitrank.catalog.patches import describe_item
+from splitrank.catalog.products.upserts import patch_product
 from splitrank.catalog.readers.files import read_catalog
-from splitrank.catalog.variant_patches import patch_item
 
 
 @pytest.fixture
@@ -21,7 +21,7 @@ def read_items(read_text):
         catalog = read_text(content, **options)
         items = catalog.items + catalog.unavailable_items
         for item in items:
-            stored = patch_item(CatalogItem(item.item_id), catalog.create_import_patch(item, None), 0)
+            stored = patch_product(CatalogItem(item.item_id), catalog.create_import_patch(item, None), 0)
             assert describe_item(stored) == describe_item(item)
         return items
 
@@ -167,7 +167,7 @@ STORED_ITEM = CatalogItem(
 )
 def test_partial_file_changes_only_what_it_states(read_text, content, changes):
     patch = read_text(content).create_patches()[0]
-    assert patch_item(STORED_ITEM, patch, 100) == replace(STORED_ITEM, **changes)
+    assert patch_product(STORED_ITEM, patch, 100) == replace(STORED_ITEM, **changes)
 
 
 OFFERS = st.tuples(st.integers(1, 4), st.booleans())

@@ -9,7 +9,6 @@ from typing import Any
 from msgspec.structs import replace
 
 from splitrank.catalog.item import PRICE_FIELDS, SALE_DATES, CatalogItem, Offer
-from splitrank.catalog.parent_fields import PARENT_FIELDS
 from splitrank.catalog.patches import (
     CURRENCY_CANDIDATES,
     DESCRIPTIVE_FIELDS,
@@ -17,13 +16,13 @@ from splitrank.catalog.patches import (
     ItemPatch,
     VariantMode,
 )
+from splitrank.catalog.products.descriptions import PARENT_FIELDS, drop_empty_values
 from splitrank.catalog.readers.folding import ProductRows, Variant
 from splitrank.catalog.readers.listings import Listing
 from splitrank.catalog.readers.options import SHOP_FORMATS, CatalogFormat
 from splitrank.catalog.readers.pricing import PriceTable
 from splitrank.catalog.readers.row_fields import FEED_COLUMNS, RowFields, find_row_fields
 from splitrank.catalog.rules import has_description
-from splitrank.catalog.variant_patches import drop_empty_values
 from splitrank.catalog.variants import select_values
 from splitrank.tables.currencies import Currencies, find_currencies, get_currency_code
 from splitrank.tables.delimited import normalize_name
@@ -167,7 +166,7 @@ class PatchBuilder:
             is_supplement and not rows.variants[0].listing.identifiers
         )
         has_other_rows = _has_other_rows(rows, fields)
-        if len(variants) == 1 and not (has_other_rows or (stored and stored.variants and names_variants)):
+        if len(variants) == 1 and not (has_other_rows or (stored and stored.has_variants and names_variants)):
             return replace(_merge_patches(patch, variants[0]), is_import=True)
         mode = VariantMode.RENAME if is_supplement else VariantMode.REMOVE
         return replace(
@@ -355,7 +354,7 @@ def _has_implied_regions(item: CatalogItem) -> bool:
 def _has_earlier_regional_form(item: CatalogItem) -> bool:
     """Release 0.3.0 stored a product with regional rows only as unavailable by default."""
     has_regional_price = any(offer.available and offer.price for offer in item.offers)
-    return has_regional_price and not (item.available or item.price or item.regions or item.variants)
+    return has_regional_price and not (item.available or item.price or item.regions or item.has_variants)
 
 
 def _merge_patches(patch: ItemPatch, variant: ItemPatch) -> ItemPatch:

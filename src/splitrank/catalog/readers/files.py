@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from splitrank.catalog.file_layout import FileLayout, FileTail
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
-from splitrank.catalog.parent_fields import PARENT_FIELDS
 from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.products.descriptions import PARENT_FIELDS
 from splitrank.catalog.readers import flat, merchant_xml
 from splitrank.catalog.readers.context import ReadContext, list_path_columns, normalize_path
 from splitrank.catalog.readers.dropped_values import DroppedValues

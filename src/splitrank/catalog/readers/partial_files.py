@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem
-from splitrank.catalog.parent_fields import PARENT_PRICE_MARK
 from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.products.descriptions import PARENT_PRICE_MARK
 from splitrank.catalog.readers.file_patches import omits_parent_row
 from splitrank.catalog.readers.files import CatalogFile, read_catalog
 from splitrank.catalog.readers.options import MERCHANT_FORMATS, CatalogFormat, CatalogOptions
@@ -162,7 +162,7 @@ def _check_omitted_rows(
 ) -> None:
     """Refuse a row whose meaning depends on a row of its product that the file omits."""
     for item in catalog.items + catalog.unavailable_items:
-        if not ((stored := stored_items.get(item.item_id)) and stored.variants):
+        if not ((stored := stored_items.get(item.item_id)) and (variants := stored.variants)):
             continue
         rows = catalog.patch_builder.get_rows(item)
         (listing, _), *others = rows.variants
@@ -170,7 +170,7 @@ def _check_omitted_rows(
             patches = catalog.patch_builder.create_update_patch(item).variants
             patches = tuple(each for each in patches if not each.is_removal)
             if not (
-                names := [name for each in patches for name in _list_cleared_fields(stored, each, layout)]
+                names := [name for each in patches for name in _list_cleared_fields(variants, each, layout)]
             ):
                 continue
             cause = (
@@ -195,9 +195,9 @@ def _can_share_price(stored: CatalogItem, item: CatalogItem) -> bool:
     )
 
 
-def _list_cleared_fields(stored: CatalogItem, patch: ItemPatch, layout: FileLayout) -> list[str]:
+def _list_cleared_fields(stored: Sequence[CatalogItem], patch: ItemPatch, layout: FileLayout) -> list[str]:
     """Return the fields that a variant may have inherited, and that its `patch` leaves empty."""
-    variants = [each for each in stored.variants if not {*each.skus}.isdisjoint(patch.values["skus"])]
+    variants = [each for each in stored if not {*each.skus}.isdisjoint(patch.values["skus"])]
     return [
         name
         for region, values in {"": patch.values, **patch.values.get("offers", {})}.items()
@@ -205,9 +205,7 @@ def _list_cleared_fields(stored: CatalogItem, patch: ItemPatch, layout: FileLayo
         if name in values
         and not values[name]
         and (region or layout.has_parent_prices or name not in PRICE_FIELDS)
-        and all(
-            getattr(each.get_offer(region) if region else each, name) for each in variants or stored.variants
-        )
+        and all(getattr(each.get_row(region), name) for each in variants or stored)
     ]
 
 
@@ -312,7 +310,7 @@ def _format_id_option(catalog: CatalogFile) -> str:
 
 
 def _has_variation_ids(item: CatalogItem) -> bool:
-    return any(name.startswith("id:") for variant in item.variants for name in variant.skus)
+    return any(name.startswith("id:") for name in item.list_variant_names())
 
 
 def _find_parent_ids(catalog: CatalogFile, find_items: FindItems) -> dict[str, str]:
@@ -324,7 +322,7 @@ def _find_parent_ids(catalog: CatalogFile, find_items: FindItems) -> dict[str, s
         pairs = [
             (item.item_id, item.item_id)
             for item in items
-            if item.variants and item.item_id in _list_offer_ids(item)
+            if item.has_variants and item.item_id in _list_offer_ids(item)
         ]
         for item in find_items((), skus) if skus else ():
             pairs += [(name, item.item_id) for name in _list_offer_ids(item) & skus]
@@ -340,8 +338,8 @@ def _find_parent_ids(catalog: CatalogFile, find_items: FindItems) -> dict[str, s
 
 def _list_offer_ids(item: CatalogItem) -> set[str]:
     """Return the identifiers that name one variant of `item`."""
-    if item.variants:
-        return {name for variant in (*item.variants, *item.unlisted_variants) for name in variant.skus}
+    if item.has_variants:
+        return item.list_variant_names()
     return set(item.skus) if len(item.skus) == 1 else set()
 
 
@@ -349,6 +347,6 @@ def _list_parent_references(item: CatalogItem) -> set[str]:
     """Return the values of a WooCommerce `Parent` that name `item`. A simple product has none."""
     return (
         {f"id:{item.item_id}" if _has_variation_ids(item) else item.item_id, *item.skus}
-        if item.variants
+        if item.has_variants
         else set()
     )

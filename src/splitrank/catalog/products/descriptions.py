@@ -1,16 +1,40 @@
-"""The fields that a product has taken from a row of its own, which a variant's row must not replace.
+"""Which rows may describe a product. The row of a variant replaces nothing that the product's own has stated.
 
-Each is marked in `CatalogItem.row_fields`, whose other readers keep and ignore a name that they do not know.
+Such a field is marked in `CatalogItem.row_fields`, whose other readers ignore a name that they do not know.
 """
+
+from collections.abc import Mapping, Sequence
+from typing import Any
 
 from msgspec.structs import replace
 
-from splitrank.catalog.item import CatalogItem
+from splitrank.catalog.item import CatalogItem, Variant
 from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, VariantMode
 
 PARENT_FIELDS = (*DESCRIPTIVE_FIELDS, "url")
 PARENT_PRICE_MARK = "parent.price"  # Every variant has the price and the sale of that row.
 _MARKS = {f"parent.{name}": name for name in PARENT_FIELDS} | {PARENT_PRICE_MARK: "price"}
+
+
+def drop_empty_values(values: Mapping[str, Any]) -> dict[str, Any]:
+    """An empty cell of some variants does not clear what the others may have given the product."""
+    kept = {name: value for name, value in values.items() if value or name == "available"}
+    if "attributes" in kept:
+        kept["attributes"] = drop_empty_values(kept["attributes"])
+    return kept
+
+
+def select_description(patch: ItemPatch, variants: Sequence[Variant], skipped_count: int) -> ItemPatch:
+    """As in an import, only the first variant in stock describes its product. `variants` follow `patch`."""
+    listed = [each for each in variants if each.is_listed]
+    if len(listed) <= max(sum(not each.is_removal for each in patch.variants) - skipped_count, 0):
+        return patch
+    first = next((each for each in listed if each.create_item().is_listed), listed[0])
+    names = {name for each in patch.variants for name in each.values["skus"]}
+    values = drop_empty_values(patch.values)
+    if patch.has_variant_description and names.isdisjoint(first.skus):
+        values = {name: value for name, value in values.items() if name not in ("title", "image", "url")}
+    return replace(patch, values=values)
 
 
 def drop_parent_fields(item: CatalogItem, patch: ItemPatch) -> ItemPatch:
@@ -36,7 +60,7 @@ def mark_parent_fields(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
         mark
         for mark, name in _MARKS.items()
         if (name in patch.parent_fields or (mark in item.row_fields and name not in replaced_names))
-        and item.variants
+        and item.variant_rows
         and getattr(item, name)
     }
     if patch.variant_mode is not VariantMode.REMOVE and PARENT_PRICE_MARK not in item.row_fields:
