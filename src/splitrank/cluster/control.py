@@ -28,6 +28,8 @@ from splitrank.cluster.etcd.recovery import confirm_fixed_settings
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.health import NodeInspector
 from splitrank.config.node import NodeConfig
+from splitrank.files.maintenance import FileHolder
+from splitrank.membership.connections import get_sqlite_files_directory
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
 from splitrank.membership.proxied_store import NodeRevokedError
 from splitrank.membership.ticket_seeds import rotate_ticket_seeds
@@ -88,6 +90,12 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
     overviews = OverviewReader(operator, announcer.membership.list_nodes)
     files = SecretFiles(config.secrets_directory)
     assessed_version = 0
+    sqlite_holder = None  # With etcd, the supervisor runs the holders.
+    if config.store.backend == "sqlite":
+        interval_seconds = config.store.integrity_check_interval_seconds
+        sqlite_holder = FileHolder(
+            config.name, stores.control, get_sqlite_files_directory(config), interval_seconds
+        )
 
     async def announce_node() -> None:
         try:
@@ -102,6 +110,8 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
 
     async def share_report() -> None:
         problems = inspector.list_problems()
+        if sqlite_holder and sqlite_holder.count_lacking_files():
+            problems.append(f"Restore a backup, because the store is damaged: {sqlite_holder.get_problem()}")
         announcer.record_report(report := report_builder.build_report(registry.collect(), problems))
         await write_report(stores.control, config.name, report)
 
@@ -162,6 +172,8 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
         asyncio.TaskGroup() as group,
     ):
         stack.push_async_callback(report_client.close)
+        if sqlite_holder:
+            group.create_task(sqlite_holder.run())
         if not config.is_gateway_node:
             for service in (
                 lambda: run_publisher(config, stores),

@@ -4,7 +4,7 @@ from prometheus_client import Gauge
 
 from splitrank.cluster.children import Role, get_unsaved_keys_path, list_process_slots
 from splitrank.cluster.etcd.reports import ReportClient
-from splitrank.cluster.etcd.status import MemberStatus
+from splitrank.cluster.etcd.status import VOTING_STATES, get_own_state
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.membership.placement import get_supervised_groups
@@ -21,7 +21,7 @@ _IS_STALLED = Gauge(
 )
 _NOT_VOTING_COUNT = Gauge(
     "splitrank_store_members_not_voting",
-    "This node's members of store groups that do not vote or have no leader.",
+    "This node's members of store groups that do not vote, have no leader or lack files.",
     multiprocess_mode="livemax",
 )
 
@@ -57,11 +57,11 @@ class NodeInspector:
             report = await self._report_client.fetch_report(
                 self._config.address, group_index, includes_log=False
             )
-            status = MemberStatus(group_index, self._config.name, report.state if report else "no answer")
-            if not status.is_voting:
+            if (state := get_own_state(report) if report else "no answer") not in VOTING_STATES:
+                cause = "is incomplete" if report and report.state in VOTING_STATES else "does not vote"
                 problems.append(
                     f"Stop no other store node, because a member of store group {group_index} "
-                    f"does not vote ({status.state})"
+                    f"{cause} ({state})"
                 )
         self._member_problems = problems
         _NOT_VOTING_COUNT.set(len(problems))

@@ -9,6 +9,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.membership.file_holders import FILES_PATH_PREFIX
 from splitrank.runtime.request_timeouts import HEAD_TIMEOUT_SECONDS, limit_body_time
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
@@ -31,8 +32,9 @@ async def _require_certificate(request: web.Request, handler: Handler) -> web.St
 @web.middleware
 async def read_body_first(request: web.Request, handler: Handler) -> web.StreamResponse:
     """The handler then verifies the credential after every delay that the client controls."""
-    async with limit_body_time():
-        await request.read()
+    if not request.path.startswith(FILES_PATH_PREFIX):  # A file is streamed, and needs no credential.
+        async with limit_body_time():
+            await request.read()
     return await handler(request)
 
 

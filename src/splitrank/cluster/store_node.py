@@ -13,12 +13,14 @@ from splitrank.cluster.etcd.process import find_etcd
 from splitrank.cluster.etcd.reports import ReportClient, ReportHandler, create_report_routes
 from splitrank.cluster.etcd.slow_disks import create_stall_route
 from splitrank.cluster.etcd.supervision import MemberSupervisor
+from splitrank.cluster.file_service import create_file_routes, run_file_holder
 from splitrank.cluster.joining import create_join_route
 from splitrank.cluster.peers import PEER_TIMEOUT_SECONDS, PeerClient, serve_peers
 from splitrank.cluster.store_proxy import create_store_proxy_route
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.errors import SplitRankError
-from splitrank.membership.connections import create_group_client
+from splitrank.files.maintenance import FileHolder
+from splitrank.membership.connections import open_group_store
 from splitrank.membership.placement import get_supervised_groups
 from splitrank.membership.topology import TOPOLOGY_KEY, decode_topology, get_topology, save_topology
 from splitrank.runtime.secrets import SecretFiles
@@ -79,17 +81,24 @@ async def run_store_services(config: NodeConfig) -> None:
         find_etcd()
     config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     handlers: dict[int, ReportHandler] = {}
-    member_tasks: dict[int, asyncio.Task[NoReturn]] = {}
+    member_tasks: dict[int, asyncio.Task[None]] = {}
+    file_holders: dict[int, FileHolder] = {}
     supervisors: dict[int, MemberSupervisor] = {}
 
     async def exchange_topology(request: web.Request) -> web.Response:
         _adopt_topology(config, await request.read(), str(request.remote))
         return web.Response(body=msgspec.json.encode(get_topology(config)))
 
-    store = EtcdStore(create_group_client(config, 0), config.store.quota_bytes)
+    async def run_member(index: int, supervisor: MemberSupervisor) -> None:
+        async with asyncio.TaskGroup() as member_group:
+            member_group.create_task(run_file_holder(config, index, store, file_holders))
+            await supervisor.run()
+
+    store = open_group_store(config, 0)
     authenticator = GatewayAuthenticator(store, SecretFiles(config.secrets_directory))
     routes = [
-        *create_report_routes(handlers),
+        *create_report_routes(handlers, file_holders),
+        *create_file_routes(file_holders),
         create_stall_route(config),
         create_join_route(config, store, authenticator),
         create_store_proxy_route(store, authenticator),
@@ -116,7 +125,7 @@ async def run_store_services(config: NodeConfig) -> None:
                 supervisor = supervisors[index] = MemberSupervisor(config, index, client)
                 handlers[index], member_tasks[index] = (
                     supervisor.create_report,
-                    tasks.create_task(supervisor.run()),
+                    tasks.create_task(run_member(index, supervisor)),
                 )
             for index in member_tasks.keys() - group_indexes:
                 member_tasks.pop(index).cancel()

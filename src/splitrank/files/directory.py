@@ -11,6 +11,7 @@ from splitrank.files.entries import ContentHash, FileEntry, parse_name
 from splitrank.files.format import (
     TEMPORARY_SUFFIX,
     Content,
+    DamagedFileError,
     FileWriter,
     get_final_name,
     read_local_range,
@@ -22,6 +23,7 @@ from splitrank.store.quota import StoreFullError
 _SYNC_INTERVAL_BYTES = 4 * PART_BYTES  # A longer flush would delay the fsync of etcd's log.
 _SLOW_SYNC_SECONDS = 0.1
 _MAX_YIELD_SECONDS = 1.0
+_LOSS_ERROR_NUMBERS = (errno.ENOENT, errno.EIO, errno.EBADMSG)
 
 
 class FileDirectory(CopySource):
@@ -31,7 +33,12 @@ class FileDirectory(CopySource):
         self.path = path
 
     async def read_range(self, entry: FileEntry, offset: int, length: int) -> bytes:
-        return await asyncio.to_thread(read_local_range, self.path / entry.name, offset, length)
+        try:
+            return await asyncio.to_thread(read_local_range, self.path / entry.name, offset, length)
+        except DamagedFileError as error:
+            if isinstance(cause := error.__cause__, OSError) and cause.errno not in _LOSS_ERROR_NUMBERS:
+                raise StoreUnavailableError(str(error)) from cause  # Such as a lack of descriptors.
+            raise
 
     def list_copies(self) -> tuple[set[str], dict[str, FileEntry]]:
         """Return the names of the durable copies, and the file of each copy and temporary file by name."""

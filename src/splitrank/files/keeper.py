@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterable, AsyncIterator, Mapping, Sequence
+from pathlib import Path
 from typing import NamedTuple
 
 from splitrank.files.directory import FileDirectory
@@ -43,6 +44,14 @@ async def read_file_list(store: Store) -> FileList:
     }
     entries = [decode_entry(value) async for _, value in scan_prefix(store, ENTRY_PREFIX)]
     return FileList(store_id, pending, {entry.name: entry for entry in entries})
+
+
+async def delete_foreign_copies(store: Store, path: Path) -> None:
+    """Delete the files of other stores. Call this only when their member in `path.parent` may be erased."""
+    _, entries = await asyncio.to_thread((directory := FileDirectory(path)).list_copies)
+    store_id = await store.get_value(STORE_ID_KEY) if entries else None
+    names = [name for name, entry in entries.items() if bytes.fromhex(entry.store_id) != store_id]
+    await asyncio.to_thread(directory.delete_copies, names)
 
 
 async def _split_content(content: Content) -> AsyncIterator[Content]:

@@ -14,11 +14,16 @@ from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
 
 if TYPE_CHECKING:
+    from splitrank.store.etcd import EtcdStore
     from splitrank.store.etcd_client import EtcdClient
 
 
 def get_sqlite_path(config: NodeConfig) -> Path:
     return config.data_directory / "store" / "store.sqlite3"
+
+
+def get_sqlite_files_directory(config: NodeConfig) -> Path:
+    return get_sqlite_path(config).with_name("files")
 
 
 def create_group_client(config: NodeConfig, group_index: int, *, is_member: bool = False) -> "EtcdClient":
@@ -59,21 +64,29 @@ def open_topology_store(config: NodeConfig) -> Store:
     return EtcdStore(create_group_client(config, 0), config.store.quota_bytes, obeys_barrier=False)
 
 
+def open_group_store(config: NodeConfig, group_index: int, control: Store | None = None) -> "EtcdStore":
+    """`control` is required for a log group. An external etcd has no files: its nodes' disks may not last."""
+    # Imported here because gRPC takes a quarter of a second to load.
+    from splitrank.membership.file_holders import GroupHolderSet
+    from splitrank.store.etcd import EtcdStore
+
+    store = EtcdStore(create_group_client(config, group_index), config.store.quota_bytes)
+    if not config.store.external_endpoints:
+        store.file_holders = GroupHolderSet(config, group_index, control or store)
+    return store
+
+
 async def open_stores(config: NodeConfig, *, is_command: bool = False) -> Stores:
     """Connections are made on first use, so this succeeds while the store is down."""
     quota_bytes = config.store.quota_bytes
     if config.store.backend == "sqlite":
         store = SqliteStore(get_sqlite_path(config), quota_bytes, is_command=is_command)
-        return Stores((attach_local_holder(store, get_sqlite_path(config).with_name("files")),))
+        return Stores((attach_local_holder(store, get_sqlite_files_directory(config)),))
     if config.is_gateway_node:
         from splitrank.membership.proxied_store import ProxiedStore
 
         return Stores((ProxiedStore(config),))
-    # Imported here because gRPC takes a quarter of a second to load.
-    from splitrank.store.etcd import EtcdStore
-
     check_fixed_settings(config)
-    group_indexes = range(get_group_count(config))
-    return Stores(
-        tuple(EtcdStore(create_group_client(config, index), quota_bytes) for index in group_indexes)
-    )
+    control = open_group_store(config, 0)
+    log_indexes = range(1, get_group_count(config))
+    return Stores((control, *(open_group_store(config, index, control) for index in log_indexes)))

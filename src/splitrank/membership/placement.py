@@ -1,5 +1,7 @@
 """Where the members of each etcd group are, by this node's latest topology."""
 
+from pathlib import Path
+
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.membership.topology import get_topology
 
@@ -17,6 +19,10 @@ def get_group_nodes(config: NodeConfig, group_index: int) -> list[NodeAddress]:
 def get_supervised_groups(config: NodeConfig) -> list[int]:
     """Return the indexes of the groups of which this node runs a member."""
     return [index for index, names in enumerate(get_topology(config).groups) if config.name in names]
+
+
+def get_group_directory(config: NodeConfig, group_index: int) -> Path:
+    return config.data_directory / "store" / f"group-{group_index}"
 
 
 def get_client_url(node: NodeAddress, group_index: int) -> str:

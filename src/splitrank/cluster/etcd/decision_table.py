@@ -61,6 +61,7 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     is_copy_verified: bool = False  # It has equalled every other voter's since etcd replaced its file.
     applied_index: int | None = None  # Of the database. Read with `log`, and None before release 0.5.0.
     has_retained_copy: bool = False  # The files from before its unfinished rebuild from a single voter.
+    file_problem: str = ""  # Empty if the node has all of the group's files, by `topology_revision`.
 
 
 class Override(msgspec.Struct, frozen=True):

@@ -53,9 +53,10 @@ class MemberEvictor:
         candidates = self._list_absent_members(members, reports, len(active_names), elapsed_seconds)
         if self._is_group_complete(topology, members, reports):
             candidates = [member for member in members if member.name not in active_names]
-            if not candidates and (
-                departed_names := set(topology.groups[self._group.index]) - set(active_names)
-            ):
+            departed_names = set(topology.groups[self._group.index]) - set(active_names)
+            # A leaving node serves its copies of files until it departs.
+            lacks_files = any(report.file_problem for name in active_names if (report := reports[name]))
+            if departed_names and not candidates and not lacks_files:
                 await self._record_departure(departed_names)
         if not candidates or await self._group.list_members() != members:
             return

@@ -32,7 +32,7 @@ from splitrank.cluster.etcd.raft_log import (
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_environment, get_random
 from splitrank.errors import SplitRankError
-from splitrank.membership.placement import get_client_url, get_peer_url
+from splitrank.membership.placement import get_client_url, get_group_directory, get_peer_url
 from splitrank.runtime.checksummed_json import encode_checksummed, is_corrupt
 from splitrank.runtime.files import get_file_stamp, sync_directory, write_atomically
 from splitrank.runtime.processes import stop_process
@@ -139,7 +139,7 @@ class EtcdProcess:
         self._group_index = group_index
         self._process: asyncio.subprocess.Process | None = None
         self._log_task: tuple[object, asyncio.Future[RaftLog | None]] | None = None
-        self.directory = config.data_directory / "store" / f"group-{group_index}"
+        self.directory = get_group_directory(config, group_index)
         self._members_path = self.directory / "members.json"
         # Exists until the members of a reseeded log are recorded. Not empty if the reseed may lose writes.
         self._reseed_marker_path = self.directory / _RESEED_MARKER_PATH

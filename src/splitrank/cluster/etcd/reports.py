@@ -5,10 +5,12 @@ from collections.abc import Awaitable, Callable, Mapping
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from splitrank.cluster.etcd.decision_table import MemberReport, Override
 from splitrank.cluster.peers import PeerClient
 from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.files.maintenance import FileHolder
 from splitrank.membership.placement import get_group_nodes
 
 _REPORT_PATH = "/v1/store-groups/{}"
@@ -17,15 +19,19 @@ _NO_LOG_PARAMETER = "no-log"
 ReportHandler = Callable[[Override | None, bool], Awaitable[MemberReport]]
 
 
-def create_report_routes(handlers: Mapping[int, ReportHandler]) -> list[web.RouteDef]:
+def create_report_routes(
+    handlers: Mapping[int, ReportHandler], file_holders: Mapping[int, FileHolder] = {}
+) -> list[web.RouteDef]:
     """GET returns a group's report. POST does too, and also carries the operator's override."""
 
     async def handle_request(request: web.Request) -> web.Response:
-        handler = handlers.get(int(request.match_info["index"]))
+        handler = handlers.get(group_index := int(request.match_info["index"]))
         if handler is None:
             raise web.HTTPNotFound
         override = msgspec.json.decode(await request.read() or b"null", type=Override | None)
         report = await handler(override, _NO_LOG_PARAMETER not in request.query)
+        if holder := file_holders.get(group_index):
+            report = replace(report, file_problem=holder.get_problem())
         return web.Response(body=msgspec.json.encode(report))
 
     return [route(_REPORT_PATH.format("{index:[0-9]}"), handle_request) for route in (web.get, web.post)]

@@ -29,6 +29,13 @@ class MemberStatus(msgspec.Struct, frozen=True):
         return self.state in VOTING_STATES
 
 
+def get_own_state(report: MemberReport) -> str:
+    """A disk is rebuilt only once it also has the group's files."""
+    if report.state in VOTING_STATES and report.file_problem:
+        return f"{report.state}, but {report.file_problem}"
+    return report.state
+
+
 def _get_state(name: str, reports: Mapping[str, MemberReport | None]) -> str:
     """A member's own state may be that of a second group, or predate its removal."""
     if (report := reports[name]) is None:
@@ -41,7 +48,7 @@ def _get_state(name: str, reports: Mapping[str, MemberReport | None]) -> str:
             each.name == name and each.is_voter for each in leader.members
         ):
             return f"follower, but {leader_name} does not list it as a voter"
-    return report.state
+    return get_own_state(report)
 
 
 async def fetch_member_statuses(config: NodeConfig) -> list[MemberStatus]:

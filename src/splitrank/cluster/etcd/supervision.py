@@ -49,7 +49,9 @@ from splitrank.cluster.etcd.status import VOTING_STATES
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, get_random, get_unix_time
 from splitrank.errors import SplitRankError
+from splitrank.files.keeper import delete_foreign_copies
 from splitrank.membership.connections import open_stores, open_topology_store
+from splitrank.membership.file_holders import get_files_directory
 from splitrank.membership.placement import get_client_url
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.events import discard_future
@@ -317,6 +319,9 @@ class MemberSupervisor:
             await self._leave_group(members)
             other_members = tuple(member for member in members if member.name != name)
             log = await self._process.read_log()
+            if action is Action.REBUILD and log and log.cluster_id != self._group.cluster_id:
+                files_directory = get_files_directory(self._config, self._group_index)
+                await delete_foreign_copies(self._group.store, files_directory)
             # Otherwise the loss of that voter during the rebuild would leave no copy.
             retains_copy = sum(member.is_voter for member in other_members) == 1 and bool(
                 log and log.cluster_id == self._group.cluster_id

@@ -5,11 +5,12 @@ import functools
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from contextvars import copy_context
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import Any
 from urllib.parse import urlsplit
 
+from splitrank.environment.virtual.disk import VirtualDisk
 from splitrank.environment.virtual.scheduler import ScheduledLoop, Scheduler
 
 _LOCAL_DELAY_SECONDS = 0.00005
@@ -32,6 +33,7 @@ class Host:
     monotonic_offset_seconds: float = 0.0
     clock_skew_seconds: float = 0.0  # Of its Unix time.
     is_connected: bool = True
+    disk: VirtualDisk = field(default_factory=VirtualDisk)
 
 
 class Network:

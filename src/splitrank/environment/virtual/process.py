@@ -75,6 +75,7 @@ class VirtualProcess(SocketOwner):
         environment = Environment(
             clock=clock,
             random=Random(self.scheduler.random.getrandbits(64)),
+            disk=host.disk,
             lock_file=self._lock_file,
             open_virtual_channel=VirtualChannel,
         )
@@ -162,11 +163,14 @@ class VirtualProcess(SocketOwner):
         """`function` runs atomically after a random delay, even if its caller was cancelled meanwhile."""
 
         def run_function() -> None:
+            self.host.disk.take_delay()
             try:
                 finish, value = future.set_result, function(*arguments)
             except Exception as error:
                 finish, value = future.set_exception, error
-            if not future.done():
+            if delay_seconds := self.host.disk.take_delay():
+                self.call_later(delay_seconds, lambda: future.done() or finish(value))
+            elif not future.done():
                 finish(value)
 
         future = self.create_future()

@@ -26,7 +26,7 @@ class Machine:
         self.node = node
         self.disks: MachineDisks | None = None
         self.is_lost = False
-        self.fault_count = 0
+        self.fault_count = self.disk_loss_count = 0
         self._network = network
         self._lock = asyncio.Lock()
         self._stop_count = self._pause_count = 0
@@ -62,6 +62,7 @@ class Machine:
     def erase_disk(self) -> None:
         """Keep the data and store directories themselves: removing a mount point would unmount it."""
         store_directory = self._get_store_directory()
+        self.disk_loss_count += 1
         for path in [*store_directory.glob("*"), *store_directory.parent.glob("*")]:
             if not path.is_dir():
                 path.unlink()
@@ -94,12 +95,16 @@ class Machine:
                     await self.disks.stop_delays()
                     self.disks.cut_power()
                 await (self.node.stop() if is_graceful else self.node.kill())
-                if drop_unsynchronized and self.disks:
-                    await self.disks.remount()
+                if drop_unsynchronized:
+                    await self._drop_unsynchronized_writes()
             yield
         finally:
             self._stop_count -= 1
             await self.start_if_due()
+
+    async def _drop_unsynchronized_writes(self) -> None:
+        if self.disks:
+            await self.disks.remount()
 
     async def destroy(self) -> None:
         async with self.keep_stopped(is_silent=True):

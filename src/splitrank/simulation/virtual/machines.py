@@ -98,6 +98,13 @@ class _VirtualMachine(Machine):
         result: ResultT = process.main_task.result()
         return result
 
+    async def _drop_unsynchronized_writes(self) -> None:
+        get_node_host(self.node).disk.lose_power(get_current_process().scheduler.random)
+
+    def erase_disk(self) -> None:
+        super().erase_disk()
+        get_node_host(self.node).disk.forget_changes()
+
     def _add_clock_offset(self, seconds: float) -> None:
         get_node_host(self.node).clock_skew_seconds += seconds
 
@@ -122,7 +129,7 @@ class VirtualFaults(ServerFaults):
         )
 
     async def _create_disks(self, machine: Machine) -> None:
-        """A machine's files are in a plain directory, and only etcd's commit index is unsynchronized."""
+        """Only the writes to its host's VirtualDisk, and etcd's commit index, can be unsynchronized."""
 
     @contextlib.asynccontextmanager
     async def _apply_fault(self, event: TimelineEvent, machine: Machine) -> AsyncIterator[None]:

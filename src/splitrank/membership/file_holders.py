@@ -1,0 +1,133 @@
+"""A store node's connections to the holders of a group's files, on their supervisors' listeners."""
+
+import contextlib
+from collections.abc import AsyncIterator, Callable, Sequence
+from http import HTTPStatus
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+
+from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.errors import SplitRankError
+from splitrank.files.directory import FileDirectory
+from splitrank.files.entries import FileEntry
+from splitrank.files.format import Content, DamagedFileError
+from splitrank.files.holders import Holder, HolderSet, HolderStoppedError, SpacePriority
+from splitrank.membership.placement import get_group_directory
+from splitrank.membership.topology import Topology, get_topology, read_topology
+from splitrank.runtime.secrets import SecretFiles
+from splitrank.runtime.tls import create_mutual_tls_context
+from splitrank.store.compatibility import FILES_FORMAT, read_cluster_format
+from splitrank.store.interface import Store, StoreUnavailableError
+from splitrank.store.quota import StoreFullError
+
+FILES_PATH_PREFIX = "/v1/files/"
+PURGE_NAME = "purge"
+ERROR_BY_STATUS: dict[int, type[SplitRankError]] = {
+    HTTPStatus.GONE: DamagedFileError,
+    HTTPStatus.INSUFFICIENT_STORAGE: StoreFullError,
+}
+_CONNECTION_TIMEOUT_SECONDS = 2.0
+_PURGE_TIMEOUT_SECONDS = 30.0
+_KEEPALIVE_SECONDS = 3600.0  # aiohttp reads the system's clock for it, so it must outlast a simulation.
+_WRITE_BYTES = 256 << 10  # The event loop encrypts this much at a time.
+
+
+def get_files_directory(config: NodeConfig, group_index: int) -> Path:
+    return get_group_directory(config, group_index) / "files"
+
+
+class _RemoteHolder(Holder):
+    def __init__(
+        self, node: NodeAddress, group_index: int, get_session: Callable[[], aiohttp.ClientSession]
+    ) -> None:
+        self.name = node.name
+        self._url = f"https://{node.host}:{node.store_report_port}{FILES_PATH_PREFIX}{group_index}/"
+        self._get_session = get_session
+
+    async def _send_request(
+        self,
+        method: str,
+        name: str,
+        parameters: dict[str, int],
+        create_body: Callable[[], Any] = lambda: None,
+        timeout_seconds: float | None = None,
+    ) -> bytes:
+        async def send_once() -> bytes:
+            timeout = aiohttp.ClientTimeout(timeout_seconds, sock_connect=_CONNECTION_TIMEOUT_SECONDS)
+            async with self._get_session().request(
+                method, self._url + name, params=parameters, data=create_body(), timeout=timeout
+            ) as response:
+                body = await response.read()
+            if response.status != HTTPStatus.OK:
+                error_type = ERROR_BY_STATUS.get(response.status, StoreUnavailableError)
+                raise error_type(body.decode(errors="replace"))
+            return body
+
+        try:
+            # A connection that was kept alive may predate a restart of the holder's machine.
+            with contextlib.suppress(aiohttp.ServerDisconnectedError, aiohttp.ClientOSError):
+                return await send_once()
+            return await send_once()
+        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
+            raise HolderStoppedError(f"no connection ({error})") from error
+        except (aiohttp.ClientError, OSError) as error:
+            raise StoreUnavailableError(f"no answer ({type(error).__name__}: {error})") from error
+
+    async def read_range(self, entry: FileEntry, offset: int, length: int) -> bytes:
+        return await self._send_request("GET", entry.name, {"offset": offset, "length": length})
+
+    async def store_copy(self, entry: FileEntry, content: Content, priority: SpacePriority) -> None:
+        async def generate_body() -> AsyncIterator[bytes]:
+            for offset in range(0, len(content), _WRITE_BYTES):
+                yield bytes(content[offset : offset + _WRITE_BYTES])
+
+        await self._send_request("POST", entry.name, {"priority": priority.value}, generate_body)
+
+    async def purge_copies(self) -> bool:
+        body = await self._send_request("POST", PURGE_NAME, {}, timeout_seconds=_PURGE_TIMEOUT_SECONDS)
+        return body == b"true"
+
+
+class GroupHolderSet(HolderSet):
+    """A group's holders are its nodes in the topology, whether or not their members vote."""
+
+    def __init__(self, config: NodeConfig, group_index: int, control: Store) -> None:
+        self._config, self._group_index, self._control = config, group_index, control
+        self._holders: dict[NodeAddress, Holder] = {}
+        self._session: aiohttp.ClientSession | None = None
+        self.local_path = get_files_directory(config, group_index)
+        self.local_disk = FileDirectory(self.local_path)
+
+    def _get_session(self) -> aiohttp.ClientSession:
+        if self._session is None:
+            context = create_mutual_tls_context(SecretFiles(self._config.secrets_directory), is_server=False)
+            connector = aiohttp.TCPConnector(ssl=context, keepalive_timeout=_KEEPALIVE_SECONDS)
+            self._session = aiohttp.ClientSession(connector=connector)
+        return self._session
+
+    def _list_holders(self, topology: Topology, *, includes_leaving: bool) -> list[Holder]:
+        index = self._group_index
+        names = topology.groups[index] if includes_leaving else topology.list_active_members(index)
+        nodes = [node for node in topology.nodes if node.name in names]
+        for node in nodes:
+            if node not in self._holders:
+                self._holders[node] = _RemoteHolder(node, index, self._get_session)
+        return [
+            self._holders[node] for node in sorted(nodes, key=lambda node: node.name != self._config.name)
+        ]
+
+    async def is_writable(self) -> bool:
+        return await read_cluster_format(self._control) >= FILES_FORMAT
+
+    async def read_active_holders(self) -> Sequence[Holder]:
+        _, topology = await read_topology(self._config, self._control)
+        return self._list_holders(topology, includes_leaving=False)
+
+    def list_known_holders(self, *, includes_leaving: bool) -> Sequence[Holder]:
+        return self._list_holders(get_topology(self._config), includes_leaving=includes_leaving)
+
+    async def close(self) -> None:
+        if self._session:
+            await self._session.close()

@@ -1,0 +1,160 @@
+"""Faults of the copies of files, and a writer of files whose contents the ledger knows."""
+
+import asyncio
+import contextlib
+import logging
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+from random import Random
+from typing import NoReturn
+
+from splitrank.config.node import NodeConfig
+from splitrank.errors import SplitRankError
+from splitrank.files.client import FileStore
+from splitrank.files.entries import get_entry_range
+from splitrank.files.format import PAGE_BYTES
+from splitrank.files.holders import FileUnavailableError
+from splitrank.files.keeper import read_file_list
+from splitrank.files.maintenance import FileHolder
+from splitrank.membership.connections import open_stores
+from splitrank.simulation.scenarios.file_invariants import FileChecker, get_copy_path
+from splitrank.simulation.scenarios.ledger import Ledger, get_true_time
+from splitrank.simulation.server_faults.injector import ServerFaults
+from splitrank.simulation.virtual.machines import get_node_host
+from splitrank.store.fencing import fence_store
+from splitrank.store.stores import Stores
+
+_SCRUB_CYCLE_SECONDS = 10.0
+_FAULT_SECONDS = (0.5, 3.0, 15.0)
+_KEYS = ("test/a", "test/b", "test/c")
+_FILE_SIZES = (1, 100, PAGE_BYTES, 3 * PAGE_BYTES + 1)
+
+logger = logging.getLogger(__name__)
+
+
+@contextlib.contextmanager
+def override_attribute(owner: object, name: str, value: object) -> Iterator[None]:
+    earlier_value = getattr(owner, name)
+    setattr(owner, name, value)
+    try:
+        yield
+    finally:
+        setattr(owner, name, earlier_value)
+
+
+def shorten_scrub_cycle() -> contextlib.AbstractContextManager[None]:
+    return override_attribute(FileHolder, "max_scrub_cycle_seconds", _SCRUB_CYCLE_SECONDS)
+
+
+def damage_copy(rng: Random, path: Path) -> str:
+    """Return the kind of damage."""
+    content = bytearray(original := path.read_bytes())
+    offset = rng.randrange(len(content))
+    start = offset - offset % PAGE_BYTES
+    page = content[start : start + PAGE_BYTES]
+    match kind := rng.choice(("bit", "zeros", "exchange", "truncation", "other file", "deletion")):
+        case "zeros":
+            content[start : start + PAGE_BYTES] = bytes(len(page))
+        case "exchange":
+            content[start : start + len(page)], content[: len(page)] = content[: len(page)], page
+        case "truncation":
+            del content[offset:]
+        case "other file":
+            content[:] = rng.choice(sorted(path.parent.iterdir())).read_bytes()
+    if content == original:
+        content[offset] ^= 1 << rng.randrange(8)
+    path.unlink()  # A process may have mapped the file, and this one must not get its SIGBUS.
+    if kind != "deletion":
+        path.write_bytes(content)
+    return kind
+
+
+class FileFaults:
+    def __init__(
+        self, faults: ServerFaults, stores: Stores, checker: FileChecker, rng: Random, counts: Counter[str]
+    ) -> None:
+        self._faults, self._stores, self._checker, self._rng, self._counts = (
+            faults,
+            stores,
+            checker,
+            rng,
+            counts,
+        )
+        self.spares_first_machine = False  # For a timeline in which it may be the only survivor.
+
+    async def _damage_copies(self) -> None:
+        """A copy is damaged only while every holder has one, so that a disk may be lost besides."""
+        rng, checker = self._rng, self._checker
+        group_index = rng.randrange(len(self._stores.groups))
+        entries = list((await read_file_list(self._stores.groups[group_index])).entries.values())
+        machines = checker.list_machines((await checker.read_topology()).groups[group_index])
+        target = rng.choice([each for each in machines if each.index or not self.spares_first_machine])
+        for entry in rng.sample(entries, rng.choice((min(len(entries), 1), len(entries)))):
+            if all(
+                not each.is_lost and checker.has_valid_copy(each, group_index, entry) for each in machines
+            ):
+                checker.damaged_paths.add(path := get_copy_path(target, group_index, entry))
+                logger.info("%s of %s on %s", damage_copy(rng, path), entry.key, target.node.config.name)
+                self._counts["fault damaged_file"] += 1
+
+    async def _impair_disk(self) -> None:
+        """This affects files only: etcd's simulation has its own disk."""
+        rng = self._rng
+        machine, kind = rng.choice(self._faults.machines), rng.choice(("full", "filling", "slow"))
+        disk = get_node_host(machine.node).disk
+        logger.info("the disk of %s is %s for files", machine.node.config.name, kind)
+        self._counts[f"fault {kind}_file_disk"] += 1
+        try:
+            if kind == "full":
+                disk.free_bytes = 0
+            elif kind == "filling":
+                disk.writable_bytes = rng.randrange(2 * PAGE_BYTES)
+            else:
+                disk.sync_seconds = rng.choice((0.05, 0.5, 3.0))
+            await asyncio.sleep(rng.choice(_FAULT_SECONDS))
+        finally:
+            disk.end_faults()
+
+    async def inject_faults(self, mean_gap_seconds: float) -> NoReturn:
+        while True:
+            await asyncio.sleep(self._rng.expovariate(1 / mean_gap_seconds))
+            with contextlib.suppress(SplitRankError):
+                await self._rng.choice((self._damage_copies, self._impair_disk))()
+
+
+class FileCommands:
+    """Each key is a register in the ledger, whose value is a file's content."""
+
+    def __init__(self, checker: FileChecker, ledger: Ledger, rng: Random) -> None:
+        self._checker, self._ledger, self._rng = checker, ledger, rng
+
+    async def change_file(self, config: NodeConfig) -> None:
+        rng, key = self._rng, self._rng.choice(_KEYS)
+        async with await open_stores(config) as stores:
+            files = FileStore(store := await fence_store(stores.control))
+            if rng.random() < 0.2:
+                with self._ledger.record_write({f"file {key}": None}):
+                    await store.commit(
+                        expected={}, puts={}, deleted_ranges=[get_entry_range(key, f"{key}\0")]
+                    )
+                await files.purge_files()
+            elif await files.is_writable():
+                content = rng.randbytes(rng.choice(_FILE_SIZES))
+                with self._ledger.record_write({f"file {key}": content}):
+                    topology, replaced = await self._checker.read_topology(stores), await files.get_entry(key)
+                    if (entry := await files.put_file(key, content, replaces=replaced)) is None:
+                        raise SplitRankError(f"another command has changed the file {key}")
+                await self._checker.check_entries(stores, topology, 0, [entry])
+
+    async def check_files(self, stores: Stores) -> None:
+        """Call this once the cluster has healed."""
+        files = FileStore(stores.control)
+        for key in _KEYS:
+            start_time, entry = get_true_time(), await files.get_entry(key)
+            try:
+                content = await files.read_file(entry) if entry else None
+            except FileUnavailableError as error:
+                self._ledger.expect("listed files stay readable", False, str(error))
+            else:
+                self._ledger.check_read("listed files stay readable", f"file {key}", content, start_time)

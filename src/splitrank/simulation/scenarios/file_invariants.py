@@ -1,0 +1,148 @@
+"""The invariants of the store's files, judged from the nodes' disks. See journal/store-at-scale.md."""
+
+import asyncio
+import contextlib
+import hashlib
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import NoReturn
+
+from splitrank.cluster.etcd.status import fetch_member_statuses
+from splitrank.errors import SplitRankError
+from splitrank.files.client import FileStore
+from splitrank.files.entries import FileEntry, parse_name
+from splitrank.files.format import DamagedFileError, get_final_name, read_local_file
+from splitrank.files.keeper import read_file_list
+from splitrank.membership.file_holders import get_files_directory
+from splitrank.membership.topology import Topology, read_topology
+from splitrank.runtime.files import get_file_stamp
+from splitrank.simulation.scenarios.ledger import Ledger, get_true_time
+from splitrank.simulation.server_faults.injector import ServerFaults
+from splitrank.simulation.server_faults.machine import Machine
+from splitrank.simulation.virtual.machines import get_node_host
+from splitrank.store.stores import Stores
+
+_POLL_INTERVAL_SECONDS = 1.0
+_HEALING_TIMEOUT_SECONDS = 200.0  # For two cycles of the scrubber, and the expiry of a killed backup's hold.
+
+
+def get_copy_path(machine: Machine, group_index: int, entry: FileEntry) -> Path:
+    return get_files_directory(machine.node.config, group_index) / entry.name
+
+
+class FileChecker:
+    """A bad disk counts as a copy until its node has reported that it is complete."""
+
+    def __init__(self, faults: ServerFaults, stores: Stores, ledger: Ledger) -> None:
+        self._faults, self._stores, self._ledger = faults, stores, ledger
+        # By machine and group: the machine's `disk_loss_count` when it last reported to be complete.
+        self._rebuilt_loss_counts: dict[tuple[int, int], int] = {}
+        self._valid_stamps: dict[Path, object] = {}
+        self.damaged_paths: set[Path] = set()  # By a fault, and not yet seen to be repaired.
+
+    def has_valid_copy(self, machine: Machine, group_index: int, entry: FileEntry) -> bool:
+        path = get_copy_path(machine, group_index, entry)
+        if (stamp := get_file_stamp(path)) is None or not get_node_host(machine.node).disk.is_durable(path):
+            return False
+        if self._valid_stamps.get(path) != stamp or path in self.damaged_paths:
+            try:
+                if not hashlib.sha256(read_local_file(path)).hexdigest().startswith(entry.digest):
+                    return False
+            except DamagedFileError:
+                return False
+            self._valid_stamps[path] = stamp
+            self.damaged_paths.discard(path)
+        return True
+
+    def list_machines(self, names: Iterable[str]) -> list[Machine]:
+        return [machine for machine in self._faults.machines if machine.node.config.name in set(names)]
+
+    async def read_topology(self, stores: Stores | None = None) -> Topology:
+        """Another process than the harness must pass its own `stores`."""
+        return (await read_topology(self._faults.cluster.config, (stores or self._stores).control))[1]
+
+    async def record_rebuilt_disks(self) -> None:
+        loss_counts = {machine.node.config.name: machine.disk_loss_count for machine in self._faults.machines}
+        for status in await fetch_member_statuses(self._faults.cluster.config):
+            for machine in self.list_machines([status.node_name] if status.is_voting else []):
+                if status.node_name in loss_counts:
+                    self._rebuilt_loss_counts[machine.index, status.group_index] = loss_counts[
+                        status.node_name
+                    ]
+
+    def _is_copy_excused(self, machine: Machine, group_index: int, entry: FileEntry) -> bool:
+        return (
+            machine.is_lost
+            or self._rebuilt_loss_counts.get((machine.index, group_index)) != machine.disk_loss_count
+            or get_copy_path(machine, group_index, entry) in self.damaged_paths
+        )
+
+    def list_lacking_names(self, topology: Topology, group_index: int, entry: FileEntry) -> list[str]:
+        """Return the nodes that lack a copy, if so many do that no majority has one."""
+        names = topology.groups[group_index]
+        lacking_names = [
+            machine.node.config.name
+            for machine in self.list_machines(names)
+            if not self.has_valid_copy(machine, group_index, entry)
+            and not self._is_copy_excused(machine, group_index, entry)
+        ]
+        is_majority = 2 * (len(names) - len(lacking_names)) > len(topology.list_active_members(group_index))
+        return [] if is_majority else lacking_names
+
+    async def check_entries(
+        self, stores: Stores, topology: Topology, group_index: int, entries: Iterable[FileEntry]
+    ) -> None:
+        """`entries` were listed before this call, and `topology` was read before it."""
+        verdicts = [(entry, self.list_lacking_names(topology, group_index, entry)) for entry in entries]
+        for entry, lacking_names in verdicts:
+            if lacking_names and (
+                await FileStore(stores.groups[group_index]).get_entry(entry.key) != entry
+                or await self.read_topology(stores) != topology
+            ):
+                continue
+            self._ledger.expect(
+                "a majority has each listed file", not lacking_names, f"{lacking_names} lack {entry.name}"
+            )
+
+    async def watch_files(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            with contextlib.suppress(SplitRankError):
+                await self.record_rebuilt_disks()
+                for group_index, store in enumerate(self._stores.groups):
+                    if entries := (await read_file_list(store)).entries.values():
+                        await self.check_entries(
+                            self._stores, await self.read_topology(), group_index, entries
+                        )
+
+    def list_copy_paths(self) -> Iterator[Path]:
+        """Yield every file in the directories of the remaining machines."""
+        for machine in self._faults.machines:
+            for group_index in range(0 if machine.is_lost else len(self._stores.groups)):
+                yield from sorted(get_files_directory(machine.node.config, group_index).glob("*"))
+
+    async def _list_differences(self) -> list[str]:
+        differences, topology = [], await self.read_topology()
+        for group_index, store in enumerate(self._stores.groups):
+            if not await FileStore(store).purge_files():
+                return ["a hold keeps deleted files"]
+            file_list = await read_file_list(store)
+            for machine in self.list_machines(topology.groups[group_index]):
+                name = (config := machine.node.config).name
+                differences += [
+                    f"{name} lacks {entry.name}"
+                    for entry in file_list.entries.values()
+                    if not self.has_valid_copy(machine, group_index, entry)
+                ]
+                for path in sorted(get_files_directory(config, group_index).glob("*")):
+                    final_name = path.name if parse_name(path.name) else get_final_name(path.name)
+                    if path.name not in file_list.entries and final_name not in file_list.pending:
+                        differences.append(f"{name} keeps {path.name}")
+        return differences
+
+    async def check_healed(self) -> None:
+        """Every holder must come to have exactly the listed files, apart from those that are being sent."""
+        deadline = get_true_time() + _HEALING_TIMEOUT_SECONDS
+        while (differences := await self._list_differences()) and get_true_time() < deadline:
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        self._ledger.expect("holders end with exactly the listed files", not differences, str(differences))
