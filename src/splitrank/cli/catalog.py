@@ -55,7 +55,9 @@ app = typer.Typer(
 )
 app.add_typer(previews.app)
 
-FileArgument = Annotated[Path, typer.Argument(help="A catalog file; see docs/backend/catalog-files.md.")]
+FileArgument = Annotated[
+    Path, typer.Argument(help="A file, or - for standard input; see docs/backend/catalog-files.md.")
+]
 SourceVersionOption = Annotated[
     int | None,
     typer.Option(metavar="N", help="The version in the shop's own system. Higher ones take precedence."),

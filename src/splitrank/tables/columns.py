@@ -3,10 +3,13 @@
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from operator import itemgetter
 
-from splitrank.tables.delimited import Table, TableError
+from splitrank.tables.delimited import ColumnType, Table, TableError
 
 Row = Sequence[str]  # One cell for each field of the format, in the order of its ColumnNames.
 ColumnNames = Mapping[str, tuple[str, ...]]  # The recognized column names of each field, preferred first.
+
+_LIST_FIELDS = frozenset({"regions", "region", "vector"})
+_ROW_LIST_NAMES = frozenset({"variants", "variations", "offers", "items", "lineitems", "lines", "products"})
 
 
 def find_columns(
@@ -33,7 +36,21 @@ def find_columns(
             if index is not None and index not in indexes.values():
                 indexes[field] = index
                 break
+    _check_lists(table, indexes, option_name)
     return indexes
+
+
+def _check_lists(table: Table, indexes: Mapping[str, int], option_name: str) -> None:
+    """The text of a list is no title or identifier, and nested variants or items would be lost."""
+    for name, normalized_name, kind in zip(table.header, table.normalized_header, table.types, strict=True):
+        if kind is ColumnType.RECORDS and normalized_name in _ROW_LIST_NAMES:
+            raise TableError(f"the column {name[:60]!r} holds lists of records; write a row for each of them")
+    for field, index in indexes.items():
+        if table.types[index] in (ColumnType.LIST, ColumnType.RECORDS) and field not in _LIST_FIELDS:
+            raise TableError(
+                f"the column {table.header[index][:60]!r} holds lists, but {field} is one value; pass"
+                f" {option_name} {field}=NAME for another column, or {option_name} {field}= to ignore it"
+            )
 
 
 def select_columns(

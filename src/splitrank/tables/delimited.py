@@ -1,20 +1,13 @@
 """Delimited text files as spreadsheets and shop systems save them. Used for catalogs and event logs."""
 
-import codecs
 import csv
-import gzip
-import io
 import itertools
-import os
 import re
-import stat
 import unicodedata
-import zlib
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from enum import Enum, auto
 from functools import cached_property
-from pathlib import Path
 
 from splitrank.errors import SplitRankError
 
@@ -25,7 +18,6 @@ MAX_PREAMBLE_LINES = 50
 MAX_COLUMN_COUNT = 8192
 _MIN_REGULAR_LINE_COUNT = 20  # After this many complete rows, an incomplete last one indicates truncation.
 _FIRST_ROW_COUNT = 100
-_BINARY_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")  # ZIP, which includes .xlsx, and .xls.
 
 # Tab-separated exports seldom quote, so a field such as `"Classic" fit` is literal text.
 _LITERAL_QUOTE_FIELD = re.compile(r'(?<![^\t])"[^"\t]+"[^"\t\r\n][^\t\r\n]*')
@@ -42,17 +34,42 @@ def normalize_name(name: str) -> str:
     return re.sub(r"[\W_]+", "", unicodedata.normalize("NFKC", name).casefold())
 
 
-class Table:
-    """The header and the rows of a delimited file."""
+class ColumnType(Enum):
+    TEXT = auto()
+    NUMBER = auto()  # Its decimal separator is a point.
+    LIST = auto()  # Its cells are JSON arrays.
+    RECORDS = auto()  # Likewise, of objects.
 
-    def __init__(self, header: list[str], header_line: int, separator: str, lines: Iterator[str]) -> None:
+
+class _AbsentCell(str):
+    __slots__ = ()
+
+
+ABSENT_CELL: str = _AbsentCell()  # Equal to "", for a key that a record omits.
+
+
+class Table:
+    """A header and rows. Each row is its first line's number and its cells, one for each column."""
+
+    separator = ","
+    unterminated_cell: str | None = None  # The last cell, once read, if no line break follows it.
+    _header_line = 1
+
+    def __init__(
+        self,
+        header: list[str],
+        rows: Iterator[tuple[int, list[str]]],
+        *,
+        types: Sequence[ColumnType] = (),
+        has_absent_cells: bool = False,
+        has_checked_end: bool = False,
+    ) -> None:
         self.header = header
-        self.separator = separator
         self.normalized_header = [normalize_name(name) for name in header]
-        self.unterminated_cell: str | None = None  # The last cell, once read, if no line break follows it.
-        self._header_line = header_line
-        self._lines = map(_quote_literal_fields, lines) if separator == "\t" else lines
-        self._rows = self._read_rows()
+        self.types = types or [ColumnType.TEXT] * len(header)
+        self.has_absent_cells = has_absent_cells
+        self.has_checked_end = has_checked_end  # Whether the format itself shows a truncation.
+        self._rows = rows
 
     @cached_property
     def first_rows(self) -> list[list[str]]:
@@ -76,11 +93,16 @@ class Table:
     def __iter__(self) -> Iterator[tuple[int, list[str]]]:
         return self._rows
 
-    def _read_rows(self) -> Iterator[tuple[int, list[str]]]:
-        """Yield each row's first line number and its cells, one for each column, not stripped.
 
-        Empty rows, repetitions of the header, rows of totals and Markdown fences are skipped.
-        """
+class _DelimitedTable(Table):
+    def __init__(self, header: list[str], header_line: int, separator: str, lines: Iterator[str]) -> None:
+        super().__init__(header, self._read_rows())
+        self.separator = separator
+        self._header_line = header_line
+        self._lines = map(_quote_literal_fields, lines) if separator == "\t" else lines
+
+    def _read_rows(self) -> Iterator[tuple[int, list[str]]]:
+        """Empty rows, repetitions of the header, rows of totals and Markdown fences are skipped."""
         header, column_count = self.header, len(self.header)
         last_line, short_rows = "", _ShortRows(column_count)
         last_cells: deque[str] = deque(maxlen=_MIN_REGULAR_LINE_COUNT + 1)
@@ -172,64 +194,6 @@ def _check_last_cell(line_number: int, last_cells: Sequence[str]) -> None:
         )
 
 
-def is_compressed(path: Path) -> bool:
-    return path.suffix.lower() == ".gz"
-
-
-@contextmanager
-def open_bytes(path: Path) -> Iterator[io.BufferedReader | gzip.GzipFile]:
-    """Open `path`, decompressing it if its name ends in `.gz`. A read error becomes a TableError."""
-    try:
-        with gzip.open(path) if is_compressed(path) else path.open("rb") as file:
-            status = os.fstat(file.fileno())
-            yield file
-            if stat.S_ISREG(status.st_mode) and os.fstat(file.fileno()).st_size != status.st_size:
-                raise TableError("the file changed while it was read; wait until it is complete")
-    except (OSError, EOFError, zlib.error) as error:
-        raise TableError(f"cannot read the file: {getattr(error, 'strerror', None) or error}") from error
-
-
-@contextmanager
-def open_table(
-    path: Path,
-    is_header: Callable[[Sequence[str]], bool],
-    *,
-    header_description: str = "the required columns",
-    encoding: str = DEFAULT_ENCODING,
-) -> Iterator[Table]:
-    """Open the table whose header is the first line that `is_header` accepts under one of SEPARATORS.
-
-    `is_header` receives names as `normalize_name` returns them. Lines above the header are ignored.
-    """
-    csv.field_size_limit(MAX_LINE_CHARACTERS)
-    with open_bytes(path) as file:
-        if file.peek(4).startswith(_BINARY_SIGNATURES):
-            raise TableError("the file is a workbook or a ZIP archive; save it as CSV, or extract it")
-        if file.peek(2).startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
-            encoding = "utf-16"  # Excel's "Unicode Text".
-        try:
-            text_file = io.TextIOWrapper(file, encoding=encoding, newline="")
-        except LookupError as error:
-            raise TableError(f"encoding must name a text encoding, got {encoding!r}") from error
-        try:
-            yield _find_header(_read_lines(text_file), is_header, header_description)
-        except UnicodeError as error:
-            raise TableError(
-                f"the file is not {encoding.removesuffix('-sig')} text; save it as UTF-8,"
-                " or name its encoding with --encoding (such as cp1252 or shift_jis)"
-            ) from error
-
-
-def _read_lines(text_file: io.TextIOBase) -> Iterator[str]:
-    for line_number in itertools.count(1):
-        line = text_file.readline(MAX_LINE_CHARACTERS + 1)
-        if not line:
-            return
-        if len(line) > MAX_LINE_CHARACTERS:
-            raise TableError(f"line {line_number}: a line has at most {MAX_LINE_CHARACTERS} characters")
-        yield line
-
-
 def _is_filler(cells: list[str]) -> bool:
     """Return whether a row that starts with one of _FILLER_LABELS is empty, or has only numbers after it."""
     other_text = "".join(cells[1:])
@@ -252,15 +216,17 @@ def _split_header(line: str) -> Iterable[tuple[list[str], str]]:
     return sorted(splits, key=lambda split: -len(split[0]))
 
 
-def _find_header(
+def find_header(
     lines: Iterator[str], is_header: Callable[[Sequence[str]], bool], header_description: str
 ) -> Table:
+    """The header is the first line that `is_header` accepts under one of SEPARATORS."""
+    csv.field_size_limit(MAX_LINE_CHARACTERS)
     first_line = ""
     for line_number, line in enumerate(itertools.islice(lines, MAX_PREAMBLE_LINES), 1):
         first_line = first_line or line.strip()
         for cells, separator in _split_header(line):
             if is_header([normalize_name(cell) for cell in cells]):
-                return Table(cells, line_number, separator, lines)
+                return _DelimitedTable(cells, line_number, separator, lines)
     if not first_line:
         raise TableError("the file is empty")
     raise TableError(

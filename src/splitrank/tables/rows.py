@@ -10,7 +10,8 @@ from typing import TypeVar
 
 from splitrank.protocol.digests import normalize_text
 from splitrank.tables.columns import ColumnNames, Row, find_columns
-from splitrank.tables.delimited import DEFAULT_ENCODING, Table, TableError, normalize_name, open_table
+from splitrank.tables.delimited import DEFAULT_ENCODING, Table, TableError, normalize_name
+from splitrank.tables.files import open_table
 
 MAX_LINE_COUNT = 50_000_000
 IGNORED_FIELD = "ignore"  # In `TableOptions.columns`, it lists the columns that a reader must not ask about.

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from splitrank.catalog.item import CatalogError, Offer
 from splitrank.catalog.readers.dropped_values import DroppedValues
 from splitrank.catalog.readers.listings import Listing, RegionalListing
-from splitrank.catalog.readers.options import CatalogFormat, CatalogOptions
+from splitrank.catalog.readers.options import SHOP_FORMATS, CatalogFormat, CatalogOptions
 from splitrank.catalog.readers.values import check_currency, parse_flag
 from splitrank.catalog.validation import (
     MAX_ATTRIBUTE_COUNT,
@@ -69,11 +69,15 @@ class ReadContext:
         options: CatalogOptions,
         columns: Mapping[str, str],
         paths: Sequence[str],
+        *,
+        has_row_fields: bool = False,
     ) -> None:
+        # If true, a row states only its `row_fields`. The rows of a shop's export have all columns.
+        self.has_row_fields = has_row_fields and catalog_format not in SHOP_FORMATS
         self.format = catalog_format
         self.columns = columns  # The column name of each field that the file has.
         self.times = TimeParser(options.time_zone)
-        self.row_fields: frozenset[str] = frozenset()  # The elements of a feed's current item.
+        self.row_fields: frozenset[str] = frozenset()  # The elements or keys of the current row.
         self._stored_parent_ids = options.stored_parent_ids
         self.missing_parents: set[str] = set()
         self.dropped_values = DroppedValues()
@@ -160,7 +164,7 @@ class ReadContext:
 
     def has_field(self, field: str) -> bool:
         """Whether the current row has a column or an element for `field`."""
-        return field in (self.row_fields if self.format == CatalogFormat.MERCHANT_XML else self.columns)
+        return field in (self.row_fields if self.has_row_fields else self.columns)
 
     def parse_sale(
         self, sale_price: str, start: str, end: str, prefix: str = ""

@@ -47,13 +47,15 @@ class PatchBuilder:
         price_table: PriceTable,
         rows: Mapping[str, ProductRows],
         parent_fields: Collection[str],
+        *,
+        has_row_fields: bool,
     ) -> None:
         self._parent_fields = parent_fields
         self._format = catalog_format
         self._price_table = price_table
         self._rows = rows
         self._is_feed = catalog_format == CatalogFormat.MERCHANT_XML
-        self._columns = frozenset(() if self._is_feed else columns)
+        self._columns = frozenset(() if has_row_fields else columns)
         self._optional_fields = {"availability"} if "published" in columns else set()  # From a status.
         if catalog_format == CatalogFormat.WOOCOMMERCE:
             self._optional_fields = {"url"} & self._columns

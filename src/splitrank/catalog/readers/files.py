@@ -2,7 +2,7 @@
 
 import dataclasses
 import re
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -30,7 +30,8 @@ from splitrank.catalog.readers.pricing import PriceTable
 from splitrank.catalog.readers.synonym_columns import SynonymColumns
 from splitrank.catalog.readers.woocommerce_columns import check_unknown_columns
 from splitrank.tables.columns import Row, select_columns
-from splitrank.tables.delimited import TableError, is_compressed, normalize_name, open_table
+from splitrank.tables.delimited import ABSENT_CELL, ColumnType, Table, TableError, normalize_name
+from splitrank.tables.files import open_table
 
 _MAX_UNRANKED_ITEM_COUNT = 20_000  # A device holds all of a smaller catalog within a day.
 _MAX_NAME_COUNT = 10
@@ -234,7 +235,9 @@ def read_catalog(path: Path, options: CatalogOptions | None = None) -> CatalogFi
 def _read_feed(path: Path, options: CatalogOptions, overrides: dict[str, str]) -> CatalogFile:
     path_columns = list_path_columns(overrides)
     feed = merchant_xml.Feed({**flat.COLUMN_NAMES, **path_columns}, overrides)
-    context = ReadContext(CatalogFormat.MERCHANT_XML, options, feed.columns, list(path_columns))
+    context = ReadContext(
+        CatalogFormat.MERCHANT_XML, options, feed.columns, list(path_columns), has_row_fields=True
+    )
 
     def read_rows() -> Iterator[tuple[int, Row]]:
         for line_number, row, context.row_fields in feed.read_rows(path):
@@ -261,12 +264,17 @@ def _read_table(path: Path, options: CatalogOptions, overrides: dict[str, str]) 
         indexes = find_catalog_columns(table, catalog_format, {**column_names, **path_columns}, overrides)
         paths = [field for field in path_columns if field in indexes]
         columns = {field: table.header[index].strip() for field, index in indexes.items()}
-        context = ReadContext(catalog_format, options, columns, paths)
+        has_row_fields = table.has_absent_cells and options.stored_parent_ids is not None  # In an update.
+        context = ReadContext(catalog_format, options, columns, paths, has_row_fields=has_row_fields)
+        if options.decimal_separator is None and _has_numeric_prices(table, indexes):
+            options = dataclasses.replace(options, decimal_separator=".")
         is_woocommerce = catalog_format == CatalogFormat.WOOCOMMERCE
         rows = check_unknown_columns(table, indexes, overrides) if is_woocommerce else iter(table)
         synonyms = SynonymColumns(table, indexes if column_names is flat.COLUMN_NAMES else {}, overrides)
         if synonyms.fields_by_index:
             rows = synonyms.merge_cells(rows)
+        if has_row_fields:
+            rows = _record_row_fields(rows, indexes, context)
         fields = [*column_names, *paths]
         listings = read_listings(select_columns(rows, fields, indexes, defaults), context)
         used_indexes = {*indexes.values(), *synonyms.fields_by_index}
@@ -286,7 +294,10 @@ def _read_table(path: Path, options: CatalogOptions, overrides: dict[str, str]) 
         )
         row_order.finish(catalog.list_unlisted_ids())
         catalog = dataclasses.replace(
-            catalog, stock_warning=synonyms.warning, row_order=row_order, has_checked_end=is_compressed(path)
+            catalog,
+            stock_warning=synonyms.warning,
+            row_order=row_order,
+            has_checked_end=table.has_checked_end,
         )
         ends_in_price = any(
             name.endswith("price") and indexes[name] == len(table.header) - 1 for name in indexes
@@ -294,6 +305,26 @@ def _read_table(path: Path, options: CatalogOptions, overrides: dict[str, str]) 
         if ends_in_price and table.unterminated_cell:
             return dataclasses.replace(catalog, unterminated_price=(last_item_id, table.unterminated_cell))
         return catalog
+
+
+def _has_numeric_prices(table: Table, indexes: Mapping[str, int]) -> bool:
+    types = {table.types[index] for field, index in indexes.items() if field.endswith("price")}
+    return types == {ColumnType.NUMBER}
+
+
+def _record_row_fields(
+    rows: Iterable[tuple[int, list[str]]], indexes: Mapping[str, int], context: ReadContext
+) -> Iterator[tuple[int, list[str]]]:
+    """As in a request, a key that a record omits keeps its stored value."""
+    known_fields: dict[frozenset[str], frozenset[str]] = {}  # Equal sets share their memory.
+    for line_number, cells in rows:
+        fields = frozenset(field for field, index in indexes.items() if cells[index] is not ABSENT_CELL)
+        if context.has_row_fields:
+            context.row_fields = known_fields.setdefault(fields, fields)
+        elif missing_fields := indexes.keys() - fields:
+            name = context.columns[min(missing_fields)]
+            raise CatalogError(f"line {line_number}: each record of a {context.format} update needs {name!r}")
+        yield line_number, cells
 
 
 def _create_catalog(
@@ -329,6 +360,7 @@ def _create_catalog(
             price_table,
             products.rows,
             options.parent_fields.get(context.format, ()),
+            has_row_fields=context.has_row_fields,
         ),
         missing_parents=frozenset(context.missing_parents),
     )

@@ -52,7 +52,7 @@ COLUMN_NAMES: ColumnNames = {
     "brand": ("g:brand", "brand_name", "vendor", "manufacturer", "maker", "marke", "hersteller"),
     "price": ("g:price", "selling_price", "current_price", "unit_price", "regular_price", "retail_price",
               "list_price", "product_price", "price_usd", "price_eur", "price_gbp", "verkaufspreis", "preis",
-              "preis_eur"),
+              "preis_eur", "price_amount"),
     "compare_at_price": ("regular_price", "original_price", "old_price", "was_price", "streichpreis"),
     "currency": ("currency_code", "price_currency", "währung"),
     "sale_price": ("g:sale_price", "special_price", "discounted_price", "promo_price", "angebotspreis",

@@ -6,7 +6,8 @@ from xml.parsers import expat
 
 from splitrank.catalog.item import CatalogError
 from splitrank.tables.columns import ColumnNames, Row
-from splitrank.tables.delimited import MAX_COLUMN_COUNT, MAX_LINE_CHARACTERS, open_bytes
+from splitrank.tables.delimited import MAX_COLUMN_COUNT, MAX_LINE_CHARACTERS
+from splitrank.tables.files import open_bytes
 
 MAX_DEPTH = 32
 
