@@ -21,15 +21,16 @@ import uvloop
 from msgspec.structs import replace
 
 from benchmarks.serving.cluster import describe_machine, get_cpu_seconds
+from fixtures.aggregation import create_aggregator
 from fixtures.etcd import EtcdCluster
-from splitrank.aggregation.log import BaseSum, Segment, ShardLog
+from splitrank.aggregation.log import BaseSum, ShardLog
+from splitrank.aggregation.segments import Segment
 from splitrank.aggregation.shard import ShardAggregator
 from splitrank.aggregation.uploads import ROW_DTYPE, UploadTable
 from splitrank.aggregation.verdicts import UploadStatus
 from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.versions.audit import audit_version
 from splitrank.versions.erasure import erase_uploads
-from splitrank.versions.follower import VersionFollower
 from splitrank.versions.releases import publish_initial_version, publish_now
 
 UPLOADS_PER_DEVICE = 4  # In two days, at the default privacy budget.
@@ -69,7 +70,7 @@ class LogBenchmark:
 
     @contextlib.asynccontextmanager
     async def _run_aggregator(self) -> AsyncIterator[ShardAggregator]:
-        aggregator = ShardAggregator(self._config.aggregation, self._log, VersionFollower(self._stores))
+        aggregator = create_aggregator(self._config, self._stores)
         task = asyncio.create_task(aggregator.run())
         try:
             yield aggregator

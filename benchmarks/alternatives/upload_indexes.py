@@ -14,8 +14,8 @@ import psutil
 
 from benchmarks.alternatives.upload_sorted_runs import SortedRunIndex
 from benchmarks.upload_log import PEAK_BATCH_SIZE, UPLOADS_PER_DEVICE, create_uploads
-from splitrank.aggregation.index import UploadIndex
-from splitrank.aggregation.log import Segment
+from splitrank.aggregation.index.tail import TailIndex
+from splitrank.aggregation.segments import Segment
 from splitrank.aggregation.uploads import ROW_STRUCT, UploadTable
 
 _SEGMENT_SIZE = 6300
@@ -61,7 +61,7 @@ class SqliteIndex:
 
 
 def main() -> None:
-    index = {"dict": DictIndex, "sqlite": SqliteIndex, "runs": SortedRunIndex, "tables": UploadIndex}[
+    index = {"dict": DictIndex, "sqlite": SqliteIndex, "runs": SortedRunIndex, "tables": TailIndex}[
         sys.argv[1]
     ]()
     upload_count = int(sys.argv[2]) if len(sys.argv) > 2 else 5_000_000

@@ -9,8 +9,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.aggregation.index import Matches
-from splitrank.aggregation.log import Segment
+from splitrank.aggregation.index.tail import Matches
+from splitrank.aggregation.segments import Segment
 from splitrank.aggregation.uploads import UploadTable, compute_device_keys
 
 MAX_RUN_LENGTH = 1 << 20  # Bounds the pause and the temporary memory of a merge.

@@ -10,18 +10,18 @@ from msgspec.structs import replace
 
 from fixtures.aggregation import (
     cancel_task,
+    create_aggregator,
     create_table,
     create_upload,
     intercept_stores,
     is_writing,
     start_scripted_aggregator,
+    use_tiny_files,
 )
 from fixtures.seeds import list_seeds
 from fixtures.waiting import wait_until
 from splitrank.aggregation import log as log_module
 from splitrank.aggregation import shard as shard_module
-from splitrank.aggregation.log import ShardLog
-from splitrank.aggregation.shard import ShardAggregator
 from splitrank.aggregation.transport import AppendReply, create_failure_reply
 from splitrank.aggregation.verdicts import UploadStatus
 from splitrank.protocol.messages import OutcomeStatus, UploadKind, UploadRequest
@@ -54,15 +54,23 @@ def create_unreliable_network(random, late_calls):
     return intercept
 
 
+@pytest.mark.parametrize("has_files", [False, True])
 @pytest.mark.parametrize("seed", list_seeds(12, regression_seeds=(236, 438)))
-async def test_every_acknowledged_upload_has_one_position_and_one_outcome(start_harness, monkeypatch, seed):
+async def test_every_acknowledged_upload_has_one_position_and_one_outcome(
+    start_harness, monkeypatch, seed, has_files
+):
     for module in (log_module, shard_module):  # Seals would otherwise take a thousand batches.
         monkeypatch.setattr(module, "MAX_SEGMENT_BATCH_COUNT", 5)
-    harness = await start_harness(with_aggregator=False, shard_count=1, max_pending_uploads_per_device=2)
+    harness = await start_harness(
+        with_aggregator=False,
+        shard_count=1,
+        max_pending_uploads_per_device=2,
+        **(use_tiny_files(monkeypatch) if has_files else {}),
+    )
     random, late_calls = Random(seed), []
     stores = intercept_stores(harness.stores, create_unreliable_network(random, late_calls))
     followers = [VersionFollower(stores) for _ in range(3)]
-    aggregators = [ShardAggregator(harness.config.aggregation, ShardLog(stores, 0), f) for f in followers]
+    aggregators = [create_aggregator(harness.config, stores, versions=each) for each in followers]
     tasks = [harness.start_task(runner.run()) for runner in (*followers, *aggregators)]
     device_ids = [random.randbytes(16) for _ in range(40)]
     sent, answers = [], defaultdict(set)
@@ -124,6 +132,7 @@ async def test_every_acknowledged_upload_has_one_position_and_one_outcome(start_
             assert upload_answers.isdisjoint({UploadStatus.STALE, UploadStatus.CONFLICT})
             positions[request.upload_id] = position
     assert len(positions) > 10
+    assert bool(harness.list_file_copies()) == has_files
     assert set(positions) <= set(logged_ids) <= set(positions) | indeterminate_ids
     outcomes = await harness.fetch_outcomes(positions.values())
     assert {outcome.status for outcome in outcomes} <= {OutcomeStatus.COUNTED, OutcomeStatus.STALE}

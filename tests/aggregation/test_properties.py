@@ -12,10 +12,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fixtures.aggregation import create_table, create_upload
-from splitrank.aggregation import index as index_module
 from splitrank.aggregation.encoding import decode_versioned, encode_versioned
-from splitrank.aggregation.index import UploadIndex
-from splitrank.aggregation.log import BaseSum, Head, Seal, Segment, merge_segments
+from splitrank.aggregation.index import tail
+from splitrank.aggregation.index.tail import TailIndex
+from splitrank.aggregation.log import BaseSum, Head, Seal
+from splitrank.aggregation.segments import Segment, merge_segments
 from splitrank.aggregation.transport import AppendReply, AppendRequest
 from splitrank.aggregation.uploads import ROW_DTYPE, ROW_STRUCT, UploadTable
 from splitrank.aggregation.verdicts import Policy, Quota, UploadStatus, classify_uploads
@@ -80,8 +81,8 @@ def test_verdicts_equal_those_of_the_sequential_model(rounds):
     with (
         pytest.MonkeyPatch.context() as patch
     ):  # Small tables, so that buckets collide and tables are dropped.
-        patch.setattr(index_module, "_MIN_CAPACITY", 5)
-        index, log, sequence = UploadIndex(), [], 0
+        patch.setattr(tail, "_MIN_CAPACITY", 5)
+        index, log, sequence = TailIndex(), [], 0
         for round_index, (uploads, unfolded_count, fullness) in enumerate(rounds):
             deleted_sequence = max(sequence - 5, 0)
             head = Head(0, sequence, 0, deleted_sequence, 0, round_index // 5, round_index // 10)
@@ -89,7 +90,7 @@ def test_verdicts_equal_those_of_the_sequential_model(rounds):
             policy = Policy(head, RECORDS, quotas, fullness == 9)
             index.drop_through(deleted_sequence)
             table = create_table(uploads)
-            classification = classify_uploads(table, index, policy)
+            classification = classify_uploads(table, index.find_matches(table), policy)
             actual = [
                 (verdict, batch if verdict in (UploadStatus.ACCEPTED, UploadStatus.DUPLICATE) else None)
                 for verdict, batch in zip(
@@ -108,7 +109,7 @@ def test_index_finds_exactly_each_devices_uploads_across_tables():
     rows = np.zeros(len(device_numbers), ROW_DTYPE)
     rows["device_id"][:, 1] = device_numbers.astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
     rows["upload_id"][:, 0] = np.arange(len(rows))
-    uploads, index = UploadTable(rows.tobytes(), [b"\x01"] * len(rows)), UploadIndex()
+    uploads, index = UploadTable(rows.tobytes(), [b"\x01"] * len(rows)), TailIndex()
     for start in range(0, len(rows), 5000):
         index.add_segment(Segment(start // 1000 + 1, [1000] * 5, uploads.slice_rows(start, start + 5000)))
     matches = index.find_matches(uploads.slice_rows(0, 200))
@@ -176,9 +177,9 @@ def test_mutation_under_a_valid_checksum_is_refused_or_usable(message, offset, r
         assert type(decoded) is type(message)
         if isinstance(decoded, AppendRequest):
             policy = Policy(Head(), RECORDS, (Quota(0, 1),), is_store_full=False)
-            assert len(classify_uploads(decoded.uploads, UploadIndex(), policy).verdicts) == len(
-                decoded.uploads
-            )
+            assert len(
+                classify_uploads(decoded.uploads, TailIndex().find_matches(decoded.uploads), policy).verdicts
+            ) == len(decoded.uploads)
 
 
 def test_no_two_one_byte_payloads_share_a_checksum():

@@ -11,7 +11,7 @@ from splitrank.files.entries import PENDING_PREFIX, STORE_ID_KEY, get_entry_rang
 from splitrank.files.holders import PART_BYTES, FileLostError, SpacePriority
 from splitrank.files.local import attach_local_holder
 from splitrank.store.fencing import FencedError, fence_store, require_recovery
-from splitrank.store.interface import StoreUnavailableError, get_prefix_range
+from splitrank.store.interface import get_prefix_range
 from splitrank.store.quota import StoreFullError
 from splitrank.store.sqlite import SqliteStore
 
@@ -109,8 +109,7 @@ async def test_holder_refuses_a_file_whose_pending_record_was_deleted(store):
     run_around_transfer(
         store, before=lambda: store.commit(expected={}, puts={}, deleted_ranges=deleted_ranges)
     )
-    with pytest.raises(StoreUnavailableError, match="deleted before it arrived"):
-        await FileStore(store).put_file("shards/3/1", b"an erased device")
+    assert await FileStore(store).put_file("shards/3/1", b"an erased device") is None
     assert list_names(store) == []
 
 

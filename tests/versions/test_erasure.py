@@ -4,14 +4,20 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from fixtures.aggregation import create_table, create_upload, erase_stores, intercept_stores
+from fixtures.aggregation import (
+    create_aggregator,
+    create_table,
+    create_upload,
+    erase_stores,
+    intercept_stores,
+    use_tiny_files,
+)
 from fixtures.cluster import create_items
 from fixtures.seeds import list_seeds
 from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.operator import Operator
 from splitrank.aggregation.log import ShardLog
-from splitrank.aggregation.shard import ShardAggregator
 from splitrank.aggregation.uploads import compute_device_keys
 from splitrank.aggregation.verdicts import UploadStatus
 from splitrank.protocol.digests import compute_digest
@@ -19,7 +25,6 @@ from splitrank.protocol.messages import UploadKind
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.versions.audit import audit_version
 from splitrank.versions.erasure import erase_uploads
-from splitrank.versions.follower import VersionFollower
 from splitrank.versions.manifests import read_manifests
 from splitrank.versions.quality import read_quality_signal
 
@@ -50,15 +55,19 @@ async def assert_erased(stores, uploads):
             assert not any(identifier[:length] in value for identifier in identifiers), key
 
 
+@pytest.mark.parametrize("has_files", [False, True])
 @pytest.mark.parametrize("seed", list_seeds(6))
-async def test_erasure_under_traffic_changes_no_version_receipt_or_count(start_harness, monkeypatch, seed):
+async def test_erasure_under_traffic_changes_no_version_receipt_or_count(
+    start_harness, monkeypatch, seed, has_files
+):
     monkeypatch.setattr("splitrank.aggregation.shard.MAX_SEGMENT_BATCH_COUNT", 2 + seed)
-    monkeypatch.setattr("splitrank.aggregation.shard._ERASURE_INTERVAL_SECONDS", 600 * (seed % 2))
+    monkeypatch.setattr("splitrank.aggregation.shard._REWRITES_INTERVAL_SECONDS", 600 * (seed % 2))
     harness = await start_harness(
         shard_count=2,
         group_count=1 + seed % 3,
         max_pending_uploads_per_device=99,
         max_daily_uploads_per_device=99,
+        **(use_tiny_files(monkeypatch) if has_files else {}),
     )
     rng = Random(seed)
     device_ids = [rng.randbytes(16) for _ in range(16)]
@@ -94,6 +103,9 @@ async def test_erasure_under_traffic_changes_no_version_receipt_or_count(start_h
     assert await harness.submit((erased[0][0], replace(erased[0][1], payload=b"\0"))) is RefusalCode.CONFLICT
     await harness.assert_counted_once(positions)
     await assert_erased(harness.stores, erased)
+    contents = [path.read_bytes() for path in harness.list_file_copies()]
+    assert bool(contents) == has_files
+    assert not any(identifier in content for identifier in list_identifiers(erased) for content in contents)
     positions.append(await harness.submit((device_ids[0], erased[0][1])))  # Another device's equal upload_id.
     await harness.assert_counted_once(positions)
     published = await read_manifests(harness.stores.control, 1, 100)
@@ -142,11 +154,9 @@ async def test_running_aggregator_drops_the_identity_from_its_index(
     start_harness, monkeypatch, retained_range_count
 ):
     monkeypatch.setattr("splitrank.aggregation.log._MAX_ERASURE_RANGE_COUNT", retained_range_count)
-    monkeypatch.setattr("splitrank.aggregation.index._MIN_CAPACITY", 16)
+    monkeypatch.setattr("splitrank.aggregation.index.tail._MIN_CAPACITY", 16)
     harness = await start_harness(shard_count=1, with_aggregator=False)
-    aggregator = ShardAggregator(
-        harness.config.aggregation, ShardLog(harness.stores, 0), VersionFollower(harness.stores)
-    )
+    aggregator = create_aggregator(harness.config, harness.stores)
     harness.start_task(aggregator.run())
     await wait_until(lambda: aggregator.is_loaded)
     uploads = [create_upload() for _ in range(64)]
@@ -155,13 +165,13 @@ async def test_running_aggregator_drops_the_identity_from_its_index(
 
     def count_indexed_identifiers():
         memory = b"".join(
-            each._entries[1 : each.entry_count + 1].tobytes() for each in aggregator._index._tables
+            each._entries[1 : each.entry_count + 1].tobytes() for each in aggregator._index.tail._tables
         )
         return sum(identifier in memory for identifier in list_identifiers(uploads[::2]))
 
     assert count_indexed_identifiers() == 64
     await erase_uploads(harness.config, harness.stores, [upload[0] for upload in uploads[::2]])
-    monkeypatch.setattr("splitrank.aggregation.shard._ERASURE_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr("splitrank.aggregation.shard._REWRITES_INTERVAL_SECONDS", 0)
     await wait_until(lambda: count_indexed_identifiers() == 0 and aggregator.is_loaded)
     reply = await aggregator.submit_uploads(create_table(uploads))
     assert set(reply.verdicts) == {UploadStatus.DUPLICATE}

@@ -21,7 +21,8 @@ from fixtures.aggregation import (
 from fixtures.kernels import get_outcome
 from fixtures.waiting import wait_until
 from splitrank.aggregation.encoding import decode_versioned, encode_versioned
-from splitrank.aggregation.log import MissingBatchError, Seal, ShardLog
+from splitrank.aggregation.log import Seal, ShardLog
+from splitrank.aggregation.segments import MissingBatchError
 from splitrank.aggregation.status import get_shard_statuses
 from splitrank.aggregation.version_records import LATEST_KEY, VersionError, VersionRecord, read_latest_record
 from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key, send_heartbeat

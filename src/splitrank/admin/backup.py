@@ -211,10 +211,14 @@ async def create_backup(operator: Operator, path: Path, report_progress: Progres
     return summary
 
 
+def _parse_shard(key: str) -> int:
+    return int(key.split("/")[1])
+
+
 def _get_destination(stores: Stores, key: str) -> Store:
     """`key` is that of a record or of a file."""
     key = key.removeprefix(ENTRY_PREFIX)
-    return stores.get_shard_store(int(key.split("/")[1])) if key.startswith(_SHARD_PREFIX) else stores.control
+    return stores.get_shard_store(_parse_shard(key)) if key.startswith(_SHARD_PREFIX) else stores.control
 
 
 async def _verify_backup(
@@ -278,6 +282,9 @@ async def _merge_records(records: AccessRecords, backup: Store) -> None:
 async def _restore_file(stores: Stores, files: BackupFiles, entry: FileEntry) -> None:
     """The file gets a new name, because a holder may be deleting the copy of an interrupted restore."""
     store, content = _get_destination(stores, entry.key), await files.read_range(entry, 0, entry.size)
+    if store.file_holders is None and entry.key.startswith(_SHARD_PREFIX):
+        await ShardLog(stores, _parse_shard(entry.key)).write_file_as_segments(entry, bytes(content))
+        return
     if store.file_holders is None:
         raise SplitRankError(f"a store in an existing etcd cannot hold the backup's file {entry.key}")
     file_store, deadline = FileStore(store), get_monotonic_time() + _FILE_TIMEOUT_SECONDS

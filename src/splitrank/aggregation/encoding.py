@@ -9,6 +9,7 @@ AGGREGATION_FORMAT = 1
 # layout is the same, but a node that predates such receipts refuses it, and so issues none of its own.
 HISTORY_FORMAT = 0x80 | AGGREGATION_FORMAT
 UPLOAD_TAG_FORMAT = 0xC0 | AGGREGATION_FORMAT
+FILED_FORMAT = 2  # Marks the end of a log's filed segments.
 
 
 class MarkedMessage(Message, frozen=True):

@@ -1,5 +1,6 @@
 """Removing the identity of devices from a shard's log, with every sum unchanged. See journal/erasure.md."""
 
+import asyncio
 from collections import defaultdict
 from collections.abc import Collection
 
@@ -7,10 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.aggregation.encoding import encode_versioned
-from splitrank.aggregation.log import Segment, ShardLog
+from splitrank.aggregation.log import ShardLog
+from splitrank.aggregation.log_files import SegmentFile
+from splitrank.aggregation.segments import Segment
 from splitrank.aggregation.sums import sum_uploads
 from splitrank.aggregation.uploads import (
     ROW_DTYPE,
+    RowArray,
     UploadTable,
     anonymize_row,
     compute_device_keys,
@@ -19,6 +23,7 @@ from splitrank.aggregation.uploads import (
 )
 from splitrank.aggregation.version_records import RecordCache
 from splitrank.errors import SplitRankError
+from splitrank.files.holders import FileLostError, FileUnavailableError
 from splitrank.protocol.messages import UploadKind
 from splitrank.store.interface import MAX_COMMIT_BYTES
 
@@ -27,6 +32,8 @@ _MAX_SEGMENT_BYTES = MAX_COMMIT_BYTES - (64 << 10)
 
 async def _erase_rows(segment: Segment, row_indices: NDArray[np.intp], records: RecordCache) -> Segment:
     """The first erased row of each batch and base version gets their total as its payload."""
+    if not len(row_indices):
+        return segment
     uploads = segment.uploads
     rows, payloads = uploads.rows.copy(), list(uploads.payloads)
     batch_indices = np.cumsum(segment.batch_sizes).searchsorted(row_indices, side="right")
@@ -50,8 +57,7 @@ class LogEraser:
         self._device_ids = set(device_ids)
         self._sorted_keys = np.sort(convert_device_ids(device_ids))
 
-    def _find_rows(self, segment: Segment) -> NDArray[np.intp]:
-        rows = segment.uploads.rows
+    def _find_rows(self, rows: RowArray) -> NDArray[np.intp]:
         keys = compute_device_keys(rows)
         (indices,) = (
             self._sorted_keys.take(self._sorted_keys.searchsorted(keys), mode="clip") == keys
@@ -61,34 +67,89 @@ class LogEraser:
         )
 
     async def erase_uploads(self) -> None:
-        """Erase up to the current head. Aggregators refuse the later uploads of revoked devices."""
+        """Erase up to the current head. Aggregators refuse the later uploads of revoked devices.
+
+        A batch only moves from the records to a file, so the files are listed after the scan of the records.
+        """
         await self._log.replace_barrier()
         through = (await self._log.read_head()).sequence
         async for segment in self._log.read_stored_segments(through):
-            after = segment.first_sequence - 1 if len(self._find_rows(segment)) else segment.last_sequence
+            after = (
+                segment.first_sequence - 1
+                if len(self._find_rows(segment.uploads.rows))
+                else segment.last_sequence
+            )
             while after < segment.last_sequence:
                 after = await self._erase_next_segment(after, segment.last_sequence)
+        for file in await self._log.files.list_files(0):
+            await self._erase_file(file)
+        await self._log.cancel_pending_files()
+
+    def _count_erased_rows(self, segment: Segment, row_indices: NDArray[np.intp]) -> None:
+        self.upload_count += len(row_indices)
+        if (segment.uploads.rows["kind"][row_indices] == UploadKind.COMPARISON).any():
+            self.last_comparison_sequence = max(self.last_comparison_sequence, segment.last_sequence)
+
+    async def _erase_file(self, file: SegmentFile | None) -> None:
+        """Repeat the attempt on whichever file has replaced `file`, until retention has deleted it."""
+        files = self._log.files
+        while file:
+            try:
+                if await self._rewrite_file(file):
+                    return
+            except FileUnavailableError as error:
+                if await files.find_file(file.layout.last_sequence) == file:
+                    head = await self._log.read_head()
+                    if (
+                        not isinstance(error, FileLostError)
+                        or file.layout.last_sequence > head.deleted_sequence
+                    ):
+                        raise
+                    await files.delete_file(file)  # Its other pages may name a device, and serve no retry.
+            file = await files.find_file(file.layout.last_sequence)
+
+    async def _rewrite_file(self, file: SegmentFile) -> bool:
+        reader = self._log.files.open_file(file)
+        rows = await reader.read_rows(0, file.layout.row_count)
+        if not len(await asyncio.to_thread(self._find_rows, rows)):
+            return True
+        segments = await reader.read_segments()
+        found = [(segment, self._find_rows(segment.uploads.rows)) for segment in segments]
+        erased = [
+            part
+            for segment, row_indices in found
+            for part in self._split_segment(await _erase_rows(segment, row_indices, self._records))
+        ]
+        if not await self._log.replace_file(file, erased):
+            return False
+        for segment, row_indices in found:
+            self._count_erased_rows(segment, row_indices)
+        return True
+
+    def _halve_segment(self, segment: Segment) -> list[Segment]:
+        first, last = segment.first_sequence, segment.last_sequence
+        if first == last:
+            raise SplitRankError(f"batch {last} of shard {self._log.shard} has no room for the erased totals")
+        middle = (first + last) // 2
+        return [segment.slice_batches(first - 1, middle), segment.slice_batches(middle, last)]
+
+    def _split_segment(self, segment: Segment) -> list[Segment]:
+        """Each part fits in a commit, because the cut of an epoch may move it back to the records."""
+        if len(encode_versioned(segment)) <= _MAX_SEGMENT_BYTES:
+            return [segment]
+        return [part for half in self._halve_segment(segment) for part in self._split_segment(half)]
 
     async def _erase_next_segment(self, after: int, through: int) -> int:
         """Make one attempt on the segment after batch `after`, and return the last batch that is done."""
-        barrier, erasures = await self._log.read_barrier(), await self._log.read_erasures()
+        barrier, rewrites = await self._log.read_barrier(), await self._log.read_rewrites()
         head = await self._log.read_head()
         segment = await self._log.read_next_segment(after)
-        if segment is None or not len(row_indices := self._find_rows(segment)):
+        if segment is None or not len(row_indices := self._find_rows(segment.uploads.rows)):
             return segment.last_sequence if segment else through
         erased = await _erase_rows(segment, row_indices, self._records)
         if len(encode_versioned(erased)) > _MAX_SEGMENT_BYTES:
-            first, last = segment.first_sequence, segment.last_sequence
-            if first == last:
-                raise SplitRankError(
-                    f"batch {last} of shard {self._log.shard} has no room for the erased totals"
-                )
-            middle = (first + last) // 2
-            halves = [segment.slice_batches(first - 1, middle), segment.slice_batches(middle, last)]
-            await self._log.replace_segment(head, barrier, erasures, halves)
-        elif await self._log.replace_segment(head, barrier, erasures, [erased]):
-            self.upload_count += len(row_indices)
-            if (segment.uploads.rows["kind"][row_indices] == UploadKind.COMPARISON).any():
-                self.last_comparison_sequence = segment.last_sequence
+            await self._log.replace_segment(head, barrier, rewrites, self._halve_segment(segment))
+        elif await self._log.replace_segment(head, barrier, rewrites, [erased]):
+            self._count_erased_rows(segment, row_indices)
             return segment.last_sequence
         return after

@@ -1,35 +1,40 @@
 """A shard's log in the store: its head, its segments and their seals.
 
 Every append or seal is one commit that compares and sets the head. A new batch is a segment of its own;
-sealing replaces a run of them by one segment, which keeps the key count and the rebuild time low.
+sealing replaces a run of them by one segment, which keeps the key count and the rebuild time low. Filing
+later moves sealed segments into a file, in one commit. So a reader that misses a batch in the store's records
+and then in its files knows that the log lacks it.
 """
 
+import asyncio
 import contextlib
 from bisect import bisect_right
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from itertools import accumulate
+from typing import cast
 
-import msgspec
+from msgspec.structs import replace
 
-from splitrank.aggregation.encoding import decode_versioned, encode_versioned
-from splitrank.aggregation.uploads import UploadTable, concatenate_tables
+from splitrank.aggregation.encoding import FILED_FORMAT, decode_versioned, encode_versioned
+from splitrank.aggregation.log_files import LogFiles, SegmentFile, decode_file_entry
+from splitrank.aggregation.segment_files import SegmentFileReader, decode_segment_file, encode_segment_file
+from splitrank.aggregation.segments import SEQUENCE_END, MissingBatchError, Segment
+from splitrank.aggregation.uploads import UploadTable
 from splitrank.aggregation.version_records import VersionRecord
 from splitrank.environment import get_random
-from splitrank.errors import SplitRankError
+from splitrank.files.entries import FileEntry, get_key_range, get_pending_range
+from splitrank.files.holders import FileLostError, FileUnavailableError, SpacePriority
 from splitrank.protocol.framing import Message
 from splitrank.store.fencing import FencedStore, fence_store, register_log_incarnation
 from splitrank.store.stores import Stores
 
 MAX_SEGMENT_BATCH_COUNT = 1024
 _MAX_SEAL_BYTES = 256 << 10
-_SEQUENCE_END = 10**16 - 1
 _PAGE_BYTES = 2 << 20
 _MAX_PAGE_LENGTH = 64
 _MAX_ERASURE_RANGE_COUNT = 1024
-
-
-class MissingBatchError(SplitRankError):
-    """The log lacks a requested batch, normally because retention has deleted it."""
+# In place of the last filed segment. A release without files fails on it, instead of skipping their rows.
+_FILED_MARKER = bytes([FILED_FORMAT])
 
 
 class Head(Message, frozen=True):
@@ -45,32 +50,6 @@ class Head(Message, frozen=True):
 
 
 EMPTY_HEAD = Head()
-
-
-class Segment(Message, frozen=True):
-    """Consecutive batches, stored under the sequence of the last."""
-
-    first_sequence: int
-    batch_sizes: list[int]
-    uploads: UploadTable
-
-    def __post_init__(self) -> None:
-        if min(self.batch_sizes, default=0) < 1 or sum(self.batch_sizes) != len(self.uploads):
-            raise ValueError(f"batch_sizes must be positive and add up to {len(self.uploads)}")
-
-    @property
-    def last_sequence(self) -> int:
-        return self.first_sequence + len(self.batch_sizes) - 1
-
-    def slice_batches(self, after: int, through: int) -> "Segment":
-        """Return the batches with a sequence in (after, through], of which there must be at least one."""
-        start = max(after + 1 - self.first_sequence, 0)
-        batch_sizes = self.batch_sizes[start : through + 1 - self.first_sequence]
-        if len(batch_sizes) == len(self.batch_sizes):
-            return self
-        start_row = sum(self.batch_sizes[:start])
-        uploads = self.uploads.slice_rows(start_row, start_row + sum(batch_sizes))
-        return Segment(self.first_sequence + start, batch_sizes, uploads)
 
 
 class BaseSum(Message, frozen=True):
@@ -92,19 +71,23 @@ class Seal(Message, frozen=True):
     base_sums: list[BaseSum]
 
 
-class Erasures(Message, frozen=True):
-    """The segments that erasure has rewritten, from which aggregators correct their indexes."""
+class Rewrites(Message, frozen=True):
+    """What erasure and filing have done. Each of their commits compares and changes this record."""
 
-    count: int = 0
-    latest_ranges: tuple[tuple[int, int], ...] = ()  # Each holds the batches in (after, through].
+    erasure_count: int = 0
+    # The batches in (after, through] of the latest erasures, from which aggregators correct their tails.
+    erased_ranges: tuple[tuple[int, int], ...] = ()
+    filed_sequence: int = 0
 
+    def encode(self) -> bytes:
+        """A release without files refuses the last field, so it cannot index or erase a log with files."""
+        fields = self if self.filed_sequence else (self.erasure_count, self.erased_ranges)
+        return encode_versioned(cast(Message, fields))
 
-def merge_segments(segments: Sequence[Segment]) -> Segment:
-    return Segment(
-        segments[0].first_sequence,
-        [size for segment in segments for size in segment.batch_sizes],
-        concatenate_tables([segment.uploads for segment in segments]),
-    )
+    def add_erasure(self, segments: Sequence[Segment]) -> "Rewrites":
+        erased_range = segments[0].first_sequence - 1, segments[-1].last_sequence
+        erased_ranges = (*self.erased_ranges, erased_range)[-_MAX_ERASURE_RANGE_COUNT:]
+        return Rewrites(self.erasure_count + 1, erased_ranges, self.filed_sequence)
 
 
 class ShardLog:
@@ -114,8 +97,12 @@ class ShardLog:
         self.store = self._unfenced_store = stores.get_shard_store(shard)
         self._prefix = f"shards/{shard:04}/"
         self._head_key = f"{self._prefix}head"
-        self._erasures_key = f"{self._prefix}erasures"
+        self._rewrites_key = f"{self._prefix}erasures"
         self._barrier_key = f"{self._prefix}barrier"
+
+    @property
+    def files(self) -> LogFiles:
+        return LogFiles(self.store, self._prefix)
 
     async def renew_fence(self) -> None:
         """Make later commits fail if the store group is erased or restored after this call."""
@@ -144,35 +131,48 @@ class ShardLog:
         return EMPTY_HEAD if value is None else decode_versioned(value, Head)
 
     async def read_segments(self, after: int, through: int) -> AsyncIterator[Segment]:
-        """Yield exactly the batches in (after, through], even while they are being sealed."""
+        """Yield exactly the batches in (after, through], even while they are being sealed or filed.
+
+        A listed file that is unreadable raises StoreUnavailableError, and never MissingBatchError.
+        """
         page_length = 8
         while after < through:
             # etcd walks its index over the whole key range whatever the limit, so the range is bounded too.
             end = min(after + page_length * MAX_SEGMENT_BATCH_COUNT, through + MAX_SEGMENT_BATCH_COUNT)
-            start_key = self._get_segment_key(after + 1)
+            start_key, page_start = self._get_segment_key(after + 1), after
             entries = await self.store.get_range(start_key, self._get_segment_key(end + 1), page_length)
-            for _, value in entries or [(start_key, b"")]:
-                segment = decode_versioned(value, Segment) if value else None
-                if segment is None or segment.first_sequence > after + 1:
-                    raise MissingBatchError(
-                        f"batch {after + 1} of shard {self.shard} is no longer in the log"
-                    )
+            for _, value in entries:
+                segment = None if value == _FILED_MARKER else decode_versioned(value, Segment)
+                if segment is None or segment.first_sequence > after + 1 or after >= through:
+                    break
                 yield segment.slice_batches(after, through)
                 after = segment.last_sequence
-                if after >= through:
-                    return
-            page_length = min(_PAGE_BYTES // max(len(value) for _, value in entries), _MAX_PAGE_LENGTH)
+            if after > page_start:
+                page_length = min(_PAGE_BYTES // max(len(value) for _, value in entries), _MAX_PAGE_LENGTH)
+                continue
+            while after < through and (file := await self.files.find_file(after + 1)):
+                for segment in await self.files.read_current(file, SegmentFileReader.read_segments):
+                    if after < min(segment.last_sequence, through):
+                        yield segment.slice_batches(after, through)
+                        after = segment.last_sequence
+                        await asyncio.sleep(0)  # The caller may compute for each segment.
+            if after == page_start:
+                raise MissingBatchError(f"batch {after + 1} of shard {self.shard} is no longer in the log")
 
     async def _read_next_segments(self, after: int, limit: int) -> list[Segment]:
-        keys = self._get_segment_key(after + 1), self._get_segment_key(_SEQUENCE_END)
-        return [decode_versioned(value, Segment) for _, value in await self.store.get_range(*keys, limit)]
+        keys = self._get_segment_key(after + 1), self._get_segment_key(SEQUENCE_END)
+        while entries := await self.store.get_range(*keys, limit):
+            if values := [value for _, value in entries if value != _FILED_MARKER]:
+                return [decode_versioned(value, Segment) for value in values]
+            keys = f"{entries[-1][0]}\0", keys[1]
+        return []
 
     async def read_next_segment(self, after: int) -> Segment | None:
-        """Return the whole stored segment that holds the first retained batch after `after`."""
+        """Return the whole stored segment that holds the first unfiled, retained batch after `after`."""
         return next(iter(await self._read_next_segments(after, 1)), None)
 
-    async def read_stored_segments(self, through: int) -> AsyncIterator[Segment]:
-        """Yield whole segments up to batch `through`, with the expired batches that they still hold."""
+    async def read_stored_segments(self, through: int) -> AsyncGenerator[Segment]:
+        """Yield whole unfiled segments up to batch `through`, with the expired batches that they hold."""
         after = 0
         while after < through and (segments := await self._read_next_segments(after, 8)):
             for segment in segments:
@@ -186,12 +186,15 @@ class ShardLog:
         """Make every append fail whose `barrier` was read before this call."""
         await self.store.commit(expected={}, puts={self._barrier_key: get_random().randbytes(16)})
 
-    async def read_erasures(self) -> Erasures:
-        value = await self.store.get_value(self._erasures_key)
-        return Erasures() if value is None else decode_versioned(value, Erasures)
+    async def read_rewrites(self) -> Rewrites:
+        value = await self.store.get_value(self._rewrites_key)
+        return Rewrites() if value is None else decode_versioned(value, Rewrites)
+
+    def _expect_rewrites(self, rewrites: Rewrites) -> dict[str, bytes | None]:
+        return {self._rewrites_key: None if rewrites == Rewrites() else rewrites.encode()}
 
     async def replace_segment(
-        self, head: Head, barrier: bytes | None, erasures: Erasures, parts: Sequence[Segment]
+        self, head: Head, barrier: bytes | None, rewrites: Rewrites, parts: Sequence[Segment]
     ) -> bool:
         """Replace a segment, which was read after the other arguments, by `parts` with the same batches.
 
@@ -199,18 +202,74 @@ class ShardLog:
         is already sealed is replaced whatever the head is, so appends cannot starve an erasure. Retention may
         have deleted it meanwhile, and then deletes it again. `barrier` excludes an erasure that missed it.
         """
-        after, through = parts[0].first_sequence - 1, parts[-1].last_sequence
-        ranges = (*erasures.latest_ranges, (after, through))[-_MAX_ERASURE_RANGE_COUNT:]
-        expected = {
-            self._barrier_key: barrier,
-            self._erasures_key: encode_versioned(erasures) if erasures.count else None,
-        }
+        expected = {self._barrier_key: barrier, **self._expect_rewrites(rewrites)}
         puts = {self._get_segment_key(part.last_sequence): encode_versioned(part) for part in parts}
-        puts[self._erasures_key] = encode_versioned(Erasures(erasures.count + 1, ranges))
-        if through > head.sealed_sequence:
+        puts[self._rewrites_key] = rewrites.add_erasure(parts).encode()
+        if (through := parts[-1].last_sequence) > head.sealed_sequence:
             expected[self._head_key] = encode_versioned(head)
-            puts[self._head_key] = encode_versioned(msgspec.structs.replace(head, sealed_sequence=through))
+            puts[self._head_key] = encode_versioned(replace(head, sealed_sequence=through))
         return await self.store.commit(expected=expected, puts=puts)
+
+    async def file_segments(
+        self,
+        rewrites: Rewrites,
+        segments: Sequence[Segment],
+        folded_sequence: int,
+        requires_all_holders: bool,
+    ) -> bool:
+        """Move the first unfiled segments, which are sealed and were read after `rewrites`, into a file.
+
+        Retention deletes the first of them before any other. So its comparison keeps deleted rows, which an
+        erasure no longer finds, from returning. Folded seals go too, because only a fold reads them.
+        """
+        layout, content = await asyncio.to_thread(encode_segment_file, segments)
+        first_key, last_key = (self._get_segment_key(segments[index].last_sequence) for index in (0, -1))
+        entry = await self.files.file_store.put_file(
+            self.files.get_key(layout.last_sequence),
+            content,
+            metadata=encode_versioned(layout),
+            expected={**self._expect_rewrites(rewrites), first_key: encode_versioned(segments[0])},
+            puts={
+                self._rewrites_key: replace(rewrites, filed_sequence=layout.last_sequence).encode(),
+                last_key: _FILED_MARKER,
+            },
+            deleted_ranges=[
+                (self._get_segment_key(0), last_key),
+                (self._get_seal_key(0), self._get_seal_key(folded_sequence + 1)),
+            ],
+            priority=SpacePriority.LOW,
+            requires_all_holders=requires_all_holders,
+        )
+        return entry is not None
+
+    async def replace_file(self, file: SegmentFile, segments: Sequence[Segment]) -> bool:
+        """Replace `file` by `segments` with the same batches, unless its entry has changed."""
+        layout, content = await asyncio.to_thread(encode_segment_file, segments)
+        rewrites = await self.read_rewrites()
+        entry = await self.files.file_store.put_file(
+            file.entry.key,
+            content,
+            metadata=encode_versioned(layout),
+            replaces=file.entry,
+            expected=self._expect_rewrites(rewrites),
+            puts={self._rewrites_key: rewrites.add_erasure(segments).encode()},
+            priority=SpacePriority.URGENT,
+        )
+        return entry is not None
+
+    async def cancel_pending_files(self) -> None:
+        """Make every file fail that is being sent, so that holders may delete their copies of it."""
+        await self.store.commit(expected={}, puts={}, deleted_ranges=[get_pending_range(self._prefix)])
+
+    async def _write_segments(self, segments: Sequence[Segment]) -> None:
+        for segment in segments:
+            puts = {self._get_segment_key(segment.last_sequence): encode_versioned(segment)}
+            await self.store.commit(expected={}, puts=puts)
+
+    async def write_file_as_segments(self, entry: FileEntry, content: bytes) -> None:
+        """Restore a backup's file, after its records, to a store that has no files."""
+        await self._write_segments(decode_segment_file(decode_file_entry(entry).layout, content))
+        await self.store.commit(expected={}, puts={}, deleted_ranges=[get_key_range(self._rewrites_key)])
 
     async def read_seals(self, after: int, through: int) -> AsyncIterator[Seal]:
         """Yield the seals that lie wholly in (after, through]. They need not cover that range."""
@@ -240,7 +299,8 @@ class ShardLog:
 
     async def delete_segments(self, through: int) -> None:
         """Delete the segments that end by batch `through`, which is at most the head's `deleted_sequence`."""
-        await self.store.commit(expected={}, puts={}, deleted_ranges=self._get_key_ranges(0, through))
+        ranges = [*self._get_key_ranges(0, through), self.files.get_entry_range(0, through)]
+        await self.store.commit(expected={}, puts={}, deleted_ranges=ranges)
 
     async def append_batch(
         self, head: Head, next_head: Head, uploads: UploadTable, barrier: bytes | None = None
@@ -252,9 +312,7 @@ class ShardLog:
         puts = {}
         if len(uploads):
             sequence = head.sequence + 1
-            next_head = msgspec.structs.replace(
-                next_head, sequence=sequence, upload_count=head.upload_count + len(uploads)
-            )
+            next_head = replace(next_head, sequence=sequence, upload_count=head.upload_count + len(uploads))
             puts[self._get_segment_key(sequence)] = encode_versioned(
                 Segment(sequence, [len(uploads)], uploads)
             )
@@ -272,8 +330,37 @@ class ShardLog:
         replaced_ranges = (
             [(self._get_segment_key(first), self._get_segment_key(last))] if first < last else []
         )
-        next_head = msgspec.structs.replace(head, sealed_sequence=last)
+        next_head = replace(head, sealed_sequence=last)
         return await self._commit(head, next_head, puts, replaced_ranges, {})
+
+    async def delete_lost_files(self) -> None:
+        """Delete the files that no holder has, so that the log lacks their batches. Only an epoch may."""
+        for file in await self.files.list_files(0):
+            try:
+                await self.files.open_file(file).read_range(0, 1)
+            except FileLostError:
+                await self.files.delete_file(file)
+            except FileUnavailableError:
+                pass
+
+    async def _cut_files(self, end: int) -> None:
+        """Delete the files that end after batch `end`, and store their batches through `end` as segments.
+
+        The last file goes first, so a repetition after an interruption cuts at the same batch.
+        """
+        files = await self.files.list_files(0)
+        while files and files[-1].layout.last_sequence > end:
+            after = (file := files.pop()).layout.first_sequence - 1
+            with contextlib.suppress(FileLostError):
+                await self._write_segments([segment async for segment in self.read_segments(after, end)])
+            await self.files.delete_file(file)
+        if (rewrites := await self.read_rewrites()).filed_sequence > end:
+            puts, deleted_ranges = {}, [get_key_range(self._rewrites_key)]
+            if files:
+                rewrites = replace(rewrites, filed_sequence=files[-1].layout.last_sequence)
+                marker_key = self._get_segment_key(rewrites.filed_sequence)
+                puts, deleted_ranges = {self._rewrites_key: rewrites.encode(), marker_key: _FILED_MARKER}, []
+            await self.store.commit(expected={}, puts=puts, deleted_ranges=deleted_ranges)
 
     async def start_epoch(self, epoch: int, parent: VersionRecord) -> Head:
         """Cut a restored log after the last batch that continues `parent`. Every aggregator must be fenced.
@@ -282,8 +369,9 @@ class ShardLog:
         batch may have a base version that was lost.
         """
         end, upload_count = parent.log_ends[self.shard], parent.upload_counts[self.shard]
-        with contextlib.suppress(MissingBatchError):
-            async for segment in self.read_segments(end, _SEQUENCE_END):
+        await self.delete_lost_files()
+        with contextlib.suppress(MissingBatchError, FileLostError):
+            async for segment in self.read_segments(end, SEQUENCE_END):
                 base_versions = segment.uploads.rows["base_version"]
                 is_lost = (base_versions < parent.epoch) | (base_versions > parent.version)
                 row_count = is_lost.argmax() if is_lost.any() else len(is_lost)
@@ -291,6 +379,7 @@ class ShardLog:
                 end, upload_count = end + batch_count, upload_count + sum(segment.batch_sizes[:batch_count])
                 if end < segment.last_sequence:
                     break
+        await self._cut_files(end)
         next_head = Head(epoch, end, end, end, upload_count, epoch, epoch)
         if (last := await self.read_next_segment(end)) and last.first_sequence <= end:
             puts = {self._get_segment_key(end): encode_versioned(last.slice_batches(0, end))}
@@ -299,6 +388,6 @@ class ShardLog:
         await self.store.commit(
             expected={},
             puts={self._head_key: encode_versioned(next_head), **puts},
-            deleted_ranges=self._get_key_ranges(end, _SEQUENCE_END - 1),
+            deleted_ranges=self._get_key_ranges(end, SEQUENCE_END - 1),
         )
         return next_head

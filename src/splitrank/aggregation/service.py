@@ -7,6 +7,7 @@ from pathlib import Path
 
 from splitrank.access.gateway_nodes import GatewayAuthenticator
 from splitrank.aggregation import metrics
+from splitrank.aggregation.index.runs import RunDirectory
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.shard import ShardAggregator
 from splitrank.aggregation.transport import (
@@ -43,6 +44,7 @@ class _AggregatorService:
         self._versions = versions
         self._shards: dict[int, ShardAggregator] = {}
         self._requested_at: dict[int, float] = {}
+        self._run_directory = RunDirectory(config.data_directory)
         tasks.create_task(self._versions.run())
         self._start_warm_shards()
 
@@ -55,6 +57,9 @@ class _AggregatorService:
             self._request_shard(shard)
 
     async def follow_topology(self) -> None:
+        for shard in range(self._config.aggregation.shard_count):
+            if shard not in self._shards:  # No aggregator would apply erasures to its runs.
+                await self._run_directory.delete_runs(shard)
         while True:
             await asyncio.sleep(_TOPOLOGY_INTERVAL_SECONDS)
             self._start_warm_shards()
@@ -77,7 +82,9 @@ class _AggregatorService:
 
     def _start_shard(self, shard: int) -> asyncio.Task[None]:
         log = ShardLog(self._stores, shard)
-        self._shards[shard] = ShardAggregator(self._config.aggregation, log, self._versions)
+        self._shards[shard] = ShardAggregator(
+            self._config.aggregation, log, self._versions, self._run_directory
+        )
         return self._tasks.create_task(self._shards[shard].run())
 
     async def _unload_when_idle(self, shard: int, task: asyncio.Task[None]) -> None:
@@ -87,6 +94,7 @@ class _AggregatorService:
         del self._shards[shard]
         metrics.INDEX_ENTRIES.labels(shard).set(0)
         metrics.PENDING_UPLOADS.labels(shard).set(0)
+        await self._run_directory.delete_runs(shard)
 
     async def submit_uploads(self, shard: int, uploads: UploadTable) -> AppendReply:
         if shard not in self._shards:

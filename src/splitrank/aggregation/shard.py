@@ -12,16 +12,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from splitrank.aggregation import metrics
+from splitrank.aggregation.filer import Filer
 from splitrank.aggregation.heads import check_head, check_shard_count
-from splitrank.aggregation.index import UploadIndex
-from splitrank.aggregation.log import (
-    MAX_SEGMENT_BATCH_COUNT,
-    Head,
-    Segment,
-    ShardLog,
-    merge_segments,
-)
+from splitrank.aggregation.index.runs import RunDirectory
+from splitrank.aggregation.index.shard_index import ShardIndex
+from splitrank.aggregation.log import MAX_SEGMENT_BATCH_COUNT, Head, Rewrites, ShardLog
 from splitrank.aggregation.revoked_devices import RevokedDevices
+from splitrank.aggregation.segments import Segment, merge_segments
 from splitrank.aggregation.sums import sum_uploads
 from splitrank.aggregation.transport import (
     REPLY_DEADLINE_SECONDS,
@@ -56,7 +53,7 @@ _SEGMENT_BYTES = 256 << 10  # A sealed segment, its last batch and its seal fit 
 _MAX_QUEUED_REQUEST_COUNT = 1024
 _FOLLOW_INTERVAL_SECONDS = 5.0
 _USAGE_INTERVAL_SECONDS = 5.0
-_ERASURE_INTERVAL_SECONDS = 5.0
+_REWRITES_INTERVAL_SECONDS = 5.0  # Between reads of what erasure and filing have done.
 _ERASURES_PER_APPEND = 32
 _RETRY_DELAY_SECONDS = 0.1
 _LOADING_RETRY_SECONDS = 0.5  # The node is not ready meanwhile.
@@ -65,10 +62,15 @@ _NO_UPLOADS = UploadTable(b"", [])
 
 
 class ShardAggregator:
-    def __init__(self, settings: AggregationConfig, log: ShardLog, versions: VersionSource) -> None:
+    def __init__(
+        self, settings: AggregationConfig, log: ShardLog, versions: VersionSource, run_directory: RunDirectory
+    ) -> None:
         self._settings = settings
         self._log = log
         self._versions = versions
+        self._run_directory = run_directory
+        self._segment_bytes = min(_SEGMENT_BYTES, settings.segment_file_bytes // 2 + 1)
+        self._maintenance: asyncio.Task[None] | None = None
         self._revoked_devices = RevokedDevices(log, settings.shard_count)
         self._is_seal_requested = False
         self._reset_state(epoch=0)
@@ -82,14 +84,22 @@ class ShardAggregator:
 
     def _reset_state(self, epoch: int) -> None:
         self._head = Head(epoch)
-        self._index = UploadIndex()
-        self.indexed_sequence = 0
+        if self._maintenance:
+            self._maintenance.cancel()
+        self._index = ShardIndex(self._log, self._run_directory)
+        self._filer = Filer(self._log, self._settings.segment_file_bytes)
+        self._indexed_files: tuple[Rewrites, int] | None = None  # With the `deleted_sequence` of that time.
+        self._applied_sequence = 0
         self._collected_sequence = 0  # This aggregator has deleted the segments up to this batch.
         self._erasure_count: int | None = None  # Of those that the index reflects.
-        self._erasures_read_at = get_monotonic_time()
+        self._rewrites_read_at = get_monotonic_time()
         self.is_loaded = False
         self._unsealed: deque[tuple[Segment, int]] = deque()  # Each with its byte count.
         self._unsealed_bytes = 0
+
+    @property
+    def indexed_sequence(self) -> int:
+        return max(self._applied_sequence, self._index.covered_sequence)
 
     async def submit_uploads(self, uploads: UploadTable) -> AppendReply:
         """Return the committed verdicts, or an error within REPLY_DEADLINE_SECONDS."""
@@ -115,6 +125,10 @@ class ShardAggregator:
             )
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            await self._follow_log(tasks)
+
+    async def _follow_log(self, tasks: asyncio.TaskGroup) -> None:
         while True:
             requests: list[QueuedRequest] = []
             try:
@@ -124,8 +138,10 @@ class ShardAggregator:
                 await self._serve_requests(requests)
                 if requests:
                     await self._seal_if_due()
-                if get_monotonic_time() - self._erasures_read_at > _ERASURE_INTERVAL_SECONDS:
-                    await self._apply_erasures()
+                if get_monotonic_time() - self._rewrites_read_at > _REWRITES_INTERVAL_SECONDS:
+                    await self._apply_erasures(rewrites := await self._log.read_rewrites())
+                    if not self._maintenance or self._maintenance.done():
+                        self._maintenance = tasks.create_task(self._maintain_files(rewrites))
                 await self._delete_expired_segments()
                 self._last_error = ""
             except SplitRankError as error:
@@ -200,31 +216,47 @@ class ShardAggregator:
         # An erasure rewrites a sealed segment without competing with appends for the head.
         self._is_seal_requested |= await self._revoked_devices.follow_barrier()
         if self._erasure_count is None:
-            self._erasure_count = (await self._log.read_erasures()).count
+            self._erasure_count = (await self._log.read_rewrites()).erasure_count
+        if not self.is_loaded:
+            await self._index.update_runs(head.deleted_sequence, head.sequence)
         after = max(self.indexed_sequence, head.deleted_sequence)
         async for segment in self._log.read_segments(after, head.sequence):
             self._apply_segment(segment, head)
         self._adopt_head(head)
 
-    async def _apply_erasures(self) -> None:
-        """Remove erased identities from the index. Verdicts are the same before and after."""
-        erasures = await self._log.read_erasures()
+    async def _apply_erasures(self, rewrites: Rewrites) -> None:
+        """Remove erased identities from the tail. Verdicts are the same before and after."""
         count = self._erasure_count or 0
-        first_index = count - (erasures.count - len(erasures.latest_ranges))
+        first_index = count - (rewrites.erasure_count - len(rewrites.erased_ranges))
         if first_index < 0:
             self._reset_state(self._head.epoch)
             return await self._catch_up()
-        if count < erasures.count:
+        if count < rewrites.erasure_count:
             self._collected_sequence = 0  # An erasure may have written a deleted segment back.
             await self._catch_up()
-        for after, through in erasures.latest_ranges[first_index:]:
-            async for segment in self._log.read_segments(max(after, self._head.deleted_sequence), through):
-                self._index.apply_erasure(segment)
+        for after, through in rewrites.erased_ranges[first_index:]:
+            after = max(after, self._head.deleted_sequence, self._index.tail.first_sequence - 1)
+            async for segment in self._log.read_segments(after, through):
+                self._index.tail.apply_erasure(segment)
             self._erasure_count = count = count + 1
             if self._requests and count % _ERASURES_PER_APPEND == 0:
                 return None
-        self._erasures_read_at = get_monotonic_time()
+        self._rewrites_read_at = get_monotonic_time()
         return None
+
+    async def _maintain_files(self, rewrites: Rewrites) -> None:
+        """Bring the runs up to date, and file what is due. Appends go on meanwhile."""
+        head, shard = self._head, self._log.shard
+        try:
+            if (rewrites, head.deleted_sequence) != self._indexed_files or self._index.has_damaged_run:
+                await self._index.update_runs(head.deleted_sequence, head.sequence)
+                if rewrites.filed_sequence <= head.sequence:
+                    self._indexed_files = rewrites, head.deleted_sequence
+            is_appending = get_monotonic_time() - self._appended_at < _REWRITES_INTERVAL_SECONDS
+            folded_sequence = self._get_latest_record().log_ends[shard]
+            await self._filer.file_due_segments(head, rewrites.filed_sequence, folded_sequence, is_appending)
+        except SplitRankError as error:
+            logger.info("shard %d will file or index its log later: %s", shard, error)
 
     async def _delete_expired_segments(self) -> None:
         """After a restore, `deleted_sequence` is ahead of the batches that have expired."""
@@ -234,15 +266,16 @@ class ShardAggregator:
             self._collected_sequence = through
 
     def _apply_segment(self, segment: Segment, head: Head) -> None:
-        self._index.add_segment(segment)
-        self.indexed_sequence = segment.last_sequence
+        self._index.tail.add_segment(segment)
+        self._applied_sequence, byte_count = segment.last_sequence, segment.uploads.compute_byte_count()
+        self._filer.record_segment(segment.last_sequence, byte_count)
         if segment.last_sequence > head.sealed_sequence:
-            self._unsealed.append((segment, segment.uploads.compute_byte_count()))
-            self._unsealed_bytes += self._unsealed[-1][1]
+            self._unsealed.append((segment, byte_count))
+            self._unsealed_bytes += byte_count
 
     def _adopt_head(self, head: Head) -> None:
         self._head, self._is_current, self.is_loaded = head, True, True
-        self._index.drop_through(head.deleted_sequence)
+        self._index.tail.drop_through(head.deleted_sequence)
         while self._unsealed and self._unsealed[0][0].last_sequence <= head.sealed_sequence:
             self._unsealed_bytes -= self._unsealed.popleft()[1]
         shard = self._log.shard
@@ -293,7 +326,9 @@ class ShardAggregator:
         while requests := [request for request in requests if not request.reply.done()]:
             uploads = concatenate_tables([request.uploads for request in requests])
             policy = await self._create_policy(uploads)
-            classification = classify_uploads(uploads, self._index, policy)
+            classification = classify_uploads(
+                uploads, await self._index.find_matches(uploads, policy), policy
+            )
             if await self._append_batch(
                 policy.head, uploads.select_rows(classification.verdicts == UploadStatus.ACCEPTED)
             ):
@@ -320,6 +355,7 @@ class ShardAggregator:
 
     def _send_replies(self, requests: list[QueuedRequest], classification: Classification) -> None:
         verdicts, sequences = classification.verdicts.tobytes(), classification.sequences.tolist()
+        verdicts = verdicts.replace(bytes([UploadStatus.UNREADABLE]), bytes([UploadStatus.STORE_FULL]))
         versions = self._versions
         epoch = qualify_epoch(self._head.epoch, versions.history_id, versions.first_tagged_version)
         distribute_reply(AppendReply("", epoch, verdicts, sequences), requests)
@@ -328,12 +364,12 @@ class ShardAggregator:
 
     async def _seal_if_due(self) -> None:
         min_batch_count = 1 if self._is_seal_requested else MAX_SEGMENT_BATCH_COUNT
-        while self._unsealed_bytes >= _SEGMENT_BYTES or len(self._unsealed) >= min_batch_count:
+        while self._unsealed_bytes >= self._segment_bytes or len(self._unsealed) >= min_batch_count:
             await asyncio.sleep(0.001)  # Lets the replies leave before the decoding starts.
             batches: list[Segment] = []
             byte_count = 0
             for batch, batch_bytes in self._unsealed:
-                if byte_count >= _SEGMENT_BYTES or len(batches) == MAX_SEGMENT_BATCH_COUNT:
+                if byte_count >= self._segment_bytes or len(batches) == MAX_SEGMENT_BATCH_COUNT:
                     break
                 batches.append(batch)
                 byte_count += batch_bytes

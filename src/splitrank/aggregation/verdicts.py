@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.aggregation.index import Matches, UploadIndex
+from splitrank.aggregation.index.tail import Matches
 from splitrank.aggregation.log import Head
 from splitrank.aggregation.uploads import (
     COMPARISON_CHECKSUMS,
@@ -45,6 +45,7 @@ class UploadStatus(IntEnum):
     CONFLICT = 6
     DUPLICATE = 7
     EXPIRED = 8
+    UNREADABLE = 9  # Only in a log with files, so no gateway of a release without them gets it.
 
 
 class Quota(NamedTuple):
@@ -170,10 +171,9 @@ def _classify_repeated_devices(
                 accepted_contents[device_key, *upload_id] = (content[0], content[1])
 
 
-def classify_uploads(uploads: UploadTable, index: UploadIndex, policy: Policy) -> Classification:
+def classify_uploads(uploads: UploadTable, matches: Matches, policy: Policy) -> Classification:
     """Return the verdicts that hold if the accepted rows become the batch after `policy.head`."""
     rows, checksums = uploads.rows, uploads.compute_payload_checksums()
-    matches = index.find_matches(uploads)
     allowances = np.minimum.reduce(
         [
             quota.upload_count
@@ -195,12 +195,15 @@ def classify_uploads(uploads: UploadTable, index: UploadIndex, policy: Policy) -
     verdicts[retry_indices] = np.maximum(verdicts[retry_indices], retry_verdicts)
     sequences = np.full(len(rows), policy.head.sequence + 1, np.int64)
     sequences[retry_indices] = matches.sequences[is_retry]
-    for row_index, sequence, is_equal in index.find_erased_originals(uploads):
+    for row_index, sequence, is_equal in matches.erased_originals:
         if sequence > policy.head.deleted_sequence:
             verdicts[row_index] = max(
                 verdicts[row_index], UploadStatus.DUPLICATE if is_equal else UploadStatus.CONFLICT
             )
             sequences[row_index] = sequence
+    for row_index in matches.unreadable_rows:
+        if verdicts[row_index] < UploadStatus.CONFLICT:  # No row of the log can change a higher verdict.
+            verdicts[row_index] = UploadStatus.UNREADABLE
 
     # The quotas precede the rules for comparisons, also where earlier rows of this table use them up.
     comparison_verdicts = verdicts.copy()

@@ -22,6 +22,8 @@ class AggregationConfig(Section, frozen=True):
     commit_interval_seconds: Annotated[float, msgspec.Meta(ge=0.001, le=1)] = 0.15
     # A gateway holds fewer than 16 uploads of a shard this long, because an append costs as much as 100.
     small_batch_delay_seconds: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.6
+    # A shard's uploads move from the store's records into a file once they have this size.
+    segment_file_bytes: Annotated[int, msgspec.Meta(ge=1, le=64 << 20)] = 8 << 20
     # "gaussian" is the usual baseline. It needs about ten times as many uploads for the same model quality,
     # so select it only for a comparison or where a policy requires it.
     mechanism: Literal["codebook", "gaussian"] = "codebook"

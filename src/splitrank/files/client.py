@@ -158,7 +158,12 @@ class FileStore:
                 # and their answers, which are obtained after that value, are current if the commit succeeds.
                 holders = await self._holders.read_active_holders()
                 min_count = len(holders) if requires_all_holders else len(holders) // 2 + 1
-                await _send_copies(holders, min_count, entry, content, priority)
+                try:
+                    await _send_copies(holders, min_count, entry, content, priority)
+                except StoreUnavailableError:
+                    if await store.get_value(entry.pending_key) is None:  # Holders refuse such a file.
+                        return None
+                    raise
                 if await store.commit(
                     expected={**expected, entry.pending_key: attempt_id},
                     puts={**puts, entry.store_key: entry.encode(), CHANGE_KEY: rng.randbytes(8)},

@@ -7,7 +7,8 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from splitrank.aggregation.log import MissingBatchError, ShardLog
+from splitrank.aggregation.log import ShardLog
+from splitrank.aggregation.segments import MissingBatchError
 from splitrank.aggregation.sums import Totals, sum_uploads
 from splitrank.aggregation.uploads import ROW_DTYPE, RowArray, compute_device_keys
 from splitrank.aggregation.version_records import RecordCache, VersionError

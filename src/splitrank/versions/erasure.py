@@ -10,6 +10,7 @@ from splitrank.aggregation.heads import check_shard_count
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.version_records import RecordCache, read_latest_record
 from splitrank.config.node import NodeConfig
+from splitrank.files.client import FileStore
 from splitrank.protocol.token_format import compute_shard
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.prepared_commits import finish_prepared_commit
@@ -19,7 +20,7 @@ from splitrank.versions.releases import publish_now
 
 
 class HeldHistoryError(StoreUnavailableError):
-    """The uploads are erased, but their old values remain until the next compaction."""
+    """The uploads are erased, but their old values remain until the next compaction, or in old files."""
 
 
 async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collection[bytes]) -> int:
@@ -46,7 +47,12 @@ async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collecti
     await anonymize_reports(stores.control, device_ids)
     await erase_device_digests(stores.control, device_ids)
     # etcd keeps overwritten values readable until it compacts its history.
-    if not all([await store.reclaim_space() for store in stores.groups]):
+    are_deleted = [await store.reclaim_space() for store in stores.groups]
+    try:
+        are_deleted += [await FileStore(store).purge_files() for store in stores.groups]
+    except StoreUnavailableError as error:
+        raise HeldHistoryError(f"the old files still exist, so repeat the erasure: {error}") from error
+    if not all(are_deleted):
         raise HeldHistoryError(
             "a backup keeps the old values readable; repeat the erasure once it has ended, "
             "or two minutes after it was killed"

@@ -15,7 +15,7 @@ from fixtures.kernels import fetch_outcome
 from splitrank.access.revocations import RevocationFollower
 from splitrank.admin.backup import restore_backup
 from splitrank.admin.operator import Operator
-from splitrank.aggregation.log import MissingBatchError
+from splitrank.aggregation.segments import MissingBatchError
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.messages import OutcomeStatus

@@ -11,6 +11,7 @@ from fixtures.aggregation import (
     DAY_SECONDS,
     advance_cluster_time,
     cancel_task,
+    create_aggregator,
     create_table,
     create_upload,
     intercept_stores,
@@ -21,8 +22,6 @@ from splitrank.access.credentials import Scope
 from splitrank.access.records import AccessRecord
 from splitrank.admin.backup import create_backup
 from splitrank.admin.operator import Operator
-from splitrank.aggregation.log import ShardLog
-from splitrank.aggregation.shard import ShardAggregator
 from splitrank.aggregation.verdicts import UploadStatus
 from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.catalog.maintenance import GarbageCollector
@@ -34,7 +33,6 @@ from splitrank.protocol.receipts import LogPosition
 from splitrank.protocol.token_format import compute_shard
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.versions.clock import ClockDriver
-from splitrank.versions.follower import VersionFollower
 from splitrank.versions.lineage import read_parent
 from splitrank.versions.publisher import publish_if_due
 from tests.admin.interleavings.cluster import Backup, ignore_progress
@@ -162,7 +160,7 @@ class Process:
         """Start an aggregator, which applies retention, appends two batches, seals them and gets a retry."""
         config, stores = self.cluster.config, self.operator.stores
         base_version = await Operator(config, self.cluster.stores).get_latest_version()
-        aggregator = ShardAggregator(config.aggregation, ShardLog(stores, shard), VersionFollower(stores))
+        aggregator = create_aggregator(config, stores, shard)
         uploads = [
             create_upload(base_version, device_id=device_id, payload=b"\1", kind=kind)
             for kind in (UploadKind.DELTA, UploadKind.TRAINING_DELTA)

@@ -1,19 +1,19 @@
-"""The in-memory index of a shard's log, for deduplication and the per-device quota.
+"""The index of the batches that no run covers, which is wholly in memory.
 
 It is a list of chained hash tables in numpy arrays, 44 bytes an upload. They are keyed by device, so one
 lookup finds both an upload's earlier attempt and the device's other uploads. Each table holds consecutive
-batches and is never resized, so nothing pauses, and retention drops whole tables. The alternatives are in
+batches and is never resized, so nothing pauses, and whole tables are dropped. The alternatives are in
 journal/deduplication-index.md.
 """
 
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.aggregation.log import Segment
+from splitrank.aggregation.segments import SEQUENCE_END, Segment
 from splitrank.aggregation.uploads import (
     ERASED_KIND,
     UploadTable,
@@ -25,7 +25,7 @@ from splitrank.protocol.digests import DIGEST_SIZE
 
 _MIN_CAPACITY = 1 << 16
 _MAX_CAPACITY = 1 << 23
-_ENTRY_DTYPE = np.dtype(
+ENTRY_DTYPE = np.dtype(
     [
         ("device_key", "<u8"),
         ("upload_id", "<u8", (2,)),
@@ -35,15 +35,32 @@ _ENTRY_DTYPE = np.dtype(
         ("next_slot", "<u4"),  # The next entry of the bucket. Slot 0 is unused and ends a chain.
     ]
 )
-_OPAQUE_DTYPE = np.dtype((np.void, _ENTRY_DTYPE.itemsize))  # Copied whole instead of field by field.
+_OPAQUE_DTYPE = np.dtype((np.void, ENTRY_DTYPE.itemsize))  # Copied whole instead of field by field.
+
+
+class ErasedOriginal(NamedTuple):
+    """The erased upload that a row repeats."""
+
+    row_index: int
+    sequence: int
+    is_identical: bool
+
+
+def match_erased_row(uploads: UploadTable, index: int, row: bytes, sequence: int) -> list[ErasedOriginal]:
+    """Return the erased `row` of batch `sequence` if upload `index` repeats it, and otherwise nothing."""
+    expected = anonymize_row(uploads, index)
+    is_retry = row[:DIGEST_SIZE] == expected[:DIGEST_SIZE]
+    return [ErasedOriginal(index, sequence, row == expected)] if is_retry else []
 
 
 class Matches(NamedTuple):
-    """Every indexed upload of the devices in a table, with one element per pair of row and entry."""
+    """The logged uploads that decide a table's verdicts. An array has one element per row and entry."""
 
     row_indices: NDArray[np.intp]
     sequences: NDArray[np.int64]
     entries: NDArray[np.void]
+    erased_originals: Sequence[ErasedOriginal] = ()
+    unreadable_rows: Sequence[int] = ()  # The log may hold further uploads that decide these.
 
 
 class _HashTable:
@@ -60,7 +77,7 @@ class _HashTable:
     def add_segment(self, segment: Segment) -> None:
         rows = segment.uploads.rows
         start, end = self.entry_count + 1, self.entry_count + 1 + len(rows)
-        entries = self._entries[start:end].view(_ENTRY_DTYPE)
+        entries = self._entries[start:end].view(ENTRY_DTYPE)
         entries["device_key"] = device_keys = compute_device_keys(rows)
         entries["upload_id"] = rows["upload_id"]
         entries["base_version"] = rows["base_version"]
@@ -82,7 +99,7 @@ class _HashTable:
 
     def clear_entry(self, sequence: int, row_offset: int) -> None:
         """Remove the identity of a batch's row, and unlink it from the bucket of its device."""
-        entries, batch_offset = self._entries.view(_ENTRY_DTYPE), sequence - self.first_sequence
+        entries, batch_offset = self._entries.view(ENTRY_DTYPE), sequence - self.first_sequence
         slot = bisect_left(entries["batch_offset"], batch_offset, 1, self.entry_count + 1) + row_offset
         links, index = self._first_slots, int(entries["device_key"][slot]) % self.capacity
         while links[index] not in (0, slot):
@@ -100,10 +117,10 @@ class _HashTable:
         while len(remaining := slots.nonzero()[0]):
             row_indices, entries = row_indices.take(remaining), self._entries.take(slots.take(remaining))
             yield row_indices, entries
-            slots = entries.view(_ENTRY_DTYPE)["next_slot"]
+            slots = entries.view(ENTRY_DTYPE)["next_slot"]
 
 
-class UploadIndex:
+class TailIndex:
     def __init__(self) -> None:
         self._tables: list[_HashTable] = []
         self._erased_rows: dict[int, dict[bytes, int]] = {}  # Batch sequence by upload prefix and row.
@@ -135,17 +152,23 @@ class UploadIndex:
                 if table.first_sequence <= sequence <= table.last_sequence:
                     table.clear_entry(sequence, index - int(batch_starts[batch_index]))
 
-    def find_erased_originals(self, uploads: UploadTable) -> Iterator[tuple[int, int, bool]]:
-        """Yield (row index, batch of the original, is identical) for each retry of an erased upload."""
-        for index, prefix in enumerate(get_upload_prefixes(uploads.rows) if self._erased_rows else ()):
-            if prefix in self._erased_rows:
-                row = anonymize_row(uploads, index)
-                for original, sequence in self._erased_rows[prefix].items():
-                    if original[:DIGEST_SIZE] == row[:DIGEST_SIZE]:
-                        yield index, sequence, original == row
+    def _find_erased_originals(self, uploads: UploadTable) -> list[ErasedOriginal]:
+        return [
+            original
+            for index, prefix in enumerate(get_upload_prefixes(uploads.rows) if self._erased_rows else ())
+            if prefix in self._erased_rows
+            for row, sequence in self._erased_rows[prefix].items()
+            if sequence > self._dropped_sequence
+            for original in match_erased_row(uploads, index, row, sequence)
+        ]
+
+    @property
+    def first_sequence(self) -> int:
+        """The first batch whose identities are still in memory, although lookups may omit it."""
+        return self._tables[0].first_sequence if self._tables else SEQUENCE_END
 
     def drop_through(self, sequence: int) -> None:
-        """Release the tables that hold no batch after `sequence`."""
+        """Omit the batches through `sequence` from lookups, and release the tables that hold no other."""
         while self._tables and self._tables[0].last_sequence <= sequence:
             del self._tables[0]
         if sequence > self._dropped_sequence:
@@ -163,7 +186,9 @@ class UploadIndex:
                 entry_parts.append(entries)
                 first_sequences.append(table.first_sequence)
         row_indices, entries = np.concatenate(row_parts), np.concatenate(entry_parts)
-        (hits,) = (entries.view(_ENTRY_DTYPE)["device_key"] == device_keys.take(row_indices)).nonzero()
-        entries = entries.take(hits).view(_ENTRY_DTYPE)
-        sequences = np.repeat(first_sequences, list(map(len, row_parts))).take(hits) + entries["batch_offset"]
-        return Matches(row_indices.take(hits), sequences, entries)
+        (hits,) = (entries.view(ENTRY_DTYPE)["device_key"] == device_keys.take(row_indices)).nonzero()
+        sequences = np.repeat(first_sequences, list(map(len, row_parts))).take(hits)
+        sequences += entries.view(ENTRY_DTYPE)["batch_offset"].take(hits)
+        hits, sequences = hits[is_retained := sequences > self._dropped_sequence], sequences[is_retained]
+        entries = entries.take(hits).view(ENTRY_DTYPE)
+        return Matches(row_indices.take(hits), sequences, entries, self._find_erased_originals(uploads))
