@@ -271,7 +271,7 @@ class Connection:
     def _queue_bytes(self, plaintext: bytes) -> None:
         tls, session = self._context.tls, self._tls_session
         is_last = self._is_closing and not self._unsent_body
-        self._unsent += tls.encrypt(session, plaintext, is_last=is_last) if tls and session else plaintext
+        self._unsent += tls.encrypt(session, plaintext, is_last) if tls and session else plaintext
 
     def _send_queued_bytes(self) -> None:
         try:

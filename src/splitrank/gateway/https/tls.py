@@ -1,13 +1,14 @@
 """TLS termination by BoringSSL, with no per-connection buffers. Measurements are in journal/tls.md."""
 
-import ssl
-
 import utls
+from utls._utls import Connection, CoreError, MemoryBio
 
 from splitrank.errors import SplitRankError
 from splitrank.runtime.secrets import SecretFiles
 
 _MIN_READ_BYTES = 1024
+
+TlsSession = Connection
 
 
 def create_gateway_tls_context(
@@ -30,39 +31,39 @@ def create_gateway_tls_context(
     return context
 
 
+def _is_incomplete(error: CoreError) -> bool:
+    return bool(error.args[0] == "WantRead")
+
+
 class TlsTerminator:
     """Encrypts and decrypts for all connections of one thread through one pair of memory buffers.
 
     Invariant: both buffers are empty between calls, so no byte passes from one connection to another.
     BoringSSL keeps an incomplete record in the connection's own state.
-    Tracebacks are dropped, because utls leaves them in a reference cycle that would keep the session alive.
+    It calls the extension module of utls, because the wrappers that imitate `ssl` cost a fifth of a handshake.
     """
 
     def __init__(self, context: utls.SSLContext) -> None:
         self.context = context  # May be replaced; existing sessions keep theirs.
-        self._incoming = utls.MemoryBIO()
-        self._outgoing = utls.MemoryBIO()
+        self._incoming, self._outgoing = MemoryBio(), MemoryBio()
 
-    def create_session(self) -> utls.SSLObject:
-        return self.context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+    def create_session(self) -> TlsSession:
+        return self.context._ctx.wrap_bio(self._incoming, self._outgoing)
 
-    def continue_handshake(self, session: utls.SSLObject, received: bytes) -> tuple[bytes, bytes | None, str]:
+    def continue_handshake(self, session: TlsSession, received: bytes) -> tuple[bytes, bytes | None, str]:
         """Return the reply, the bytes that follow the handshake (None until it is complete) and any error."""
         self._incoming.write(received)
         is_complete, error_message = False, ""
         try:
             session.do_handshake()
             is_complete = True
-        except ssl.SSLWantReadError as error:
-            error.__traceback__ = None
-        except ssl.SSLError as error:
-            error_message = repr(error)
+        except CoreError as error:
+            error_message = "" if _is_incomplete(error) else repr(error)
         finally:
-            remainder = self._incoming.read() if self._incoming.pending else b""
-            reply = self._outgoing.read() if self._outgoing.pending else b""
+            remainder, reply = self._incoming.read(), self._outgoing.read()
         return reply, remainder if is_complete else None, error_message
 
-    def decrypt(self, session: utls.SSLObject, received: bytes) -> bytes:
+    def decrypt(self, session: TlsSession, received: bytes) -> bytes:
         """Return the plaintext of the records that `received` completes.
 
         Raises OSError if the peer violated the protocol, or closed the session without sending plaintext.
@@ -72,29 +73,29 @@ class TlsTerminator:
         read_bytes = len(received) + _MIN_READ_BYTES
         plaintext, is_consumed = b"", False
         try:
-            while record := session.read(read_bytes):
-                plaintext += record
-                if is_consumed := len(record) < read_bytes and not incoming.pending:
-                    break
-            if not plaintext:
-                raise ConnectionAbortedError("the peer closed the TLS session")
-        except ssl.SSLWantReadError as error:
-            error.__traceback__ = None
+            while not is_consumed:
+                plaintext += (record := session.read(read_bytes))
+                if not record:
+                    raise CoreError("ZeroReturn")
+                is_consumed = len(record) < read_bytes and not incoming.pending
+        except CoreError as error:
+            if not (_is_incomplete(error) or (plaintext and error.args[0] == "ZeroReturn")):
+                raise ConnectionAbortedError(*error.args[:1]) from None
         finally:
-            # A read can only produce a fatal alert.
-            if (not is_consumed and incoming.pending) or self._outgoing.pending:
+            if not is_consumed or self._outgoing.pending:  # A read can only produce a fatal alert.
                 incoming.read()
                 self._outgoing.read()
         return plaintext
 
-    def encrypt(self, session: utls.SSLObject, plaintext: bytes, *, is_last: bool) -> bytes:
+    def encrypt(self, session: TlsSession, plaintext: bytes, is_last: bool) -> bytes:
         try:
             while (written_count := session.write(plaintext)) < len(plaintext):
                 plaintext = plaintext[written_count:]
             if is_last:
-                session.unwrap()  # Appends close_notify, and would then wait for the peer's.
-        except ssl.SSLWantReadError as error:
-            error.__traceback__ = None
+                session.shutdown()  # Appends close_notify, and would then wait for the peer's.
+        except CoreError as error:
+            if not _is_incomplete(error):
+                raise ConnectionAbortedError(*error.args[:1]) from None
         finally:
             ciphertext = self._outgoing.read()
         return ciphertext
