@@ -22,7 +22,7 @@ def test_order_and_resets_follow_the_delay(now, expected_indexes):
             queue.accept_sockets(listening, 1, 0.0)
         queue.shed_sockets(now - 1)
         while queue:
-            with queue.take_socket(now).socket as accepted:
+            with contextlib.closing(queue.take_socket(now).socket) as accepted:
                 indexes += accepted.recv(1)
         assert indexes == list(expected_indexes)
         for client in clients[: min(expected_indexes)]:

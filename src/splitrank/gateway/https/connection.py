@@ -1,14 +1,14 @@
 """One device connection: a socket, optional TLS, and one HTTP request at a time."""
 
 import asyncio
+import contextlib
 import math
+import select
 import socket
-import ssl
 import zlib
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
-from enum import IntEnum
-from itertools import zip_longest
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from functools import partial
 
 from splitrank.gateway import metrics
 from splitrank.gateway.https.connection_table import ConnectionTable, EvictionPool, TableEntry
@@ -21,9 +21,8 @@ from splitrank.gateway.https.messages import (
     Response,
     format_refusal,
 )
-from splitrank.gateway.https.poller import READABLE, WRITABLE
 from splitrank.gateway.https.tcp_info import get_queue_delay
-from splitrank.gateway.https.tls import TlsTerminator
+from splitrank.gateway.https.tls import TlsSession, TlsTerminator
 from splitrank.gateway.https.websocket import WebSocketCodec, encode_upgrade_response
 from splitrank.gateway.sources import get_source_prefix
 from splitrank.protocol.refusals import RefusalError
@@ -36,15 +35,14 @@ _SOURCE_BUCKET_COUNT = 16
 _RECEIVE_BYTES = 4096
 # A longer body is sent in slices. Only one is copied at a time, and each has its own timeout.
 _SLICE_BYTES = 1 << 16
+_SLICES_PER_TURN = 4
 _NON_BLOCKING = int(socket.MSG_DONTWAIT)  # As a flag, it saves a system call for each connection.
+READABLE, WRITABLE = select.EPOLLIN, select.EPOLLOUT
 _UNREADABLE_HEAD = RequestHead("", "", 0, is_persistent=False)
 
 
-class _Progress(IntEnum):
-    ACCEPTED = 0
-    SERVER_HELLO_SENT = 1
-    ANSWERED = 2
-    AUTHENTICATED = 3
+# A connection's progress, which also selects its eviction pool. They are no enum, whose members are slow to read.
+_ACCEPTED, _SERVER_HELLO_SENT, _ANSWERED, _AUTHENTICATED, _IDLE = range(_STATE_COUNT := 5)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -54,19 +52,18 @@ class ConnectionContext:
     table: ConnectionTable
     tls: TlsTerminator | None
     handle_requests: RequestHandler
-    # Connections append to `requests` in one stage, and read `responses` at the same index in the next.
-    requests: list[Request] = field(default_factory=list)
-    responses: list[PendingResponse] = field(default_factory=list)
 
-    def run_in_stages(self, connections: list[TableEntry]) -> None:
-        """Run each stage for all connections in turn. The processor's caches hold only one stage's code."""
-        try:
-            for _ in zip_longest(*[connection.serve() for connection in connections]):
-                if self.requests and not self.responses:
-                    self.responses.extend(self.handle_requests(self.requests, self.table.queue_delay))
-        finally:
-            self.requests.clear()
-            self.responses.clear()
+    def serve_connections(self, connections: Iterable[TableEntry]) -> None:
+        """Read each connection at most once, and answer their requests in one batch."""
+        requests, readers = [], []
+        for connection in connections:
+            if request := connection.receive_request():
+                requests.append(request)
+                readers.append(connection)
+        if requests:
+            responses = self.handle_requests(requests, self.table.queue_delay)
+            for connection, request, response in zip(readers, requests, responses, strict=True):
+                connection.send_response(request.head, response)
 
 
 class Connection:
@@ -75,6 +72,7 @@ class Connection:
     __slots__ = (
         "_codec",
         "_context",
+        "_first_pool",
         "_is_closing",
         "_is_discarding",
         "_is_handshaking",
@@ -93,7 +91,9 @@ class Connection:
         "pool",
     )
 
-    def __init__(self, context: ConnectionContext, client_socket: socket.socket, source_host: str) -> None:
+    def __init__(
+        self, context: ConnectionContext, client_socket: socket.SocketType, source_host: str
+    ) -> None:
         self.descriptor = client_socket.fileno()  # -1 once closed.
         self.last_response_time = context.table.coarse_time
         self.is_awaiting_handler = False
@@ -102,9 +102,11 @@ class Connection:
         self._context = context
         self._socket = client_socket
         self._source_host = source_host
+        source = get_source_prefix(source_host) if ":" in source_host else source_host.encode()
+        self._first_pool = zlib.crc32(source) % _SOURCE_BUCKET_COUNT * _STATE_COUNT
         self._tls_session = context.tls and context.tls.create_session()
         self._is_handshaking = context.tls is not None
-        self._progress = _Progress.ACCEPTED
+        self._progress = _ACCEPTED
         self._polled_events = 0
         self._codec: HttpCodec | WebSocketCodec = HttpCodec()
         self._unsent = b""
@@ -114,49 +116,45 @@ class Connection:
         self._is_discarding = False  # The peer may still be sending a refused request.
         context.table.connections[self.descriptor] = self
 
-    def serve(self) -> Iterator[None]:
-        """Do at most one read and one request. Yield between stages; see `run_in_stages`."""
-        context, tls, session, received = self._context, self._context.tls, self._tls_session, b""
+    def receive_request(self) -> Request | None:
+        """Do at most one read or write. If it returns a request, the caller must call `send_response`."""
         self.anonymous_cost += 1
         try:
-            if self.is_awaiting_handler and not self._unsent:
-                self._poll_events(0)  # The peer has pipelined a request, or shut down its side.
-                return
-            if not (self._unsent or self._codec.has_next_request):
-                received = self._socket.recv(_RECEIVE_BYTES, _NON_BLOCKING)
-                if not received:
-                    self.close()
-                    return
-            yield
-            plaintext = b"" if self._is_closing else received
-            if plaintext and self._is_handshaking:
-                plaintext = self._continue_handshake(plaintext)
-            yield
-            if plaintext and tls and session:
-                plaintext = tls.decrypt(session, plaintext)
-            yield
-            request: Request | bytes = b""
-            if plaintext or (self._codec.has_next_request and not self._unsent):
-                request = self._read_request(plaintext)
-            if isinstance(request, Request):
-                index = len(context.requests)
-                context.requests.append(request)
-            yield
-            if isinstance(request, Request):
-                self._start_response(request.head, context.responses[index])
-            elif request:
-                self._queue_bytes(request)
-            yield
+            if self.descriptor < 0:  # It has expired, or was evicted for another connection.
+                return None
             if self._unsent:
                 self._send_queued_bytes()
-            if self.descriptor < 0:  # It was evicted for another connection.
-                return
-            if received and not (plaintext or self._unsent):
+                return None
+            if self.is_awaiting_handler:
+                self._poll_events(0)  # The peer has pipelined a request, or shut down its side.
+                return None
+            plaintext = b"" if self._codec.has_next_request else self._receive_plaintext()
+            if plaintext or self._codec.has_next_request:
+                request = self._read_request(plaintext)
+                if isinstance(request, Request):
+                    return request
+                self._queue_bytes(request)
+            elif not self._unsent:
                 self._wait_for_transfer(READABLE)
-            else:
-                self._wait_for_next_step()
+                return None
+            self._send_queued_bytes()
         except BlockingIOError:
             self._poll_events(READABLE)
+        except OSError:
+            self.close()
+        return None
+
+    def send_response(self, head: RequestHead, response: PendingResponse) -> None:
+        if self.descriptor < 0:
+            return
+        try:
+            if isinstance(response, Response):
+                self._queue_bytes(self._encode_response(head, response))
+            else:
+                self.is_awaiting_handler = True
+                self._context.table.leave_pool(self)
+                response.add_done_callback(partial(self._send_result, head))
+            self._send_queued_bytes()
         except OSError:
             self.close()
 
@@ -175,7 +173,7 @@ class Connection:
 
     def close(self) -> None:
         if self.descriptor >= 0:
-            if self._is_handshaking and self._progress is _Progress.SERVER_HELLO_SENT:
+            if self._is_handshaking and self._progress == _SERVER_HELLO_SENT:
                 metrics.HANDSHAKES.counts["abandoned"] += 1
             table = self._context.table
             table.leave_pool(self)
@@ -183,20 +181,32 @@ class Connection:
             self.descriptor = -1
             self._socket.close()  # This also removes it from the poller.
 
-    def _continue_handshake(self, received: bytes) -> bytes:
+    def _receive_plaintext(self) -> bytes:
+        """Raise OSError at the end of the stream."""
+        received, session = self._socket.recv(_RECEIVE_BYTES, _NON_BLOCKING), self._tls_session
+        if not received:
+            raise ConnectionAbortedError
+        if self._is_closing:
+            return b""
+        if session is None or (tls := self._context.tls) is None:
+            return received
+        if self._is_handshaking:
+            received = self._continue_handshake(tls, session, received)
+        return received and tls.decrypt(session, received)
+
+    def _continue_handshake(self, tls: TlsTerminator, session: TlsSession, received: bytes) -> bytes:
         """Return the bytes that follow the handshake."""
-        tls, session = self._context.tls, self._tls_session
-        assert tls and session
         reply, remainder, error = tls.continue_handshake(session, received)
         if error or remainder is not None:
             self._is_handshaking = False
             metrics.HANDSHAKES.counts["failed" if error else "completed"] += 1
         if reply:
-            self._progress = _Progress.SERVER_HELLO_SENT
+            self._progress = _SERVER_HELLO_SENT
             self._unsent += reply
         if error:
-            self._send_queued_bytes()  # The alert.
-            raise ssl.SSLError(error)
+            with contextlib.suppress(BlockingIOError):
+                self._socket.send(reply, _NON_BLOCKING)  # The alert.
+            raise ConnectionAbortedError(error)
         return remainder or b""
 
     def _read_request(self, plaintext: bytes) -> Request | bytes:
@@ -218,37 +228,21 @@ class Connection:
         self._is_discarding = head.is_chunked and not head.is_persistent
         return Request(head, body, self._source_host)
 
-    def _start_response(self, head: RequestHead, response: PendingResponse) -> None:
-        if isinstance(response, Response):
-            self._queue_bytes(self._encode_response(head, response))
+    def _send_result(self, head: RequestHead, future: asyncio.Future[Response]) -> None:
+        self.is_awaiting_handler = False
+        if future.cancelled():
+            self.close()
         else:
-            self._await_response(head, response)
-
-    def _await_response(self, head: RequestHead, future: asyncio.Future[Response]) -> None:
-        def send_result(_: object) -> None:
-            self.is_awaiting_handler = False
-            if future.cancelled() or self.descriptor < 0:
-                self.close()
-                return
-            try:
-                self._queue_bytes(self._encode_response(head, future.result()))
-                self._send_queued_bytes()
-                self._wait_for_next_step()
-            except OSError:
-                self.close()
-
-        self.is_awaiting_handler = True
-        self._context.table.leave_pool(self)
-        future.add_done_callback(send_result)
+            self.send_response(head, future.result())
 
     def _encode_response(self, head: RequestHead, response: Response) -> bytes:
         table = self._context.table
         if response.is_authenticated:
-            self.anonymous_cost, self._progress = 0, _Progress.AUTHENTICATED
+            self.anonymous_cost, self._progress = 0, _AUTHENTICATED
         else:
             self.anonymous_cost += _ANONYMOUS_RESPONSE_COST
-            if self._progress is not _Progress.AUTHENTICATED:
-                self._progress = _Progress.ANSWERED
+            if self._progress != _AUTHENTICATED:
+                self._progress = _ANSWERED
         if self.pool is not None:
             table.leave_pool(self)
         self.last_response_time = table.coarse_time
@@ -271,19 +265,26 @@ class Connection:
     def _queue_bytes(self, plaintext: bytes) -> None:
         tls, session = self._context.tls, self._tls_session
         is_last = self._is_closing and not self._unsent_body
-        self._unsent += tls.encrypt(session, plaintext, is_last) if tls and session else plaintext
+        self._unsent += (
+            tls.encrypt(session, plaintext, is_last) if tls and session and plaintext else plaintext
+        )
 
     def _send_queued_bytes(self) -> None:
-        try:
-            sent_count = self._socket.send(self._unsent, _NON_BLOCKING)
-        except BlockingIOError:
-            sent_count = 0
-        self._unsent = self._unsent[sent_count:]
-        metrics.BYTES.counts["sent"] += sent_count
-        if self._unsent_body and not self._unsent:
+        """Then wait for the next step. A long body continues in a later round after _SLICES_PER_TURN."""
+        slice_count = _SLICES_PER_TURN
+        while self._unsent and slice_count:
+            try:
+                sent_count = self._socket.send(self._unsent, _NON_BLOCKING)
+            except BlockingIOError:
+                break
+            self._unsent, slice_count = self._unsent[sent_count:], slice_count - 1
+            metrics.BYTES.counts["sent"] += sent_count
+            if self._unsent or not self._unsent_body:
+                break
             self._queue_bytes(bytes(self._take_body_slice()))
             self._context.table.leave_pool(self)
             self.last_response_time = self._context.table.coarse_time
+        self._wait_for_next_step()
 
     def _wait_for_next_step(self) -> None:
         if self._unsent:
@@ -301,20 +302,17 @@ class Connection:
             self.defer()
         elif self._codec.has_partial_request:
             self._wait_for_transfer(READABLE)
-        elif self._progress is not _Progress.AUTHENTICATED:
+        elif self._progress != _AUTHENTICATED:
             self._poll_events(READABLE)
-            self._enter_pool("idle", math.inf)
+            self._context.table.enter_pool(self, self._first_pool + _IDLE, math.inf)
         elif self._polled_events != READABLE:
             self._poll_events(READABLE)
             self._context.table.leave_pool(self)
 
     def _wait_for_transfer(self, events: int) -> None:
         self._poll_events(events)
-        self._enter_pool(self._progress, self._context.table.limits.transfer_timeout_seconds)
-
-    def _enter_pool(self, state: object, timeout_seconds: float) -> None:
-        source_bucket = zlib.crc32(get_source_prefix(self._source_host)) % _SOURCE_BUCKET_COUNT
-        self._context.table.enter_pool(self, (source_bucket, state), timeout_seconds)
+        table = self._context.table
+        table.enter_pool(self, self._first_pool + self._progress, table.limits.transfer_timeout_seconds)
 
     def _poll_events(self, events: int) -> None:
         if events != self._polled_events:

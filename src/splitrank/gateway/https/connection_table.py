@@ -1,14 +1,15 @@
 """The open connections of one worker, with their limits, timeouts and order of eviction."""
 
 import math
+import select
 from collections import OrderedDict, defaultdict, deque
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol
 
 from splitrank.environment import get_monotonic_time
 from splitrank.gateway import metrics
-from splitrank.gateway.https.poller import Poller
+from splitrank.gateway.https.messages import PendingResponse, Request, RequestHead
 from splitrank.gateway.rounds import DRAIN_TIMEOUT_SECONDS
 
 _IDLE_SWEEPS_PER_TIMEOUT = 15  # Each reads every connection.
@@ -34,7 +35,9 @@ class TableEntry(Protocol):
     anonymous_cost: int
     pool: "EvictionPool | None"
 
-    def serve(self) -> Iterator[None]: ...
+    def receive_request(self) -> Request | None: ...
+
+    def send_response(self, head: RequestHead, response: PendingResponse) -> None: ...
 
     def get_queue_delay(self) -> float: ...
 
@@ -55,12 +58,14 @@ class ConnectionTable:
     So a flood of one kind of connection displaces only its own kind.
     """
 
-    def __init__(self, limits: ServerLimits, poller: Poller, schedule_round: Callable[[], None]) -> None:
+    def __init__(
+        self, limits: ServerLimits, poller: select.epoll, schedule_round: Callable[[], None]
+    ) -> None:
         self.limits = limits
         self.poller = poller
         self.connections: dict[int, TableEntry] = {}  # By descriptor.
         self.deferred_connections: deque[TableEntry] = deque()  # Not polled; served at a low priority.
-        self.pools: defaultdict[Hashable, EvictionPool] = defaultdict(OrderedDict)
+        self.pools: defaultdict[int, EvictionPool] = defaultdict(OrderedDict)
         self.evictable_count = 0
         self.coarse_time = get_monotonic_time()  # Advances once per sweep.
         self.queue_delay = 0.0  # The latest sample.
@@ -88,7 +93,7 @@ class ConnectionTable:
         persistent_count = len(self.connections) - self.evictable_count
         return persistent_count <= self._max_persistent_count and not self.is_draining
 
-    def enter_pool(self, connection: TableEntry, pool_key: Hashable, timeout_seconds: float) -> None:
+    def enter_pool(self, connection: TableEntry, pool_key: int, timeout_seconds: float) -> None:
         """Start the pool's timeout, unless it is running: sending a byte at a time does not extend it."""
         pool = self.pools[pool_key]
         if connection.pool is not pool:
