@@ -41,7 +41,7 @@ READABLE, WRITABLE = select.EPOLLIN, select.EPOLLOUT
 _UNREADABLE_HEAD = RequestHead("", "", 0, is_persistent=False)
 
 
-# A connection's progress, which also selects its eviction pool. They are no enum, whose members are slow to read.
+# A connection's progress, which also selects its eviction pool. An enum's members are slow to read.
 _ACCEPTED, _SERVER_HELLO_SENT, _ANSWERED, _AUTHENTICATED, _IDLE = range(_STATE_COUNT := 5)
 
 
@@ -104,7 +104,7 @@ class Connection:
         self._source_host = source_host
         source = get_source_prefix(source_host) if ":" in source_host else source_host.encode()
         self._first_pool = zlib.crc32(source) % _SOURCE_BUCKET_COUNT * _STATE_COUNT
-        self._tls_session = context.tls and context.tls.create_session()
+        self._tls_session = context.tls.create_session() if context.tls else None
         self._is_handshaking = context.tls is not None
         self._progress = _ACCEPTED
         self._polled_events = 0

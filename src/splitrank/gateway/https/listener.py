@@ -8,7 +8,6 @@ import msgspec
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import MAX_ACCEPT_BACKLOG
-from splitrank.gateway.https.tcp_info import count_pending_connections
 from splitrank.gateway.rounds import select_queue_end
 from splitrank.runtime.sockets import create_tcp_server
 
@@ -35,10 +34,10 @@ class AdmissionQueue(deque[QueuedSocket]):
     def accept_sockets(self, listening: socket.socket, max_count: int, now: float) -> None:
         """`socket.accept` would wrap each socket in a subclass, which takes longer than the system call."""
         family = super(socket.socket, listening).family  # Not converted to an enum.
-        for _ in range(min(count_pending_connections(listening), max_count)):
+        for _ in range(max_count):
             try:
                 descriptor, address = listening._accept()  # type: ignore[attr-defined]
-            except OSError:  # The peer has already reset the connection.
+            except OSError:  # The kernel's queue is empty, or the peer has already reset the connection.
                 return
             self.append(QueuedSocket(socket.SocketType(family, _STREAM, 0, descriptor), address[0], now))
 

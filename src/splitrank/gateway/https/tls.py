@@ -40,7 +40,7 @@ class TlsTerminator:
 
     Invariant: both buffers are empty between calls, so no byte passes from one connection to another.
     BoringSSL keeps an incomplete record in the connection's own state.
-    It calls the extension module of utls, because the wrappers that imitate `ssl` cost a fifth of a handshake.
+    It calls the extension module of utls, without the wrappers that imitate `ssl`.
     """
 
     def __init__(self, context: utls.SSLContext) -> None:
