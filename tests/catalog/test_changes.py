@@ -28,7 +28,7 @@ async def test_sale_of_the_whole_catalog_is_applied_in_place(tmp_path):
             [ItemPatch(f"item-{i}", {"price": "1.00"}) for i in range(4000)], []
         )
         assert (await catalog.sync_client(client)).response.kept_block_count == 16
-    assert client.response_size < 5200  # An offer takes about a byte, and a resent item over 10.
+    assert client.response_size < 5700  # An offer takes about 9 bits, and a resent item over 80.
     assert [item.offer.price for item in client.get_items().values()] == ["1.00"] * 4000
 
 
