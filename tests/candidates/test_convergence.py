@@ -59,13 +59,19 @@ class Shop:
     async def create_backup(self):
         self._backup = await self.store.get_range("a", "z", 10_000)
 
-    async def _restore_backup(self):
+    async def _resume_store(self):
+        """The survivors are intact, or as old as the backup."""
+        if self._rng.random() < 0.5:
+            await self.create_backup()
+        await self._restore_backup(keeps_libraries=True)
+
+    async def _restore_backup(self, **options):
         await self.store.commit(expected={}, puts={}, deleted_ranges=[("a", "z")])
         for key, value in self._backup:
             await self.store.commit(expected={}, puts={key: value})
         self._epoch += 1
         self.writer = CatalogWriter(self.store, self._directory / f"writer-{self._epoch}")
-        await start_epoch(self.store, self.writer, self._epoch)
+        await start_epoch(self.store, self.writer, self._epoch, **options)
 
     async def import_views(self):
         views = [(index // 4, self._rng.choice(ITEM_IDS)) for index in range(4000)]
@@ -73,6 +79,9 @@ class Shop:
 
     async def change_catalog(self):
         rng, writer = self._rng, self.writer
+        if rng.random() < 0.06:
+            await self._resume_store()
+            writer = self.writer
         items = await writer.find_items(ITEM_IDS)
         if (draw := rng.random()) < 0.5:
             await writer.apply_changes(*draw_changes(rng, items))

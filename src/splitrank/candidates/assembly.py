@@ -207,13 +207,19 @@ def _finish_body(work: Workspace, start: int) -> None:
 
 
 @kernel
+def _has_lost_revision(snapshot: Snapshot, request: Request) -> bool:
+    return bool(bisect_right(snapshot.lost_revisions, request.catalog_revision) % 2)
+
+
+@kernel
 def _write_head(
     work: Workspace, region: Fields, variant: Fields, request: Request, claims: Claims, has_space: bool
 ) -> bool:
     """Write the fields that no size limit omits. Return False if the device has later rules."""
     snapshot, library = view_array(work.snapshot, SNAPSHOT)[0], view_array(region.library, LIBRARY)[0]
     _write_model(work, snapshot, request, claims, has_space)
-    write_bytes(work.output, region.encoded_fields)
+    is_lost = _has_lost_revision(snapshot, request)
+    write_bytes(work.output, region.lost_revision_fields if is_lost else region.encoded_fields)
     has_rules = _write_rules(work, library, request, variant, has_space and work.update.kept_count > 0)
     _write_orders_and_dictionary(work, snapshot)
     return has_rules
@@ -236,7 +242,7 @@ def write_answer(work: Workspace, request: Request, claims: Claims, max_bytes: i
     step = read_little_endian(claims.device_id, 8, 4) + request.slate_counter
     has_cursor = decode_continuation(update.sent, request.continuation)
     has_library = has_cursor and are_bytes_equal(request.library_id, region.library_id)
-    held_count = request.block_count if has_library else 0
+    held_count = request.block_count if has_library and not _has_lost_revision(snapshot, request) else 0
     has_tiles = has_library and is_recent_minute(work, update.sent[Cursor.SYNC_MINUTE])
     start, max_count, is_personalized = output.end, request.max_block_count, work.is_personalized != 0
     while True:  # A further pass starts a new library.

@@ -102,13 +102,21 @@ SNAPSHOT = define_record(
     orders=SPAN,  # The record of an OrderIndex.
     experiments=SPAN,  # An EXPERIMENT for each running one.
     segment_codes=SPAN,  # Integers: those of the segments that campaigns name, ascending.
+    lost_revisions=SPAN,  # Integers, as in CatalogHead.
     fragments=SPAN,
 )
 MODEL_FIELDS = define_record(
     outside_cohort=SPAN, inside_cohort=SPAN, outside_without_weights=SPAN, inside_without_weights=SPAN
 )
 EXPERIMENT = define_record("multiplier", bucket_arms=SPAN)
-REGION = define_record("region_index", library_id=SPAN, encoded_fields=SPAN, library=SPAN, slates=SPAN)
+REGION = define_record(
+    "region_index",
+    library_id=SPAN,
+    encoded_fields=SPAN,
+    lost_revision_fields=SPAN,  # These replace them for a device with a lost revision.
+    library=SPAN,
+    slates=SPAN,
+)
 VARIANT = define_record(
     "variant_index",
     "campaign_set_index",

@@ -99,7 +99,12 @@ class LocalCatalog:
         if index is None or index.state.view is not self.view:
             assert feature_space in self._encoders
             state = CatalogState(
-                self._catalog_id, self.revision, self.view, self._counts, OrderIndex(self.view)
+                self._catalog_id,
+                self.revision,
+                self.view,
+                self._counts,
+                OrderIndex(self.view),
+                self._catalog_id,
             )
             index = index or CandidateIndex(feature_space, state, EncodingBudget(), self._indexes.values())
             index.adopt_state(state)

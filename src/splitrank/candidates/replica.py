@@ -101,7 +101,7 @@ class CatalogReplica(KeyFollower):
         if value and (head := decode_head(value)).index:  # A head without an index awaits its migration.
             # A restore or recovery shows an older head until its epoch starts. The caches only move forward.
             states = [index.state for index in self._indexes.values()]
-            if any(each.catalog_id == head.catalog_id and each.revision > head.revision for each in states):
+            if any(each.history_id == head.history_id and each.revision > head.revision for each in states):
                 return
             earliest_time = get_monotonic_time() - _ADOPTION_BURST_COUNT * self._adoption_interval
             await self._adopt_head(head)
@@ -139,10 +139,12 @@ class CatalogReplica(KeyFollower):
         if self._orders is None or self._orders.sources != OrderIndex.list_sources(view):
             self._orders = await asyncio.to_thread(OrderIndex, view)
         counts = CatalogCounts(head.item_count, head.new_item_numbers[0], head.next_item_number)
-        state = CatalogState(head.catalog_id, head.revision, view, counts, self._orders)
-        # A restore or a recovery starts another catalog, which no step of the previous one leads to.
+        state = CatalogState(
+            head.history_id, head.revision, view, counts, self._orders, head.catalog_id, head.lost_revisions
+        )
+        # An epoch starts another history, which no step of the previous one leads to.
         previous = {
-            tag: index.list_active_steps(view) if index.state.catalog_id == head.catalog_id else []
+            tag: index.list_active_steps(view) if index.state.history_id == head.history_id else []
             for tag, index in self._indexes.items()
         }
         steps = await asyncio.to_thread(
@@ -158,7 +160,7 @@ class CatalogReplica(KeyFollower):
         if not self._budget.executor:  # The worker is not ready yet.
             await asyncio.to_thread(new_indexes[head.feature_spaces[0]].warm_caches, _MAX_WARMING_CPU_SECONDS)
             self._budget.start_enforcing()
-        self.packs.adopt_view(head.catalog_id, view)
+        self.packs.adopt_view(head.history_id, view)
         old_states = [index.state for index in self._indexes.values()]
         for feature_space in self._indexes.keys() - head.feature_spaces:
             del self._indexes[feature_space]

@@ -1,6 +1,7 @@
 """What kernels see of one catalog revision, one model and one state of the shop's settings."""
 
 import math
+from functools import partial
 
 import numpy as np
 
@@ -50,6 +51,7 @@ class ServingSnapshot:
             orders=state.orders.record,
             experiments=np.array(experiments, EXPERIMENT),
             segment_codes=np.array(variants.segment_codes, np.int64),
+            lost_revisions=np.array(state.lost_revisions, np.int64),
             fragments=self.fragments.record,
         )
 
@@ -77,9 +79,9 @@ class ServingSnapshot:
         self.regions.append(region)
         self._region_names.append(token_region)
         library_id, encoder = state.catalog_id + token_region.encode(), region.library.encoder
-        fields = encode_fields(
+        encode_region_fields = partial(
+            encode_fields,
             SyncResponse,
-            library_id=library_id,
             catalog_revision=state.revision,
             total_block_count=encoder.plan.block_count,
             first_schedule_revision=state.view.find_first_schedule_revision(encoder.region),
@@ -88,7 +90,9 @@ class ServingSnapshot:
             REGION,
             region_index=len(self.regions) - 1,
             library_id=library_id,
-            encoded_fields=fields,
+            encoded_fields=encode_region_fields(library_id=library_id),
+            # Only another identifier makes a device drop its tiles and its product page too.
+            lost_revision_fields=encode_region_fields(library_id=bytes([library_id[0] ^ 1]) + library_id[1:]),
             library=region.library.record,
             slates=region.slates.record,
         )

@@ -75,6 +75,13 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
     min_source_version: int = 0  # The last import with a version holds the lower ones. Likewise.
     file_layout: FileLayout = FileLayout()  # Of the last import with prices or groups.
     has_sku_index: bool = False  # Earlier releases index no SKUs, and reset it with each write.
+    # For each resume since `catalog_id`, the start and the end of the revisions that it may have lost.
+    lost_revisions: tuple[int, ...] = ()  # It needs format 7.
+
+    @property
+    def history_id(self) -> bytes:
+        """A head continues the revisions of every earlier one with this identifier."""
+        return self.catalog_id + b"%d" % max(self.lost_revisions, default=0)
 
     @property
     def feature_spaces(self) -> tuple[bytes, ...]:

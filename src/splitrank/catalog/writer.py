@@ -9,7 +9,14 @@ from msgspec.structs import replace
 from splitrank.catalog.changes import ChangeWriter
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.file_layout import FileLayout
-from splitrank.catalog.head import EPOCH_SHIFT, CatalogHead, encode_head, read_head
+from splitrank.catalog.head import (
+    EPOCH_SHIFT,
+    FORMAT_VERSION,
+    CatalogHead,
+    encode_head,
+    raise_format,
+    read_head,
+)
 from splitrank.catalog.imports import Importer
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.journal import Journal
@@ -111,11 +118,17 @@ class CatalogWriter:
         entries = find_entries(tables, find_owner_ids(tables, frozenset(skus)).union(item_ids))
         return [entry.item for entry in entries.values() if entry.item]
 
-    async def create_epoch_head(self, epoch: int) -> bytes:
-        """Return an encoded head above every revision of earlier epochs. With it, every device refills."""
+    async def create_epoch_head(self, epoch: int, *, keeps_libraries: bool = False) -> bytes:
+        """Return an encoded head above every revision of earlier epochs.
+
+        With it, every device refills. With `keeps_libraries`, only one that has a lost revision does.
+        """
         await self.migrate()
         _, head = await self._committer.require_head()
         revision = max(head.revision + 1, epoch << EPOCH_SHIFT)
-        return encode_head(
-            replace(head, revision=revision, epoch=epoch, catalog_id=get_random().randbytes(4))
-        )
+        if keeps_libraries:
+            lost_revisions = (*head.lost_revisions, head.revision + 1, revision)
+            head = replace(raise_format(head, FORMAT_VERSION), lost_revisions=lost_revisions)
+        else:
+            head = replace(head, catalog_id=get_random().randbytes(4), lost_revisions=())
+        return encode_head(replace(head, revision=revision, epoch=epoch))
