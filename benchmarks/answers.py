@@ -26,7 +26,7 @@ from splitrank.feed_settings.campaigns import Campaign
 from splitrank.feed_settings.records import FeedSettings
 from splitrank.gateway.admission import RoundBudget
 from splitrank.gateway.authentication import Authenticator
-from splitrank.gateway.batches import JobKind
+from splitrank.gateway.jobs import JobKind, JobTable
 from splitrank.gateway.rate_limits import EXCHANGE_BYTES, DeviceRateLimiter
 from splitrank.gateway.sync import Release, SyncService
 from splitrank.gateway.variants import ServedSettings, VariantSelector
@@ -78,11 +78,12 @@ def create_service(catalog, item_ids):
 
 def answer_syncs(service, messages, batch_size):
     """Return the bodies, and the microseconds for each."""
-    bodies, budget, start_time = [], RoundBudget(), time.thread_time()
+    bodies, budget, table, start_time = [], RoundBudget(), JobTable(), time.thread_time()
     for start in range(0, len(messages), batch_size):
         count = len(batch := messages[start : start + batch_size])
-        service.load_jobs([JobKind.SYNC.value] * count, batch, [EXCHANGE_BYTES] * count)
-        assert not service.answer_jobs(budget) and service.statuses[count - 1] == Status.ANSWERED
+        table.load_jobs([JobKind.SYNC.value] * count, batch, [EXCHANGE_BYTES] * count)
+        service.start_jobs(table)
+        assert not service.answer_jobs(budget) and table.statuses[count - 1] == Status.ANSWERED
         bodies += map(service.read_response, range(count))
     return bodies, (time.thread_time() - start_time) / len(messages) * 1e6
 

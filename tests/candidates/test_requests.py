@@ -4,16 +4,14 @@ from random import Random
 
 import pytest
 
-from fixtures.kernels import CALL, decode_sync
+from fixtures.kernels import CALL, decode_sync, decode_upload
 from fixtures.seeds import list_seeds
-from splitrank.candidates.layout import REQUEST
 from splitrank.compilation.memory import SPAN, UINT8, Record, view_array
 from splitrank.protocol.framing import ProtocolError, create_frame
 from splitrank.protocol.integers import encode_varint
-from splitrank.protocol.messages import SyncRequest
+from splitrank.protocol.messages import SyncRequest, UploadRequest
 from splitrank.protocol.wire import MESSAGE_CLASSES, decode_request
 
-FIELDS = MESSAGE_CLASSES["SyncRequest"].DESCRIPTOR.fields
 INTEGERS = [
     bound + offset for bound in (1, 16, 255, 2**31, 2**32, 2**53, 2**63, 2**64) for offset in (-1, 0, 1)
 ]
@@ -29,11 +27,11 @@ def draw_varint(rng, value):
     return encoded
 
 
-def draw_field(rng):
-    field = rng.choice(FIELDS)
+def draw_field(rng, fields):
+    field = rng.choice(fields)
     number, wire_type = field.number, 2 * (field.type == field.TYPE_BYTES)
     if rng.random() < 0.02:
-        number, wire_type = rng.choice((number, 0, len(FIELDS) + 1, 2**29 + number)), rng.randrange(8)
+        number, wire_type = rng.choice((number, 0, len(fields) + 1, 2**29 + number)), rng.randrange(8)
     tag = draw_varint(rng, number << 3 | wire_type)
     if wire_type == 2:
         value = rng.randbytes(rng.choice(LENGTHS if rng.random() < 0.3 else LENGTHS[:4]))
@@ -47,9 +45,12 @@ def mutate_bytes(rng, content):
     return content[:start] + rng.randbytes(rng.randrange(3)) + content[start + rng.choice((0, 1, 2, 999)) :]
 
 
-def draw_frame(rng):
-    content = MESSAGE_CLASSES["SyncRequest"](max_block_count=255 * (rng.random() < 0.95)).SerializeToString()
-    content += b"".join(draw_field(rng) for _ in range(rng.randrange(12)))
+def draw_frame(rng, request_type):
+    message_class, is_sync = MESSAGE_CLASSES[request_type.__name__], request_type is SyncRequest
+    required_fields = {"max_block_count": 255} if is_sync else {"upload_id": rng.randbytes(16)}
+    content = message_class(**required_fields).SerializeToString() * (rng.random() < 0.95)
+    field_count = rng.randrange(12 if is_sync else 6)
+    content += b"".join(draw_field(rng, message_class.DESCRIPTOR.fields) for _ in range(field_count))
     frame = create_frame(mutate_bytes(rng, content) if rng.random() < 0.2 else content)
     return mutate_bytes(rng, frame) if rng.random() < 0.05 else frame
 
@@ -57,22 +58,26 @@ def draw_frame(rng):
 def read_request(request, name):
     if name == "receipts":
         return tuple(view_array(each, UINT8).tobytes() for each in request.receipts[: request.receipt_count])
-    return view_array(request[name], UINT8).tobytes() if REQUEST[name] == SPAN else request[name]
+    return view_array(request[name], UINT8).tobytes() if request.dtype[name] == SPAN else request[name]
 
 
 @pytest.mark.parametrize("seed", list_seeds(4))
-def test_decoder_agrees_with_the_codec(seed):
+@pytest.mark.parametrize(
+    ("request_type", "decode_frame", "field_name"),
+    [(SyncRequest, decode_sync, "request"), (UploadRequest, decode_upload, "upload")],
+)
+def test_decoder_agrees_with_the_codec(seed, request_type, decode_frame, field_name):
     rng, decoding, accepted_count = Random(seed), Record(CALL), 0
-    names = [name for name in SyncRequest.__struct_fields__ if name != "max_feature_schema"]
+    names = [name for name in request_type.__struct_fields__ if name != "max_feature_schema"]
     for _ in range(3000):
-        decoding.set_fields(message=(frame := draw_frame(rng)))
+        decoding.set_fields(message=(frame := draw_frame(rng, request_type)))
         try:
-            expected = decode_request(frame, SyncRequest)
+            expected = decode_request(frame, request_type)
         except ProtocolError:
-            assert not decode_sync(decoding), frame.hex()
+            assert not decode_frame(decoding), frame.hex()
             continue
-        assert decode_sync(decoding), frame.hex()
-        actual = {name: read_request(decoding.fields.request, name) for name in names}
+        assert decode_frame(decoding), frame.hex()
+        actual = {name: read_request(decoding.fields[field_name], name) for name in names}
         assert actual == {name: getattr(expected, name) for name in names}, frame.hex()
         accepted_count += 1
     assert 500 < accepted_count < 2500

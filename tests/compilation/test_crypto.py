@@ -31,7 +31,7 @@ def test_only_an_unchanged_message_is_decrypted(seed):
     def decrypt_message(content):
         record.set_fields(content=content)
         return crypto.decrypt_message(
-            record.fields.context, record.fields.content, len(data), record.fields.other
+            record.fields.context, record.fields.content, len(data), len(data), record.fields.other
         )
 
     for index, byte in enumerate(message):

@@ -25,8 +25,8 @@ from splitrank.cluster.certificates import generate_cluster_secrets, write_node_
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.feed_settings.records import SETTINGS_KEY
 from splitrank.gateway.admission import RoundBudget
-from splitrank.gateway.batches import MAX_JOB_COUNT
 from splitrank.gateway.https.messages import RequestHead
+from splitrank.gateway.jobs import MAX_JOB_COUNT
 from splitrank.gateway.rate_limits import EXCHANGE_BYTES
 from splitrank.gateway.service import Reply, RequestBatch
 from splitrank.gateway.worker import GatewayWorker

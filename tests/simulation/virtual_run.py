@@ -24,17 +24,21 @@ class VirtualRun:
 
     def __init__(self, workload, is_overloaded=lambda offset_seconds: False):
         self.start_time, self.received_requests = float("inf"), []
-        answer_batch = DeviceService.answer_batch
+        answer_jobs = DeviceService.answer_jobs
 
-        def record_batch(service, batch, budget):
-            self.received_requests += [(get_unix_time(), bytes(message)) for message in batch.messages]
+        def record_batch(service, table, budget):
+            self.received_requests += [
+                (get_unix_time(), table.read_message(index)) for index in range(len(table))
+            ]
             if is_overloaded(get_unix_time() - self.start_time):
-                return [Reply(Refusal(RefusalCode.OVERLOADED, "injected", 1000), True)] * len(batch.messages)
-            return answer_batch(service, batch, budget)
+                return dict.fromkeys(
+                    range(len(table)), Reply(Refusal(RefusalCode.OVERLOADED, "injected", 1000), True)
+                )
+            return answer_jobs(service, table, budget)
 
         with (
             tempfile.TemporaryDirectory() as directory,
-            mock.patch.object(DeviceService, "answer_batch", record_batch),
+            mock.patch.object(DeviceService, "answer_jobs", record_batch),
             spy_on(HarnessConnection, "connect") as connect,
             spy_on(HarnessConnection, "_resume_reading") as resume_reading,
         ):

@@ -50,11 +50,11 @@ class _Throttle:
 
 
 if sys.orig_argv[-3:-1] == ["splitrank.cluster.entry", "gateway"]:
-    from splitrank.gateway.datagram.endpoint import DatagramEndpoint
+    from splitrank.gateway.datagram.udp import UdpSocket
     from splitrank.gateway.https.connection import Connection
     from splitrank.gateway.rounds import RoundScheduler
 
     _throttle = _Throttle(float(os.environ["SPLITRANK_SLOWDOWN"]))
     RoundScheduler._run_round = _throttle.wrap_round(RoundScheduler._run_round)
-    DatagramEndpoint._send_answers = _throttle.wrap_sender(DatagramEndpoint._send_answers)
+    UdpSocket.send_outbox = _throttle.wrap_sender(UdpSocket.send_outbox)
     Connection._send_queued_bytes = _throttle.wrap_sender(Connection._send_queued_bytes)

@@ -44,6 +44,7 @@ _REFUSALS = {
         RefusalCode.OVERLOADED,
         "the upload log has reached its share of the store's quota",
     ),
+    UploadStatus.UNREADABLE: (RefusalCode.UNAVAILABLE, "a part of the upload log is unreadable; retry later"),
     UploadStatus.MALFORMED: (
         RefusalCode.MALFORMED,
         "payload does not fit the randomizer of base_version {}, or is a comparison that it did not ask for",
@@ -59,7 +60,12 @@ _REFUSALS = {
 _ACKNOWLEDGMENTS = frozenset({UploadStatus.ACCEPTED, UploadStatus.DUPLICATE})
 # These can change later, when a paused aggregator may still append an attempt that got no answer.
 _PROVISIONAL_REFUSALS = frozenset(
-    {UploadStatus.RATE_LIMITED, UploadStatus.STORE_FULL, UploadStatus.UNKNOWN_VERSION}
+    {
+        UploadStatus.RATE_LIMITED,
+        UploadStatus.STORE_FULL,
+        UploadStatus.UNKNOWN_VERSION,
+        UploadStatus.UNREADABLE,
+    }
 )
 
 
@@ -67,8 +73,8 @@ DeliverResult = Callable[[bytes | RefusalError], None]  # Takes an upload's rece
 
 
 class _QueuedUpload(msgspec.Struct, gc=False):
-    device_id: bytes
-    request: UploadRequest
+    row: bytes  # ROW_STRUCT.
+    payload: bytes
     deliver_result: DeliverResult
     queued_at: float
 
@@ -101,15 +107,15 @@ class _ShardSender:
         self._last_failure_time = -math.inf
         self._failure_seconds = 0.0  # Of the current run of failures.
 
-    def queue_upload(self, device_id: bytes, request: UploadRequest, deliver_result: DeliverResult) -> None:
+    def queue_upload(self, row: bytes, payload: bytes, deliver_result: DeliverResult) -> None:
         if self._queued_bytes >= _MAX_QUEUED_BYTES:
             raise RefusalError(RefusalCode.OVERLOADED, "the upload queue is full", _BUSY_RETRY_AFTER_MS)
         if self._failure_seconds and self._batch and self._is_in_outage():
             raise RefusalError(
                 RefusalCode.UNAVAILABLE, "the upload log is unavailable", self._get_retry_after_ms()
             )
-        self._queue.append(_QueuedUpload(device_id, request, deliver_result, get_monotonic_time()))
-        self._queued_bytes += ROW_OVERHEAD_BYTES + len(request.payload)
+        self._queue.append(_QueuedUpload(row, payload, deliver_result, get_monotonic_time()))
+        self._queued_bytes += ROW_OVERHEAD_BYTES + len(payload)
         if self._task is None or self._task.done():
             self._task = asyncio.create_task(self._send_queue())
 
@@ -127,11 +133,11 @@ class _ShardSender:
         self._failure_seconds = self._failure_seconds + gap_seconds if gap_seconds < _OUTAGE_SECONDS else 0.0
 
     def _fill_batch(self) -> None:
-        byte_count = sum(ROW_OVERHEAD_BYTES + len(upload.request.payload) for upload in self._batch)
+        byte_count = sum(ROW_OVERHEAD_BYTES + len(upload.payload) for upload in self._batch)
         while self._queue and byte_count + ROW_OVERHEAD_BYTES + MAX_REQUEST_BYTES <= MAX_TABLE_BYTES:
             upload = self._queue.popleft()
             self._batch.append(upload)
-            upload_bytes = ROW_OVERHEAD_BYTES + len(upload.request.payload)
+            upload_bytes = ROW_OVERHEAD_BYTES + len(upload.payload)
             byte_count += upload_bytes
             self._queued_bytes -= upload_bytes
 
@@ -142,13 +148,8 @@ class _ShardSender:
                     self._queue[0].queued_at, self._queue, self._has_recent_loss
                 )
             self._fill_batch()
-            rows = [
-                ROW_STRUCT.pack(
-                    each.device_id, each.request.upload_id, each.request.base_version, each.request.kind
-                )
-                for each in self._batch
-            ]
-            table = UploadTable(b"".join(rows), [upload.request.payload for upload in self._batch])
+            rows = b"".join([upload.row for upload in self._batch])
+            table = UploadTable(rows, [upload.payload for upload in self._batch])
             reply = await self._route.send_uploads(table)
             if reply.error:
                 self._record_failure()
@@ -168,7 +169,7 @@ class _ShardSender:
         self._batch = [upload for upload in self._batch if upload.queued_at >= oldest_time]
         while self._queue and self._queue[0].queued_at < oldest_time:
             upload = self._queue.popleft()
-            self._queued_bytes -= ROW_OVERHEAD_BYTES + len(upload.request.payload)
+            self._queued_bytes -= ROW_OVERHEAD_BYTES + len(upload.payload)
             _refuse_upload(upload, RefusalCode.OVERLOADED, "the upload log is unavailable", retry_after_ms)
 
     def _resolve_batch(self, reply: AppendReply, resent_count: int) -> None:
@@ -178,12 +179,12 @@ class _ShardSender:
         for index, (upload, verdict, sequence) in enumerate(
             zip(batch, reply.verdicts, reply.sequences, strict=True)
         ):
-            base_version = upload.request.base_version
+            device_id, upload_id, base_version, _ = ROW_STRUCT.unpack(upload.row)
             if verdict in _ACKNOWLEDGMENTS:
                 position = LogPosition(epoch.number, shard, sequence, base_version)
                 is_tagged = 0 < epoch.first_tagged_version <= base_version
-                tag = compute_upload_tag(upload.device_id, upload.request.upload_id) if is_tagged else b""
-                receipt = sign_receipt(self._receipt_key, upload.device_id, position, epoch.history_id, tag)
+                tag = compute_upload_tag(device_id, upload_id) if is_tagged else b""
+                receipt = sign_receipt(self._receipt_key, device_id, position, epoch.history_id, tag)
                 upload.deliver_result(receipt)
                 continue
             code, message = _REFUSALS[UploadStatus(verdict)]
@@ -228,18 +229,19 @@ class UploadClient:
             if not receipt.cancelled():
                 receipt.set_result(result) if isinstance(result, bytes) else receipt.set_exception(result)
 
-        self.queue_upload(device_id, request, deliver_result)
+        row = ROW_STRUCT.pack(device_id, request.upload_id, request.base_version, request.kind)
+        self.queue_upload(row, request.payload, deliver_result)
         return receipt
 
-    def queue_upload(self, device_id: bytes, request: UploadRequest, deliver_result: DeliverResult) -> None:
-        """Either raise a RefusalError, or call `deliver_result` once, later."""
-        if len(request.payload) > MAX_REQUEST_BYTES:
+    def queue_upload(self, row: bytes, payload: bytes, deliver_result: DeliverResult) -> None:
+        """Either raise a RefusalError, or call `deliver_result` once, later. `row` is a ROW_STRUCT."""
+        if len(payload) > MAX_REQUEST_BYTES:
             raise RefusalError(
                 RefusalCode.TOO_LARGE,
-                f"payload must have at most {MAX_REQUEST_BYTES} bytes, got {len(request.payload)}",
+                f"payload must have at most {MAX_REQUEST_BYTES} bytes, got {len(payload)}",
             )
-        sender = self._senders[compute_shard(device_id, len(self._senders))]
-        sender.queue_upload(device_id, request, deliver_result)
+        # The row starts with the `device_id`.
+        self._senders[compute_shard(row, len(self._senders))].queue_upload(row, payload, deliver_result)
 
     async def close(self) -> None:
         for sender in self._senders:

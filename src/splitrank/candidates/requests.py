@@ -1,4 +1,4 @@
-"""The kernel that decodes a SyncRequest. It accepts the frames that `wire.decode_request` does."""
+"""The kernels that decode a request. They accept the frames that `wire.decode_request` does."""
 
 from splitrank.candidates.fields import RequestField
 from splitrank.candidates.layout import Request
@@ -6,19 +6,28 @@ from splitrank.compilation import kernel
 from splitrank.compilation.buffers import LENGTH_DELIMITED, VARINT
 from splitrank.compilation.crypto import compute_checksum
 from splitrank.compilation.integers import read_little_endian
-from splitrank.compilation.memory import Span, set_span
+from splitrank.compilation.memory import SPAN, Fields, Span, define_record, set_span
 from splitrank.protocol.messages import (
     MAX_BLOCK_COUNT,
     MAX_PACK_COUNT,
     MAX_RECEIPTS_PER_SYNC,
     MIN_BLOCK_COUNT,
+    UPLOAD_ID_SIZE,
+    UploadKind,
 )
 from splitrank.protocol.rules import RULES_DIGEST_SIZE
+from splitrank.protocol.wire import MESSAGE_CLASSES
 
 FRAME_HEADER_SIZE = 8
 MAX_UINT32, MAX_UINT53 = 2**32 - 1, 2**53 - 1
 _MAX_LIBRARY_ID_SIZE = _MAX_CONTINUATION_SIZE = 64
 _MAX_VARINT_SIZE, _MAX_PREFIX_SIZE = 10, 5  # The second is for tags and lengths.
+_UPLOAD_KIND_COUNT = len(UploadKind)
+_TOKEN, _UPLOAD_ID, _BASE_VERSION, _KIND, _PAYLOAD = (
+    field.number << 3 for field in MESSAGE_CLASSES["UploadRequest"].DESCRIPTOR.fields
+)
+
+UPLOAD = define_record("base_version", "kind", token=SPAN, upload_id=SPAN, payload=SPAN)
 
 
 @kernel
@@ -31,6 +40,20 @@ def _read_varint(message: Span, offset: int, max_size: int) -> tuple[int, int]:
         if byte < 128:
             return value, offset + index + 1
     return 0, 0
+
+
+@kernel
+def _read_field(message: Span, offset: int) -> tuple[int, int, int]:
+    """Return its tag, its integer or the length of its bytes, and its end. The tag is 0 if it is invalid."""
+    tag, offset = _read_varint(message, offset, _MAX_PREFIX_SIZE)
+    if offset and tag & 7 == VARINT:
+        value, offset = _read_varint(message, offset, _MAX_VARINT_SIZE)
+        return tag if offset else 0, value, offset
+    if offset and tag & 7 == LENGTH_DELIMITED:
+        length, offset = _read_varint(message, offset, _MAX_PREFIX_SIZE)
+        if offset and length <= message.length - offset:
+            return tag, length, offset + length
+    return 0, 0, 0
 
 
 @kernel
@@ -123,18 +146,36 @@ def decode_sync(request: Request, message: Span) -> bool:
     _clear_request(request)
     offset = FRAME_HEADER_SIZE
     while offset < message.length:
-        tag, offset = _read_varint(message, offset, _MAX_PREFIX_SIZE)
-        if offset and tag & 7 == VARINT:
-            value, offset = _read_varint(message, offset, _MAX_VARINT_SIZE)
-            if not (offset and _set_integer(request, tag >> 3, value)):
+        tag, value, offset = _read_field(message, offset)
+        if tag & 7 == VARINT:
+            if not _set_integer(request, tag >> 3, value):
                 return False
-        elif offset and tag & 7 == LENGTH_DELIMITED:
-            length, offset = _read_varint(message, offset, _MAX_PREFIX_SIZE)
-            if not offset or length > message.length - offset:
-                return False
-            if not _set_bytes(request, tag >> 3, message, offset, length):
-                return False
-            offset += length
-        else:
+        elif not _set_bytes(request, tag >> 3, message, offset - value, value):
             return False
     return _is_within_limits(request)
+
+
+@kernel
+def decode_upload(upload: Fields, message: Span) -> bool:
+    """Like `decode_sync`, for an UPLOAD."""
+    if not _is_single_frame(message):
+        return False
+    upload.base_version = upload.kind = upload.token.length = upload.upload_id.length = (
+        upload.payload.length
+    ) = 0
+    offset = FRAME_HEADER_SIZE
+    while offset < message.length:
+        tag, value, offset = _read_field(message, offset)
+        if tag == _BASE_VERSION | VARINT:
+            upload.base_version = value & MAX_UINT32
+        elif tag == _KIND | VARINT:
+            upload.kind = value & MAX_UINT32
+        elif tag == _TOKEN | LENGTH_DELIMITED:
+            set_span(upload.token, message, offset - value, value)
+        elif tag == _UPLOAD_ID | LENGTH_DELIMITED:
+            set_span(upload.upload_id, message, offset - value, value)
+        elif tag == _PAYLOAD | LENGTH_DELIMITED:
+            set_span(upload.payload, message, offset - value, value)
+        else:
+            return False
+    return bool(upload.upload_id.length == UPLOAD_ID_SIZE and upload.kind < _UPLOAD_KIND_COUNT)

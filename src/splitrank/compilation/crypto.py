@@ -14,6 +14,7 @@ from splitrank.compilation import kernel
 from splitrank.compilation.errors import CompilationError
 from splitrank.compilation.memory import (
     SPAN,
+    Fields,
     Record,
     Span,
     define_record,
@@ -24,7 +25,8 @@ from splitrank.compilation.memory import (
 from splitrank.compilation.native import LIBCRYPTO, LIBZ, NativeFunction, bind_function
 
 NONCE_SIZE, TAG_SIZE = 12, 16
-_SET_TAG, _UNSIGNED_INTEGER = 0x11, 2
+_GET_TAG, _SET_TAG, _UNSIGNED_INTEGER = 0x10, 0x11, 2
+_DECRYPT, _ENCRYPT = 0, 1
 _PARAMETERS = struct.Struct("@PIPNN40x")  # One OSSL_PARAM, and the terminator.
 _SCRATCH_SIZE = 64
 
@@ -52,7 +54,7 @@ _update_mac = bind_function(LIBCRYPTO, "EVP_MAC_update", "ippp")
 _finish_mac = bind_function(LIBCRYPTO, "EVP_MAC_final", "ipppp")
 _compare_secrets = bind_function(LIBCRYPTO, "CRYPTO_memcmp", "ippp")
 
-CONTEXT = define_record("address", "algorithm", "output_size", key=SPAN, scratch=SPAN)
+CONTEXT = define_record("address", "algorithm", "output_size", "key_size", key=SPAN, scratch=SPAN)
 
 
 @functools.cache
@@ -82,8 +84,8 @@ def create_cipher(key: bytes) -> Record:
     if len(key) not in (16, 24, 32):
         raise ValueError(f"key must have 16, 24 or 32 bytes, got {len(key)}")
     algorithm = _fetch_algorithm(_fetch_cipher, b"AES-%d-GCM" % (8 * len(key)))
-    cipher = _create_context(address := _create_cipher(), _free_cipher)
-    if _init_cipher(address, algorithm, 0, locate_buffer(key)[0], 0, 1) != 1:
+    cipher = _create_context(address := _create_cipher(), _free_cipher, key_size=len(key))
+    if _init_cipher(address, algorithm, 0, locate_buffer(key)[0], 0, _ENCRYPT) != 1:
         raise RuntimeError("EVP_CipherInit_ex failed")
     return cipher
 
@@ -112,13 +114,29 @@ def compute_checksum(content: Span, offset: int, length: int) -> int:
 
 
 @kernel
-def decrypt_message(cipher: Span, message: Span, data_size: int, plaintext: Span) -> bool:
-    """`message` is `data_size` bytes of associated data, the nonce, the ciphertext and the tag."""
+def set_cipher_key(cipher: Span, key: Span) -> None:
+    """`key` starts with as many bytes as the key that created `cipher`."""
+    context = view_array(cipher, CONTEXT)[0]
+    if _init_cipher(context.address, 0, 0, get_address(key, 0, context.key_size), 0, _ENCRYPT) != 1:
+        raise RuntimeError("EVP_CipherInit_ex failed")
+
+
+@kernel
+def _start_message(context: Fields, message: Span, nonce_offset: int, data_size: int, direction: int) -> int:
+    result = _init_cipher(context.address, 0, 0, 0, get_address(message, nonce_offset, NONCE_SIZE), direction)
+    if data_size:
+        unused = get_address(context.scratch, 0, 8)
+        result &= _update_cipher(context.address, 0, unused, get_address(message, 0, data_size), data_size)
+    return result
+
+
+@kernel
+def decrypt_message(cipher: Span, message: Span, nonce_offset: int, data_size: int, plaintext: Span) -> bool:
+    """The ciphertext and the tag follow the nonce. The first `data_size` bytes are the associated data."""
     context = view_array(cipher, CONTEXT)[0]
     length, unused = plaintext.length, get_address(context.scratch, 0, 8)
-    source = get_address(message, data_size + NONCE_SIZE, length + TAG_SIZE)
-    result = _init_cipher(context.address, 0, 0, 0, source - NONCE_SIZE, 0)
-    result &= _update_cipher(context.address, 0, unused, get_address(message, 0, data_size), data_size)
+    source = get_address(message, nonce_offset + NONCE_SIZE, length + TAG_SIZE)
+    result = _start_message(context, message, nonce_offset, data_size, _DECRYPT)
     result &= _update_cipher(context.address, plaintext.address, unused, source, length)
     result &= _control_cipher(context.address, _SET_TAG, TAG_SIZE, source + length)
     if result == 1 and _finish_cipher(context.address, plaintext.address, unused) == 1:
@@ -128,22 +146,43 @@ def decrypt_message(cipher: Span, message: Span, data_size: int, plaintext: Span
 
 
 @kernel
+def encrypt_message(cipher: Span, message: Span, nonce_offset: int, data_size: int) -> None:
+    """Encrypt in place what is between the nonce and the room for the tag. See `decrypt_message`."""
+    context, start = view_array(cipher, CONTEXT)[0], nonce_offset + NONCE_SIZE
+    length, unused = message.length - start - TAG_SIZE, get_address(context.scratch, 0, 8)
+    text = get_address(message, start, length)
+    result = _start_message(context, message, nonce_offset, data_size, _ENCRYPT)
+    result &= _update_cipher(context.address, text, unused, text, length)
+    result &= _finish_cipher(context.address, text, unused)
+    if result & _control_cipher(context.address, _GET_TAG, TAG_SIZE, text + length) != 1:
+        raise RuntimeError("AES-GCM failed")
+
+
+@kernel
 def compute_shake(shake: Span, content: Span, offset: int, length: int) -> Span:
-    """Return a span that starts with 16 bytes of the digest, and is valid until the next call."""
+    """Return a span that starts with 32 bytes of the digest, and is valid until the next call."""
     context = view_array(shake, CONTEXT)[0]
     result = _init_digest(context.address, context.algorithm, 0)
     result &= _update_digest(context.address, get_address(content, offset, length), length)
-    if result & _finish_digest(context.address, get_address(context.scratch, 0, 16), 16) != 1:
+    if result & _finish_digest(context.address, get_address(context.scratch, 0, 32), 32) != 1:
         raise RuntimeError("SHAKE-128 failed")
+    return context.scratch
+
+
+@kernel
+def compute_mac(mac: Span, content: Span, length: int) -> Span:
+    """Like `compute_shake`, for the MAC of the first `length` bytes of `content`."""
+    context = view_array(mac, CONTEXT)[0]
+    output = get_address(context.scratch, 0, _SCRATCH_SIZE)
+    result = _init_mac(context.address, context.key.address, context.key.length, 0)
+    result &= _update_mac(context.address, get_address(content, 0, length), length)
+    if result & _finish_mac(context.address, output, output + _SCRATCH_SIZE - 8, context.output_size) != 1:
+        raise RuntimeError("BLAKE2s failed")
     return context.scratch
 
 
 @kernel
 def verify_mac(mac: Span, content: Span, length: int, message: Span, mac_offset: int) -> bool:
     """Return whether `message` has the MAC of the first `length` bytes of `content` at `mac_offset`."""
-    context = view_array(mac, CONTEXT)[0]
-    size, output = context.output_size, get_address(context.scratch, 0, _SCRATCH_SIZE)
-    result = _init_mac(context.address, context.key.address, context.key.length, 0)
-    result &= _update_mac(context.address, get_address(content, 0, length), length)
-    result &= _finish_mac(context.address, output, output + _SCRATCH_SIZE - 8, size)
-    return result == 1 and _compare_secrets(output, get_address(message, mac_offset, size), size) == 0
+    size, expected = view_array(mac, CONTEXT)[0].output_size, compute_mac(mac, content, length)
+    return _compare_secrets(expected.address, get_address(message, mac_offset, size), size) == 0

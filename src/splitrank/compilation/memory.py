@@ -21,10 +21,17 @@ UINT8, UINT16, UINT32, UINT64, INT64 = map(np.dtype, ("u1", "u2", "u4", "u8", "i
 
 def define_record(*integer_names: str, **fields: Any) -> np.dtype[Any]:
     """Each of `integer_names` is an int64. Each of `fields` is a dtype, or a dtype and a shape."""
-    members = [
-        (name, np.dtype(each)) for name, each in (dict.fromkeys(integer_names, INT64) | fields).items()
-    ]
-    return np.dtype((np.record, np.dtype(members, align=True)))
+    return _create_dtype(dict.fromkeys(integer_names, INT64) | fields, is_aligned=True)
+
+
+def define_packed_record(**fields: Any) -> np.dtype[Any]:
+    """Return a record without padding, for a wire format. An array among `fields` must be of bytes."""
+    return _create_dtype(fields, is_aligned=False)
+
+
+def _create_dtype(fields: dict[str, Any], *, is_aligned: bool) -> np.dtype[Any]:
+    members = [(name, np.dtype(each)) for name, each in fields.items()]
+    return np.dtype((np.record, np.dtype(members, align=is_aligned)))
 
 
 SPAN = define_record("address", "length")
@@ -50,6 +57,11 @@ class Record:
                 self._referents[name], fields[name] = value, locate_buffer(value)
             else:
                 fields[name] = value
+
+    def view_field(self, name: str) -> "memoryview[Any]":
+        """Return a number or an array as a memoryview, which reads one value several times as fast."""
+        field = self.array[name]
+        return np.frombuffer(self.array, field.dtype, field.size, field.ctypes.data - self.address).data
 
     def count_bytes(self) -> int:
         """Return the length of its spans. Those of other records are not followed."""

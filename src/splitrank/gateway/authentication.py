@@ -111,7 +111,7 @@ def authenticate_device(
     if token.length != TOKEN_SIZE:
         return Status.INVALID_TOKEN.value
     cipher = view_array(authenticator.ciphers, SPAN)[read_little_endian(token, _KEY_ID_OFFSET, 1)]
-    if not (cipher.length and decrypt_message(cipher, token, DEVICE_ID_END, plaintext)):
+    if not (cipher.length and decrypt_message(cipher, token, DEVICE_ID_END, DEVICE_ID_END, plaintext)):
         return Status.INVALID_TOKEN.value
     if get_expiry_time(plaintext) < unix_time:
         return Status.EXPIRED_TOKEN.value

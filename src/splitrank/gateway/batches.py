@@ -6,7 +6,7 @@ from typing import Annotated, TypeAlias
 from splitrank.candidates.assembly import get_region, write_answer
 from splitrank.candidates.fields import OutcomeField, ResponseField
 from splitrank.candidates.layout import CLAIMS, LIBRARY, REQUEST, SNAPSHOT, Status, Workspace
-from splitrank.candidates.requests import decode_sync
+from splitrank.candidates.requests import UPLOAD, decode_sync, decode_upload
 from splitrank.compilation import entry_point, kernel
 from splitrank.compilation.buffers import (
     LENGTH_DELIMITED,
@@ -15,11 +15,13 @@ from splitrank.compilation.buffers import (
     store_little_endian,
     write_bytes,
     write_integer_field,
+    write_little_endian,
     write_varint,
 )
 from splitrank.compilation.memory import INT64, SPAN, Fields, define_record, set_span, view_array
 from splitrank.gateway.authentication import AUTHENTICATOR, PLAINTEXT_SIZE, authenticate_device
 from splitrank.gateway.directory import select_gateways
+from splitrank.gateway.jobs import MAX_JOB_COUNT, JobKind, Jobs
 from splitrank.gateway.outcomes import OUTCOMES, resolve_receipt
 from splitrank.gateway.rate_limits import (
     RATE_LIMITER,
@@ -30,14 +32,7 @@ from splitrank.gateway.rate_limits import (
 )
 from splitrank.protocol.messages import MAX_RECEIPTS_PER_SYNC, OutcomeStatus
 
-MAX_JOB_COUNT = 128
 MAX_REPORTED_LAG = 5
-
-
-class JobKind(IntEnum):
-    SYNC = 0
-    TOKEN = 1  # The message is the token of an upload, which the interpreter submits once it is admitted.
-    RESUMED_SYNC = 2  # An earlier batch has counted it against the device's limit.
 
 
 class LibraryState(IntEnum):
@@ -53,6 +48,7 @@ JOB = define_record(
     message=SPAN,
     plaintext=SPAN,
     request=REQUEST,
+    upload=UPLOAD,
     claims=CLAIMS,
     outcome_statuses=(INT64, MAX_RECEIPTS_PER_SYNC),
 )
@@ -62,13 +58,10 @@ COUNTS = define_record(
     lags=(INT64, MAX_REPORTED_LAG + 2),  # The last is for a device without a model.
     outcomes=(INT64, len(OutcomeStatus)),
 )
-_COLUMN = INT64, MAX_JOB_COUNT
 BATCH = define_record(
-    "job_count",
     "next_index",  # A call that raises leaves it at the job in progress, where the next call continues.
     "output_end",  # Of the completed responses.
     unix_time="f8",
-    messages=SPAN,  # One after another.
     shared_fields=SPAN,  # What every response has in common.
     authenticator=SPAN,
     limiter=SPAN,
@@ -76,30 +69,26 @@ BATCH = define_record(
     directory=SPAN,
     plaintexts=SPAN,  # Of each job's token.
     counts=COUNTS,
-    kinds=_COLUMN,
-    message_ends=_COLUMN,
-    byte_limits=_COLUMN,
-    statuses=_COLUMN,
-    response_starts=_COLUMN,  # In the workspace's output.
-    response_ends=_COLUMN,
     jobs=(JOB, MAX_JOB_COUNT),
 )
 Batch: TypeAlias = Annotated[Fields, BATCH]
 
 
 @kernel
-def _admit_job(batch: Batch, index: int) -> int:
+def _admit_job(batch: Batch, table: Jobs, index: int) -> int:
     """Decode it, and check its token, its revocation and its request limit. Return a Status."""
-    job, start = batch.jobs[index], batch.message_ends[index - 1] if index else 0
-    set_span(job.message, batch.messages, start, batch.message_ends[index] - start)
+    job, start = batch.jobs[index], table.message_starts[index]
+    set_span(job.message, table.messages, start, table.message_ends[index] - start)
     set_span(job.plaintext, batch.plaintexts, index * PLAINTEXT_SIZE, PLAINTEXT_SIZE)
-    if batch.kinds[index] == JobKind.TOKEN:
-        set_span(job.request.token, job.message, 0, job.message.length)
+    if table.kinds[index] == JobKind.UPLOAD:
+        if not decode_upload(job.upload, job.message):
+            return Status.MALFORMED.value
+        job.request.token = job.upload.token
     elif not decode_sync(job.request, job.message):
         return Status.MALFORMED.value
     authenticator = view_array(batch.authenticator, AUTHENTICATOR)[0]
     status = authenticate_device(authenticator, job.request.token, job.plaintext, batch.unix_time, job.claims)
-    if status == Status.ADMITTED and batch.kinds[index] != JobKind.RESUMED_SYNC:
+    if status == Status.ADMITTED and table.kinds[index] != JobKind.RESUMED_SYNC:
         limiter = view_array(batch.limiter, RATE_LIMITER)[0]
         if not admit_request(limiter, get_usage(limiter, job.claims.device_id)):
             return Status.RATE_LIMITED.value
@@ -154,10 +143,30 @@ def _count_answer(work: Workspace, counts: Fields, job: Fields) -> None:
 
 
 @kernel
-def _answer_job(work: Workspace, batch: Batch, index: int) -> int:
+def _finish_output(work: Workspace, batch: Batch, table: Jobs, index: int) -> None:
+    table.response_starts[index], table.response_ends[index] = batch.output_end, work.output.end
+    batch.output_end = work.output.end
+
+
+@kernel
+def _extract_upload(work: Workspace, batch: Batch, table: Jobs, index: int) -> int:
+    """Write its ROW_STRUCT and its payload, which the interpreter submits."""
+    job, output = batch.jobs[index], work.output
+    output.end = batch.output_end
+    write_bytes(output, job.claims.device_id)
+    write_bytes(output, job.upload.upload_id)
+    write_little_endian(output, 4, job.upload.base_version)
+    write_little_endian(output, 1, job.upload.kind)
+    write_bytes(output, job.upload.payload)
+    _finish_output(work, batch, table, index)
+    return Status.SUSPENDED.value
+
+
+@kernel
+def _answer_job(work: Workspace, batch: Batch, table: Jobs, index: int) -> int:
     """Return a Status. It changes no count before the response is complete, so it can be repeated."""
     job, snapshot = batch.jobs[index], view_array(work.snapshot, SNAPSHOT)[0]
-    request, max_bytes = job.request, batch.byte_limits[index]
+    request, max_bytes = job.request, table.byte_limits[index]
     if request.model_version > snapshot.model_version or request.catalog_revision > snapshot.revision:
         return Status.DEVICE_AHEAD.value
     limiter = view_array(batch.limiter, RATE_LIMITER)[0]
@@ -174,19 +183,22 @@ def _answer_job(work: Workspace, batch: Batch, index: int) -> int:
         limiter, usage, min(work.output.end - batch.output_end, max_bytes), request.block_count > 0
     ):
         return Status.RATE_LIMITED.value
-    batch.response_starts[index], batch.response_ends[index] = batch.output_end, work.output.end
-    batch.output_end = work.output.end
+    _finish_output(work, batch, table, index)
     return status
 
 
 @entry_point
-def process_jobs(work: Workspace, batch: Batch, answers_syncs: bool) -> int:
-    """Admit the RECEIVED jobs from `next_index` on, and answer the ADMITTED syncs. Return the job count."""
-    while batch.next_index < batch.job_count:
+def process_jobs(work: Workspace, batch: Batch, table: Jobs, answers_syncs: bool) -> int:
+    """Admit the RECEIVED jobs from `next_index` on, and answer the ADMITTED ones. Return the job count."""
+    while batch.next_index < table.job_count:
         index = batch.next_index
-        if batch.statuses[index] == Status.RECEIVED:
-            batch.statuses[index] = _admit_job(batch, index)
-        if answers_syncs and batch.statuses[index] == Status.ADMITTED and batch.kinds[index] != JobKind.TOKEN:
-            batch.statuses[index] = _answer_job(work, batch, index)
+        if table.statuses[index] == Status.RECEIVED:
+            table.statuses[index] = _admit_job(batch, table, index)
+        if table.statuses[index] == Status.ADMITTED:
+            if table.kinds[index] == JobKind.UPLOAD:
+                table.statuses[index] = _extract_upload(work, batch, table, index)
+            elif answers_syncs:
+                table.statuses[index] = _answer_job(work, batch, table, index)
         batch.next_index += 1
-    return int(batch.job_count)
+    table.output = work.output.buffer
+    return int(table.job_count)

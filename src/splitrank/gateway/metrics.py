@@ -22,6 +22,13 @@ class BufferedCounter:
         self._get_series = functools.cache(Counter(name, description, [label_name]).labels)
         _BUFFERED_COUNTERS.append(self)
 
+    def collect_counts(self, label_values: Iterable[str | int], counts: "memoryview[int]") -> None:
+        """Move `counts` here, which kernels increment."""
+        for index, (label_value, count) in enumerate(zip(label_values, counts, strict=True)):
+            if count:
+                self.counts[label_value] += count
+                counts[index] = 0
+
     def export_counts(self) -> None:
         for label_value, count in self.counts.items():
             self._get_series(label_value).inc(count)

@@ -95,15 +95,16 @@ class DeviceRateLimiter:
         self._hash_seed = hash(__name__) & 0x7FFFFFFF  # As secret as that of a dict.
         entries = np.zeros(_MIN_ENTRY_COUNT, _USAGE)
         self.record = Record(RATE_LIMITER, hash_seed=self._hash_seed, entries=entries, **self._limits)
+        self._used_count = self.record.view_field("used_count")
         self._max_used_count = len(entries) // 2
 
     def reserve_entries(self, device_count: int) -> None:
         """Make room for `device_count` further devices."""
-        if (needed_count := int(self.record.fields["used_count"]) + device_count) > self._max_used_count:
+        if (needed_count := self._used_count[0] + device_count) > self._max_used_count:
             self._rebuild_table(needed_count, ends_window=False)
 
     def end_window(self) -> None:
-        if used_count := int(self.record.fields["used_count"]):
+        if used_count := self._used_count[0]:
             self._rebuild_table(used_count, ends_window=True)
 
     def _rebuild_table(self, device_count: int, *, ends_window: bool) -> None:

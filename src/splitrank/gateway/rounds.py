@@ -3,12 +3,14 @@
 import asyncio
 from collections.abc import Callable
 
+from splitrank.compilation import kernel
 from splitrank.gateway.admission import AdmissionController
 
 DRAIN_TIMEOUT_SECONDS = 5.0  # For the requests in progress when a worker stops.
 _LATE_SECONDS = 0.03  # A device repeats a sync at another gateway after 40 ms more than its round trip.
 
 
+@kernel
 def select_queue_end(oldest_delay: float) -> int:
     """Return the index of the oldest entry, or of the newest if that is late: in order, all would be late."""
     return -1 if oldest_delay > _LATE_SECONDS else 0

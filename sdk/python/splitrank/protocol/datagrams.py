@@ -16,6 +16,7 @@ DATAGRAM_VERSION = 1
 TICKETS_QUERY = f"datagrams={DATAGRAM_VERSION}"  # Of an HTTPS request that asks for tickets.
 PROBE_QUERY = "probe=1"  # Of an HTTPS request that is sent because datagrams got no answer.
 TICKETS_HEADER = "SplitRank-Tickets"
+KEY_LABEL = b"splitrank datagram 1"
 
 MAX_DATAGRAM_BYTES = 1200
 MAX_PART_COUNT = 10
@@ -93,7 +94,7 @@ def get_response_size(message_size: int, ticket_count: int) -> int:
 
 def derive_ciphers(secret: bytes) -> tuple[AESGCM, AESGCM]:
     """Return the ciphers of requests and of responses."""
-    keys = hashlib.shake_128(b"splitrank datagram 1" + secret).digest(32)
+    keys = hashlib.shake_128(KEY_LABEL + secret).digest(32)
     return AESGCM(keys[:16]), AESGCM(keys[16:])
 
 

@@ -11,7 +11,6 @@ import msgspec
 from splitrank.candidates.encoding_budget import EncodingPendingError
 from splitrank.candidates.packs import PackStore
 from splitrank.compilation.entry_points import is_interpreted
-from splitrank.environment import get_unix_time
 from splitrank.gateway.admission import AdmissionController
 from splitrank.gateway.datagram.tickets import TicketSealer
 from splitrank.gateway.https.downloads import DownloadService
@@ -31,7 +30,6 @@ from splitrank.gateway.service import (
     RequestBatch,
     convert_error,
 )
-from splitrank.gateway.sources import pack_address
 from splitrank.gateway.witnesses import HEAD_REPORT_PATH, HeadReport
 from splitrank.protocol.datagrams import (
     MAX_TICKET_COUNT,
@@ -173,10 +171,9 @@ class HttpRoutes:
         if isinstance(reply.content, Refusal):
             return format_refusal(reply.content, is_authenticated=reply.is_admitted)
         response_head = _FRAME_HEAD
-        if TICKETS_QUERY in head.query:
-            address = self._sealer.reduce_address(pack_address((source_host, 0)))
-            if tickets := self._sealer.issue_tickets(MAX_TICKET_COUNT, address, int(get_unix_time())):
-                response_head += f"{TICKETS_HEADER}: {format_tickets(tickets)}\r\n".encode()
+        if TICKETS_QUERY in head.query and self._sealer.has_keys:
+            tickets = self._sealer.issue_tickets(MAX_TICKET_COUNT, (source_host, 0))
+            response_head += f"{TICKETS_HEADER}: {format_tickets(tickets)}\r\n".encode()
         return Response(response_head, reply.content, reply.is_authenticated, None, self.closes_connections)
 
     def _handle_public_request(self, head: RequestHead) -> PendingResponse:

@@ -1,0 +1,229 @@
+"""The received packets, and the order in which they are served or dropped."""
+
+from typing import Annotated, TypeAlias
+
+import numpy as np
+
+from splitrank.compilation import entry_point, kernel
+from splitrank.compilation.memory import (
+    INT64,
+    SPAN,
+    UINT8,
+    Fields,
+    Record,
+    Span,
+    copy_bytes,
+    define_record,
+    set_span,
+    view_array,
+)
+from splitrank.compilation.sockets import ROUTE, encode_route
+from splitrank.gateway import metrics
+from splitrank.gateway.admission import DATAGRAM_EXPIRY_SECONDS, OVERLOAD_DELAYED_COUNT, RoundBudget
+from splitrank.gateway.datagram.wire import REQUEST_HEADER
+from splitrank.gateway.jobs import MAX_JOB_COUNT
+from splitrank.gateway.rounds import select_queue_end
+from splitrank.protocol.datagrams import DATAGRAM_VERSION, MAX_DATAGRAM_BYTES, MIN_REQUEST_BYTES, RequestKind
+
+# Of each kind. A full ring drops its oldest packet, which is late. Only a backlog touches most of the memory.
+RING_LENGTH = 4096
+_UPLOAD, _DELAYED_SYNC = int(RequestKind.UPLOAD), int(RequestKind.DELAYED_SYNC)
+_KIND_COUNT = len(RequestKind)
+_HELD_UPLOADS = _KIND_COUNT  # A further ring.
+_RING_COUNT = _KIND_COUNT + 1
+_UPLOAD_BATCH_SIZE, _UPLOAD_BATCH_SECONDS = 32, 0.05
+
+PACKET = define_record("length", arrival_time="f8", route=ROUTE)
+QUEUE = define_record(
+    "taken_count",
+    "invalid_count",
+    "has_dropped_syncs",  # Since the last `_update_rings`.
+    "first_source",  # Identifies the sender of the first taken packet.
+    upload_due_time="f8",
+    starts=(INT64, _RING_COUNT),
+    lengths=(INT64, _RING_COUNT),
+    shed_counts=(INT64, _KIND_COUNT),
+    taken_slots=(INT64, MAX_JOB_COUNT),  # Their packets are valid until the next one is added.
+    packets=SPAN,  # A PACKET for each slot.
+    datagrams=SPAN,  # MAX_DATAGRAM_BYTES for each slot.
+    datagram=SPAN,  # Refers to the one in progress.
+)
+Queue: TypeAlias = Annotated[Fields, QUEUE]
+_ARRIVAL = define_record(route=SPAN, datagram=SPAN)
+
+
+@kernel
+def _get_slot(queue: Queue, ring: int, index: int) -> int:
+    """`index` counts from the oldest packet."""
+    return int(ring * RING_LENGTH + (queue.starts[ring] + index) % RING_LENGTH)
+
+
+@kernel
+def _get_oldest_delay(queue: Queue, ring: int, now: float) -> float:
+    return float(now - view_array(queue.packets, PACKET)[_get_slot(queue, ring, 0)].arrival_time)
+
+
+@kernel
+def _pop_slot(queue: Queue, ring: int, is_newest: bool) -> int:
+    slot = _get_slot(queue, ring, queue.lengths[ring] - 1 if is_newest else 0)
+    queue.lengths[ring] -= 1
+    # An empty ring starts over, so that its packets stay in the processor's cache.
+    queue.starts[ring] = queue.starts[ring] + (not is_newest) if queue.lengths[ring] else 0
+    return slot
+
+
+@kernel
+def _drop_oldest(queue: Queue, ring: int) -> None:
+    kind = _UPLOAD if ring == _HELD_UPLOADS else ring
+    _pop_slot(queue, ring, False)
+    queue.shed_counts[kind] += 1
+    queue.has_dropped_syncs |= kind != _UPLOAD
+
+
+@kernel
+def _append_packet(queue: Queue, ring: int, route: Fields, datagram: Span, now: float) -> None:
+    if queue.lengths[ring] == RING_LENGTH:
+        _drop_oldest(queue, ring)
+    slot = _get_slot(queue, ring, queue.lengths[ring])
+    packet = view_array(queue.packets, PACKET)[slot]
+    packet.length, packet.arrival_time, packet.route = datagram.length, now, route
+    copy_bytes(queue.datagrams, slot * MAX_DATAGRAM_BYTES, datagram, 0, datagram.length)
+    queue.lengths[ring] += 1
+
+
+@kernel
+def add_packet(queue: Queue, route: Fields, datagram: Span, now: float) -> None:
+    if MIN_REQUEST_BYTES <= datagram.length <= MAX_DATAGRAM_BYTES:
+        header = view_array(datagram, REQUEST_HEADER)[0]
+        kind = int(header.kind)
+        if header.version == DATAGRAM_VERSION and kind < _KIND_COUNT:
+            _append_packet(queue, _HELD_UPLOADS if kind == _UPLOAD else kind, route, datagram, now)
+            return
+    queue.invalid_count += 1
+
+
+@kernel
+def select_packet(queue: Queue, slot: int) -> Fields:
+    """Return its PACKET, and make `queue.datagram` refer to its bytes."""
+    packet = view_array(queue.packets, PACKET)[slot]
+    set_span(queue.datagram, queue.datagrams, slot * MAX_DATAGRAM_BYTES, packet.length)
+    return packet
+
+
+@entry_point
+def _add_arrival(queue: Queue, arrival: Annotated[Fields, _ARRIVAL], now: float) -> None:
+    add_packet(queue, view_array(arrival.route, ROUTE)[0], arrival.datagram, now)
+
+
+@entry_point
+def _update_rings(queue: Queue, now: float, holds_uploads: bool, sheds_uploads: bool) -> bool:
+    is_due = queue.lengths[_HELD_UPLOADS] >= _UPLOAD_BATCH_SIZE or now >= queue.upload_due_time
+    if is_due or not holds_uploads:
+        queue.upload_due_time = now + _UPLOAD_BATCH_SECONDS
+        while queue.lengths[_HELD_UPLOADS]:
+            packet = select_packet(queue, _pop_slot(queue, _HELD_UPLOADS, False))
+            _append_packet(queue, _UPLOAD, packet.route, queue.datagram, now)
+    for kind in range(_KIND_COUNT):
+        is_shed = sheds_uploads and kind == _UPLOAD
+        while queue.lengths[kind] and (
+            is_shed or _get_oldest_delay(queue, kind, now) > DATAGRAM_EXPIRY_SECONDS
+        ):
+            _drop_oldest(queue, kind)
+    has_dropped_syncs, queue.has_dropped_syncs = queue.has_dropped_syncs, 0
+    return bool(has_dropped_syncs)
+
+
+@kernel
+def _take_packet(queue: Queue, kind: int, is_newest: bool) -> Fields:
+    slot = _pop_slot(queue, kind, is_newest)
+    packet = view_array(queue.packets, PACKET)[slot]
+    if not queue.taken_count:
+        queue.first_source = (
+            int(packet.route.port) ^ int(packet.route.ipv4_host) << 16 ^ packet.route.ipv6_suffix
+        )
+    queue.taken_slots[queue.taken_count] = slot
+    queue.taken_count += 1
+    return packet
+
+
+@entry_point
+def _take_packets(
+    queue: Queue, now: float, datagram_count: int, background_count: int, delayed_sync_count: int
+) -> float:
+    queue.taken_count, queue_delay = 0, 0.0
+    for kind in range(_KIND_COUNT - 1, -1, -1):
+        limit = datagram_count if kind > _DELAYED_SYNC else background_count
+        if kind == _DELAYED_SYNC and delayed_sync_count:
+            limit = min(datagram_count, queue.taken_count + delayed_sync_count)
+        while queue.lengths[kind] and queue.taken_count < min(limit, MAX_JOB_COUNT):
+            packet = _take_packet(queue, kind, select_queue_end(_get_oldest_delay(queue, kind, now)) < 0)
+            queue_delay = max(queue_delay, now - packet.arrival_time)
+    return queue_delay
+
+
+@entry_point
+def _take_excess_packets(queue: Queue, max_count: int) -> int:
+    queue.taken_count = 0
+    while queue.lengths[_DELAYED_SYNC] > OVERLOAD_DELAYED_COUNT and queue.taken_count < max_count:
+        _take_packet(queue, _DELAYED_SYNC, True)
+    return int(queue.taken_count)
+
+
+class PacketQueue:
+    """Serves the highest kind first, and drops what has waited too long. `record` is the kernels' `queue`.
+
+    Within a kind it serves the oldest, or the newest if the oldest is late: in order, all would be late.
+    """
+
+    def __init__(self) -> None:
+        slot_count = _RING_COUNT * RING_LENGTH
+        self.record = Record(
+            QUEUE,
+            packets=np.zeros(slot_count, PACKET),
+            datagrams=np.zeros(slot_count * MAX_DATAGRAM_BYTES, UINT8),
+        )
+        self._lengths = self.record.view_field("lengths")[:_KIND_COUNT]
+        self._urgent_lengths = self._lengths[_DELAYED_SYNC + 1 :]
+        self._taken_count = self.record.view_field("taken_count")
+        self._first_source = self.record.view_field("first_source")
+
+    def __bool__(self) -> bool:
+        return any(self._lengths)
+
+    def has_urgent_packets(self) -> bool:
+        return any(self._urgent_lengths)
+
+    def count_packets(self, kind: RequestKind) -> int:
+        return int(self._lengths[kind])
+
+    def count_taken_packets(self) -> int:
+        return int(self._taken_count[0])
+
+    def get_first_source(self) -> int:
+        return int(self._first_source[0])
+
+    def add_datagram(self, datagram: bytes, address: tuple[str, int], now: float) -> None:
+        """For a network without Linux's sockets."""
+        _add_arrival(self.record, Record(_ARRIVAL, route=encode_route(address), datagram=datagram), now)
+
+    def update_packets(self, now: float, budget: RoundBudget, *, holds_uploads: bool = False) -> bool:
+        """Drop the expired packets and the uploads that are shed. Return whether any sync was dropped.
+
+        No shopper waits for an upload, so with `holds_uploads` several form one batch.
+        """
+        return _update_rings(self.record, now, holds_uploads, budget.upload_retry_ms > 0)
+
+    def take_packets(self, now: float, budget: RoundBudget) -> float:
+        """Select the packets to serve, and return the longest time that one of them has waited."""
+        return _take_packets(
+            self.record, now, budget.datagram_count, budget.background_count, budget.delayed_sync_count
+        )
+
+    def take_excess_packets(self, max_count: int) -> int:
+        """Select the newest delayed syncs, but leave a few for the next round. Return their number."""
+        return _take_excess_packets(self.record, max_count)
+
+    def collect_counts(self) -> None:
+        labels = [kind.name.lower() for kind in RequestKind]
+        metrics.SHED_DATAGRAMS.collect_counts(labels, self.record.view_field("shed_counts"))
+        metrics.DATAGRAMS.collect_counts(["invalid"], self.record.view_field("invalid_count"))
