@@ -55,13 +55,24 @@ export class TileSelector {
     this.categories = [...this.categories, category].slice(-DIVERSITY_WINDOW);
   }
 
-  /** Return the indexes of up to `count` candidates in display order. It overwrites their `scores`. */
-  selectTiles(scores: Float64Array, categories: ArrayLike<number>, count: number): number[] {
+  /**
+   * Return the indexes of up to `count` candidates in display order. It overwrites their `scores`. Those may be upper
+   * bounds, if `computeExcess` returns the difference to the true score. It is called only for a bound that could win.
+   */
+  selectTiles(
+    scores: Float64Array,
+    categories: ArrayLike<number>,
+    count: number,
+    computeExcess = (_index: number) => 0,
+  ): number[] {
+    const isExact = new Uint8Array(scores.length);
+    const getExactScore = (index: number) =>
+      isExact[index] ? scores[index] : ((isExact[index] = 1), (scores[index] -= computeExcess(index)));
     return Array.from({ length: Math.min(count, scores.length) }, () => {
       const reservedIndex = this.isReservedTileDue
-        ? this.findBest(scores, categories, this.reservedCategory)
+        ? this.findBest(scores, categories, this.reservedCategory, getExactScore)
         : -1;
-      const index = reservedIndex >= 0 ? reservedIndex : this.findBest(scores, categories, 0);
+      const index = reservedIndex >= 0 ? reservedIndex : this.findBest(scores, categories, 0, getExactScore);
       scores[index] = -Infinity;
       this.addTile(categories[index]);
       return index;
@@ -69,7 +80,12 @@ export class TileSelector {
   }
 
   /** Return the best index after the diversity penalty, or -1. A `requiredCategory` of 0 allows any. */
-  private findBest(scores: Float64Array, categories: ArrayLike<number>, requiredCategory: number): number {
+  private findBest(
+    scores: Float64Array,
+    categories: ArrayLike<number>,
+    requiredCategory: number,
+    getExactScore: (index: number) => number,
+  ): number {
     for (const category of this.categories) if (category) repeatCounts[category]++;
     let bestIndex = -1;
     let bestScore = -Infinity;
@@ -77,7 +93,9 @@ export class TileSelector {
       if (scores[index] <= bestScore || (requiredCategory && categories[index] !== requiredCategory))
         continue;
       const repeatCount = repeatCounts[categories[index]];
-      const score = scores[index] - DIVERSITY_PENALTY * repeatCount * repeatCount;
+      const penalty = DIVERSITY_PENALTY * repeatCount * repeatCount;
+      if (scores[index] - penalty <= bestScore) continue;
+      const score = getExactScore(index) - penalty;
       if (score <= bestScore) continue;
       bestIndex = index;
       bestScore = score;

@@ -11,22 +11,23 @@ import {
   FIRST_INTEREST_FEATURE,
   FIRST_SKIP_FEATURE,
   INTEREST_RATES,
+  MIN_DECAY_STRENGTH,
   POPULARITY_RADIUS,
   POPULARITY_UNIT,
   PRICE_RADIUS,
   PRICE_RANGE_RADIUS,
   SERVER_SCORE_UNIT,
   SKIP_RATES,
-  computeAttention,
+  computeDotProduct,
   computeVectorScale,
   createDotProduct,
   findViews,
   listRelatingAnchors,
   listRepeatedSkips,
-  sumVectors,
 } from "./features.js";
 import type { Pool } from "../device/candidates.js";
 import { CLOSENESS, CLOSE_DISTANCE, MAX_CLOSENESS, findRelatives } from "./retrieval.js";
+import { VectorAverages } from "./vector-averages.js";
 import { CATEGORY_BIAS_COUNT, FEATURE_COUNT } from "./weights.js";
 
 // One double carries two dot products: an integer one times this factor, plus one of less than half its size.
@@ -36,6 +37,7 @@ const ROUNDING_OFFSET = 1.5 * 2 ** 52 * PACKING_FACTOR; // Adding it rounds to a
 const PRICE_KERNEL = new Float32Array(511).map((_, index) =>
   Math.max(1 - Math.abs(index - 255) / PRICE_RADIUS, 0),
 );
+const BOUND_MARGIN = 1e-4; // It exceeds the rounding errors of the packed dot product and of `vectorScale`.
 const ITEM_MASK = 4095;
 const REVISIT_BIT = 1 << 15;
 
@@ -79,13 +81,43 @@ class KernelSum {
 const prices = new KernelSum();
 const popularities = new KernelSum();
 
+let interestAverages = new VectorAverages(INTEREST_RATES);
+let skipAverages = new VectorAverages(SKIP_RATES);
+
+type Views = { item: Item; share: number }[];
+
+let viewScoresByPool = new WeakMap<Pool, { weights: number[]; views: Views; scores: Float64Array }>();
+
+/** Return a cache, by row, of the terms that only a tap, a view or an install changes. An unknown entry is 0. */
+function getViewScores(pool: Pool, weights: number[], views: Views): Float64Array {
+  const cached = viewScoresByPool.get(pool);
+  const isCurrent =
+    cached?.weights === weights &&
+    cached.views.length === views.length &&
+    cached.views.every(({ item, share }, age) => item === views[age].item && share === views[age].share);
+  if (isCurrent) return cached.scores;
+  const scores = cached?.scores.fill(0) ?? new Float64Array(pool.columns.category.length);
+  viewScoresByPool.set(pool, { weights, views, scores });
+  return scores;
+}
+
+/** Drop what earlier scorers have cached of the history. */
+export function clearScorerCaches(): void {
+  [interestAverages, skipAverages] = [new VectorAverages(INTEREST_RATES), new VectorAverages(SKIP_RATES)];
+  viewScoresByPool = new WeakMap();
+}
+
 /** Scores any number of lists of rows for one history. Only one scorer may exist until its `release`. */
 export class Scorer {
   private readonly events: BehaviourEvent[];
-  private readonly views: { item: Item; share: number }[];
+  private readonly views: Views;
   private readonly anchors: { relatedness: Map<number, number>; weight: number }[];
   private readonly dotProduct: ReturnType<typeof createDotProduct>;
   private readonly latestScale: number; // From the packed dot product to one with the latest unit vector.
+  private readonly words: Int32Array;
+  private readonly strength: number; // Of the latest interest.
+  private readonly latestCode: number;
+  private readonly maxDeferredScore: number; // No row's deferred terms exceed it.
 
   constructor(
     private readonly weights: number[],
@@ -112,12 +144,16 @@ export class Scorer {
         closenessWeights[256 * age + price] +=
           (share * weights[36] * PRICE_KERNEL[255 + price - priceBucket]) / MAX_CLOSENESS;
     });
-    const query = sumVectors(this.events, this.sumAttention());
+    const query = this.sumAttention();
     listRepeatedSkips(history.skips).forEach((category) => (categoryScores[category] += weights[34]));
     prices.buildTable();
     popularities.buildTable();
 
     const latest = interests[interests.length - 1];
+    this.words = new Int32Array(pool.columns.vector.buffer);
+    this.strength = latest?.strength ?? 0;
+    this.latestCode = latest?.item.identifierCode ?? 0;
+    this.maxDeferredScore = this.computeDeferredBound(query);
     let squaredNorm = 0;
     for (let axis = latest?.unitVector ? VECTOR_DIMENSION - 1 : -1; axis >= 0; axis--) {
       const value = 4 * PACKING_FACTOR * getLevel(latest.item.vector, axis); // Levels are multiples of 0.5.
@@ -138,16 +174,13 @@ export class Scorer {
       values.fill(0);
   }
 
-  /** Add each event's weighted attention to the tables of its attributes, and return the factors of its vector. */
+  /** Add each event's weighted attention to the tables of its attributes, and return the sum for the vectors. */
   private sumAttention(): Float64Array {
     const { weights } = this;
     const { interests, skips } = this.history;
-    const vectorFactors = new Float64Array(interests.length + skips.length);
-    const addEvents = (events: BehaviourEvent[], rates: number[], firstFeature: number, start: number) => {
-      const attentions = rates.map((rate) => computeAttention(events, rate));
-      const first = attentions[0],
-        second = attentions[1],
-        third = attentions[2] ?? first;
+    const query = new Float64Array(VECTOR_DIMENSION);
+    const addEvents = (events: BehaviourEvent[], averages: VectorAverages, firstFeature: number) => {
+      const { rates } = averages;
       const getWeight = (kernel: number, rateIndex: number): number => {
         const weight =
           rateIndex < rates.length ? weights[firstFeature + kernel * rates.length + rateIndex] : 0;
@@ -165,83 +198,130 @@ export class Scorer {
         brand = getWeights(2),
         vector = getWeights(3),
         price = getWeights(4);
-      for (let index = events.length - 1; index >= 0; index--) {
-        const { item } = events[index];
-        const x = first[index],
-          y = second[index],
-          z = third[index];
+      averages.addWeightedSum(query, events, [vector.x, vector.y, vector.z]);
+      const rateX = rates[0],
+        rateY = rates[1],
+        rateZ = rates[2] ?? 0;
+      // The variables u, v and w are what the newer events leave of each moving average.
+      for (let index = events.length - 1, u = 1, v = 1, w = 1; index >= 0; index--) {
+        const event = events[index];
+        const { item } = event;
+        const strength = event.strength || 1;
+        const decay = strength > MIN_DECAY_STRENGTH ? strength : MIN_DECAY_STRENGTH;
+        const x = u * rateX * strength,
+          y = v * rateY * strength,
+          z = w * rateZ * strength;
+        u *= 1 - rateX * decay;
+        v *= 1 - rateY * decay;
+        w *= 1 - rateZ * decay;
         categoryScores[item.category] += category.x * x + category.y * y + category.z * z;
         departmentScores[item.department] += department.x * x + department.y * y + department.z * z;
         brandScores[item.brand] += brand.x * x + brand.y * y + brand.z * z;
-        vectorFactors[start + index] = vector.x * x + vector.y * y + vector.z * z;
         if (events !== interests) continue;
         prices.addKernel(item.priceBucket, PRICE_RADIUS, price.x * x + price.y * y + price.z * z);
         itemBits[item.itemNumber & ITEM_MASK] |= REVISIT_BIT;
       }
     };
-    addEvents(interests, INTEREST_RATES, FIRST_INTEREST_FEATURE, 0);
-    addEvents(skips, SKIP_RATES, FIRST_SKIP_FEATURE, interests.length);
+    addEvents(interests, interestAverages, FIRST_INTEREST_FEATURE);
+    addEvents(skips, skipAverages, FIRST_SKIP_FEATURE);
     categoryScores[0] = departmentScores[0] = brandScores[0] = 0;
-    return vectorFactors;
+    return query;
   }
 
   scoreRows(rows: Int32Array): Float64Array {
-    const { weights, dotProduct, latestScale } = this;
-    const priceScores = prices.table;
-    const popularityScores = popularities.table;
-    const { category, department, brand, priceBucket, typicalPriceBucket, popularity } = this.pool.columns;
-    const { serverScore, itemNumber, identifierCode, vector, vectorScale } = this.pool.columns;
-    const words = new Int32Array(vector.buffer);
-    const latest = this.history.interests[this.history.interests.length - 1];
-    const strength = latest?.strength ?? 0;
-    const latestCode = latest?.item.identifierCode ?? 0;
+    const bounds = this.boundScores(rows, new Uint16Array(rows.length));
+    return bounds.map((bound, index) => bound - this.computeBoundExcess(rows[index]));
+  }
+
+  /**
+   * Return an upper bound on each score, and write each row's category to `categories`. The bound has
+   * `maxDeferredScore` instead of the terms that are small or slow. The fields of the views stay in registers.
+   */
+  // prettier-ignore
+  boundScores(rows: Int32Array, categories: Uint16Array): Float64Array {
+    const { weights, maxDeferredScore } = this;
+    const { category, brand, priceBucket, popularity, serverScore, itemNumber, identifierCode } = this.pool.columns;
+    const getView = (age: number) => this.views[age]?.item ?? { identifierCode: Infinity, category: -1 };
+    const a = getView(0), b = getView(1), c = getView(2), d = getView(3);
+    const codeA = a.identifierCode, codeB = b.identifierCode, codeC = c.identifierCode, codeD = d.identifierCode;
+    const bucketA = a.category, bucketB = b.category, bucketC = c.category, bucketD = d.category;
+    const byCategory = categoryScores, byBrand = brandScores, byPrice = prices.table, byPopularity = popularities.table;
+    const bits = itemBits, mask = ITEM_MASK, closeness = CLOSENESS, factors = closenessWeights, limit = CLOSE_DISTANCE;
+    const biasScale = CATEGORY_BIAS_SCALE, firstBias = FEATURE_COUNT, biasMask = CATEGORY_BIAS_COUNT - 1;
     const serverWeight = weights[1] / SERVER_SCORE_UNIT;
     const popularityWeight = weights[0] / POPULARITY_UNIT - serverWeight;
-    const closenessWeight = (2 * strength * weights[7]) / MAX_CLOSENESS;
-    const similarityWeight = strength * weights[8];
-    const premiumWeight = (weights[9] + weights[10]) / 8;
-    const discountWeight = (weights[9] - weights[10]) / 8;
-    const scores = this.computeViewScores(rows);
+    const cachedScores = getViewScores(this.pool, weights, this.views);
+    const bounds = new Float64Array(rows.length);
     for (let index = rows.length - 1; index >= 0; index--) {
-      const row = rows[index];
-      const bucket = category[row];
-      const prior = popularity[row];
-      const price = priceBucket[row];
-      const typicalPrice = typicalPriceBucket[row];
-      let score =
-        categoryScores[bucket] +
-        departmentScores[department[row]] +
-        brandScores[brand[row]] +
-        priceScores[price] +
-        popularityScores[prior] +
-        popularityWeight * prior +
-        serverWeight * serverScore[row] +
-        CATEGORY_BIAS_SCALE * weights[FEATURE_COUNT + (bucket & (CATEGORY_BIAS_COUNT - 1))];
-      if (itemBits[itemNumber[row] & ITEM_MASK]) score += this.computeItemScore(itemNumber[row]);
-      if (price > 0 && typicalPrice > 0) {
-        const premium = price - typicalPrice;
-        if (premium > 0) score += premiumWeight * (premium < 16 ? premium : 16);
-        else score += discountWeight * (premium > -16 ? premium : -16);
+      const row = rows[index], price = priceBucket[row], bucket = (categories[index] = category[row]);
+      let score = cachedScores[row];
+      if (score === 0) {
+        const code = identifierCode[row], prior = popularity[row];
+        let gap;
+        score = byPopularity[prior] + popularityWeight * prior + serverWeight * serverScore[row] +
+          biasScale * weights[firstBias + (bucket & biasMask)];
+        if (bucket === bucketA || bucket === bucketB || bucket === bucketC || bucket === bucketD)
+          score += this.computeCategoryScore(row, bucket, price);
+        if ((gap = code < codeA ? codeA - code : code - codeA) < limit) score += closeness[gap] * factors[price];
+        if ((gap = code < codeB ? codeB - code : code - codeB) < limit) score += closeness[gap] * factors[256 + price];
+        if ((gap = code < codeC ? codeC - code : code - codeC) < limit) score += closeness[gap] * factors[512 + price];
+        if ((gap = code < codeD ? codeD - code : code - codeD) < limit) score += closeness[gap] * factors[768 + price];
+        cachedScores[row] = score;
       }
-      const products = dotProduct(words, row);
-      if (products !== 0) {
-        const scale = vectorScale[row] || (vectorScale[row] = computeVectorScale(vector, row));
-        const latestProduct = products + ROUNDING_OFFSET - ROUNDING_OFFSET;
-        const similarity = latestProduct > 0 ? latestProduct * latestScale * scale : 0;
-        score +=
-          scale * (products - latestProduct) +
-          similarityWeight * similarity * similarity * similarity * similarity;
-      }
-      const offset = identifierCode[row] - latestCode;
-      const distance = offset < 0 ? -offset : offset;
-      if (distance < CLOSE_DISTANCE) score += closenessWeight * CLOSENESS[distance];
-      if (distance <= 32 && distance > 0) {
-        score += strength * weights[offset > 0 ? 5 : 6] * (1 - (distance - 1) / 32);
-        if (offset > 0 && offset <= 4) score += strength * weights[4] * (1 - (offset - 1) / 4);
-      }
-      scores[index] += score;
+      if (bits[itemNumber[row] & mask]) score += this.computeItemScore(itemNumber[row]);
+      bounds[index] = score + maxDeferredScore + byCategory[bucket] + byBrand[brand[row]] + byPrice[price];
     }
-    return scores;
+    return bounds;
+  }
+
+  /** Return by how much the bound of `row` exceeds its score. */
+  computeBoundExcess(row: number): number {
+    const { weights, strength } = this;
+    const { columns } = this.pool;
+    let score = departmentScores[columns.department[row]];
+    const price = columns.priceBucket[row];
+    const typicalPrice = columns.typicalPriceBucket[row];
+    if (price > 0 && typicalPrice > 0) {
+      const premium = price - typicalPrice;
+      if (premium > 0) score += ((weights[9] + weights[10]) / 8) * (premium < 16 ? premium : 16);
+      else score += ((weights[9] - weights[10]) / 8) * (premium > -16 ? premium : -16);
+    }
+    const products = this.dotProduct(this.words, row);
+    if (products !== 0) {
+      const scale = (columns.vectorScale[row] ||= computeVectorScale(columns.vector, row));
+      const latestProduct = products + ROUNDING_OFFSET - ROUNDING_OFFSET;
+      const similarity = latestProduct > 0 ? latestProduct * this.latestScale * scale : 0;
+      score +=
+        scale * (products - latestProduct) +
+        strength * weights[8] * similarity * similarity * similarity * similarity;
+    }
+    const offset = columns.identifierCode[row] - this.latestCode;
+    const distance = offset < 0 ? -offset : offset;
+    if (distance < CLOSE_DISTANCE) score += (2 * strength * weights[7] * CLOSENESS[distance]) / MAX_CLOSENESS;
+    if (distance <= 32 && distance > 0) {
+      score += strength * weights[offset > 0 ? 5 : 6] * (1 - (distance - 1) / 32);
+      if (offset > 0 && offset <= 4) score += strength * weights[4] * (1 - (offset - 1) / 4);
+    }
+    return this.maxDeferredScore - score;
+  }
+
+  /** Return the sum of the maxima of the terms in `computeBoundExcess`. A product with a unit vector is at most the norm. */
+  private computeDeferredBound(query: Float64Array): number {
+    const { weights, events, strength } = this;
+    const getPositive = (index: number) => Math.max(weights[index], 0);
+    let maxDepartmentScore = 0;
+    for (let index = events.length - 1; index >= 0; index--) {
+      const score = departmentScores[events[index].item.department];
+      if (score > maxDepartmentScore) maxDepartmentScore = score;
+    }
+    return (
+      BOUND_MARGIN +
+      maxDepartmentScore +
+      Math.sqrt(computeDotProduct(query, query)) +
+      2 * Math.max(Math.abs(weights[9]) + weights[10], 0) +
+      strength *
+        (getPositive(8) + 2 * getPositive(7) + Math.max(getPositive(4) + getPositive(5), getPositive(6)))
+    );
   }
 
   /** Return the terms for revisits and related items. */
@@ -257,29 +337,6 @@ export class Scorer {
       if (bits & (1 << index))
         score += anchors[index].weight * (anchors[index].relatedness.get(itemNumber) ?? 0);
     return score;
-  }
-
-  /** One pass serves the MAX_ANCHOR_COUNT views, whose fields stay in registers. */
-  // prettier-ignore
-  private computeViewScores(rows: Int32Array): Float64Array {
-    const { identifierCode, priceBucket, category } = this.pool.columns;
-    const getView = (age: number) => this.views[age]?.item ?? { identifierCode: Infinity, category: -1 };
-    const a = getView(0), b = getView(1), c = getView(2), d = getView(3);
-    const codeA = a.identifierCode, codeB = b.identifierCode, codeC = c.identifierCode, codeD = d.identifierCode;
-    const bucketA = a.category, bucketB = b.category, bucketC = c.category, bucketD = d.category;
-    const closeness = CLOSENESS, weights = closenessWeights, limit = CLOSE_DISTANCE;
-    const scores = new Float64Array(rows.length);
-    for (let index = this.views.length > 0 ? rows.length - 1 : -1; index >= 0; index--) {
-      const row = rows[index], code = identifierCode[row], price = priceBucket[row], bucket = category[row];
-      const isViewed = bucket === bucketA || bucket === bucketB || bucket === bucketC || bucket === bucketD;
-      let score = isViewed ? this.computeCategoryScore(row, bucket, price) : 0, gap;
-      if ((gap = code < codeA ? codeA - code : code - codeA) < limit) score += closeness[gap] * weights[price];
-      if ((gap = code < codeB ? codeB - code : code - codeB) < limit) score += closeness[gap] * weights[256 + price];
-      if ((gap = code < codeC ? codeC - code : code - codeC) < limit) score += closeness[gap] * weights[512 + price];
-      if ((gap = code < codeD ? codeD - code : code - codeD) < limit) score += closeness[gap] * weights[768 + price];
-      scores[index] = score;
-    }
-    return scores;
   }
 
   /** Return the terms of the views that have the row's `category`. */
