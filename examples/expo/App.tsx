@@ -26,7 +26,7 @@ function Feed() {
   return (
     <View style={{ flex: 1, paddingTop: 48 }}>
       <FlatList {...listProps} renderItem={renderTile} ListEmptyComponent={<Text>Loading…</Text>} />
-      {openTile && <ProductPage tile={openTile} onClose={() => setOpenTile(undefined)} />}
+      {openTile && <ProductPage tile={openTile} ownList={listProps.data} setTile={setOpenTile} />}
     </View>
   );
 }

@@ -8,6 +8,7 @@ from fixtures.scripted_gateway import VirtualClock
 from sdk.conformance.compact import evaluate_compact_syncs
 from sdk.conformance.datagrams import evaluate_exchange
 from sdk.conformance.schedules import evaluate_schedule
+from sdk.conformance.surfaces import evaluate_surfaces
 from splitrank.device.behaviour import Behaviour
 from splitrank.device.cache import Cache, apply_sync_response
 from splitrank.device.candidates import build_candidate_set
@@ -238,6 +239,7 @@ EVALUATORS = {
     "sync_sequences": evaluate_sync_sequence,
     "compact_syncs": evaluate_compact_syncs,
     "campaigns": evaluate_campaigns,
+    "surfaces": evaluate_surfaces,
     "models": evaluate_model,
     "codewords": evaluate_codeword,
     "randomizers": evaluate_randomizer,

@@ -19,6 +19,7 @@ from fixtures.scripted_gateway import (
 from sdk.conformance.compact import create_compact_syncs
 from sdk.conformance.datagrams import create_exchanges
 from sdk.conformance.schedules import create_schedule
+from sdk.conformance.surfaces import create_surface_case
 from splitrank.catalog.display_encoder import encode_displays
 from splitrank.model.weights import WEIGHT_COUNT, create_initial_weights, encode_weights
 from splitrank.protocol.compression import deflate
@@ -320,6 +321,7 @@ def create_inputs():
         "sync_sequences": [{"responses": create_sync_sequence()}],
         "compact_syncs": [{"responses": create_compact_syncs()}],
         "campaigns": [{"steps": create_campaign_steps(is_enabled)} for is_enabled in (False, True)],
+        "surfaces": [create_surface_case(create_response, is_enabled) for is_enabled in (False, True)],
         "models": [
             {
                 "body": library.hex(),

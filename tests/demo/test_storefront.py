@@ -449,3 +449,17 @@ async def test_demo_command_serves_the_feed_and_stops_cleanly(shop):
     for child in children:
         with contextlib.suppress(psutil.NoSuchProcess):
             assert child.status() == psutil.STATUS_ZOMBIE  # It has exited, and init has yet to reap it.
+
+
+async def test_category_page_and_lists_work_in_a_tunnel(page):
+    await page.check("#tunnel")
+    category = (await list_tiles(page))[0]["category"]
+    await page.select_option("#surface", category)
+    await page.wait_for_function(
+        "(category) => tiles.children.length > 2"
+        "&& [...tiles.children].every((each) => each.dataset.category === category)",
+        arg=category,
+    )
+    await page.click(".tile")
+    for selector in ("#similar", "#ranked"):
+        await expect(page.locator(selector)).to_contain_text("Silk camisole")

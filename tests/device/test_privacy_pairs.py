@@ -49,6 +49,11 @@ def record_random_events(device, random):
         if random.random() < 0.5:
             device.record_tap(tile)
         random.choice([device.record_view, device.record_order, device.hide_item])(tile.item_id)
+        surface = device.open_surface("page", {"category": tile.category, "max_price": tile.price})
+        tiles = device.get_similar_tiles(tile.item_id, 2) + device.get_complementary_tiles([tile.item_id], 2)
+        for other in tiles + surface.get_next_tiles(2):
+            random.choice([device.record_tap, device.record_skip])(other)
+        device.rank_items([tile.item_id, "absent"])
 
 
 def mask_random_fields(request):

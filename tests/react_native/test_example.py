@@ -256,6 +256,9 @@ async def test_shopper_uses_the_app_in_a_browser(tmp_path):
         host.paths.clear()
         await scroll_to(20)
         await tiles.nth(15).click()
+        await expect(page.get_by_text("Similar: Product")).to_be_visible()
+        await expect(page.get_by_text("Best of your list: Product")).to_be_visible()
+        await expect(page.get_by_test_id("surface-tile").nth(2)).to_be_attached()
         await asyncio.sleep(5)
         assert await count_uploads(operator) == 0
         await page.get_by_role("button", name="Back").click()

@@ -1,4 +1,4 @@
-import { ListTracker, type ListedTile, type Tile, TileList } from "@splitrank/device";
+import { ListTracker, type ListedTile, type SurfaceFilter, type Tile, TileList } from "@splitrank/device";
 import { useEffect, useRef, useState } from "react";
 import type { LayoutChangeEvent, NativeScrollEvent, NativeSyntheticEvent } from "react-native";
 import { useRuntime } from "./provider";
@@ -12,10 +12,11 @@ const PRICE_TIMEOUT_MS = 1000;
 export interface FeedOptions {
   columnCount?: number; // It must not change, like `numColumns` of FlatList.
   isFocused?: boolean; // False while another screen covers the feed, so that this time is no dwell.
+  surface?: { name: string; filter?: SurfaceFilter }; // Instead of the home feed. A change restarts the list.
 }
 
 /** Spread `listProps` on a FlatList. Rows are chosen as they approach the screen, so each reflects every earlier event. */
-export function useFeed({ columnCount = 2, isFocused = true }: FeedOptions = {}) {
+export function useFeed({ columnCount = 2, isFocused = true, surface }: FeedOptions = {}) {
   const runtime = useRuntime();
   const [tiles, setTiles] = useState<readonly ListedTile[]>([]);
   const list = useRef<TileList>(undefined);
@@ -51,7 +52,9 @@ export function useFeed({ columnCount = 2, isFocused = true }: FeedOptions = {})
 
   useEffect(() => {
     if (!runtime) return;
-    const ownList = (list.current = new TileList(runtime.device, setTiles));
+    const source = surface && runtime.device.openSurface(surface.name, surface.filter);
+    const ownList = (list.current = new TileList(runtime.device, setTiles, source));
+    ownList.clear(); // The tiles of another filter must not wait for the sync.
     // The session would repeat tiles that precede it.
     void runtime
       .enableSessions()
@@ -61,7 +64,7 @@ export function useFeed({ columnCount = 2, isFocused = true }: FeedOptions = {})
       ownList.close();
       list.current = undefined;
     };
-  }, [runtime]);
+  }, [runtime, JSON.stringify(surface)]);
 
   useEffect(() => {
     if (!runtime || !isFocused) return;

@@ -1,6 +1,7 @@
 // Device costs on recorded responses. benchmarks/device_typescript.py runs it in Hermes and in Chromium.
 
 const TILES_PER_ORDER = 2;
+const EVENTS_PER_SURFACE_CALL = 20;
 const GATEWAY_URL = "https://a.test";
 
 /** It allocates no string, because collecting those would count as a pause of the SDK. */
@@ -18,6 +19,31 @@ function recordEvent(device, tile, kind, dwellMs) {
   else if (kind === "tap") device.recordTap(tile);
   else if (kind === "view") device.recordView(tile.itemId);
   else device.hideItem(tile.itemId);
+}
+
+/** Return the other surfaces' calls, by name. Each is timed after an event, like the home feed's. */
+function listSurfaceCalls(device, tiles, listedItems) {
+  const [{ itemId, category, brand, price }, other] = tiles;
+  const filters = {
+    category: { category },
+    department: { category: category.split(" > ")[0] },
+    "brand and price": { brand, maxPrice: price },
+    price: { minPrice: 0.9 * price, maxPrice: price },
+  };
+  const calls = {};
+  for (const [name, filter] of Object.entries(filters)) {
+    let surface;
+    calls[`open a surface: ${name}`] = () => (surface = device.openSurface(name, filter));
+    calls[`its next tiles: ${name}`] = () => surface.getNextTiles(TILES_PER_ORDER);
+  }
+  const absentItems = listedItems.map((each) => ({ ...each, itemId: `absent-${each.itemId}` }));
+  return Object.assign(calls, {
+    "10 similar tiles": () => device.getSimilarTiles(other.itemId),
+    "10 complementary tiles": () =>
+      device.getComplementaryTiles([itemId, other.itemId, ...listedItems.slice(0, 3)]),
+    "rank 500 held items": () => device.rankItems(listedItems),
+    "rank 500 absent items": () => device.rankItems(absentItems),
+  });
 }
 
 /** `engine` has `sdk`, `createStorage`, `waitForFrame`, `setUrgentTimer` and `measureMs`, which times a function. */
@@ -117,6 +143,7 @@ export function createBenchmark(engine, options) {
       await measurePauses("list the photos", () => engine.createPhotoStore().listByteCounts());
       addDuration("list the photos", performance.now() - startTime);
     }
+    let listedItems;
     for (const { body, events } of intervals) {
       await installResponse(device, body, "install an overlay");
       for (const [index, [kind, dwellMs]] of events.entries()) {
@@ -128,6 +155,13 @@ export function createBenchmark(engine, options) {
         addDuration("event to new order", durationMs);
         if (index === 0) addDuration("the same, first after an install", durationMs);
         if (!tiles[1].isReranked) throw new Error("the device fell back to server order");
+        if (index % EVENTS_PER_SURFACE_CALL !== EVENTS_PER_SURFACE_CALL - 1) continue;
+        listedItems ??= device
+          .openSurface("all")
+          .getNextTiles(500)
+          .map(({ itemId, category, brand, price }) => ({ itemId, category, brand, price }));
+        for (const [name, call] of Object.entries(listSurfaceCalls(device, tiles, listedItems)))
+          addDuration(name, engine.measureMs(call));
       }
     }
     if (device.getStatus().uploadBlocker) throw new Error(`no training: ${device.getStatus().uploadBlocker}`);

@@ -1,5 +1,8 @@
 export type { DeviceStatus } from "./device/client.js";
-export { Device, type ItemDescription } from "./device/device.js";
+export { Device } from "./device/device.js";
+export type { GivenItem, ItemDescription } from "./device/given-items.js";
+export type { SurfaceFilter } from "./device/surface-filter.js";
+export type { Surface } from "./device/surfaces.js";
 export { DomTracker } from "./device/dom-tracker.js";
 export type { Tile } from "./device/feed.js";
 export type { RelatedItem } from "./device/product-page.js";

@@ -41,6 +41,7 @@ import { compareModels, trainSession } from "../src/model/training.js";
 import { decodeWeights } from "../src/model/weights.js";
 import { evaluateCompactSyncs } from "./compact-evaluator.js";
 import { evaluateExchange, evaluateSchedule } from "./network-evaluators.js";
+import { evaluateSurfaces } from "./surface-evaluator.js";
 import { fromHex, toHex, toSnakeCase } from "./support.js";
 
 const renameKeys = (value: object) =>
@@ -218,6 +219,8 @@ export const evaluators: Record<string, (input: any) => object> = {
     });
     return { sessions };
   },
+
+  surfaces: (input) => evaluateSurfaces(installResponse(EMPTY_CACHE, input.body), input),
 
   models({ body, sessions }) {
     const pool = runSteps(createPool(installResponse(EMPTY_CACHE, body), 0));

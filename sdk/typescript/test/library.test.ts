@@ -176,7 +176,7 @@ test("after a feature space change, only vectors of the new tag remain", async (
 
 test.each([
   [{ maxLibraryItemCount: 1300 }, 5],
-  [{ maxLibraryBytes: 250_000 }, 9],
+  [{ maxLibraryBytes: 250_000 }, 8],
 ])("%o holds against a server that sends more", async (options, blockCount) => {
   await phone.restart(true, options);
   await syncLibrary({ blockCount: BLOCK_COUNT, updates: BLOCKS });

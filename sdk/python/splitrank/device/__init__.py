@@ -5,6 +5,7 @@ from splitrank.device.observer import Observer
 from splitrank.device.options import DeviceOptions, ImagePolicy
 from splitrank.device.runner import BackgroundRunner
 from splitrank.device.storage import MemoryStorage, SqliteStorage, StorageError
+from splitrank.device.surfaces import Surface
 from splitrank.device.tiles import Tile
 from splitrank.device.transport import create_tls_context
 from splitrank.privacy.budget import PrivacyLimits
@@ -19,6 +20,7 @@ __all__ = [
     "PrivacyLimits",
     "SqliteStorage",
     "StorageError",
+    "Surface",
     "Tile",
     "create_tls_context",
 ]

@@ -7,7 +7,14 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from splitrank.device.library import EMPTY_SLOT, EMPTY_TEXTS, UNDERIVED_TEXTS, Library, create_library
+from splitrank.device.library import (
+    CODE_NAMES,
+    EMPTY_SLOT,
+    EMPTY_TEXTS,
+    UNDERIVED_TEXTS,
+    Library,
+    create_library,
+)
 from splitrank.protocol.framing import Message
 from splitrank.protocol.messages import BLOCK_SIZE
 
@@ -26,7 +33,7 @@ BLOCK_PARTS = (
     BlockPart(
         "items",
         ("item_number", "category", "department", "brand", "identifier_code", "image_key", "related_slots"),
-        ("display", "sku_codes"),
+        ("display", *CODE_NAMES),
     ),
     BlockPart("vectors", ("vector",), ()),
     BlockPart(
@@ -46,8 +53,8 @@ BLOCK_PARTS = (
 )
 
 
-# The value of a part's last text in a record that lacks it, as those of earlier releases do.
-_ABSENT_TEXTS = {"sku_codes": UNDERIVED_TEXTS, "price_schedule": EMPTY_TEXTS}
+# The value of a part's last texts in a record that lacks them, as those of earlier releases do.
+_ABSENT_TEXTS = dict.fromkeys(CODE_NAMES, UNDERIVED_TEXTS) | {"price_schedule": EMPTY_TEXTS}
 
 
 class _PartRecord(Message, frozen=True):
@@ -67,7 +74,7 @@ def encode_part(library: Library, part: BlockPart, block_index: int) -> bytes:
     columns = (library.columns[name][slots] for name in part.column_names)
     planes = b"".join(column.view(np.uint8).reshape(BLOCK_SIZE, -1).tobytes("F") for column in columns)
     texts = [library.texts[name][block_index] for name in part.text_names]
-    if texts and texts[-1] == _ABSENT_TEXTS.get(part.text_names[-1]):
+    while texts and texts[-1] == _ABSENT_TEXTS.get(part.text_names[len(texts) - 1]):
         texts.pop()
     texts = [b"" if text == EMPTY_TEXTS and not part.is_text_compressed else text for text in texts]
     if part.is_text_compressed:

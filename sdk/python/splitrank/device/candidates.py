@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from splitrank.device.cache import EMPTY_SLATE, Cache
 from splitrank.device.library import Library
-from splitrank.model.arrays import IndexArray
+from splitrank.model.arrays import IndexArray, count_earlier_occurrences
 from splitrank.model.library_index import LibraryIndex
 from splitrank.model.retrieval import Pool
 from splitrank.protocol.displays import DisplayFields
@@ -64,6 +64,15 @@ class CandidateSet:
         rows = np.concatenate([pool.library.identifiers.get_slots(code), inline_rows])
         rows = rows[pool.get_items(rows)["item_number"] != NO_ITEM_NUMBER][:_MAX_LOOKUP_COUNT]
         return next((row for row in rows.tolist() if self.get_display(row).item_id == item_id), None)
+
+    def find_rows_by_code(self, identifier_codes: NDArray[np.uint32]) -> dict[str, int]:
+        """Return, by `item_id`, the first row of each held item with one of these codes."""
+        codes = self.get_column("identifier_code")
+        rows = np.flatnonzero(
+            np.isin(codes, identifier_codes) & (self.get_column("item_number") != NO_ITEM_NUMBER)
+        )
+        rows = rows[count_earlier_occurrences(codes[rows]) < _MAX_LOOKUP_COUNT]
+        return {self.get_display(row).item_id: row for row in rows[::-1].tolist()}
 
     def find_sku_rows(self, sku_code: int) -> dict[int, int]:
         """Return a row for each held item with that SKU, by item number. Of many, it returns some."""

@@ -5,13 +5,15 @@ import threading
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
 
 from splitrank.device.behaviour import load_behaviour, save_behaviour
 from splitrank.device.cache import Cache
 from splitrank.device.client import DownloadFile, ProtocolClient, validate_consent
 from splitrank.device.feed import Feed
+from splitrank.device.given_items import GivenItem, normalize_item_id, parse_given_item, parse_given_items
 from splitrank.device.images import IMAGE_SPENDING_KEY, ImagePlanner, ImageSpending
+from splitrank.device.list_ranking import DEFAULT_ORDER_WEIGHT, MAX_ORDER_WEIGHT, rank_given_items
 from splitrank.device.observer import guard_observer
 from splitrank.device.options import DEFAULT_OPTIONS, DeviceOptions
 from splitrank.device.preview_downloader import PreviewDownloader
@@ -27,31 +29,28 @@ from splitrank.device.storage import (
     Storage,
     StorageError,
 )
+from splitrank.device.surface_filter import ItemFilter
+from splitrank.device.surfaces import Surface, select_complementary_tiles, select_similar_tiles
 from splitrank.device.tiles import Tile
 from splitrank.device.trainers import LearningState, SessionExamples
 from splitrank.device.uploads import UPLOADS_KEY, UploadQueue
 from splitrank.model.history import EventKind, join_events
 from splitrank.model.training_log import TrainingLog
 from splitrank.privacy.budget import PrivacyBudget
-from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.framing import encode_frame
-from splitrank.protocol.items import create_external_item, normalize_category
 from splitrank.protocol.messages import GatewayAddress
 from splitrank.protocol.token_format import get_device_id, parse_token
 
 MAX_SYNC_WAIT_SECONDS = 1.0  # For a device that has stored items.
+DEFAULT_TILE_COUNT = 10
+MAX_RANKED_COUNT = 10_000
+MAX_CART_LENGTH = 1000
+
+GivenItemT = TypeVar("GivenItemT", bound=GivenItem)
 
 
 def call_now(function: Callable[[], None]) -> None:
     function()
-
-
-def _normalize_item_id(item_id: object) -> str:
-    if not isinstance(item_id, str):
-        raise TypeError(f"item_id must be a string, got {type(item_id).__name__}")
-    if not (item_id := normalize_text(item_id)):
-        raise ValueError("item_id must not be empty")
-    return item_id
 
 
 class Device:
@@ -176,6 +175,39 @@ class Device:
             raise ValueError(f"count must not be negative, got {count!r}")
         return self._feed.get_next_tiles(count)
 
+    def open_surface(self, name: str, filter: Mapping[str, Any] | None = None) -> Surface:
+        """Open a feed of the held items that `filter` accepts. It has its own shown items.
+
+        `filter` may have `category`, `brand`, `min_price`, `max_price` and `attributes`.
+        """
+        if not (isinstance(name, str) and name):
+            raise TypeError(f"name must be a non-empty string, got {name!r}")
+        return Surface(self._feed, name, ItemFilter({} if filter is None else filter))
+
+    def rank_items(
+        self, items: Sequence[GivenItemT], *, order_weight: float = DEFAULT_ORDER_WEIGHT
+    ) -> list[GivenItemT]:
+        """Return the elements of `items` in the shopper's order, whether or not the device holds them.
+
+        The score of the one at index i loses `order_weight` ln(1 + i). Pass 0 if their order means nothing.
+        """
+        if not (isinstance(order_weight, int | float) and 0 <= order_weight <= MAX_ORDER_WEIGHT):
+            raise ValueError(
+                f"order_weight must be a number from 0 to {MAX_ORDER_WEIGHT}, got {order_weight!r}"
+            )
+        indexes = rank_given_items(self._feed, parse_given_items(items, MAX_RANKED_COUNT), order_weight)
+        return [items[index] for index in indexes]
+
+    def get_similar_tiles(self, item_id: GivenItem, count: int = DEFAULT_TILE_COUNT) -> list[Tile]:
+        """Return up to `count` alternatives to an item. It records no view, and changes no feed."""
+        return select_similar_tiles(self._feed, parse_given_item(item_id), count)
+
+    def get_complementary_tiles(
+        self, item_ids: Sequence[GivenItem], count: int = DEFAULT_TILE_COUNT
+    ) -> list[Tile]:
+        """Return up to `count` items of other categories that go with these, such as those of a cart."""
+        return select_complementary_tiles(self._feed, parse_given_items(item_ids, MAX_CART_LENGTH), count)
+
     def refresh_tile(self, tile: Tile) -> Tile | None:
         """Return `tile` with its current price and text, or None if it must no longer be shown."""
         return self._feed.refresh_tile(tile)
@@ -194,14 +226,8 @@ class Device:
 
     def record_view(self, item_id: str, *, category: str = "", brand: str = "", price: str = "") -> None:
         """Record a view outside the feed. The keywords describe the item, in case the device lacks it."""
-        item_id = _normalize_item_id(item_id)
-        try:
-            external_item = create_external_item(
-                item_id, normalize_category(normalize_text(category)), normalize_text(brand), price
-            )
-        except ValueError:
-            raise ValueError(f"price must be a decimal number such as '129.99', got {price!r}") from None
-        self._feed.record_view(item_id, external_item)
+        given = {"item_id": item_id, "category": category, "brand": brand, "price": price}
+        self._feed.record_view(*parse_given_item(given))
 
     # The model gives these the weight of a view.
     record_search_click = record_view
@@ -216,14 +242,14 @@ class Device:
 
     def record_order(self, item_id: str) -> None:
         """Leave the item out of the feed, until 16 other items have been ordered."""
-        self._feed.exclude_item(_normalize_item_id(item_id), is_order=True)
+        self._feed.exclude_item(normalize_item_id(item_id), is_order=True)
 
     def hide_item(self, item_id: str) -> None:
         """Leave the item out of the feed, until 256 other items have been hidden."""
-        self._feed.exclude_item(_normalize_item_id(item_id), is_order=False)
+        self._feed.exclude_item(normalize_item_id(item_id), is_order=False)
 
     def unhide_item(self, item_id: str) -> None:
-        self._feed.unhide_item(_normalize_item_id(item_id))
+        self._feed.unhide_item(normalize_item_id(item_id))
 
     async def download_previews(self, download_file: DownloadFile) -> None:
         """Without a runner, await it on the client's thread after each response."""

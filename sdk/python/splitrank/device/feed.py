@@ -4,7 +4,8 @@ import math
 import threading
 from array import array
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import replace
 from itertools import islice
 from typing import Any
@@ -32,15 +33,15 @@ from splitrank.device.observer import Observer, Ranking
 from splitrank.device.product_page import ProductPage, create_page, is_withheld
 from splitrank.device.tiles import Tile, create_price_fields, read_catalog_fields
 from splitrank.device.trainers import SessionExamples
-from splitrank.model.arrays import MaskArray, has_true_element
+from splitrank.model.arrays import FloatArray, IndexArray, MaskArray, has_true_element
 from splitrank.model.examples import MAX_SESSION_EVENT_COUNT
-from splitrank.model.history import EventArray, EventKind, create_event
+from splitrank.model.history import EventArray, EventKind, History, create_event
 from splitrank.model.ranking import MAX_RESERVED_TILE_GAP, DisplayState, RankedPool, Scorer, rank_rows
-from splitrank.model.retrieval import retrieve_rows
+from splitrank.model.retrieval import list_server_order, retrieve_rows
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.displays import DisplayFields
 from splitrank.protocol.related_item import RelatedItem
-from splitrank.protocol.rules import RuleAction
+from splitrank.protocol.rules import CampaignRule, RuleAction
 from splitrank.protocol.sku_lists import compute_sku_code, decode_sku_codes, may_have_sku, strip_sku_marks
 
 MAX_DISPLAYED_COUNT = 100_000  # A longer session may repeat its oldest tiles.
@@ -77,6 +78,7 @@ class Feed:
         self.stored_boot_time: BootTime | None = None  # Of an earlier run.
         self._examples = SessionExamples(behaviour.feature_space, behaviour.history)
         self._reset_count = 0
+        self.session_number = 0  # It changes whenever the feed forgets its displayed tiles.
         self._page = ProductPage(behaviour.page)
         self._campaigns = CampaignPlanner()
         self._verified_items: set[ExcludedItem] = set()  # Their numbers are right in the adopted library.
@@ -137,15 +139,21 @@ class Feed:
                 is_same_space = tile.feature_space == self._adopt_candidates().cache.feature_space
                 if not is_same_space:
                     event["item"]["vector"] = 0
-                if kind == EventKind.TAP and compute_item_key(tile.item_id) not in self._displayed_keys:
+                if tile.fixed_fields and event["strength"] == 0:
+                    for name in (*tile.fixed_fields, "vector"):  # The vector encodes the fixed fields too.
+                        event["item"][name] = 0
+                is_example = is_same_space and (kind == EventKind.TAP or not tile.surface)
+                if kind == EventKind.TAP and (
+                    tile.surface or compute_item_key(tile.item_id) not in self._displayed_keys
+                ):
                     event["kind"] = EventKind.VIEW  # It did not compete with this session's tiles.
                     self._exclude_viewed(ExcludedItem(compute_item_key(tile.item_id), tile.item_number))
-                self._add_event(event, is_example=is_same_space)
+                self._add_event(event, is_example=is_example)
 
     def record_view(self, name: str, external_item: np.void) -> None:
         """`external_item` stands in for an item that the device does not hold."""
         with self._lock:
-            viewed, item = self._resolve_name(name)
+            viewed, item = self.resolve_name(name)
             item = external_item if item is None else item
             event = create_event(item, EventKind.VIEW, server_score=int(item["popularity"]))
             self._exclude_viewed(viewed)
@@ -161,7 +169,7 @@ class Feed:
 
     def exclude_item(self, name: str, *, is_order: bool) -> None:
         with self._lock:
-            added = self._resolve_name(name)[0]
+            added = self.resolve_name(name)[0]
             previous = self.behaviour.ordered_items if is_order else self.behaviour.hidden_items
             items = (*(each for each in previous if each.key != added.key), added)
             if is_order:
@@ -172,7 +180,7 @@ class Feed:
 
     def unhide_item(self, name: str) -> None:
         with self._lock:
-            keys = self._resolve_name(name)[0].key, compute_item_key(name)
+            keys = self.resolve_name(name)[0].key, compute_item_key(name)
             items = tuple(each for each in self.behaviour.hidden_items if each.key not in keys)
             self.behaviour = self.behaviour._replace(hidden_items=items)
             self._rebuild_masks()
@@ -181,8 +189,8 @@ class Feed:
         tiles: list[Tile] = []
         rankings = []
         with self._lock:
-            server_time = self._get_sale_time() + self._adopt_candidates().cache.state.clock_offset_seconds
-            scorer = self._create_scorer()
+            self._adopt_candidates()
+            server_time, scorer = self.get_server_time(), self.create_scorer(self.behaviour.history)
             while len(tiles) < count and has_true_element(self._is_available):
                 default = Placement(*self._limit_repeats(min(count - len(tiles), MAX_SELECTION_COUNT)))
                 context = len(self._displayed) + 1, self.behaviour.impressions, server_time
@@ -264,7 +272,42 @@ class Feed:
                 tile, **self._read_current_fields(row), label=tile.label and self._find_label(tile)
             )
 
-    def _resolve_name(self, name: str) -> tuple[ExcludedItem, np.void | None]:
+    @contextmanager
+    def lock_candidates(self) -> Iterator[CandidateSet]:
+        """Yield the current candidates, for other surfaces. The public methods below need this lock."""
+        with self._lock:
+            yield self._adopt_candidates()
+
+    def get_server_time(self) -> float:
+        return self._get_sale_time() + self._adopted.cache.state.clock_offset_seconds
+
+    def list_running_campaigns(self) -> list[tuple[CampaignRule, IndexArray]]:
+        server_time = self.get_server_time()
+        return [
+            (rule, rows)
+            for rule, rows in self._adopted.campaigns
+            if rule.start_time <= server_time < (rule.end_time or math.inf)
+        ]
+
+    def match_allowed_rows(self) -> MaskArray:
+        """Return the listed rows that are not known to be hidden, ordered or viewed."""
+        is_allowed = self._adopted.pool.is_listed.copy()
+        is_allowed[self._find_verified_rows(self._list_excluded())] = False
+        return is_allowed
+
+    def is_tile_excluded(self, tile: Tile) -> bool:
+        self._resolve_skus(tile, tile.item_number)
+        return compute_item_key(tile.item_id) in self._excluded_keys
+
+    def compute_picture_bonuses(self, rows: IndexArray) -> FloatArray:
+        if (has_image := self._images.get_image_mask(self._adopted)) is None:
+            return np.zeros(len(rows), np.float32)
+        return np.float32(self._images.get_image_bonus()) * has_image.take(rows)
+
+    def create_surface_tile(self, row: int, position: int, *, is_reranked: bool, **fields: Any) -> Tile:
+        return self._complete_tile(self._read_row(row) | fields, position, is_reranked=is_reranked)
+
+    def resolve_name(self, name: str) -> tuple[ExcludedItem, np.void | None]:
         """Return the product whose `item_id` or SKU is `name`, and its record if the device holds it."""
         if (row := self._adopt_candidates().find_named_row(name)) is not None:
             return self._resolve_row(row)
@@ -290,14 +333,11 @@ class Feed:
 
     def _find_label(self, tile: Tile) -> str:
         """Return the label of a running campaign with the item of `tile`, preferably its present one."""
-        server_time = self._get_sale_time() + self._adopted.cache.state.clock_offset_seconds
         rows = self._adopted.find_rows([tile.item_number])
         labels = [
             rule.label
-            for rule, rule_rows in self._adopted.campaigns
-            if rule.action != RuleAction.BURY
-            and rule.start_time <= server_time < (rule.end_time or math.inf)
-            and np.isin(rows, rule_rows).any()
+            for rule, rule_rows in self.list_running_campaigns()
+            if rule.action != RuleAction.BURY and np.isin(rows, rule_rows).any()
         ]
         return tile.label if tile.label in labels else next(iter(labels), "")
 
@@ -389,7 +429,7 @@ class Feed:
             self._resolve_skus(tile, tile.item_number)
             if is_allowed and not self._is_excluded(compute_item_key(tile.item_id), tile):
                 self._page.record_tile()
-                self._remove_rows(self._find_item_rows([tile.item_number], [tile.item["identifier_code"]]))
+                self._remove_rows(self.find_item_rows([tile.item_number], [tile.item["identifier_code"]]))
                 self._display_state = self._display_state.add_tile(int(tile.item["category"]))
                 self._record_displayed([tile])
                 return tile
@@ -434,6 +474,7 @@ class Feed:
         return candidates
 
     def _clear_displayed(self) -> None:
+        self.session_number += 1
         self._displayed = array("I")
         self._displayed_codes = array("I")  # The `identifier_code` of each of them.
         self._displayed_keys: OrderedDict[bytes, None] = OrderedDict()
@@ -444,18 +485,21 @@ class Feed:
         self._repeatable_numbers: list[int] = []
         self._rebuild_masks()
 
+    def _list_excluded(self) -> tuple[ExcludedItem, ...]:
+        return *self.behaviour.hidden_items, *self.behaviour.ordered_items, *self.behaviour.viewed_items
+
     def _rebuild_masks(self) -> None:
-        excluded = (*self.behaviour.hidden_items, *self.behaviour.ordered_items, *self.behaviour.viewed_items)
+        excluded = self._list_excluded()
         self._excluded_keys = {each.key for each in excluded}
         self._unresolved_codes = {each.sku_code for each in excluded} - {0}
         self._recognized_keys: set[bytes] = set()
         self._is_unrepeated = None
         self._is_available = self._adopted.pool.is_listed
-        self._remove_rows(self._find_item_rows(self._displayed, self._displayed_codes))
+        self._remove_rows(self.find_item_rows(self._displayed, self._displayed_codes))
         self._verified_items.intersection_update(excluded)
         self._remove_excluded_rows(excluded)
 
-    def _find_item_rows(self, item_numbers: Sequence[int], codes: Sequence[int]) -> NDArray[np.int32]:
+    def find_item_rows(self, item_numbers: Sequence[int], codes: Sequence[int]) -> NDArray[np.int32]:
         """Return the rows with both a number and its code. A restore can give a number to another item."""
         rows = self._adopted.find_rows(item_numbers)
         items = self._adopted.pool.get_items(rows)
@@ -478,8 +522,11 @@ class Feed:
         ):
             key = compute_item_key(self._adopted.get_display(row).item_id)
             self._verified_items.add(ExcludedItem(key, number))
+        self._remove_rows(self._find_verified_rows(items))
+
+    def _find_verified_rows(self, items: Sequence[ExcludedItem]) -> NDArray[np.int32]:
         numbers = [number for _, number, _ in self._verified_items.intersection(items) if number is not None]
-        self._remove_rows(self._adopted.find_rows(numbers))
+        return self._adopted.find_rows(numbers)
 
     def _is_excluded(self, key: bytes, tile: Tile) -> bool:
         is_known = key in self._excluded_keys or key in self._displayed_keys
@@ -616,7 +663,7 @@ class Feed:
             is_unrepeated[older + repeats] = True
             self._repeatable_numbers += library.items["item_number"][older + repeats].tolist()
 
-    def _create_scorer(self) -> Scorer | None:
+    def create_scorer(self, history: History) -> Scorer | None:
         """Return None if the tiles must be in server order."""
         cache, behaviour = self._adopted.cache, self.behaviour
         is_compatible = (
@@ -625,17 +672,14 @@ class Feed:
         )
         if not is_compatible or cache.weights is None or not cache.state.is_reranking_enabled:
             return None
-        return Scorer(cache.weights, behaviour.history, self._adopted.pool.library)
+        return Scorer(cache.weights, history, self._adopted.pool.library)
 
     def _rank_candidates(self, placement: Placement, scorer: Scorer | None) -> Ranking:
         cache, pool, behaviour = self._adopted.cache, self._adopted.pool, self.behaviour
         is_available, count, rows = placement.is_available, placement.tile_count, placement.rows
         state, has_image = self._display_state, self._images.get_image_mask(self._adopted)
         if scorer is None:
-            rows = pool.slate_rows[is_available[pool.slate_rows]][:count]
-            if len(rows) < count:
-                library_rows = np.setdiff1d(np.flatnonzero(is_available)[:count], rows)
-                rows = np.concatenate([rows, library_rows])[:count]
+            rows = list_server_order(pool, is_available, count)
             result = RankedPool(rows, pool.get_candidates(rows), list(range(len(rows))), state)
         else:
             rows = retrieve_rows(pool, behaviour.history, is_available) if rows is None else rows

@@ -3,7 +3,7 @@
 import struct
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 from typing import Any
@@ -11,7 +11,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.protocol.displays import DisplayFields, decode_display, decode_fields, read_sku_list
+from splitrank.device.terms import encode_term_codes
+from splitrank.protocol.displays import DisplayFields, decode_display
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.items import (
     ITEM_DTYPE,
@@ -26,7 +27,7 @@ from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.previews import compute_image_key
 from splitrank.protocol.price_schedules import Prices, apply_schedule
 from splitrank.protocol.sku_lists import decode_sku_codes
-from splitrank.protocol.steps import Steps
+from splitrank.protocol.steps import Steps, run_steps
 from splitrank.protocol.tables import DERIVED_BUCKETS, MAX_RELATED_COUNT, NO_SLOT, ItemTable, move_unused_last
 
 # Every numeric column, with its value in an empty slot. `price_bucket` is that of the regular price.
@@ -44,13 +45,13 @@ EMPTY_SLOT = np.zeros(
 )
 EMPTY_SLOT["item_number"], EMPTY_SLOT["related_slots"] = NO_ITEM_NUMBER, NO_SLOT
 COLUMN_NAMES = EMPTY_SLOT.dtype.names or ()
-# `sku_codes` is little-endian u32, and follows from `display`.
-TEXT_NAMES = ("display", "sku_codes", "price", "sale_price", "currency", "price_schedule")
+CODE_NAMES = ("sku_codes", "term_codes")  # These texts are little-endian u32, and follow from `display`.
+TEXT_NAMES = ("display", *CODE_NAMES, "price", "sale_price", "currency", "price_schedule")
 
 _DISPLAYS_PER_STEP = 8
 _TEXT_LENGTHS = struct.Struct(f"<{BLOCK_SIZE}H")
 EMPTY_TEXTS = bytes(_TEXT_LENGTHS.size)
-UNDERIVED_TEXTS = b""  # The `sku_codes` of a block that an earlier SDK stored, until the next install.
+UNDERIVED_TEXTS = b""  # The codes of a block that an earlier SDK stored, until the next install.
 
 
 @dataclass(frozen=True, slots=True, eq=False, weakref_slot=True)
@@ -89,6 +90,17 @@ class Library:
                     ends = list(accumulate(_TEXT_LENGTHS.unpack_from(block)))
                     yield block_index * BLOCK_SIZE + bisect_right(ends, offset - _TEXT_LENGTHS.size)
 
+    def match_terms(self, code_lists: Sequence[Sequence[int]]) -> NDArray[np.bool_]:
+        """Return which slots have a term code from each of `code_lists`."""
+        if UNDERIVED_TEXTS in (blocks := self.texts["term_codes"]):
+            blocks = run_steps(self.apply_updates([])).texts["term_codes"]
+        lengths = np.frombuffer(b"".join(block[: _TEXT_LENGTHS.size] for block in blocks), "<u2")
+        codes = np.frombuffer(b"".join(block[_TEXT_LENGTHS.size :] for block in blocks), "<u4")
+        slots, is_match = np.arange(len(lengths)).repeat(lengths // 4), np.ones(len(lengths), np.bool_)
+        for each in code_lists:
+            is_match &= np.bincount(slots[np.isin(codes, each)], minlength=len(lengths)) > 0
+        return is_match
+
     def is_on_sale(self, slots: int | NDArray[np.intp], server_time: float) -> NDArray[np.bool_]:
         """`slots` must have a sale price."""
         start, end = self.columns["sale_start"][slots], self.columns["sale_end"][slots]
@@ -122,7 +134,7 @@ class Library:
 
     def apply_updates(self, updates: Iterable[ItemTable]) -> Steps["Library"]:
         editor = _Editor(self)
-        yield from editor.derive_missing_sku_codes()
+        yield from editor.derive_missing_codes()
         for update in updates:
             yield from editor.apply_update(update)
         return (yield from editor.build_library())
@@ -153,15 +165,14 @@ class _Editor:
         self._texts: dict[str, dict[int, bytes]] = {name: {} for name in TEXT_NAMES}
         self._emptied_slots: list[NDArray[np.uint16]] = []
 
-    def derive_missing_sku_codes(self) -> Steps[None]:
-        for block_index, block in enumerate(self._library.texts["sku_codes"]):
+    def derive_missing_codes(self) -> Steps[None]:
+        for block_index, block in enumerate(self._library.texts["term_codes"]):
             first_slot = block_index * BLOCK_SIZE
             for slot in range(first_slot, first_slot + BLOCK_SIZE) if block == UNDERIVED_TEXTS else ():
                 if slot % _DISPLAYS_PER_STEP == 0:
                     yield
-                self._texts["sku_codes"][slot] = self._derive_fields(self._library.get_text("display", slot))[
-                    1
-                ]
+                _, *codes = self._derive_fields(self._library.get_text("display", slot))
+                self._texts["sku_codes"][slot], self._texts["term_codes"][slot] = codes
 
     def apply_update(self, table: ItemTable) -> Steps[None]:
         yield
@@ -212,13 +223,14 @@ class _Editor:
             schedules = table.price_schedules
             texts["price_schedule"] = [schedules[row].encode() if schedules else b"" for row in rows.tolist()]
         if table.displays is not None:
-            derived, texts["sku_codes"] = [], []
+            derived, texts["sku_codes"], texts["term_codes"] = [], [], []
             for index, display in enumerate(texts["display"]):
                 if index % _DISPLAYS_PER_STEP == 0:
                     yield
-                numbers, sku_codes = self._derive_fields(display)
+                numbers, sku_codes, term_codes = self._derive_fields(display)
                 derived.append(numbers)
                 texts["sku_codes"].append(sku_codes)
+                texts["term_codes"].append(term_codes)
             is_valid, values["identifier_code"], values["image_key"], *bucket_columns = np.array(derived).T
             if table.attributes is not None:
                 is_derived = (values["category"] == 0) & (values["department"] == DERIVED_BUCKETS[1])
@@ -263,20 +275,20 @@ class _Editor:
             rows = np.where(is_emptied[related[slots]], NO_SLOT, related[slots])
             self._set_rows(slots.astype(np.uint16), {"related_slots": move_unused_last(rows)}, {})
 
-    def _derive_fields(self, display: bytes) -> tuple[tuple[int, ...], bytes]:
-        """Return the validity of `display` with the numeric columns that follow from it, and `sku_codes`."""
+    def _derive_fields(self, display: bytes) -> tuple[tuple[int, ...], bytes, bytes]:
+        """Return the validity of `display` with the numeric columns that follow from it, and its codes."""
         try:
-            item_id, _, category, brand, image, _, attribute_text = decode_fields(
+            item_id, _, category, brand, image, _, attributes, sku_list = decode_display(
                 display, self._library.dictionary
             )
         except ProtocolError:
-            return (0,) * 6, b""
+            return (0,) * 6, b"", b""
         if not 0 < len(item_id) <= MAX_ITEM_ID_LENGTH:
-            return (0,) * 6, b""
-        codes = decode_sku_codes(item_id, read_sku_list(attribute_text))
+            return (0,) * 6, b"", b""
+        codes = decode_sku_codes(item_id, sku_list)
         buckets = compute_bucket(category), compute_department(category), compute_bucket(brand)
         numbers = True, compute_identifier_code(item_id), compute_image_key(image), *buckets
-        return numbers, struct.pack(f"<{len(codes)}I", *codes)
+        return numbers, struct.pack(f"<{len(codes)}I", *codes), encode_term_codes(category, brand, attributes)
 
     def _set_rows(
         self, slots: NDArray[np.uint16], values: Mapping[str, NDArray[Any]], texts: Mapping[str, list[bytes]]

@@ -35,6 +35,8 @@ class Tile:
     is_reranked: bool  # False for server order.
     model_version: int
     position: int  # Index in the result of `get_next_tiles`.
+    surface: str = ""  # The name of a surface, "similar" or "complementary". Empty in the home feed.
+    fixed_fields: tuple[str, ...] = field(default=(), repr=False)  # Of `item`. A skip says nothing of them.
     item: np.void = field(repr=False)  # The ITEM_DTYPE record.
     server_score: int = field(repr=False)
     feature_space: bytes = field(repr=False)

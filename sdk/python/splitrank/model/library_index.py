@@ -77,11 +77,12 @@ class _Scan(NamedTuple):
 
 class Relatives(NamedTuple):
     slots: list[int]  # The held slots of an item's own row.
-    item_numbers: NDArray[np.uint32]  # The end of each path of one or two steps.
+    end_slots: SlotArray  # The end of each path of one or two steps.
+    item_numbers: NDArray[np.uint32]  # Of `end_slots`.
     weights: NDArray[np.float64]
 
 
-NO_RELATIVES = Relatives([], np.zeros(0, np.uint32), np.zeros(0))
+NO_RELATIVES = Relatives([], np.zeros(0, np.uint16), np.zeros(0, np.uint32), np.zeros(0))
 
 
 class _InvertedIndex:
@@ -159,8 +160,8 @@ class LibraryIndex:
         starts = np.array([slot, *self._related_slots[slot].tolist()])
         ends = self._related_slots[np.minimum(starts, len(self.items) - 1)]
         is_held = np.maximum(starts[:, None], ends) < len(self.items)
-        end_numbers = self.items["item_number"][ends[is_held]]
-        return Relatives(ends[0, is_held[0]].tolist(), end_numbers, _PATH_WEIGHTS[is_held])
+        end_numbers = self.items["item_number"][end_slots := ends[is_held]]
+        return Relatives(ends[0, is_held[0]].tolist(), end_slots, end_numbers, _PATH_WEIGHTS[is_held])
 
     def _compute_neighbours(self, record: bytes) -> IndexArray:
         slots, sort_keys, price_terms = _call_cached(self._scan_cache, self._scan_slots, record)

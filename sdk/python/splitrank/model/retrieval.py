@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.model.features import Candidates, prepare_candidates
 from splitrank.model.history import MIN_ANCHOR_STRENGTH, History
-from splitrank.model.library_index import EMPTY_LIBRARY, LibraryIndex
+from splitrank.model.library_index import EMPTY_LIBRARY, IDENTIFIER_CLOSENESS, LibraryIndex
 from splitrank.protocol.items import ITEM_DTYPE, ItemArray
 
 CANDIDATE_COUNT = 192
@@ -30,6 +30,7 @@ NEIGHBOUR_COUNTS = (48, 24, 12, 12)  # For each anchor, newest first.
 INTEREST_CATEGORY_COUNT = 6
 ROWS_PER_CATEGORY = 4
 DISCOVERY_SCAN_COUNT = 320
+_SIMILAR_NEIGHBOUR_COUNT = 64
 
 
 class Pool:
@@ -149,3 +150,33 @@ def retrieve_rows(
         )
     is_surplus = _find_surplus(pool.categories.take(others))
     return np.concatenate([*parts, others[~is_surplus], others[is_surplus]])[:count]
+
+
+def retrieve_similar_rows(pool: Pool, item: np.void, is_available: MaskArray) -> IndexArray:
+    """Return the candidates for similar tiles, as splitrank/device/surfaces.py specifies."""
+    library, code = pool.library, int(item["identifier_code"])
+    relatives = library.find_relatives(int(item["item_number"]), code)
+
+    def filter_slots(slots: NDArray[np.integer]) -> list[int]:
+        others = library.items.take(slots)
+        if item["category"]:
+            is_similar = others["category"] == item["category"]
+        else:
+            distances = np.abs(others["identifier_code"].astype(np.intp) - code)
+            is_close = IDENTIFIER_CLOSENESS.take(distances, mode="clip") > 0
+            is_similar = others["brand"] == item["brand"] if item["brand"] else is_close
+            is_similar |= np.isin(slots, relatives.end_slots)
+        return list(slots[is_similar & is_available.take(slots)].tolist())
+
+    rows = filter_slots(np.array(relatives.slots, np.intp))
+    neighbours = [slot for slot in filter_slots(library.find_neighbours(item.tobytes())) if slot not in rows]
+    rows += neighbours[:_SIMILAR_NEIGHBOUR_COUNT] + filter_slots(np.sort(relatives.end_slots))
+    return np.array(list(dict.fromkeys(rows)), np.intp)
+
+
+def list_server_order(pool: Pool, is_available: MaskArray, count: int) -> IndexArray:
+    """Return the first `count` available rows in server order."""
+    rows = pool.slate_rows[is_available[pool.slate_rows]][:count]
+    if len(rows) < count:
+        rows = np.concatenate([rows, np.setdiff1d(np.flatnonzero(is_available)[:count], rows)])[:count]
+    return rows

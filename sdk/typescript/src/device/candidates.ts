@@ -50,7 +50,7 @@ const MAX_SKU_ROW_COUNT = 4; // One more than an item can have: a slot, a promot
 export interface Relatives {
   relatedSlots: number[];
   relatedness: Map<number, number>; // By item number.
-  relatedNumbers: number[]; // Its keys, some repeatedly.
+  endSlots: number[]; // Of its keys, some repeatedly.
   neighbours?: Neighbours;
 }
 

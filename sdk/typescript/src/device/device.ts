@@ -6,17 +6,23 @@ import { type DeviceStatus, ProtocolClient } from "./client.js";
 import { explainTile } from "./explanation.js";
 import type { Tile } from "./feed.js";
 import { computeDwellStrength } from "../model/history.js";
-import { createExternalItem, normalizeCategory, normalizeText } from "../protocol/items.js";
+import {
+  type GivenItem,
+  type ItemDescription,
+  normalizeItemId,
+  parseGivenItem,
+  parseGivenItems,
+} from "./given-items.js";
+import { DEFAULT_ORDER_WEIGHT, MAX_ORDER_WEIGHT, rankGivenItems } from "./list-ranking.js";
+import { ItemFilter, type SurfaceFilter } from "./surface-filter.js";
+import { Surface, selectComplementaryTiles, selectSimilarTiles } from "./surfaces.js";
 import { type DeviceOptions, checkBoolean, checkCount } from "./options.js";
 import { type DeviceEvent } from "./observer.js";
 import { warmUpEventPath } from "./warm-up.js";
 
-/** What the app knows of an item, for the case that the device does not hold it. */
-export interface ItemDescription {
-  category?: string;
-  brand?: string;
-  price?: string | number;
-}
+const DEFAULT_TILE_COUNT = 10;
+const MAX_RANKED_COUNT = 10_000;
+const MAX_CART_LENGTH = 1000;
 
 export type SubscriberEvent =
   | DeviceEvent
@@ -30,11 +36,6 @@ function notifyListeners(listeners: Set<Listener>, event: SubscriberEvent): void
     Promise.resolve()
       .then(() => listeners.has(listener) && listener(event))
       .catch((error) => console.error(`a listener failed for the event ${event.type}:`, error));
-}
-
-function normalizeItemId(itemId: string): string {
-  if (typeof itemId === "string" && normalizeText(itemId)) return normalizeText(itemId);
-  throw new TypeError(`itemId must be a non-empty string, got ${JSON.stringify(itemId)}`);
 }
 
 /** One app installation. Recording an event and getting tiles are synchronous and never wait for I/O. */
@@ -128,6 +129,38 @@ export class Device {
     return this.client.feed.getNextTiles(count);
   }
 
+  /** Open a feed of the held items that `filter` accepts. It has its own shown items, and shares the history. */
+  openSurface(name: string, filter: SurfaceFilter = {}): Surface {
+    if (typeof name !== "string" || !name)
+      throw new TypeError(`name must be a non-empty string, got ${JSON.stringify(name)}`);
+    return new Surface(this.client.feed, name, new ItemFilter(filter));
+  }
+
+  /**
+   * Return the elements of `items` in the shopper's order, whether or not the device holds them. The score of the one
+   * at index i loses `orderWeight` times ln(1 + i), so pass 0 if their order means nothing.
+   */
+  rankItems<T extends string | GivenItem>(
+    items: readonly T[],
+    { orderWeight = DEFAULT_ORDER_WEIGHT } = {},
+  ): T[] {
+    if (!(typeof orderWeight === "number" && orderWeight >= 0 && orderWeight <= MAX_ORDER_WEIGHT))
+      throw new RangeError(`orderWeight must be a number from 0 to ${MAX_ORDER_WEIGHT}, got ${orderWeight}`);
+    return rankGivenItems(this.client.feed, parseGivenItems(items, MAX_RANKED_COUNT), orderWeight).map(
+      (index) => items[index],
+    );
+  }
+
+  /** Return up to `count` alternatives to `item`. It records no view, and leaves every feed as it is. */
+  getSimilarTiles(item: string | GivenItem, count = DEFAULT_TILE_COUNT): Tile[] {
+    return selectSimilarTiles(this.client.feed, parseGivenItem(item), count);
+  }
+
+  /** Return up to `count` items of other categories that go with `items`, such as those of a cart. */
+  getComplementaryTiles(items: readonly (string | GivenItem)[], count = DEFAULT_TILE_COUNT): Tile[] {
+    return selectComplementaryTiles(this.client.feed, parseGivenItems(items, MAX_CART_LENGTH), count);
+  }
+
   /** Return `tile` with its current price and text, or undefined if it must no longer be shown. */
   refreshTile(tile: Tile): Tile | undefined {
     return this.client.feed.refreshTile(tile);
@@ -160,17 +193,9 @@ export class Device {
   }
 
   /** Record a view outside the feed, such as on a product page. */
-  recordView(itemId: string, { category, brand, price }: ItemDescription = {}): void {
-    const normalizedId = normalizeItemId(itemId);
-    if (!(Number(price ?? 0) >= 0))
-      throw new RangeError(`price must be a decimal number such as "129.99", got ${JSON.stringify(price)}`);
-    const item = createExternalItem(
-      normalizedId,
-      normalizeCategory(category ?? ""),
-      normalizeText(brand ?? ""),
-      `${price ?? ""}`,
-    );
-    this.client.feed.recordView(normalizedId, item);
+  recordView(itemId: string, description?: ItemDescription): void {
+    const { name, item } = parseGivenItem({ ...description, itemId });
+    this.client.feed.recordView(name, item);
   }
 
   /** The model gives it the weight of a view. */

@@ -10,7 +10,7 @@ import type { GatewayAddress } from "./gateways.js";
 import type { DatagramPlatform } from "./transport.js";
 
 const MIN_LIBRARY_BYTES = 250_000;
-const DEFAULT_LIBRARY_BYTES = 4_800_000;
+const DEFAULT_LIBRARY_BYTES = 5_400_000;
 const DEFAULT_METERED_PACK_BYTES = 4_000_000; // Allows two whole libraries.
 const DEFAULT_IMAGE_POLICY = {
   meteredDailyBytes: 2_000_000,

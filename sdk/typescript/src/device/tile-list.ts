@@ -29,13 +29,14 @@ export class TileList {
   constructor(
     private readonly device: Device,
     private readonly onChange: (tiles: readonly ListedTile[]) => void,
+    public source: Pick<Device, "getNextTiles"> = device, // Or a surface. Call `clear` after a change.
   ) {
     this.unsubscribe = device.subscribe((event) => this.handleEvent(event));
   }
 
   /** Append the next `count` tiles. Those that the device lacks follow a sync. */
   appendTiles(count: number): void {
-    const added = this.device.getNextTiles(count).map((tile) => ({ ...tile, key: `${this.nextKey++}` }));
+    const added = this.source.getNextTiles(count).map((tile) => ({ ...tile, key: `${this.nextKey++}` }));
     this.lastCount = count;
     this.missingCount = count - added.length;
     if (added.length > 0) this.setTiles([...this.tiles, ...added]);

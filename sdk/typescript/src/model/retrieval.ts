@@ -10,7 +10,9 @@ import { MAX_SLOT_COUNT } from "../protocol/tables.js";
 export const MAX_CLOSENESS = 16;
 export const CLOSE_DISTANCE = 32768;
 
-const CANDIDATE_COUNT = 192;
+export const CANDIDATE_COUNT = 192;
+
+const SIMILAR_NEIGHBOUR_COUNT = 64;
 const NEIGHBOUR_COUNTS = [48, 24, 12, 12]; // For each anchor, newest first.
 const CATEGORY_SCAN_COUNT = 256;
 const BRAND_SCAN_COUNT = 128;
@@ -43,11 +45,11 @@ const PRICE_AFFINITIES = new Uint8Array(511).map(
 );
 
 /** Return what the server related to `item`, as library_index.py specifies; nothing unless the library holds it. */
-function computeRelatives(pool: Pool, { identifierCode, itemNumber }: Item): Relatives {
+export function computeRelatives(pool: Pool, { identifierCode, itemNumber }: Item): Relatives {
   const { blocks, slotCount } = pool;
   const { itemNumber: numbers, itemIdHash } = pool.columns;
   const relatedSlots: number[] = [];
-  const relatedNumbers: number[] = [];
+  const endSlots: number[] = [];
   const relatedness = new Map<number, number>();
   const addRow = (slot: number, factor: number, isOwn: boolean) => {
     const values = readValues(blocks, COLUMNS.relatedSlots, slot);
@@ -56,7 +58,7 @@ function computeRelatives(pool: Pool, { identifierCode, itemNumber }: Item): Rel
       if (end < 0 || end >= slotCount || itemIdHash[end] === 0) continue;
       const weight = (factor * 9) / (6 + index);
       relatedness.set(numbers[end], (relatedness.get(numbers[end]) ?? 0) + weight);
-      relatedNumbers.push(numbers[end]);
+      endSlots.push(end);
       if (!isOwn) continue;
       relatedSlots.push(end);
       addRow(end, weight / 10, false);
@@ -64,7 +66,7 @@ function computeRelatives(pool: Pool, { identifierCode, itemNumber }: Item): Rel
   };
   const slot = findSlots(pool, "identifierCode", identifierCode).find((each) => numbers[each] === itemNumber);
   if (slot !== undefined) addRow(slot, 1, true);
-  return { relatedSlots, relatedness, relatedNumbers };
+  return { relatedSlots, relatedness, endSlots };
 }
 
 /**
@@ -203,7 +205,12 @@ class RowList {
     this.length = length;
   }
 
-  takeNeighbours(neighbours: Neighbours, count: number): void {
+  /** Append the related slots of `item`, and `count` of its neighbours. */
+  takeRelatives(pool: Pool, item: Item, count: number): void {
+    const relatives = findRelatives(pool, item);
+    this.takeRows(relatives.relatedSlots, Infinity);
+    const neighbours = (relatives.neighbours ??= new Neighbours(pool, item));
+    neighbours.updatePrices(pool.columns.priceBucket);
     for (let start = 0, end = this.length + count; this.length < end; start = neighbours.length) {
       neighbours.sortBuckets(start + count);
       if (neighbours.length === start) return;
@@ -259,10 +266,7 @@ class RowList {
 export function retrieveRows(pool: Pool, interests: BehaviourEvent[], isAvailable: RowFilter): Int32Array {
   const list = new RowList(CANDIDATE_COUNT, isAvailable);
   findAnchors(interests).forEach(({ item }, index) => {
-    const relatives = findRelatives(pool, item);
-    list.takeRows(relatives.relatedSlots, Infinity);
-    (relatives.neighbours ??= new Neighbours(pool, item)).updatePrices(pool.columns.priceBucket);
-    list.takeNeighbours(relatives.neighbours, NEIGHBOUR_COUNTS[index]);
+    list.takeRelatives(pool, item, NEIGHBOUR_COUNTS[index]);
   });
   const categories = new Set<number>();
   for (let index = interests.length - 1; index >= 0 && categories.size < INTEREST_CATEGORY_COUNT; index--) {
@@ -274,6 +278,21 @@ export function retrieveRows(pool: Pool, interests: BehaviourEvent[], isAvailabl
     list.takeRows(findSlots(pool, "category", category), ROWS_PER_CATEGORY);
   });
   list.takeDiverseRows([pool.slateRows, pool.orders.popularity], pool.columns.category);
+  return list.release();
+}
+
+export function retrieveSimilarRows(pool: Pool, item: Item, isAvailable: RowFilter): Int32Array {
+  const { category, brand, identifierCode } = pool.columns;
+  const { endSlots } = findRelatives(pool, item);
+  const isClose = (row: number) =>
+    item.brand
+      ? brand[row] === item.brand
+      : Math.abs(identifierCode[row] - item.identifierCode) < CLOSE_DISTANCE;
+  const isSimilar = (row: number) =>
+    item.category ? category[row] === item.category : isClose(row) || endSlots.includes(row);
+  const list = new RowList(CANDIDATE_COUNT, (row) => isSimilar(row) && isAvailable(row));
+  list.takeRelatives(pool, item, SIMILAR_NEIGHBOUR_COUNT);
+  list.takeRows(new Uint16Array(endSlots).sort(), Infinity);
   return list.release();
 }
 

@@ -4,7 +4,13 @@
  */
 
 import { type BehaviourEvent, type History, MAX_ANCHOR_COUNT, isView, listEvents } from "./history.js";
-import { type Item, UNRANKED_POPULARITY, VECTOR_DIMENSION, getLevel } from "../protocol/items.js";
+import {
+  type Item,
+  type ItemColumns,
+  UNRANKED_POPULARITY,
+  VECTOR_DIMENSION,
+  getLevel,
+} from "../protocol/items.js";
 import {
   CATEGORY_BIAS_SCALE,
   CATEGORY_SCALES,
@@ -86,25 +92,28 @@ let skipAverages = new VectorAverages(SKIP_RATES);
 
 type Views = { item: Item; share: number }[];
 
-let viewScoresByPool = new WeakMap<Pool, { weights: number[]; views: Views; scores: Float64Array }>();
+let viewScoresByColumns = new WeakMap<
+  ItemColumns,
+  { weights: number[]; views: Views; scores: Float64Array }
+>();
 
 /** Return a cache, by row, of the terms that only a tap, a view or an install changes. An unknown entry is 0. */
-function getViewScores(pool: Pool, weights: number[], views: Views): Float64Array {
-  const cached = viewScoresByPool.get(pool);
+function getViewScores(columns: ItemColumns, weights: number[], views: Views): Float64Array {
+  const cached = viewScoresByColumns.get(columns);
   const isCurrent =
     cached?.weights === weights &&
     cached.views.length === views.length &&
     cached.views.every(({ item, share }, age) => item === views[age].item && share === views[age].share);
   if (isCurrent) return cached.scores;
-  const scores = cached?.scores.fill(0) ?? new Float64Array(pool.columns.category.length);
-  viewScoresByPool.set(pool, { weights, views, scores });
+  const scores = cached?.scores.fill(0) ?? new Float64Array(columns.category.length);
+  viewScoresByColumns.set(columns, { weights, views, scores });
   return scores;
 }
 
 /** Drop what earlier scorers have cached of the history. */
 export function clearScorerCaches(): void {
   [interestAverages, skipAverages] = [new VectorAverages(INTEREST_RATES), new VectorAverages(SKIP_RATES)];
-  viewScoresByPool = new WeakMap();
+  viewScoresByColumns = new WeakMap();
 }
 
 /** Scores any number of lists of rows for one history. Only one scorer may exist until its `release`. */
@@ -122,7 +131,8 @@ export class Scorer {
   constructor(
     private readonly weights: number[],
     private readonly history: History,
-    private readonly pool: Pool,
+    pool: Pool, // It supplies related items.
+    private readonly columns: ItemColumns = pool.columns, // Of the rows to score.
   ) {
     const { interests } = history;
     const views = findViews(interests);
@@ -130,9 +140,9 @@ export class Scorer {
     this.events = listEvents(history);
     this.views = anchors.slice(0, views.length);
     this.anchors = anchors.map(({ item, share }, anchorIndex) => {
-      const { relatedness, relatedNumbers } = findRelatives(pool, item);
-      for (let index = relatedNumbers.length - 1; index >= 0; index--)
-        itemBits[relatedNumbers[index] & ITEM_MASK] |= 1 << anchorIndex;
+      const { relatedness, endSlots } = findRelatives(pool, item);
+      for (let index = endSlots.length - 1, { itemNumber } = pool.columns; index >= 0; index--)
+        itemBits[itemNumber[endSlots[index]] & ITEM_MASK] |= 1 << anchorIndex;
       return { relatedness, weight: weights[42] * share };
     });
     this.views.forEach(({ item: { popularity, priceBucket }, share }, age) => {
@@ -150,7 +160,7 @@ export class Scorer {
     popularities.buildTable();
 
     const latest = interests[interests.length - 1];
-    this.words = new Int32Array(pool.columns.vector.buffer);
+    this.words = new Int32Array(columns.vector.buffer);
     this.strength = latest?.strength ?? 0;
     this.latestCode = latest?.item.identifierCode ?? 0;
     this.maxDeferredScore = this.computeDeferredBound(query);
@@ -240,7 +250,7 @@ export class Scorer {
   // prettier-ignore
   boundScores(rows: Int32Array, categories: Uint16Array): Float64Array {
     const { weights, maxDeferredScore } = this;
-    const { category, brand, priceBucket, popularity, serverScore, itemNumber, identifierCode } = this.pool.columns;
+    const { category, brand, priceBucket, popularity, serverScore, itemNumber, identifierCode } = this.columns;
     const getView = (age: number) => this.views[age]?.item ?? { identifierCode: Infinity, category: -1 };
     const a = getView(0), b = getView(1), c = getView(2), d = getView(3);
     const codeA = a.identifierCode, codeB = b.identifierCode, codeC = c.identifierCode, codeD = d.identifierCode;
@@ -250,7 +260,7 @@ export class Scorer {
     const biasScale = CATEGORY_BIAS_SCALE, firstBias = FEATURE_COUNT, biasMask = CATEGORY_BIAS_COUNT - 1;
     const serverWeight = weights[1] / SERVER_SCORE_UNIT;
     const popularityWeight = weights[0] / POPULARITY_UNIT - serverWeight;
-    const cachedScores = getViewScores(this.pool, weights, this.views);
+    const cachedScores = getViewScores(this.columns, weights, this.views);
     const bounds = new Float64Array(rows.length);
     for (let index = rows.length - 1; index >= 0; index--) {
       const row = rows[index], price = priceBucket[row], bucket = (categories[index] = category[row]);
@@ -277,7 +287,7 @@ export class Scorer {
   /** Return by how much the bound of `row` exceeds its score. */
   computeBoundExcess(row: number): number {
     const { weights, strength } = this;
-    const { columns } = this.pool;
+    const { columns } = this;
     let score = departmentScores[columns.department[row]];
     const price = columns.priceBucket[row];
     const typicalPrice = columns.typicalPriceBucket[row];
@@ -342,7 +352,7 @@ export class Scorer {
   /** Return the terms of the views that have the row's `category`. */
   private computeCategoryScore(row: number, category: number, price: number): number {
     const { weights, views } = this;
-    const { brand, popularity } = this.pool.columns;
+    const { brand, popularity } = this.columns;
     const excess = popularity[row] - UNRANKED_POPULARITY;
     let score = 0;
     for (let age = views.length - 1; age >= 0; age--) {

@@ -10,8 +10,9 @@ export const NO_ITEM_NUMBER = 2 ** 32 - 1; // Of an item that the device does no
 export const UNRANKED_POPULARITY = 128;
 export const DERIVED_DEPARTMENT = 255; // With category 0, the buckets follow from the display fields.
 
-const CATEGORY_SEPARATOR = " > ";
-const MAX_CACHED_BUCKET_COUNT = 8192;
+export const CATEGORY_SEPARATOR = " > ";
+
+const MAX_MEMOIZED_COUNT = 8192;
 
 // A value of 0 in `category`, `department`, `brand` or a price bucket means unknown.
 const SCALAR_FIELDS = {
@@ -76,26 +77,33 @@ export function unpackVector({ vector }: Item): Float64Array | undefined {
 export const computePriceBucket = (price: string) =>
   price ? Math.min(Math.max(56 + Math.round(8 * Math.log2(Number(price))), 1), 255) : 0;
 
+/** Return the hash of the text before the last number, plus that number's last 9 digits. A regular expression is slower. */
 export function computeIdentifierCode(itemId: string): number {
-  const parts = itemId.split(/(\d+)/).slice(0, -1);
-  const digits = parts.pop();
-  return digits ? (hashText(parts.join("")) + Number(digits.slice(-9))) >>> 0 : hashText(itemId);
+  let end = itemId.length;
+  while (end > 0 && (itemId.charCodeAt(end - 1) ^ 48) > 9) end--;
+  let start = end;
+  while (start > 0 && (itemId.charCodeAt(start - 1) ^ 48) <= 9) start--;
+  const digits = itemId.slice(Math.max(start, end - 9), end);
+  return digits ? (hashText(itemId.slice(0, start)) + Number(digits)) >>> 0 : hashText(itemId);
 }
 
 /** The first replacement separates out the dotless i, which case folding keeps. */
-const foldCase = (name: string) =>
+export const foldCase = (name: string) =>
   name.replace(/[^ı]+/g, (part) => part.toLowerCase().toUpperCase().toLowerCase()).replace(/ς/g, "σ");
 
-const bucketsByName = new Map<string, number>();
-
-function computeBucket(name: string): number {
-  let bucket = bucketsByName.get(name);
-  if (bucket === undefined) {
-    if (bucketsByName.size >= MAX_CACHED_BUCKET_COUNT) bucketsByName.clear();
-    bucketsByName.set(name, (bucket = name ? 1 + (hashText(foldCase(name)) % 65535) : 0));
-  }
-  return bucket;
+export function memoize<T>(compute: (text: string) => T): (text: string) => T {
+  const results = new Map<string, T>();
+  return (text) => {
+    let result = results.get(text);
+    if (result === undefined) {
+      if (results.size >= MAX_MEMOIZED_COUNT) results.clear();
+      results.set(text, (result = compute(text)));
+    }
+    return result;
+  };
 }
+
+const computeBucket = memoize((name) => (name ? 1 + (hashText(foldCase(name)) % 65535) : 0));
 
 /** Return `text` trimmed, with each run of white space or control characters replaced by one space. */
 export const normalizeText = (text: string) => text.replace(/[\s\0-\x1f\x7f-\x9f]+/g, " ").trim();
@@ -109,13 +117,19 @@ export function computeBuckets(category: string, brand: string) {
   return { category: computeBucket(category), department, brand: computeBucket(brand) };
 }
 
-/** Return an item that the device does not hold, from the fields that the app knows. */
+const getCategoryBuckets = memoize((category) => computeBuckets(normalizeCategory(category), ""));
+const getBrandBucket = memoize((brand) => computeBucket(normalizeText(brand)));
+
+/** Return an item that the device does not hold, from the fields that the app knows. A spread is slow in Hermes. */
 export function createExternalItem(itemId: string, category: string, brand: string, price: string): Item {
+  const buckets = getCategoryBuckets(category);
   return {
     vector: NO_VECTOR,
     itemNumber: NO_ITEM_NUMBER,
     identifierCode: computeIdentifierCode(itemId),
-    ...computeBuckets(category, brand),
+    category: buckets.category,
+    department: buckets.department,
+    brand: getBrandBucket(brand),
     priceBucket: computePriceBucket(price),
     popularity: UNRANKED_POPULARITY,
     typicalPriceBucket: 0,

@@ -2,6 +2,7 @@
 
 import { drawPicture } from "./pictures.js";
 import { DomTracker, TileList } from "./splitrank.js";
+import { SurfacesView } from "./surfaces-view.js";
 
 const TILES_PER_ROW = 2;
 
@@ -33,11 +34,13 @@ export class FeedView {
   constructor(device, photos, { defaultCurrency, onEvent, onOrder }) {
     Object.assign(this, { device, photos, defaultCurrency, onOrder });
     this.list = new TileList(device, () => setTimeout(() => this.update())); // One task for each row.
+    this.surfaces = new SurfacesView(device, this);
     this.tracker = new DomTracker(device, {
       root: this.#feed,
       onTileEvent: (event) => {
         if (event.kind !== "skip") this.#elements.get(event.tile.key)?.classList.add("liked");
         onEvent(describeEvent(event), event.kind !== "skip");
+        if (event.kind === "tap") setTimeout(() => this.surfaces.showLists(event.tile));
       },
     });
     this.#feed.addEventListener("scroll", () => this.update(), { passive: true });
@@ -50,7 +53,9 @@ export class FeedView {
     });
   }
 
-  restart() {
+  /** `source` is the device for the home feed, or a surface. */
+  restart(source = this.list.source) {
+    this.list.source = source;
     this.tracker.clear();
     this.list.clear();
   }
@@ -101,6 +106,7 @@ export class FeedView {
     });
     element.oncontextmenu = (event) => event.pointerType === "touch" && event.preventDefault();
     this.#drawnTiles.add(tile);
+    this.surfaces.addCategory(tile);
     this.tracker.observe(element, tile);
   }
 }

@@ -9,6 +9,7 @@ const FILES = [
   "identity.js",
   "pictures.js",
   "splitrank.js",
+  "surfaces-view.js",
   "switches.js",
 ];
 const URLS = new Set(FILES.map((file) => new URL(file, location).href));

@@ -1,0 +1,98 @@
+"""The filter of a surface, and the rows that it may accept.
+
+An item must satisfy every field. A field with a list accepts any of its values. Case and white space are
+ignored. `category` includes subcategories. The price bounds are inclusive, apply to the price that the tile
+shows, and reject an item without one.
+"""
+
+import math
+import reprlib
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+from splitrank.device.cache import EMPTY_SLATE
+from splitrank.device.candidates import CandidateSet
+from splitrank.device.given_items import parse_price
+from splitrank.device.terms import (
+    compute_term_code,
+    format_attribute_term,
+    format_brand_term,
+    format_category_term,
+    list_terms,
+)
+from splitrank.device.tiles import Tile
+from splitrank.model.arrays import MaskArray
+from splitrank.protocol.digests import normalize_text
+from splitrank.protocol.items import compute_price_bucket, normalize_category
+
+_FIELD_NAMES = ("category", "brand", "min_price", "max_price", "attributes")
+_MAX_TERM_COUNT = 256
+
+
+def _parse_terms(name: str, values: object, format_term: Callable[[str], str]) -> set[str]:
+    elements = values if isinstance(values, Sequence | set) and not isinstance(values, str) else [values]
+    texts = [normalize_text(each) if isinstance(each, str) else "" for each in elements]
+    texts = list(map(normalize_category, texts)) if name == "category" else texts
+    if not (texts and all(texts)):
+        raise TypeError(f"filter.{name} must be one or more non-empty strings, got {reprlib.repr(values)}")
+    return set(map(format_term, texts))
+
+
+class ItemFilter:
+    def __init__(self, fields: Mapping[str, Any]) -> None:
+        if not (isinstance(fields, Mapping) and isinstance(fields.get("attributes") or {}, Mapping)):
+            raise TypeError(f"filter and its attributes must be mappings, got {reprlib.repr(fields)}")
+        if unknown_names := [name for name in fields if name not in _FIELD_NAMES]:
+            raise ValueError(f"filter has no field {unknown_names[0]!r}; it has {', '.join(_FIELD_NAMES)}")
+        self.fixed_fields: tuple[str, ...] = ()
+        self._clauses = [  # An item must have one term of each.
+            _parse_terms(
+                f"attributes.{name}", each, partial(format_attribute_term, normalize_text(str(name)))
+            )
+            for name, each in (fields.get("attributes") or {}).items()
+        ]
+        if (category := fields.get("category")) is not None:
+            self._clauses.append(_parse_terms("category", category, format_category_term))
+            self.fixed_fields += ("category", "department")
+        if (brand := fields.get("brand")) is not None:
+            self._clauses.append(_parse_terms("brand", brand, format_brand_term))
+            self.fixed_fields += ("brand",)
+        if (term_count := sum(map(len, self._clauses))) > _MAX_TERM_COUNT:
+            raise ValueError(f"filter must have at most {_MAX_TERM_COUNT} values, got {term_count}")
+        low, high = (parse_price(fields.get(name), f"filter.{name}") for name in ("min_price", "max_price"))
+        self._min_price, self._max_price = float(low or 0), float(high or math.inf)
+        self._has_price_range = bool(low or high)
+        if self._min_price > self._max_price:
+            raise ValueError(f"filter.min_price must not exceed max_price, got {low} and {high}")
+
+    def match_tile(self, tile: Tile) -> bool:
+        terms = list_terms(tile.category, tile.brand, tile.attributes.items())
+        has_terms = not any(clause.isdisjoint(terms) for clause in self._clauses)
+        return has_terms and (not self._has_price_range or self._match_price(tile.price))
+
+    def match_rows(self, candidates: CandidateSet, server_time: float) -> MaskArray:
+        """A code's collision or a scheduled price can make it accept a row that `match_tile` rejects."""
+        pool, cache = candidates.pool, candidates.cache
+        is_match = pool.is_listed.copy()
+        if self._clauses:
+            code_lists = [list(map(compute_term_code, clause)) for clause in self._clauses]
+            libraries = cache.library, (cache.slate or EMPTY_SLATE).inline_items
+            is_match &= np.concatenate([each.match_terms(code_lists) for each in libraries])[: len(is_match)]
+        if self._has_price_range:
+            buckets = np.concatenate([pool.library.items["price_bucket"], pool.inline_items["price_bucket"]])
+            low, high = (compute_price_bucket(str(each)) for each in (self._min_price, self._max_price))
+            is_match &= (low <= buckets) & (buckets <= high)
+            for row in np.flatnonzero(is_match & ((buckets == low) | (buckets == high))).tolist():
+                library, slot = candidates.locate_row(row)
+                is_on_sale = library.columns["sale_price_bucket"][slot] and library.is_on_sale(
+                    slot, server_time
+                )
+                price = library.get_text("sale_price" if is_on_sale else "price", slot)
+                is_match[row] = self._match_price(price.decode())
+        return is_match
+
+    def _match_price(self, price: str) -> bool:
+        return bool(price) and self._min_price <= float(price) <= self._max_price

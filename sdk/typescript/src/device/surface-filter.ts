@@ -1,0 +1,171 @@
+/** The filter of a surface, and the rows that it may accept. splitrank/device/surface_filter.py specifies it. */
+
+import { type Offer, type Pool, isWithinPeriod } from "./candidates.js";
+import { runSteps } from "./clock.js";
+import { parsePrice } from "./given-items.js";
+import {
+  type Block,
+  COLUMNS,
+  SALES,
+  TERMS,
+  TEXT_COLUMNS,
+  applyUpdates,
+  createPriceParser,
+  viewColumn,
+} from "./library.js";
+import {
+  computeTermCode,
+  findTermRows,
+  formatAttributeTerm,
+  formatBrandTerm,
+  formatCategoryTerm,
+  listTerms,
+} from "./terms.js";
+import type { RowFilter } from "../model/retrieval.js";
+import type { DisplayFields } from "../protocol/displays.js";
+import { BLOCK_SIZE } from "../protocol/messages.js";
+import { computePriceBucket, foldCase, normalizeCategory, normalizeText } from "../protocol/items.js";
+
+const MAX_TERM_COUNT = 256;
+const MAX_SORTED_COUNT = 1024; // With more matches, a scan in popularity order soon finds enough.
+
+type Alternatives = string | readonly string[];
+
+/** An item must satisfy every field. A list accepts any of its values, and case is ignored. */
+export interface SurfaceFilter {
+  category?: Alternatives; // It includes the subcategories.
+  brand?: Alternatives;
+  minPrice?: string | number;
+  maxPrice?: string | number;
+  attributes?: Record<string, Alternatives>;
+}
+
+function parseTerms(
+  name: string,
+  values: Alternatives,
+  format: (text: string) => string,
+  normalize = normalizeText,
+) {
+  const texts = [values].flat().map((value) => typeof value === "string" && normalize(value));
+  if (texts.length > 0 && texts.every(Boolean)) return texts.map((text) => foldCase(format(text as string)));
+  throw new TypeError(`filter.${name} must be one or more non-empty strings, got ${JSON.stringify(values)}`);
+}
+
+const isRecord = (value: unknown) => Object.prototype.toString.call(value) === "[object Object]";
+
+export class ItemFilter {
+  readonly fixedFields: string[] = [];
+  private readonly clauses: string[][]; // An item must have one term of each.
+  private readonly minPrice: number;
+  private readonly maxPrice: number;
+  private readonly hasPriceRange: boolean;
+
+  constructor(filter: SurfaceFilter) {
+    if (!isRecord(filter) || !isRecord(filter.attributes ?? {}))
+      throw new TypeError(`filter and its attributes must be objects, got ${JSON.stringify(filter)}`);
+    const { category, brand, minPrice, maxPrice, attributes, ...others } = filter;
+    for (const name in others) throw new RangeError(`filter has no field ${name}`);
+    this.clauses = Object.entries(attributes ?? {}).map(([name, values]) =>
+      parseTerms(`attributes.${name}`, values, (value) => formatAttributeTerm(normalizeText(name), value)),
+    );
+    if (category != null) {
+      this.clauses.push(parseTerms("category", category, formatCategoryTerm, normalizeCategory));
+      this.fixedFields.push("category", "department");
+    }
+    if (brand != null) {
+      this.clauses.push(parseTerms("brand", brand, formatBrandTerm));
+      this.fixedFields.push("brand");
+    }
+    const termCount = this.clauses.flat().length;
+    if (termCount > MAX_TERM_COUNT)
+      throw new RangeError(`filter must have at most ${MAX_TERM_COUNT} values, got ${termCount}`);
+    const bounds = [parsePrice(minPrice, "filter.minPrice"), parsePrice(maxPrice, "filter.maxPrice")];
+    [this.minPrice, this.maxPrice] = [Number(bounds[0]), Number(bounds[1] || Infinity)];
+    this.hasPriceRange = bounds.some(Boolean);
+    if (this.minPrice > this.maxPrice)
+      throw new RangeError(`filter.minPrice must not exceed maxPrice, got ${minPrice} and ${maxPrice}`);
+  }
+
+  matchTile({ category, brand, attributes, price }: DisplayFields & Offer): boolean {
+    const terms =
+      this.clauses.length > 0 ? listTerms(category, brand, Object.entries(attributes).flat()) : [];
+    const folded = foldCase(terms.join("\n")).split("\n");
+    return (
+      this.clauses.every((clause) => clause.some((term) => folded.includes(term))) &&
+      (!this.hasPriceRange || (price !== "" && this.matchPrice(Number(price))))
+    );
+  }
+
+  /**
+   * Return a filter of rows, and a copy of `pool` whose popularity order may omit other rows. A code's collision or a
+   * scheduled price can make it accept a row that `matchTile` rejects.
+   */
+  matchRows(pool: Pool, serverTime: number): [RowFilter, Pool] {
+    const { slotCount, columns, orders } = pool;
+    const { priceBucket, popularity } = columns;
+    // The blocks of an earlier SDK have no terms until the next install.
+    const blocks = pool.blocks.every((block) => block[TERMS])
+      ? pool.blocks
+      : runSteps(applyUpdates(pool.blocks, [], pool.cache.dictionary));
+    const clauseCounts = new Uint16Array(priceBucket.length);
+    const clauseCount = this.clauses.length;
+    let matches: number[] | undefined;
+    this.clauses.forEach((clause, clauseIndex) => {
+      const found: number[] = (matches = []);
+      for (const code of clause.map(computeTermCode))
+        blocks.forEach((block, blockIndex) => {
+          const rows = findTermRows(block[TERMS], code, blockIndex * BLOCK_SIZE);
+          for (let index = rows.length - 1; index >= 0; index--) {
+            const row = rows[index];
+            if (clauseCounts[row] !== clauseIndex) continue;
+            clauseCounts[row]++;
+            if (row < slotCount) found.push(row);
+          }
+        });
+    });
+    const { hasPriceRange } = this;
+    const [minBucket, maxBucket] = [this.minPrice, this.maxPrice].map((each) =>
+      computePriceBucket(`${each}`),
+    );
+    const readPrice = createPriceReader(pool, serverTime);
+    const priceStates = new Int8Array(priceBucket.length);
+    const isMatch = (row: number) => {
+      if (clauseCounts[row] !== clauseCount) return false;
+      if (!hasPriceRange) return true;
+      const bucket = priceBucket[row];
+      if (bucket < minBucket || bucket > maxBucket) return false;
+      if (bucket > minBucket && bucket < maxBucket) return true;
+      return (priceStates[row] ||= this.matchPrice(readPrice(row)) ? 1 : -1) > 0;
+    };
+    if (hasPriceRange && !matches) {
+      matches = [];
+      for (let row = 0, count = 0; row < slotCount && count <= MAX_SORTED_COUNT; row++)
+        if (priceBucket[row] >= minBucket && priceBucket[row] <= maxBucket) count = matches.push(row);
+    }
+    if (!matches || matches.length > MAX_SORTED_COUNT) return [isMatch, pool];
+    const keys = new Uint32Array(matches.map((slot) => ((255 - popularity[slot]) << 16) | slot));
+    return [isMatch, { ...pool, orders: { ...orders, popularity: new Uint16Array(keys.sort()) } }];
+  }
+
+  private matchPrice(price: number): boolean {
+    return price >= this.minPrice && price <= this.maxPrice;
+  }
+}
+
+/** Return a function for a row's price without its schedule. */
+function createPriceReader({ blocks }: Pool, serverTime: number): (row: number) => number {
+  const readers: ((index: number) => number)[] = [];
+  const createReader = (block: Block) => {
+    const parseRegular = createPriceParser(block, TEXT_COLUMNS.price);
+    if (block[SALES].length === 0) return parseRegular;
+    const parseSale = createPriceParser(block, TEXT_COLUMNS.salePrice);
+    const [buckets, starts, ends] = [COLUMNS.salePriceBucket, COLUMNS.saleStart, COLUMNS.saleEnd].map(
+      (column) => viewColumn(block, column),
+    );
+    return (index: number) =>
+      (buckets[index] && isWithinPeriod(serverTime, starts[index], ends[index]) ? parseSale : parseRegular)(
+        index,
+      );
+  };
+  return (row) => (readers[row >> 8] ??= createReader(blocks[row >> 8]))(row & 255);
+}

@@ -1,0 +1,36 @@
+/** The `surfaces` vectors. sdk/conformance/surfaces.py defines their calls. */
+
+import type { Cache } from "../src/device/cache.js";
+import { createPool } from "../src/device/candidates.js";
+import { runSteps } from "../src/device/clock.js";
+import { Device } from "../src/device/device.js";
+import { Feed, type Tile } from "../src/device/feed.js";
+import { ImagePlanner } from "../src/device/images.js";
+
+const toCamelCase = (name: string) => name.replace(/_[a-z]/g, (match) => match[1].toUpperCase());
+
+export function evaluateSurfaces(cache: Cache, { unix_time, calls }: any) {
+  const feed = new Feed(new ImagePlanner({} as never));
+  const priceTime = Date.now() / 1000;
+  feed.installPool(
+    runSteps(createPool({ ...cache, priceTime, clockOffset: unix_time - priceTime }, priceTime)),
+  );
+  const device = new (Device as any)({ feed }, new Set());
+  const feeds: Record<string, any> = { "": device };
+  const results: string[][] = [];
+  let tiles: Tile[] = [];
+  for (const [name, ...values] of JSON.parse(toCamelCase(JSON.stringify(calls)))) {
+    if (name === "openSurface") feeds[values[0]] = device.openSurface(...values);
+    else if (name === "startSession") (feed.endSession(), feed.startSession());
+    else if (name === "rankItems")
+      results.push(
+        device.rankItems(values[0], { orderWeight: values[1] }).map((each: any) => each.itemId ?? each),
+      );
+    else if (name.startsWith("get")) {
+      tiles = (name === "getNextTiles" ? feeds[values.shift()] : device)[name](...values);
+      results.push(tiles.map(({ itemId, price, surface }) => `${itemId}|${price}|${surface}`));
+    } else if (typeof values[0] === "string") device[name](...values);
+    else if (values[0] < tiles.length) device[name](tiles[values[0]], ...values.slice(1));
+  }
+  return { results };
+}

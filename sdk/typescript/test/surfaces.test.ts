@@ -1,0 +1,135 @@
+/** Surfaces, beyond the conformance vectors: the stored terms, traffic, hostile libraries and bad input. */
+
+import { expect, test, vi } from "vitest";
+import { encodeCacheChanges } from "../src/device/cache-records.js";
+import { runSteps } from "../src/device/clock.js";
+import { SKUS } from "../src/device/library.js";
+import { computeTermCode, findTermRows, replaceTerms } from "../src/device/terms.js";
+import { type Device, type SurfaceFilter, TileList } from "../src/index.js";
+import { NO_BYTES, encodeText } from "../src/protocol/framing.js";
+import { createItems, createRange, createSlate } from "./gateway.js";
+import { failNetwork, phone, runFor } from "./phone.js";
+import { createRandom } from "./random-library.js";
+import { listSeeds } from "./seeds.js";
+
+const listIds = (filter: SurfaceFilter, count = 2000) =>
+  phone.device
+    .openSurface("page", filter)
+    .getNextTiles(count)
+    .map((tile) => Number(tile.itemId))
+    .sort((first, second) => first - second);
+
+async function syncSlate(slate = phone.slate) {
+  phone.slate = slate;
+  phone.device.requestSync();
+  await runFor(80);
+}
+
+test.each(listSeeds(3))("edited terms equal those of each row, with seed %i", (seed) => {
+  const draw = createRandom(seed);
+  const codes = createRange(0, 6).map((index) => computeTermCode(`${index}`));
+  const expected: number[][] = [];
+  let record: Uint8Array = NO_BYTES;
+  for (let step = 0; step < 100; step++) {
+    const changes: number[][] = [];
+    for (let count = draw(9); count > 0; count--)
+      changes[255 * draw(2) || draw(9)] = codes.filter(() => draw(2));
+    record = replaceTerms(record, changes);
+    Object.assign(expected, changes);
+    expect(record.length).toBe(16 * Math.ceil(expected.flat().length / 4));
+    for (const code of codes)
+      expect([...new Set(findTermRows(record, code, 0))]).toEqual(
+        expected.flatMap((each, row) => (each.includes(code) ? row : [])),
+      );
+  }
+});
+
+test("a surface follows a changed item, offline and after a restart", async () => {
+  await syncSlate();
+  const surface = phone.device.openSurface("page", { attributes: { badge: "new" } });
+  expect(surface.getNextTiles(5)).toEqual([]);
+  const update = createItems([13], encodeText("\x0013\tTee\tc4\t\t\t\tbadge\x1fNew"));
+  await syncSlate(createSlate({ keptBlockCount: 1, updates: [update] }));
+  expect(surface.getNextTiles(5).map((tile) => [tile.itemId, tile.surface])).toEqual([["13", "page"]]);
+  phone.answer = failNetwork;
+  await phone.restart();
+  expect(listIds({ category: "C3" })).toEqual(
+    createRange(0, 256).filter((each) => each % 10 === 3 && each !== 13),
+  );
+});
+
+test("the library of an earlier SDK has surfaces before its first sync", async () => {
+  await syncSlate();
+  const { cache } = phone.device["client"].state;
+  await phone.device.close();
+  const earlierCache = { ...cache, blocks: cache.blocks.map((block) => block.slice(0, SKUS)) };
+  await phone.storage.commit(runSteps(encodeCacheChanges(await phone.storage.load(), earlierCache)));
+  phone.answer = failNetwork;
+  await phone.restart();
+  expect(listIds({ category: "c3" })).toHaveLength(26);
+});
+
+test("a large library gives a frequent and a rare filter all their items", async () => {
+  await syncSlate(createSlate({ blockCount: 6, updates: [createItems(createRange(0, 1536))] }));
+  expect(listIds({ attributes: { rating: "4" }, minPrice: 20, maxPrice: 20 })).toHaveLength(1536);
+  expect(listIds({ category: ["c1", "c2"] })).toHaveLength(308);
+  expect(listIds({ maxPrice: "19.99" })).toEqual([]);
+});
+
+test("items whose term has the filter's code are never shown, and cost a bounded time", async () => {
+  const names = new Map<number, string>();
+  let index = 0;
+  const getName = () => `${(index * 2654435761) % 2 ** 32}`;
+  for (; !names.has(computeTermCode(`\t${getName()}`)); index++)
+    names.set(computeTermCode(`\t${getName()}`), getName());
+  const other = names.get(computeTermCode(`\t${getName()}`));
+  const updates = createRange(0, 200).map((slot) => createItems([slot], encodeText(`\0${slot}\t\t${other}`)));
+  await syncSlate(createSlate({ updates }));
+  const readRow = vi.spyOn(phone.device["client"].feed, "readRow");
+  expect(listIds({ category: getName() }, 4)).toEqual([]);
+  expect(readRow).toHaveBeenCalledTimes(32);
+});
+
+test("the calls cause no request and no write", async () => {
+  await syncSlate();
+  const [requestCount, commit] = [phone.sent.length, vi.spyOn(phone.storage, "commit")];
+  const { device } = phone;
+  const tiles = [...device.openSurface("page").getNextTiles(300), ...device.getSimilarTiles("3")];
+  tiles.push(...device.getComplementaryTiles(["3", "absent"]));
+  device.rankItems(["absent", ...tiles]);
+  await runFor(600);
+  expect([tiles.length, phone.sent.length, commit.mock.calls.length]).toEqual([266, requestCount, 0]);
+});
+
+test("a list of a surface is refilled for the next shopper", async () => {
+  await syncSlate();
+  const list = new TileList(phone.device, () => {}, phone.device.openSurface("page", { category: "c3" }));
+  list.appendTiles(26);
+  await phone.device.reset();
+  await runFor(5);
+  expect(list.tiles.map((tile) => [tile.category, tile.resetCount])).toEqual(
+    Array(26).fill(["c3", phone.device.resetCount]),
+  );
+  list.close();
+});
+
+test.each<[keyof Device, unknown[], string]>([
+  ["rankItems", ["3"], "items must be an array, got string"],
+  ["rankItems", [["a", 7]], "items[1]: itemId must be a non-empty string, got 7"],
+  ["rankItems", [["a", null]], "items[1]: itemId must be a non-empty string"],
+  ["rankItems", [[{ item_id: "a" }]], "items[0]: itemId must be a non-empty string"],
+  ["rankItems", [[{ itemId: "a", price: "12,50" }]], "items[0]: price must be a decimal number"],
+  ["rankItems", [[{ itemId: "a", category: ["A"] }]], "category and brand must be strings"],
+  ["rankItems", [Array(10_001).fill("a")], "at most 10000 elements, got 10001"],
+  ["rankItems", [[], { orderWeight: NaN }], "orderWeight must be a number from 0 to 100"],
+  ["getComplementaryTiles", [undefined], "items must be an array"],
+  ["getSimilarTiles", ["a", 1.5], "count must be an integer of at least 0"],
+  ["openSurface", [""], "name must be a non-empty string"],
+  ["openSurface", ["a", "Shoes"], "must be objects"],
+  ["openSurface", ["a", { colour: "red" }], "filter has no field colour"],
+  ["openSurface", ["a", { brand: [] }], "filter.brand must be one or more non-empty strings"],
+  ["openSurface", ["a", { attributes: { size: 42 } }], "filter.attributes.size must be"],
+  ["openSurface", ["a", { minPrice: 5, maxPrice: 4 }], "must not exceed maxPrice"],
+])("%s refuses bad input, case %#", (name, values, message) => {
+  expect(() => (phone.device[name] as Function)(...values)).toThrow(message);
+});
