@@ -61,8 +61,11 @@ def test_file_returns_its_segments_rows_and_payloads(segment_payloads):
     async def check_reads(reader):
         assert await reader.read_segments() == segments
         assert await reader.read_batch_sizes() == [size for each in segments for size in each.batch_sizes]
-        assert [await reader.read_payload(index) for index in range(len(table))] == table.payloads
-        assert await reader.read_rows(len(table) - 1, 1) == table.rows[-1:]
+        assert (
+            concatenate_tables([await reader.read_upload(index, True) for index in range(len(table))])
+            == table
+        )
+        assert (await reader.read_rows()).tobytes() == table.packed_rows
 
     asyncio.run(check_reads(SegmentFileReader(layout, read_range)))
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from fixtures.aggregation import create_table, create_upload
 from fixtures.filed_logs import LogWriter
 from fixtures.seeds import list_seeds
+from splitrank.aggregation import segment_files
 from splitrank.aggregation.index import fingerprints, planning, tail
 from splitrank.aggregation.index.runs import RunDirectory
 from splitrank.aggregation.index.shard_index import ShardIndex
@@ -171,15 +172,22 @@ async def fill_log(log, batch_count=40, batch_size=300):
 
 @pytest.fixture
 def row_reads(monkeypatch):
-    """The row count of each read of a segment file's rows."""
-    counts, read_rows = [], SegmentFileReader.read_rows
+    """The layout of the file of each read of rows."""
+    layouts, read_rows, request_upload = [], SegmentFileReader.read_rows, segment_files._request_upload
 
-    def count_rows(reader, start, count):
-        counts.append(count)
-        return read_rows(reader, start, count)
+    def record_read(layout, result):
+        layouts.append(layout)
+        return result
 
-    monkeypatch.setattr(SegmentFileReader, "read_rows", count_rows)
-    return counts
+    monkeypatch.setattr(
+        SegmentFileReader, "read_rows", lambda reader: record_read(reader.layout, read_rows(reader))
+    )
+    monkeypatch.setattr(
+        segment_files,
+        "_request_upload",
+        lambda layout, *rest: record_read(layout, request_upload(layout, *rest)),
+    )
+    return layouts
 
 
 async def test_restart_and_new_uploads_of_known_devices_read_nearly_no_row(indexed_log, row_reads):
@@ -211,10 +219,9 @@ async def test_retry_whose_original_is_unreadable_is_not_accepted(indexed_log, m
     await indexed_log.append_batches([uploads[:1]])
     await indexed_log.file_all_segments()
     await indexed_log.load_index()
-    if fault == "lost":
-        shutil.rmtree(indexed_log.log.store.file_holders.local_path)
-    else:
-        monkeypatch.setattr(SegmentFileReader, "read_rows", lambda *_: asyncio.Event().wait())
+    shutil.rmtree(indexed_log.log.store.file_holders.local_path)
+    if fault == "slow":
+        monkeypatch.setattr(SegmentFileReader, "read_upload", lambda *_: asyncio.Event().wait())
     verdicts, _ = await indexed_log.classify_table(create_table([*uploads, uploads[0]]))
     assert verdicts.tolist() == [UploadStatus.UNREADABLE, UploadStatus.ACCEPTED, UploadStatus.UNREADABLE]
 
@@ -253,3 +260,15 @@ def test_two_sale_days_need_few_runs_and_index_each_row_a_few_times():
         built_count += len(groups[-1].files)
         assert len(groups) <= 30
     assert built_count < 4 * len(files)
+
+
+def test_devices_that_collide_in_one_run_rarely_collide_in_another():
+    rows = np.zeros(300_000, ROW_DTYPE)
+    rows["device_id"] = np.random.default_rng(1).integers(2**63, size=(len(rows), 2))
+    collisions = []
+    for first_sequence in (1, 24_001):
+        hashes = fingerprints.compute_row_hashes(rows, fingerprints.compute_salt(first_sequence))
+        keys = hashes.bucket_hashes >> 16 << 12 | hashes.fingerprints >> 12
+        _, indices, counts = np.unique(keys, return_inverse=True, return_counts=True)
+        collisions.append(counts[indices] > 1)
+    assert collisions[0].sum() > 200 and (collisions[0] & collisions[1]).sum() < 10

@@ -110,7 +110,7 @@ class LogEraser:
 
     async def _rewrite_file(self, file: SegmentFile) -> bool:
         reader = self._log.files.open_file(file)
-        rows = await reader.read_rows(0, file.layout.row_count)
+        rows = await reader.read_rows()
         if not len(await asyncio.to_thread(self._find_rows, rows)):
             return True
         segments = await reader.read_segments()

@@ -9,15 +9,17 @@
 """
 
 import struct
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Generator, Sequence
 from itertools import accumulate, chain
-from typing import NamedTuple
+from pathlib import Path
+from typing import NamedTuple, cast
 
 import msgspec
 import numpy as np
 
 from splitrank.aggregation.segments import Segment
 from splitrank.aggregation.uploads import ROW_DTYPE, RowArray, UploadTable
+from splitrank.files.format import read_local_range
 from splitrank.protocol.framing import Message
 
 _BLOCK_LENGTH = 64
@@ -86,6 +88,30 @@ def decode_segment_file(layout: FileLayout, content: bytes) -> list[Segment]:
     return segments
 
 
+def _request_upload(
+    layout: FileLayout, row_number: int, needs_payload: bool
+) -> Generator[tuple[int, int], bytes, UploadTable]:
+    """Yield the offset and length of each range that is needed, and receive its content."""
+    packed_row, payload = (yield row_number * ROW_DTYPE.itemsize, ROW_DTYPE.itemsize), b""
+    if needs_payload:
+        block_index, index = divmod(row_number, _BLOCK_LENGTH)
+        offsets = yield layout.payloads_end + _OFFSET_BYTES * block_index, 2 * _OFFSET_BYTES
+        start, end = struct.unpack("<II", offsets)
+        payload = msgspec.msgpack.decode((yield start, end - start))[index]
+    return UploadTable(packed_row, [payload])
+
+
+def read_local_upload(path: Path, layout: FileLayout, row_number: int, needs_payload: bool) -> UploadTable:
+    """Like `SegmentFileReader.read_upload`, but this blocks, and raises DamagedFileError."""
+    requests = _request_upload(layout, row_number, needs_payload)
+    try:
+        request = next(requests)
+        while True:
+            request = requests.send(read_local_range(path, *request))
+    except StopIteration as stop:
+        return cast(UploadTable, stop.value)
+
+
 class SegmentFileReader(NamedTuple):
     layout: FileLayout
     read_range: ReadRange
@@ -98,12 +124,15 @@ class SegmentFileReader(NamedTuple):
         directory = await self.read_range(offset, self.layout.byte_count - offset)
         return list(chain.from_iterable(_decode_directory(directory)))
 
-    async def read_rows(self, start: int, count: int) -> RowArray:
-        row_size = ROW_DTYPE.itemsize
-        return np.frombuffer(await self.read_range(start * row_size, count * row_size), ROW_DTYPE)
+    async def read_rows(self) -> RowArray:
+        return np.frombuffer(await self.read_range(0, self.layout.row_count * ROW_DTYPE.itemsize), ROW_DTYPE)
 
-    async def read_payload(self, row_number: int) -> bytes:
-        block_index, index = divmod(row_number, _BLOCK_LENGTH)
-        offset = self.layout.payloads_end + _OFFSET_BYTES * block_index
-        start, end = struct.unpack("<II", await self.read_range(offset, 2 * _OFFSET_BYTES))
-        return msgspec.msgpack.decode(await self.read_range(start, end - start), type=list[bytes])[index]
+    async def read_upload(self, row_number: int, needs_payload: bool) -> UploadTable:
+        """Without `needs_payload`, the payload is empty."""
+        requests = _request_upload(self.layout, row_number, needs_payload)
+        try:
+            request = next(requests)
+            while True:
+                request = requests.send(await self.read_range(*request))
+        except StopIteration as stop:
+            return cast(UploadTable, stop.value)

@@ -18,6 +18,10 @@ ROLE_INDEX_VARIABLE = "SPLITRANK_ROLE_INDEX"
 SINGLE_THREADED_NUMPY = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 # The TLS state of a connection is scattered over the heap, so huge pages save a tenth of a handshake.
 _HUGE_PAGE_HEAP = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
+# Otherwise glibc raises the first threshold to 32 MiB, and keeps the freed buffers of files and runs.
+_MAPPED_BUFFERS = {
+    "GLIBC_TUNABLES": "glibc.malloc.mmap_threshold=2097152:glibc.malloc.trim_threshold=8388608"
+}
 
 
 class Role(StrEnum):
@@ -109,7 +113,7 @@ async def start_child(
 
     A supervisor leads a new process group, which its own children join.
     """
-    defaults = _HUGE_PAGE_HEAP if role is Role.GATEWAY else {}
+    defaults = {Role.GATEWAY: _HUGE_PAGE_HEAP, Role.AGGREGATOR: _MAPPED_BUFFERS}.get(role, {})
     if role is not Role.SUPERVISOR:  # A node's processes must agree, also after its CPU quota has changed.
         environment = {CORE_CAPACITY_VARIABLE: str(get_core_capacity()), **environment}
     return await asyncio.create_subprocess_exec(

@@ -17,7 +17,7 @@ from bisect import bisect_right
 from collections.abc import Sequence
 from itertools import accumulate
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -30,6 +30,7 @@ from splitrank.aggregation.index.fingerprints import (
     RowHashes,
     build_table,
     compute_row_hashes,
+    compute_salt,
 )
 from splitrank.aggregation.log_files import LogFiles, SegmentFile
 from splitrank.aggregation.uploads import ERASED_KIND, RowArray
@@ -40,7 +41,7 @@ from splitrank.protocol.messages import UploadKind
 
 logger = logging.getLogger(__name__)
 
-_FORMAT = 1
+_FORMAT = 2
 _ROWS_PER_BUCKET = 4
 _ROW_NUMBER = struct.Struct("<I")
 _HEADER = struct.Struct("<II")  # The number of erased rows, and the highest base version of a comparison.
@@ -91,13 +92,14 @@ class Run:
         self.unsaved_row_numbers: NDArray[np.uint32] | None = None
         self._file_starts = list(accumulate((file.layout.row_count for file in files), initial=0))
         erased_count, self.max_comparison_version = _HEADER.unpack_from(resident_part)
+        memory = np.frombuffer(resident_part, np.uint8).copy()  # NumPy asks for huge pages.
         parts, self._row_numbers_offset = [], _HEADER.size
         for dtype, length in _list_part_types(files, erased_count):
-            parts.append(np.frombuffer(resident_part, dtype, length, self._row_numbers_offset))
+            parts.append(np.frombuffer(memory, dtype, length, self._row_numbers_offset))
             self._row_numbers_offset += parts[-1].nbytes
         # Each erased row is the 32 bits that it keeps of its `upload_id`, above its row number. Ascending.
         self.erased_rows, self._batch_starts = parts[:2]
-        self.table = FingerprintTable(*parts[2:])
+        self.table = FingerprintTable(compute_salt(self.first_sequence), *parts[2:])
 
     def read_row_number(self, slot: int) -> int | None:
         """This blocks. Return None, and mark the run for a rebuild, if its file is unreadable."""
@@ -136,7 +138,8 @@ class _RunBuilder:
 
     def add_file(self, rows: RowArray, batch_sizes: list[int]) -> None:
         start, self._row_count = self._row_count, self._row_count + len(rows)
-        for column, values in zip(self._hashes, compute_row_hashes(rows), strict=True):
+        hashes = compute_row_hashes(rows, compute_salt(self._files[0].layout.first_sequence))
+        for column, values in zip(self._hashes, hashes, strict=True):
             column[start : self._row_count] = values
         self._batch_starts.append(np.cumsum([start, *batch_sizes[:-1]]))
         kinds = rows["kind"].copy()
@@ -146,10 +149,14 @@ class _RunBuilder:
         self._max_comparison_version = int(versions.max(initial=self._max_comparison_version))
 
     def save_run(self, path: Path) -> Run:
-        table, row_numbers = build_table(self._hashes, _count_buckets(self._row_count))
+        *table, row_numbers = build_table(self._hashes, _count_buckets(self._row_count))
         erased_rows = np.sort(np.concatenate(self._erased_parts))
         header = _HEADER.pack(len(erased_rows), self._max_comparison_version)
-        parts = erased_rows, np.concatenate(self._batch_starts).astype(np.uint32), *table
+        parts: list[NDArray[Any]] = [
+            erased_rows,
+            np.concatenate(self._batch_starts).astype(np.uint32),
+            *table,
+        ]
         resident_part = b"".join([header, *(part.data for part in parts)])
         run = Run(self._files, path, resident_part)
         try:
@@ -191,7 +198,7 @@ class RunDirectory:
         async with self._build_lock:
             builder = _RunBuilder(files)
             for reader in map(log_files.open_file, files):
-                rows = await reader.read_rows(0, reader.layout.row_count)
+                rows = await reader.read_rows()
                 await asyncio.to_thread(builder.add_file, rows, await reader.read_batch_sizes())
             return await asyncio.to_thread(
                 builder.save_run, self._path / str(shard) / compute_run_name(files)

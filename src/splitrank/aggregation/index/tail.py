@@ -63,6 +63,14 @@ class Matches(NamedTuple):
     unreadable_rows: Sequence[int] = ()  # The log may hold further uploads that decide these.
 
 
+def fill_entries(entries: NDArray[np.void], uploads: UploadTable) -> None:
+    rows = uploads.rows
+    entries["device_key"] = compute_device_keys(rows)
+    entries["upload_id"] = rows["upload_id"]
+    entries["base_version"] = rows["base_version"]
+    entries["checksum"] = uploads.compute_payload_checksums()
+
+
 class _HashTable:
     def __init__(self, capacity: int, first_sequence: int) -> None:
         self.capacity = capacity
@@ -75,18 +83,14 @@ class _HashTable:
         return (device_keys % np.uint64(self.capacity)).astype(np.intp)
 
     def add_segment(self, segment: Segment) -> None:
-        rows = segment.uploads.rows
-        start, end = self.entry_count + 1, self.entry_count + 1 + len(rows)
+        start, end = self.entry_count + 1, self.entry_count + 1 + len(segment.uploads)
         entries = self._entries[start:end].view(ENTRY_DTYPE)
-        entries["device_key"] = device_keys = compute_device_keys(rows)
-        entries["upload_id"] = rows["upload_id"]
-        entries["base_version"] = rows["base_version"]
-        entries["checksum"] = segment.uploads.compute_payload_checksums()
+        fill_entries(entries, segment.uploads)
         offsets = np.arange(segment.first_sequence, segment.last_sequence + 1) - self.first_sequence
         entries["batch_offset"] = offsets.repeat(segment.batch_sizes)
 
         # Rows that share a bucket are chained to each other, and the first of them to the existing chain.
-        buckets = self._compute_buckets(device_keys)
+        buckets = self._compute_buckets(entries["device_key"])
         order = buckets.argsort()
         buckets, slots = buckets[order], order + start
         next_slots = self._first_slots[buckets]
