@@ -20,11 +20,12 @@ from fixtures.clocks import override_clock
 from fixtures.libraries import REGIONS, check_client, draw_values, read_expected_library
 from fixtures.seeds import list_seeds
 from splitrank.candidates import offers
+from splitrank.candidates.categories import CATEGORY_SCORE
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.item_groups import RELATED_SCORE
 from splitrank.candidates.local import LocalCatalog
 from splitrank.candidates.packs import RETENTION_SECONDS, PackStore, list_checkpoints
-from splitrank.candidates.slates import CATEGORY_SCORE, EXPLORATION_SCORE
+from splitrank.candidates.samples import SAMPLE_SCORE
 from splitrank.candidates.steps import compute_steps, read_library
 from splitrank.catalog.indexing import get_display_fields
 from splitrank.catalog.pages import PAGE_SIZE, PageSets
@@ -151,7 +152,7 @@ def test_server_scores_are_those_of_the_planned_page_and_the_groups(catalog, cli
     popularities = client.cache.library.columns["popularity"].tolist()
     group_scores = {score - popularities[slot] for slot, score in entries[PAGE_SIZE:]}
     assert group_scores == {each.score for each in response.groups[1:]}
-    assert group_scores == {EXPLORATION_SCORE, CATEGORY_SCORE, RELATED_SCORE}
+    assert group_scores == {SAMPLE_SCORE, CATEGORY_SCORE, RELATED_SCORE}
 
 
 def test_plain_sync_is_refused_with_the_remedy(catalog):
@@ -414,11 +415,11 @@ def test_regions_that_differ_in_one_price_share_their_memory_and_their_encodings
     catalog.apply_changes(
         [ItemPatch("item-0", {"offers": {region: {"price": "9.00"} for region in regions}})]
     )
-    client, encodings, encode_offers = CompactClient(), [], offers._encode_offers
+    client, encodings, encode_offers = CompactClient(), [], offers._encode_tables
     client.catch_up(catalog)
-    catalog.apply_changes([ItemPatch(f"item-{index}", {"price": "1.00"}) for index in range(1, 50)])
+    catalog.apply_changes([ItemPatch(f"item-{index}", {"sale_price": "0.01"}) for index in range(1, 50)])
     monkeypatch.setattr(
-        offers, "_encode_offers", lambda *inputs: encodings.append(1) or encode_offers(*inputs)
+        offers, "_encode_tables", lambda *inputs: encodings.append(1) or encode_offers(*inputs)
     )
     request, model = (
         client.cache.create_request(b""),
@@ -555,7 +556,7 @@ def test_slate_is_full_after_most_best_sellers_have_gone(max_block_count, is_rep
 def test_new_device_gets_a_full_slate_just_after_most_best_sellers_have_gone(monkeypatch):
     catalog = LocalCatalog(create_items(4000))
     monkeypatch.setattr(EncodingBudget, "yield_to_event_loop", lambda _: None)
-    monkeypatch.setattr("splitrank.candidates.overlays._MAX_INLINE_ROW_COUNT", 1 << 16)
+    monkeypatch.setattr("splitrank.candidates.overlays._MAX_INLINE_TABLE_COUNT", 1 << 16)
     catalog.get_index().budget.start_enforcing()  # As in a gateway, which keeps cached blocks for seconds.
     with override_clock(get_monotonic_time=lambda: 100.0):
         CompactClient().sync_catalog(catalog, download_count=0)

@@ -16,6 +16,7 @@ from splitrank.candidates.item_groups import (
     MAX_ITEM_COUNT,
     RELATED_SCORE,
     ItemSource,
+    write_groups,
     write_related_groups,
 )
 from splitrank.candidates.local import LocalCatalog
@@ -149,7 +150,7 @@ def encode_expected_groups(encoder, item_numbers, score, max_inline_count, held_
 
 @pytest.mark.parametrize("seed", list_seeds(2))
 def test_groups_equal_those_of_the_table_encoder(seed):
-    rng = Random(seed)
+    rng, buffer = Random(seed), np.zeros(1 << 20, np.uint8)
     for encoder in draw_encoders(rng):
         source = ItemSource(encoder, ITEM_COUNT)
         lists = [[number] for number in range(ITEM_COUNT)]
@@ -157,7 +158,9 @@ def test_groups_equal_those_of_the_table_encoder(seed):
         for numbers in lists:
             score, held_count = rng.choice((0, 24, 255)), rng.choice((0, 0, 1, 255))
             expected = encode_expected_groups(encoder, numbers, score, len(numbers), held_count)
-            assert source.encode_groups(numbers, score, held_count) == expected
+            source.fields.item_numbers[: len(numbers)], writer = numbers, Record(WRITER, buffer=buffer)
+            write_groups(writer, source, len(numbers), score, len(numbers), held_count)
+            assert buffer[: writer.fields.end].tobytes() == expected
 
 
 @pytest.mark.parametrize("seed", list_seeds(1))

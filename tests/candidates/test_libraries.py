@@ -70,13 +70,13 @@ def test_cursors_just_before_a_sale_share_its_overlay(monkeypatch):
         catalog.apply_changes([ItemPatch(f"item-{2990 + index}", {"price": "1.25"})])
         client.sync(catalog.get_index())
     catalog.apply_changes([ItemPatch(f"item-{index}", {"sale_price": "0.50"}) for index in range(2500)])
-    row_counts, encode_offers = [], offers._encode_offers
+    row_counts, encode_offers = [], offers._encode_tables
 
     def record_overlay(step, slots, *arguments):
         row_counts.append(len(slots))
         return encode_offers(step, slots, *arguments)
 
-    monkeypatch.setattr(offers, "_encode_offers", record_overlay)
+    monkeypatch.setattr(offers, "_encode_tables", record_overlay)
     for index, client in enumerate(clients):
         catalog.apply_changes([ItemPatch(f"item-{index}", {"price": "2.25"})])
         client.sync(catalog.get_index())

@@ -86,7 +86,7 @@ def test_device_without_a_recent_sync_gets_no_earlier_withdrawals():
 @pytest.mark.parametrize("is_release_0_4", [False, True])
 def test_list_starts_after_the_removals_that_a_compaction_dropped(monkeypatch, is_release_0_4):
     catalog, withdrawals = LocalCatalog(create_items(1500), slot_count=1024), WithdrawalList("")
-    withdrawals.follow_view(catalog.view)
+    withdrawals = withdrawals.follow_view(catalog.view)
     catalog.apply_changes([], ["item-1100"])
     dropped_revision = catalog.revision
     catalog.apply_changes([], [f"item-{1200 + index}" for index in range(70)])
@@ -94,7 +94,7 @@ def test_list_starts_after_the_removals_that_a_compaction_dropped(monkeypatch, i
     segment = compact_catalog(catalog)
     if is_release_0_4:
         del segment[COMPACTION]
-    withdrawals.follow_view(CatalogView([segment]))
+    withdrawals = withdrawals.follow_view(CatalogView([segment]))
     assert withdrawals._revisions[0] == dropped_revision + is_release_0_4
 
 

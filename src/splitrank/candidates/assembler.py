@@ -28,16 +28,8 @@ PLAIN_SYNC_MESSAGE = (
 )
 _BUFFER_BYTES = 1 << 20  # Pages that no response reaches take no memory.
 _MAX_REPEAT_COUNT = 16  # Of one miss in a row. More would be an endless loop.
-_SNAPSHOT_KINDS = {Fragment.REGION, Fragment.VARIANT, Fragment.RULES, Fragment.PROMOTED_UPDATES}
-_SLATE_KINDS = {
-    Fragment.PAGE_SELECTION,
-    Fragment.PAGE,
-    Fragment.PAGE_ASSIGNMENTS,
-    Fragment.SUPPLEMENT,
-    Fragment.EXPLORED_ITEMS,
-    Fragment.NEW_ITEMS,
-    Fragment.CATEGORY_WALK,
-}
+_VARIANT_KINDS = {Fragment.VARIANT, Fragment.RULES, Fragment.PROMOTED_UPDATES}
+_SLATE_KINDS = {Fragment.PAGE_SELECTION, Fragment.PAGE, Fragment.PAGE_ASSIGNMENTS, Fragment.SUPPLEMENT}
 
 
 def create_refusal(status: int, rules_revision: int) -> RefusalError:
@@ -60,6 +52,7 @@ class SyncAssembler:
         self.batch_fragments = FragmentTable()
         self.work = Record(WORKSPACE, batch_fragments=self.batch_fragments.record, shake=create_shake())
         self.builders: dict[int, Callable[[FragmentKey], None]] = {
+            Fragment.REGION: lambda key: self.snapshot.add_region(key),
             Fragment.PACK_LIST: self._add_pack_list,
             Fragment.FILL_REVISION: self._add_fill_revision,
         }
@@ -84,7 +77,8 @@ class SyncAssembler:
         # The snapshot keeps these objects alive, so their identities are unique.
         inputs = id(index), index.generation, id(model), id(variants), checkpoint_revision
         if inputs != self._inputs:
-            self.snapshot, self._inputs = ServingSnapshot(index, model, variants), inputs
+            previous = self.snapshot if self._inputs else None
+            self.snapshot, self._inputs = ServingSnapshot(index, model, variants, previous), inputs
             self.work.set_fields(snapshot=self.snapshot.record, checkpoint_revision=checkpoint_revision)
         policy = self.lister.get_policy()
         policy["is_encoding_limited"] = index.budget.is_exhausted
@@ -115,11 +109,13 @@ class SyncAssembler:
     def _add_fragment(self, key: FragmentKey) -> None:
         if key[0] in self.builders:
             self.builders[key[0]](key)
-        elif key[0] in _SNAPSHOT_KINDS:
-            self.snapshot.add_fragment(key)
+            return
+        region_index = self.work.fields["region_index"]
+        library, slates = self.snapshot.regions[region_index]
+        if key[0] in _VARIANT_KINDS:
+            self.snapshot.region_variants[region_index].add_fragment(key, library.encoder)
         else:
-            region = self.snapshot.regions[self.work.fields["region_index"]]
-            (region.slates if key[0] in _SLATE_KINDS else region.library).add_fragment(key)
+            (slates if key[0] in _SLATE_KINDS else library).add_fragment(key)
 
     def _add_pack_list(self, key: FragmentKey) -> None:
         region_index, kind = divmod(key[1], 1 << KIND_BITS)

@@ -2,7 +2,7 @@
 
 from typing import Annotated, Any
 
-from splitrank.candidates.change_counts import round_start
+from splitrank.candidates.change_counts import round_revision
 from splitrank.candidates.compact import (
     add_first_blocks,
     get_filled_revision,
@@ -25,7 +25,6 @@ from splitrank.candidates.layout import (
     VARIANT,
     Claims,
     Fragment,
-    Library,
     Request,
     Snapshot,
     Status,
@@ -47,17 +46,17 @@ from splitrank.compilation.buffers import (
     write_little_endian,
 )
 from splitrank.compilation.crypto import compute_checksum, compute_shake
-from splitrank.compilation.fragments import require_fragment
+from splitrank.compilation.fragments import find_fragment, report_miss, require_fragment
 from splitrank.compilation.integers import bisect_right, contains_integer, get_integer, read_little_endian
-from splitrank.compilation.memory import SPAN, Fields, define_record, view_array
+from splitrank.compilation.memory import SPAN, Fields, Span, define_record, view_array
 from splitrank.feed_settings.experiments import MAX_ARM_COUNT, compute_bucket
 from splitrank.protocol.messages import MAX_RESPONSE_BYTES
 from splitrank.protocol.tokens import MAX_REGION_BYTES
 
 MAX_COMPACT_BYTES = 64_000  # Over HTTPS. A slow link completes a response in seconds.
-SEGMENT_BITS = 16  # In the key of a VARIANT, they follow the region's index.
 REGION_HALF_SIZE = 6  # In bytes, of each integer in the key of a REGION.
 _MIN_SLATE_BYTES = 1100  # Any page fits, and usually the other groups too.
+_PROMOTED_PRECISION_BITS = 1  # Of a cursor, as for offers. Few promoted items change.
 _PACK_REFERENCE_BYTES = 100  # A response without room to list a pack causes an early sync.
 _FALLBACK_BLOCK_COUNT = 2  # These fit a response beside the promoted items, even at the largest size.
 
@@ -73,7 +72,7 @@ def get_region(work: Workspace, claims: Claims) -> Fields:
 
 
 @kernel
-def _get_variant(work: Workspace, snapshot: Snapshot, claims: Claims) -> Fields:
+def _get_variant(work: Workspace, snapshot: Snapshot, region: Fields, claims: Claims) -> Fields:
     """The arms' digits are as in ArmAssigner. The segment 0 stands for those that no campaign names."""
     arm_digits, segment = 0, 0
     for experiment in view_array(snapshot.experiments, EXPERIMENT):
@@ -81,9 +80,8 @@ def _get_variant(work: Workspace, snapshot: Snapshot, claims: Claims) -> Fields:
         arm_digits = arm_digits * MAX_ARM_COUNT + read_little_endian(experiment.bucket_arms, bucket, 1)
     if contains_integer(snapshot.segment_codes, claims.segment_code):
         segment = bisect_right(snapshot.segment_codes, claims.segment_code)
-    audience = work.region_index << SEGMENT_BITS | segment
     found = require_fragment(
-        work.miss, snapshot.fragments, Fragment.VARIANT, audience, arm_digits, claims.arm_code
+        work.miss, region.variants, Fragment.VARIANT, segment, arm_digits, claims.arm_code
     )
     return view_array(found, VARIANT)[0]
 
@@ -120,29 +118,34 @@ def _write_model(
 
 
 @kernel
-def _write_rules(
-    work: Workspace, library: Library, request: Request, variant: Fields, keeps_rules: bool
-) -> bool:
+def _write_variant_fragment(work: Workspace, table: Span, kind: int, argument: int, variant: Fields) -> None:
+    """Other variants share it, so only a miss names `variant`."""
+    found = find_fragment(table, kind, argument, 0, 0)
+    if not found.address:
+        report_miss(work.miss, kind, argument, variant.variant_index, 0)
+    write_bytes(work.output, found)
+
+
+@kernel
+def _write_rules(work: Workspace, request: Request, variant: Fields, keeps_rules: bool) -> bool:
     """Write the switches, and whatever the device lacks of the rules and the promoted items.
 
     Return False if it has later rules. A restore may lower their revision, but then no device keeps them.
     """
-    fragments, since_revision = view_array(work.snapshot, SNAPSHOT)[0].fragments, request.catalog_revision
+    rules, since_revision = view_array(work.snapshot, SNAPSHOT)[0].rules, request.catalog_revision
     write_bytes(work.output, variant.switch_fields)
     has_digest = are_bytes_equal(request.rules_digest, variant.rules_digest)
     if not has_digest or (variant.rules_digest.length and not keeps_rules):
         if keeps_rules and request.rules_revision > variant.rules_revision:
             return False
-        write_bytes(
-            work.output, require_fragment(work.miss, fragments, Fragment.RULES, variant.variant_index, 0, 0)
-        )
+        digest = read_little_endian(variant.rules_digest, 0, variant.rules_digest.length)
+        _write_variant_fragment(work, rules, Fragment.RULES.value, digest, variant)
         since_revision = 0
     if since_revision < variant.last_promoted_revision:
-        if since_revision:  # Rounding the distance up bounds the encodings.
-            floor = min(library.first_revision, since_revision)
-            since_revision = max(round_start(since_revision, variant.last_promoted_revision), floor)
-        kind, set_index = Fragment.PROMOTED_UPDATES, variant.campaign_set_index
-        write_bytes(work.output, require_fragment(work.miss, fragments, kind, set_index, since_revision, 0))
+        since_revision = round_revision(variant.promoted_counts, since_revision, _PROMOTED_PRECISION_BITS)
+        _write_variant_fragment(
+            work, variant.promoted_updates, Fragment.PROMOTED_UPDATES.value, since_revision, variant
+        )
     return True
 
 
@@ -172,7 +175,7 @@ def _write_library(
     update, output = work.update, work.output
     max_end = min(max_end - update.frame_bytes, output.end + MAX_COMPACT_BYTES)
     write_offers(work, library, max_end - output.end - _MIN_SLATE_BYTES)
-    selection = get_page_selection(work, library, min(update.vector_count, update.shown_count))
+    selection = get_page_selection(work, slates, min(update.vector_count, update.shown_count))
     held_count, slate_position = selection.held_count, (0, 0)
     # A pack sets the details back, so a refill for an assignment that the device has seen could repeat.
     may_refill = update.kept_count > 0 and lacks_slate(work, library, held_count, request.catalog_revision)
@@ -216,11 +219,11 @@ def _write_head(
     work: Workspace, region: Fields, variant: Fields, request: Request, claims: Claims, has_space: bool
 ) -> bool:
     """Write the fields that no size limit omits. Return False if the device has later rules."""
-    snapshot, library = view_array(work.snapshot, SNAPSHOT)[0], view_array(region.library, LIBRARY)[0]
+    snapshot = view_array(work.snapshot, SNAPSHOT)[0]
     _write_model(work, snapshot, request, claims, has_space)
     is_lost = _has_lost_revision(snapshot, request)
     write_bytes(work.output, region.lost_revision_fields if is_lost else region.encoded_fields)
-    has_rules = _write_rules(work, library, request, variant, has_space and work.update.kept_count > 0)
+    has_rules = _write_rules(work, request, variant, has_space and work.update.kept_count > 0)
     _write_orders_and_dictionary(work, snapshot)
     return has_rules
 
@@ -236,7 +239,7 @@ def write_answer(work: Workspace, request: Request, claims: Claims, max_bytes: i
     snapshot, region = view_array(work.snapshot, SNAPSHOT)[0], get_region(work, claims)
     library, update, output = view_array(region.library, LIBRARY)[0], work.update, work.output
     work.region_index, work.early_request_count = region.region_index, 0
-    variant = _get_variant(work, snapshot, claims)
+    variant = _get_variant(work, snapshot, region, claims)
     has_space = are_bytes_equal(request.feature_space, snapshot.feature_space)
     find_ordered_items(work.slate, snapshot.orders, claims.order_keys)
     step = read_little_endian(claims.device_id, 8, 4) + request.slate_counter

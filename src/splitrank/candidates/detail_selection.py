@@ -6,6 +6,7 @@ from splitrank.candidates.continuations import Cursor, clear_continuation, write
 from splitrank.candidates.details import DETAIL_LOG
 from splitrank.candidates.fields import ResponseField
 from splitrank.candidates.layout import Fragment, Library, Request, Workspace
+from splitrank.candidates.moved_offers import MOVED_OFFERS
 from splitrank.candidates.pack_listing import (
     HIDDEN_INTERVAL_MS,
     admit_early_request,
@@ -16,8 +17,8 @@ from splitrank.candidates.pack_listing import (
 from splitrank.candidates.packs import PackKind
 from splitrank.candidates.withdrawals import get_sync_minute
 from splitrank.compilation import kernel
-from splitrank.compilation.buffers import write_bytes, write_field_prefix, write_integer_field, write_slice
-from splitrank.compilation.fragments import find_fragment, report_miss, require_fragment
+from splitrank.compilation.buffers import write_field_prefix, write_integer_field, write_slice
+from splitrank.compilation.fragments import find_fragment, report_miss
 from splitrank.compilation.integers import (
     bisect_left,
     bisect_range,
@@ -44,7 +45,9 @@ def _get_detail_log(work: Workspace, library: Library) -> Fields:
     if not found.address or since_revision < view_array(found, DETAIL_LOG)[0].since_revision:
         start_revision = round_revision(library.detail_counts, since_revision, 0)
         report_miss(work.miss, Fragment.DETAIL_LOG, block_count, start_revision, 0)
-    return view_array(found, DETAIL_LOG)[0]
+    log = view_array(found, DETAIL_LOG)[0]
+    log.min_used_revision = min(log.min_used_revision, since_revision)
+    return log
 
 
 @kernel
@@ -75,20 +78,20 @@ def _write_rows(writer: Fields, log: Fields, start: int, max_bytes: int) -> int:
 @kernel
 def _select_moved_offers(work: Workspace, library: Library, max_bytes: int, writes: bool) -> int:
     """Return the size of the latest moves after the details' revision that fit `max_bytes`."""
-    since_revision, byte_count = get_detail_revision(work.update), 0
-    if since_revision >= library.last_assignment:
-        return 0
-    revisions = require_fragment(work.miss, library.fragments, Fragment.MOVE_REVISIONS, 0, 0, 0)
-    for index in range(count_integers(revisions)):
-        if get_integer(revisions, index) <= since_revision:
-            break
-        field = require_fragment(work.miss, library.fragments, Fragment.MOVED_OFFERS, index, 0, 0)
-        if byte_count + field.length > max_bytes:
-            break
-        if writes:
-            write_bytes(work.output, field)
-        byte_count += field.length
-    return byte_count
+    moves, since_revision, count = (
+        view_array(library.moved_offers, MOVED_OFFERS)[0],
+        get_detail_revision(work.update),
+        0,
+    )
+    while (
+        count < count_integers(moves.revisions)
+        and get_integer(moves.revisions, count) > since_revision
+        and get_integer(moves.offsets, count + 1) <= max_bytes
+    ):
+        count += 1
+    if writes:
+        write_slice(work.output, moves.encoded_fields, 0, get_integer(moves.offsets, count))
+    return get_integer(moves.offsets, count)
 
 
 @kernel

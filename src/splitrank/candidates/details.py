@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from splitrank.candidates.fields import encode_price_schedule, encode_sku_codes, list_offsets
 from splitrank.candidates.frames import Change, FrameEncoder
 from splitrank.candidates.steps import DETAIL_CHANGES, LibraryStep
+from splitrank.compilation.integers import MAX_INT64
 from splitrank.compilation.memory import SPAN, Record, define_record
 from splitrank.protocol.displays import split_display
 from splitrank.protocol.messages import BLOCK_SIZE
@@ -27,12 +28,12 @@ _ROW_KINDS = (
     (Change.RELATED, FrameEncoder.read_related),
 )
 
-RowCache = dict[
-    int, tuple[bytes, bytes]
-]  # A row and the fields that accompany it, by the index of its position.
+# A row and the fields that accompany it, by the index of its position.
+RowCache = dict[int, tuple[bytes, bytes]]
 
 DETAIL_LOG = define_record(
     "since_revision",  # It has every row after this revision.
+    "min_used_revision",  # The earliest one that a response has needed.
     revisions=SPAN,  # This and the next are the rows' positions.
     indexes=SPAN,
     content=SPAN,
@@ -88,6 +89,7 @@ def encode_details(step: LibraryStep, rows: RowCache, since_revision: int, block
     return Record(
         DETAIL_LOG,
         since_revision=since_revision,
+        min_used_revision=MAX_INT64,
         revisions=row_revisions,
         indexes=indexes,
         content=b"".join(contents),

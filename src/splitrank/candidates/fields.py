@@ -21,6 +21,7 @@ def _enumerate_fields(enum_name: str, message_name: str) -> Any:
 
 RequestField = _enumerate_fields("RequestField", "SyncRequest")
 ResponseField = _enumerate_fields("ResponseField", "SyncResponse")
+OffersField = _enumerate_fields("OffersField", "Offers")
 OutcomeField = _enumerate_fields("OutcomeField", "Outcome")
 
 

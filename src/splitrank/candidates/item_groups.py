@@ -3,16 +3,13 @@
 They read the catalog's segments directly, so a sync needs no cache for the related items of its orders.
 """
 
-from collections.abc import Sequence
 from typing import Annotated
 from weakref import WeakKeyDictionary
 
-import numpy as np
-
 from splitrank.candidates.frames import FrameEncoder, Plan
-from splitrank.candidates.item_rows import CATALOG, describe_catalog, is_item_available, write_item
+from splitrank.candidates.item_rows import CATALOG, describe_catalog, get_availability, write_item
+from splitrank.candidates.rice_lists import write_short_slot_field
 from splitrank.candidates.table_records import (
-    CHAIN,
     KEY_INDEX,
     describe_chain,
     find_key,
@@ -21,22 +18,18 @@ from splitrank.candidates.table_records import (
     locate_content,
     read_integer,
 )
-from splitrank.catalog.view import RELATED, SUPPLIED
+from splitrank.catalog.view import RELATED, SUPPLIED, Availability
 from splitrank.compilation import entry_point, kernel
 from splitrank.compilation.buffers import (
     WRITER,
-    BufferFullError,
     store_little_endian,
-    write_byte,
     write_field_prefix,
     write_integer_field,
     write_slice,
-    write_varint,
 )
-from splitrank.compilation.integers import count_bits, read_little_endian
+from splitrank.compilation.integers import read_little_endian
 from splitrank.compilation.memory import (
     SPAN,
-    UINT8,
     UINT16,
     UINT32,
     Fields,
@@ -80,31 +73,19 @@ _plan_records: WeakKeyDictionary[Plan, Record] = WeakKeyDictionary()
 class ItemSource(Record):
     """One region's items, at one revision and in one feature space. Only one thread uses it at a time."""
 
-    def __init__(self, encoder: FrameEncoder, next_item_number: int) -> None:
+    def __init__(self, encoder: FrameEncoder, next_item_number: int = 0) -> None:
         self._view, plan = encoder.view, encoder.plan  # The records refer to the view's tables.
         if plan not in _plan_records:
             index = Record(KEY_INDEX, **index_keys(plan.item_numbers[plan.sorted_slots]))
             _plan_records[plan] = Record(_PLAN, index=index, slots=plan.sorted_slots)
+        self.catalog = describe_catalog(encoder.view, encoder.region, encoder.feature_space)
         super().__init__(
             ITEM_SOURCE,
             next_item_number=next_item_number,
-            catalog=describe_catalog(encoder.view, encoder.region, encoder.feature_space),
-            related=Record(CHAIN, **describe_chain(encoder.view, RELATED, SUPPLIED)),
+            catalog=self.catalog,
+            related=describe_chain(encoder.view, RELATED, SUPPLIED),
             plan=_plan_records[plan],
         )
-
-    def encode_groups(self, item_numbers: Sequence[int], score: int, held_count: int) -> bytes:
-        """Any of at most MAX_ITEM_COUNT distinct `item_numbers` may be sent inline."""
-        count, size = len(item_numbers), 4 * MAX_INLINE_GROUP_BYTES
-        while True:
-            self.fields.item_numbers[:count] = item_numbers
-            writer = Record(WRITER, buffer=(buffer := np.empty(size, UINT8)))
-            try:
-                _write_groups(writer, self, count, score, count, held_count)
-            except BufferFullError:
-                size *= 4
-            else:
-                return buffer[: writer.fields.end].tobytes()
 
 
 @kernel
@@ -120,28 +101,12 @@ def _insert_prefix(writer: Fields, start: int, field_number: int, score: int) ->
 
 
 @kernel
-def _finish_group(writer: Fields, start: int, field_number: int, score: int) -> None:
-    _insert_prefix(writer, start, field_number, score)
+def write_slot_group(writer: Fields, slots: Fields, count: int, score: int) -> None:
+    """`slots` is an array, which it overwrites. Its first `count` are ascending."""
+    start = writer.end
+    write_integer_field(writer, _SCORE, score)
+    write_short_slot_field(writer, _SLOTS, slots, count)
     _insert_prefix(writer, start, _GROUPS, 0)
-
-
-@kernel
-def _write_slot_list(writer: Fields, slots: Fields, count: int) -> None:
-    """Like `encode_short_slot_list`, for the first `count` of `slots`."""
-    bit_count = max(count_bits(int(slots[count - 1]) // count) - 1, 0)
-    write_varint(writer, 32 * count + bit_count)
-    octets, low_offset, next_slot = view_array(writer.buffer, UINT8), 8 * int(writer.end), 0
-    unary_offset = low_offset + bit_count * count
-    for index in range(count):
-        gap, next_slot = int(slots[index]) - next_slot, int(slots[index]) + 1
-        unary_offset += gap >> bit_count
-        while writer.end <= unary_offset >> 3:
-            write_byte(writer, 0)
-        octets[unary_offset >> 3] |= 128 >> (unary_offset & 7)
-        unary_offset += 1
-        for bit in range(bit_count - 1, -1, -1):
-            octets[low_offset >> 3] |= (gap >> bit & 1) << 7 - (low_offset & 7)
-            low_offset += 1
 
 
 @kernel
@@ -165,7 +130,8 @@ def _write_inline_group(writer: Fields, source: Fields, count: int, score: int) 
     while count:
         for index in range(count):
             write_item(writer, catalog, int(source.item_numbers[index]))
-        _finish_group(writer, start, _ITEMS, score)
+        _insert_prefix(writer, start, _ITEMS, score)
+        _insert_prefix(writer, start, _GROUPS, 0)
         for index in range(count):
             _write_price_schedule(writer, catalog, int(source.item_numbers[index]))
         if writer.end - start <= MAX_INLINE_GROUP_BYTES:
@@ -182,7 +148,7 @@ def _insert_slot(slots: Fields, count: int, slot: int) -> None:
 
 
 @entry_point
-def _write_groups(
+def write_groups(
     writer: Annotated[Fields, WRITER],
     source: Annotated[Fields, ITEM_SOURCE],
     count: int,
@@ -200,13 +166,14 @@ def _write_groups(
         if slot < held_count * BLOCK_SIZE:  # The device knows whether it is available.
             _insert_slot(source.slots, slot_count, slot)
             slot_count += 1
-        elif inline_count < max_inline_count and is_item_available(catalog, item_number):
+        elif (
+            inline_count < max_inline_count
+            and get_availability(catalog, item_number) == Availability.AVAILABLE
+        ):
             source.item_numbers[inline_count] = item_number
             inline_count += 1
     if slot_count:
-        start = writer.end
-        _write_slot_list(writer, source.slots, slot_count)
-        _finish_group(writer, start, _SLOTS, score)
+        write_slot_group(writer, source.slots, slot_count, score)
     _write_inline_group(writer, source, inline_count, score)
 
 
@@ -221,4 +188,4 @@ def write_related_groups(writer: Fields, items: Span, item_number: int, held_cou
         if 0 < reference <= source.next_item_number:
             source.item_numbers[count] = reference - 1
             count += 1
-    _write_groups(writer, source, count, RELATED_SCORE, MAX_INLINE_RELATED_COUNT, held_count)
+    write_groups(writer, source, count, RELATED_SCORE, MAX_INLINE_RELATED_COUNT, held_count)

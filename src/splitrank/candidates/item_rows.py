@@ -4,7 +4,6 @@ import numpy as np
 
 from splitrank.candidates.display_names import describe_codes, has_ascii_names
 from splitrank.candidates.table_records import (
-    CHAIN,
     describe_chain,
     find_key,
     find_table,
@@ -60,15 +59,15 @@ def describe_catalog(view: CatalogView, region: str, feature_space: bytes) -> Re
         "prices": (PRICES, region),
         "schedules": (SCHEDULES, region),
     }
-    records = {name: Record(CHAIN, **describe_chain(view, *names)) for name, names in chains.items()}
+    records = {name: describe_chain(view, *names) for name, names in chains.items()}
     return Record(CATALOG, codes=describe_codes(view.display_dictionary), **records)
 
 
 @kernel
-def is_item_available(catalog: Fields, item_number: int) -> bool:
+def get_availability(catalog: Fields, item_number: int) -> int:
     table = find_table(catalog.availabilities, item_number)
     row = find_key(table.index, item_number)
-    return row >= 0 and read_integer(table.availability, row) == Availability.AVAILABLE
+    return read_integer(table.availability, row) if row >= 0 else Availability.HIDDEN.value
 
 
 @kernel

@@ -17,30 +17,24 @@ class Fragment(IntEnum):
 
     # In the table of the snapshot
     REGION = auto()  # The two halves of the token's region: REGION.
-    VARIANT = auto()  # The region's index and the segment's, the arms' digits, the arm code: VARIANT.
-    RULES = auto()  # The variant's index: the `rules` field.
-    PROMOTED_UPDATES = auto()  # The campaign set's index, the starting revision: that field.
     PACK_LIST = auto()  # The region's index and the kind, the start, the end block: PACK_LIST.
-    # In a region's tables for its current revision
+    # In a region's table for its current revision
     BLOCK = auto()  # The block's index, whether it is held: BLOCK.
     CHANGED_VECTORS = auto()  # The starting revision: a frame.
-    RETURN_REVISIONS = auto()  # Integers: when items returned to the region, ascending.
-    RETURNED_VECTORS = auto()  # The first index in those: a frame.
     DETAIL_LOG = auto()  # The block count: DETAIL_LOG.
-    MOVE_REVISIONS = auto()  # Integers: when the items of each table of moved offers moved, descending.
-    MOVED_OFFERS = auto()  # An index in those: that field.
     EARLIER_WITHDRAWALS = auto()  # The first index in the region's withdrawals: those fields.
     SLATE_REVISION = auto()  # The block count: one integer.
     SLATE_POSITION = auto()  # The block count: the two integers of a position in the details.
-    PAGE_SELECTION = auto()  # The block count: PAGE_SELECTION.
-    PAGE_ASSIGNMENTS = auto()  # The held block count, the page's index: its available slots' revisions.
-    SUPPLEMENT = auto()  # Likewise, and the slot count: a group.
-    EXPLORED_ITEMS = auto()  # The held block count, the turn: groups.
-    NEW_ITEMS = auto()  # Likewise.
+    SUPPLEMENT = auto()  # The held block count, the page's index, the slot count: a group.
     # In tables that outlast revisions
+    VARIANT = auto()  # The segment's index, the arms' digits, the arm code: VARIANT.
+    RULES = auto()  # Their digest: the `rules` field.
+    PROMOTED_UPDATES = auto()  # The starting revision: that field.
     OFFER_OVERLAY = auto()  # The starting revision: OFFER_OVERLAY.
+    RETURNED_VECTORS = auto()  # The first index in the library's `return_revisions`: a frame.
+    PAGE_SELECTION = auto()  # The block count: PAGE_SELECTION.
     PAGE = auto()  # The held block count, the page's index: a group.
-    CATEGORY_WALK = auto()  # The held block count, the category: CATEGORY_WALK.
+    PAGE_ASSIGNMENTS = auto()  # Likewise: its available slots' revisions.
     GATEWAYS = auto()  # A bucket of devices: GATEWAYS.
     VERSION_PAGE = auto()  # The page's index: VERSION_PAGE.
     # In the table of one batch, which also has a PACK_LIST or VERSION_PAGE that is not ready
@@ -103,6 +97,8 @@ SNAPSHOT = define_record(
     experiments=SPAN,  # An EXPERIMENT for each running one.
     segment_codes=SPAN,  # Integers: those of the segments that campaigns name, ascending.
     lost_revisions=SPAN,  # Integers, as in CatalogHead.
+    rules=SPAN,  # A table.
+    samples=SPAN,  # See samples.py.
     fragments=SPAN,
 )
 MODEL_FIELDS = define_record(
@@ -116,10 +112,10 @@ REGION = define_record(
     lost_revision_fields=SPAN,  # These replace them for a device with a lost revision.
     library=SPAN,
     slates=SPAN,
+    variants=SPAN,  # A table.
 )
 VARIANT = define_record(
     "variant_index",
-    "campaign_set_index",
     "rules_revision",
     "last_promoted_revision",  # At which the rows of its promoted items last changed.
     "has_exploration",
@@ -127,15 +123,19 @@ VARIANT = define_record(
     "has_orders",
     switch_fields=SPAN,
     rules_digest=SPAN,
+    promoted_counts=SPAN,  # CHANGE_COUNTS.
+    promoted_updates=SPAN,  # A table.
 )
 
 CHANGE_COUNTS = define_record("last_revision", revisions=SPAN, totals=SPAN)
 LIBRARY = define_record(
     "revision",
     "first_revision",
-    "last_assignment",  # The revision that last assigned a slot.
+    "first_assignment",  # The earliest and the latest revision that assigned a slot.
+    "last_assignment",
     "block_count",
     "min_block_count",  # These hold a slate.
+    "first_slate_block_count",  # These hold one of items that have had their slots since `first_assignment`.
     "offer_precision_bits",
     "busy_offer_precision_bits",
     "vector_precision_bits",
@@ -143,10 +143,18 @@ LIBRARY = define_record(
     offer_counts=SPAN,  # CHANGE_COUNTS.
     detail_counts=SPAN,
     withdrawals=SPAN,  # See withdrawals.py.
-    offer_overlays=SPAN,  # A table.
+    moved_offers=SPAN,  # MOVED_OFFERS.
+    return_revisions=SPAN,  # Integers: when items returned to the region, ascending.
+    returned_vectors=SPAN,  # This and the next two are tables.
+    offer_overlays=SPAN,
     fragments=SPAN,
 )
-SLATES = define_record("new_group_threshold", items=SPAN, pages=SPAN, categories=SPAN, samples=SPAN)
+# Consecutive turns cover the item numbers in [start, end) before any repeats.
+_SAMPLED_ITEMS = define_record("start", "end", "group_size")
+# `samples` has the explored items, and then the new ones.
+SLATES = define_record(
+    "new_group_threshold", items=SPAN, pages=SPAN, categories=SPAN, samples=(_SAMPLED_ITEMS, 2)
+)
 BLOCK = define_record("max_since_revision", frame=SPAN)  # It is outdated for a device with a later revision.
 
 # What a worker's load and settings allow in a response.

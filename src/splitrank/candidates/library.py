@@ -5,35 +5,31 @@ A new revision therefore invalidates nothing, and a new feature space only vecto
 journal/library-server.md has the costs.
 """
 
-from dataclasses import replace
 from functools import lru_cache
 
 import numpy as np
-from numpy.typing import NDArray
 
 from splitrank.candidates.change_counts import ChangeCounts
-from splitrank.candidates.details import RowCache, discard_rows, encode_details
+from splitrank.candidates.details import encode_details
 from splitrank.candidates.encoding_budget import EncodingBudget
-from splitrank.candidates.frames import Change, FrameEncoder, Frames, deflate_vectors
+from splitrank.candidates.frames import Change, Frames, deflate_vectors
 from splitrank.candidates.layout import BLOCK, LIBRARY, Fragment
-from splitrank.candidates.moved_offers import MovedOffers
+from splitrank.candidates.library_revision import LibraryRevision, RevisionCaches
 from splitrank.candidates.offers import prepare_overlay
 from splitrank.candidates.overlays import OverlayCache
 from splitrank.candidates.steps import LibraryStep, summarize_slots
-from splitrank.candidates.withdrawals import WithdrawalList
 from splitrank.catalog.pages import SLATE_SIZE
 from splitrank.compilation.fragments import FragmentKey, FragmentTable
 from splitrank.compilation.integers import MAX_INT64
 from splitrank.compilation.memory import Buffer, Record
 from splitrank.environment import get_monotonic_time
-from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT
+from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
 
 _MAX_CACHED_OVERLAY_BYTES = 64 << 20  # For all regions, and an eighth of it for one.
 _MAX_FRAGMENT_BYTES = 16 << 20  # Of one region. A planned library has at most a quarter of this.
 # To share its overlay with others, a cursor is rounded down by less than 2**-bits of the changes since.
 _VECTOR_PRECISION_BITS = 3
 _OFFER_PRECISION_BITS = 5, 1  # The second applies while the encoding budget is exhausted.
-_MAX_RETURN_COUNT = 256  # Any others rank without a vector until their details arrive.
 _FILL_REVISION_SECONDS = 5.0
 
 
@@ -45,55 +41,42 @@ def _deflate_frames(content: bytes) -> bytes:
 class RegionLibrary:
     """Kernels read `record`, and `add_fragment` builds what they miss."""
 
-    encoder: FrameEncoder
-    last_step: LibraryStep
-
     def __init__(self, step: LibraryStep, budget: EncodingBudget) -> None:
         self.budget = budget
-        self.is_available = np.zeros(MAX_BLOCK_COUNT * BLOCK_SIZE, np.bool_)
-        self._block_revisions = np.zeros(
-            MAX_BLOCK_COUNT, np.uint64
-        )  # No slot of the block has changed since.
+        # No slot of the block has changed since.
+        self._block_revisions = np.zeros(MAX_BLOCK_COUNT, np.uint64)
         self._reset_counts(0)
         self._blocks: dict[int, Frames] = {}
         self._vector_blocks: dict[int, Frames] = {}
         self._offers = OverlayCache(budget)
         self.fragments = FragmentTable(_MAX_FRAGMENT_BYTES)  # Of the current revision and feature space.
-        self._rows: RowCache = {}
-        self.withdrawals = WithdrawalList(step.encoder.region)
         self._fill_revision, self._fill_revision_expiry = 0, 0.0
         self.record = Record(
             LIBRARY,
             offer_precision_bits=_OFFER_PRECISION_BITS[0],
             busy_offer_precision_bits=_OFFER_PRECISION_BITS[1],
             vector_precision_bits=_VECTOR_PRECISION_BITS,
-            withdrawals=self.withdrawals.record,
             offer_overlays=self._offers.table.record,
             fragments=self.fragments.record,
         )
-        self.apply_step(step)
+        self.adopt_revision(LibraryRevision(step, None, RevisionCaches({}, np.zeros(0, np.int64), {})))
 
-    def set_feature_space(self, feature_space: bytes) -> None:
-        """Cached frames get the vectors of `feature_space` when they are next used."""
-        self.encoder = replace(self.encoder, feature_space=feature_space)
-        self.last_step = self.last_step._replace(encoder=self.encoder)
-        self.fragments.clear_fragments()
-        self._rows.clear()
+    def create_revision(self, step: LibraryStep) -> LibraryRevision:
+        """The result must be adopted at once, because it takes over the current caches."""
+        current = self.current
+        return LibraryRevision(step, current, RevisionCaches(current.rows, current.price_codes, {}))
 
-    def apply_step(self, step: LibraryStep) -> None:
-        # The previous encoder would keep the files of its view mapped.
-        self.last_step = step._replace(previous=None, changed_items=np.zeros(0, np.uint32))
-        self.encoder = step.encoder
-        self.withdrawals.follow_view(step.encoder.view)
+    def adopt_revision(self, current: LibraryRevision) -> None:
+        """Cached frames get the vectors of its feature space when they are next used."""
+        self.current, step = current, current.step
+        self.encoder, self.is_available = step.encoder, current.is_available
         plan, summary = step.encoder.plan, step.summary
         self.fragments.clear_fragments()
-        self._moved_offers: MovedOffers | None = None
-        self._returned_slots = np.zeros(0, np.intp)  # Those of the fragment RETURN_REVISIONS.
-        discard_rows(self._rows, step.changed_slots)
-        self.first_revision = step.encoder.first_revision
-        self._offers.table.max_bytes = _MAX_CACHED_OVERLAY_BYTES // max(
-            len(step.encoder.view.named_regions), 8
-        )
+        for block_count, log in current.detail_logs.items():
+            self.fragments.add_fragment((Fragment.DETAIL_LOG, block_count, 0, 0), log)
+        self.first_revision, self.min_block_count = step.encoder.first_revision, current.min_block_count
+        region_count = max(len(step.encoder.view.named_regions), 8)
+        self._offers.table.max_bytes = _MAX_CACHED_OVERLAY_BYTES // region_count
         np.maximum(self._block_revisions, summary.block_revisions, out=self._block_revisions)
         all_revisions = self._offer_counts.revisions, self._detail_counts.revisions
         is_too_long = max(map(len, all_revisions)) > len(Change) * len(plan.revisions)
@@ -102,58 +85,58 @@ class RegionLibrary:
             summary = summarize_slots(step.slot_revisions, plan.sorted_slots, self.first_revision)
         for counts, tally in zip((self._offer_counts, self._detail_counts), summary.tallies, strict=True):
             counts.add_changes(tally)
-        self.is_available[step.changed_slots] = step.is_available
-        self.is_available[len(plan.item_numbers) :] = False
-        slots = np.flatnonzero(self.is_available[: MIN_BLOCK_COUNT * BLOCK_SIZE])
-        slots = (slots if len(slots) >= SLATE_SIZE else np.flatnonzero(self.is_available))[:SLATE_SIZE]
-        self.min_block_count = max(MIN_BLOCK_COUNT, int(slots.max(initial=0)) // BLOCK_SIZE + 1)
         self.record.set_fields(
             revision=step.encoder.revision,
             first_revision=self.first_revision,
+            first_assignment=plan.first_revision,
             last_assignment=plan.last_revision,
             block_count=plan.block_count,
             min_block_count=self.min_block_count,
+            first_slate_block_count=current.first_slate_block_count,
             first_assignments=plan.first_assignments,
             offer_counts=self._offer_counts.record,
             detail_counts=self._detail_counts.record,
+            withdrawals=current.withdrawals.record,
+            moved_offers=current.moved_offers.record,
+            return_revisions=current.returned_items.revisions,
+            returned_vectors=current.returned_items.vectors.record,
         )
 
     def add_fragment(self, key: FragmentKey) -> None:
         """It may raise EncodingPendingError."""
-        kind, argument, second, _ = key
+        (kind, argument, second, _), current, table = key, self.current, self.fragments
         content: Buffer
         match kind:
             case Fragment.OFFER_OVERLAY:
                 self._offers.require_idle(key)
-                self._offers.add_overlay(key, *prepare_overlay(self.last_step, self.is_available, argument))
+                while not (overlay := prepare_overlay(self.encoder, current.offer_source, argument)):
+                    self.budget.yield_to_event_loop()
+                self._offers.add_overlay(key, *overlay)
                 return
             case Fragment.BLOCK:
                 key, content = (kind, argument, second, 0), self._create_block(*key[1:])
             case Fragment.DETAIL_LOG:
                 key = (kind, argument, 0, 0)
-                content = encode_details(self.last_step, self._rows, second, argument)
+                content = encode_details(current.step, current.rows, second, argument)
+                current.detail_logs[argument] = content
             case Fragment.CHANGED_VECTORS:
-                slots = self.encoder.select_visible(self.last_step.find_slots([Change.WHOLE_ITEM], argument))
+                slots = self.encoder.select_visible(current.step.find_slots([Change.WHOLE_ITEM], argument))
                 content = _deflate_frames(self.encoder.encode_slot_vectors(slots).content)
-            case Fragment.RETURN_REVISIONS:
-                content = self._list_returns()
             case Fragment.RETURNED_VECTORS:
-                slots = np.sort(self._returned_slots[argument:])
-                content = deflate_vectors(self.encoder.encode_slot_vectors(slots).content)
-            case Fragment.MOVE_REVISIONS | Fragment.MOVED_OFFERS:
-                moves = self._moved_offers = self._moved_offers or MovedOffers(
-                    self.last_step, self.is_available
+                table, slots = (
+                    current.returned_items.vectors,
+                    np.sort(current.returned_items.slots[argument:]),
                 )
-                content = moves.revisions if kind == Fragment.MOVE_REVISIONS else moves.encode_field(argument)
+                content = _deflate_frames(self.encoder.encode_slot_vectors(slots).content)
             case Fragment.EARLIER_WITHDRAWALS:
-                content = self.withdrawals.encode_earlier_fields(argument)
+                content = current.withdrawals.encode_earlier_fields(argument)
             case Fragment.SLATE_REVISION:
                 content = np.array([self._find_slate_revision(argument)], np.int64)
             case Fragment.SLATE_POSITION:
                 content = np.array(self._find_slate_position(argument), np.int64)
             case _:
                 raise ValueError(f"a library has no fragment of kind {kind}")
-        self.fragments.add_fragment(key, content)
+        table.add_fragment(key, content)
 
     def _find_slate_revision(self, block_count: int) -> int:
         """Return the revision by which these blocks had a slate's number of available items, or MAX_INT64."""
@@ -167,7 +150,7 @@ class RegionLibrary:
         """Return the position in the details that follows the rows of the items of `_find_slate_revision`."""
         slots = np.flatnonzero(self.is_available[: block_count * BLOCK_SIZE])
         slots = slots[self.encoder.plan.revisions[slots].argsort(kind="stable")[:SLATE_SIZE]]
-        revisions = self.last_step.slot_revisions[Change.WHOLE_ITEM][slots]
+        revisions = self.current.step.slot_revisions[Change.WHOLE_ITEM][slots]
         revision, slot = max(zip(revisions.tolist(), slots.tolist(), strict=True))
         return revision, slot + 1
 
@@ -208,13 +191,3 @@ class RegionLibrary:
             frames = cache[block_index] = self.encoder.replace_vectors(frames)
         max_since_revision = frames.revision if frames.revision < change_revision else MAX_INT64
         return Record(BLOCK, max_since_revision=max_since_revision, frame=_deflate_frames(frames.content))
-
-    def _list_returns(self) -> NDArray[np.int64]:
-        """Return the revisions at which available items may last have returned to the region."""
-        rows = self.last_step.slot_revisions
-        # A return changes both of these, and a later change may advance either.
-        revisions = np.minimum(rows[Change.WHOLE_ITEM], rows[Change.AVAILABILITY])
-        slots = np.flatnonzero(revisions > rows[Change.ASSIGNMENT])
-        slots = slots[self.is_available[slots]]
-        self._returned_slots = slots[revisions[slots].argsort(kind="stable")[-_MAX_RETURN_COUNT:]]
-        return revisions[self._returned_slots].astype(np.int64)

@@ -13,7 +13,6 @@ from splitrank.candidates.index import CandidateIndex, CatalogState
 from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.candidates.packs import PackStore
 from splitrank.candidates.slates import CatalogCounts
-from splitrank.candidates.steps import compute_steps
 from splitrank.catalog.announcements import AnnouncementFollower
 from splitrank.catalog.blobs import BlobReference
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head, read_head
@@ -142,16 +141,8 @@ class CatalogReplica(KeyFollower):
         state = CatalogState(
             head.history_id, head.revision, view, counts, self._orders, head.catalog_id, head.lost_revisions
         )
-        # An epoch starts another history, which no step of the previous one leads to.
-        previous = {
-            tag: index.list_active_steps(view) if index.state.history_id == head.history_id else []
-            for tag, index in self._indexes.items()
-        }
-        steps = await asyncio.to_thread(
-            lambda: {
-                tag: compute_steps(last_steps, view, head.revision) for tag, last_steps in previous.items()
-            }
-        )
+        preparations = {tag: index.prepare_state(state) for tag, index in self._indexes.items()}
+        revisions = await asyncio.to_thread(lambda: {tag: create() for tag, create in preparations.items()})
         new_indexes = {
             tag: CandidateIndex(tag, state, self._budget, self._indexes.values())
             for tag in head.feature_spaces
@@ -166,7 +157,7 @@ class CatalogReplica(KeyFollower):
             del self._indexes[feature_space]
             _LOADED_REPLICAS.labels(feature_space.hex()).set(0)
         for feature_space, index in self._indexes.items():
-            index.adopt_state(state, steps[feature_space])
+            index.adopt_state(state, revisions[feature_space])
         self._indexes.update(new_indexes)
         self.revision = head.revision
         self._update_urgency()
@@ -178,6 +169,5 @@ class CatalogReplica(KeyFollower):
             if blob not in head.index and get_monotonic_time() < expiry_time
         }
         self._builder.release_unused_blobs(head, self._announced_blobs)
-        steps.clear()
-        previous.clear()
-        await asyncio.to_thread(old_states.clear)  # Unmapping a large file takes milliseconds.
+        # Unmapping a large file takes milliseconds.
+        await asyncio.to_thread(lambda: [each.clear() for each in (revisions, preparations, old_states)])

@@ -4,28 +4,28 @@ Every slate has one page of the device's best sellers (see catalog/pages.py). Un
 else. A device's `step` grows by 1 with each of its slates.
 """
 
-from splitrank.candidates.item_groups import write_related_groups
+from splitrank.candidates.categories import write_category_group
+from splitrank.candidates.item_groups import ITEM_SOURCE, write_related_groups
 from splitrank.candidates.layout import Fragment, Library, Workspace
 from splitrank.candidates.ordered_items import describe_item
-from splitrank.candidates.slates import CATEGORY_WALK, CATEGORY_WALK_LENGTH, PAGE_SELECTION
+from splitrank.candidates.samples import write_sample
+from splitrank.candidates.slates import PAGE_SELECTION
 from splitrank.catalog.pages import PAGE_SIZE, SLATE_SIZE
 from splitrank.compilation import kernel
 from splitrank.compilation.buffers import write_bytes
 from splitrank.compilation.fragments import require_fragment
-from splitrank.compilation.integers import bisect_right, count_integers, get_integer
+from splitrank.compilation.integers import bisect_right, count_integers
 from splitrank.compilation.memory import Fields, Span, set_span, view_array
+from splitrank.protocol.messages import BLOCK_SIZE
 
 ORDERS_PER_SLATE = 3
-# At a time, all devices share this many groups of new and of explored items, so that they stay cached.
-_WINDOW_GROUP_COUNT = 32
-_WINDOW_SECONDS = 60
 _GOLDEN_RATIO_32 = 0x9E3779B1
 _MASK_32 = 0xFFFFFFFF
 
 
 @kernel
-def get_page_selection(work: Workspace, library: Library, block_count: int) -> Fields:
-    found = require_fragment(work.miss, library.fragments, Fragment.PAGE_SELECTION, block_count, 0, 0)
+def get_page_selection(work: Workspace, slates: Fields, block_count: int) -> Fields:
+    found = require_fragment(work.miss, slates.pages, Fragment.PAGE_SELECTION, block_count, 0, 0)
     return view_array(found, PAGE_SELECTION)[0]
 
 
@@ -37,7 +37,9 @@ def write_page(
     held_count, index, fragments = selection.held_count, step % selection.page_count, library.fragments
     write_bytes(work.output, require_fragment(work.miss, slates.pages, Fragment.PAGE, held_count, index, 0))
     if filled_revision < library.last_assignment:
-        assignments = require_fragment(work.miss, fragments, Fragment.PAGE_ASSIGNMENTS, held_count, index, 0)
+        assignments = require_fragment(
+            work.miss, slates.pages, Fragment.PAGE_ASSIGNMENTS, held_count, index, 0
+        )
         usable_count = bisect_right(assignments, filled_revision)
         if usable_count < min(SLATE_SIZE, count_integers(assignments)):
             count = PAGE_SIZE - usable_count | 31
@@ -46,31 +48,26 @@ def write_page(
 
 
 @kernel
-def _add_group(slate: Fields, source: Span, start: int, end: int) -> None:
-    set_span(slate.groups[slate.group_count], source, start, end - start)
+def _add_group(work: Workspace, start: int) -> None:
+    """It is the part of the scratch buffer from `start` on."""
+    slate, length = work.slate, work.scratch.end - start
+    set_span(slate.groups[slate.group_count], work.scratch.buffer, start, length)
     slate.group_count += 1
-    slate.group_bytes += end - start
-
-
-@kernel
-def _add_sample(work: Workspace, slates: Fields, kind: int, held_count: int, turn: int) -> None:
-    group = require_fragment(work.miss, slates.samples, kind, held_count, turn, 0)
-    _add_group(work.slate, group, 0, group.length)
+    slate.group_bytes += length
 
 
 @kernel
 def _add_sampled_groups(
     work: Workspace, slates: Fields, variant: Fields, whole_count: int, step: int
 ) -> None:
-    # The window slides by one group at a time, so that its groups are not all encoded at once.
-    first_turn = work.server_time * _WINDOW_GROUP_COUNT // _WINDOW_SECONDS
-    turn = first_turn + (step - first_turn) % _WINDOW_GROUP_COUNT
-    if variant.has_exploration:
-        _add_sample(work, slates, Fragment.EXPLORED_ITEMS, whole_count, turn)
     # The multiplier is congruent to the golden ratio modulo 2**32, and its product fits an int64.
     fraction = (step & _MASK_32) * (_GOLDEN_RATIO_32 - 2**32) & _MASK_32
-    if variant.has_new_items and fraction < slates.new_group_threshold:
-        _add_sample(work, slates, Fragment.NEW_ITEMS, whole_count, turn)
+    has_new_items = variant.has_new_items != 0 and fraction < slates.new_group_threshold
+    for is_new in range(2):
+        if has_new_items if is_new else variant.has_exploration != 0:
+            start = work.scratch.end
+            write_sample(work, slates, is_new, whole_count, step)
+            _add_group(work, start)
 
 
 @kernel
@@ -82,18 +79,13 @@ def _add_order_groups(work: Workspace, slates: Fields, orders: Span, held_count:
         if has_related_items:
             start = scratch.end
             write_related_groups(scratch, slates.items, item_number, held_count)
-            _add_group(slate, scratch.buffer, start, scratch.end)
+            _add_group(work, start)
         if category:
-            found = require_fragment(
-                work.miss, slates.categories, Fragment.CATEGORY_WALK, held_count, category, 0
+            start, slots = scratch.end, view_array(slates.items, ITEM_SOURCE)[0].slots
+            write_category_group(
+                scratch, slates.categories, slots, category, held_count * BLOCK_SIZE, step + index
             )
-            walk = view_array(found, CATEGORY_WALK)[0]
-            group_count = count_integers(walk.offsets) - 1
-            if group_count:
-                group = (step + index) % CATEGORY_WALK_LENGTH % group_count
-                _add_group(
-                    slate, walk.groups, get_integer(walk.offsets, group), get_integer(walk.offsets, group + 1)
-                )
+            _add_group(work, start)
 
 
 @kernel

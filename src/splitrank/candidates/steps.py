@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.candidates.categories import CategoryIndex
+from splitrank.candidates.categories import CategoryIndex, index_categories
 from splitrank.candidates.change_counts import Tally, tally_changes
 from splitrank.candidates.frames import Change, FrameEncoder, Plan, SlotRevisions
 from splitrank.catalog.view import DEFAULT_REGION, RETIREMENTS, Availability, CatalogView, ItemNumbers
@@ -91,7 +91,7 @@ def read_library(
         )
     else:
         revisions = encoder.read_slot_revisions(slots)
-    categories = default.categories if default else CategoryIndex(encoder)
+    categories = default.categories if default else index_categories(encoder)
     return _create_step(None, encoder, categories, revisions, np.zeros(0, np.uint32), slots)
 
 

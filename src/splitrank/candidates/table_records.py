@@ -17,6 +17,7 @@ from splitrank.compilation.memory import (
     UINT16,
     UINT32,
     Fields,
+    Record,
     Span,
     define_record,
     locate_buffer,
@@ -41,6 +42,7 @@ CHAIN = define_record(overrides=SPAN, defaults=SPAN)
 _EMPTY_TABLE = bytes(TABLE.itemsize)
 # The record of each table, and the arrays that it refers to.
 _table_records: WeakKeyDictionary[Table, tuple[bytes, list[NDArray[Any]]]] = WeakKeyDictionary()
+_chain_records: WeakKeyDictionary[CatalogView, dict[tuple[str, str], Record]] = WeakKeyDictionary()
 
 
 def index_keys(keys: NDArray[np.uint32]) -> dict[str, Any]:
@@ -64,7 +66,7 @@ def _describe_table(table: Table) -> bytes:
         record["content"] = locate_array(np.frombuffer(table.content, UINT8))
         for name in table.columns.keys() & _COLUMN_NAMES:
             record[name] = table.columns[name].itemsize, locate_array(table.columns[name])
-        _table_records[table] = record.tobytes(), referents
+        _table_records.setdefault(table, (record.tobytes(), referents))  # Another thread may have been first.
     return _table_records[table][0]
 
 
@@ -72,12 +74,16 @@ def _describe_tables(tables: Sequence[Table], terminator: bytes = b"") -> NDArra
     return np.frombuffer(b"".join([*map(_describe_table, reversed(tables)), terminator]), TABLE)
 
 
-def describe_chain(view: CatalogView, prefix: str, region: str = "") -> dict[str, Any]:
-    """Return the fields of a CHAIN, which are valid while `view` lives."""
-    return {
-        "overrides": _describe_tables(view.get_chain(prefix + region).tables if region else ()),
-        "defaults": _describe_tables(view.get_chain(prefix).tables, _EMPTY_TABLE),
-    }
+def describe_chain(view: CatalogView, prefix: str, region: str = "") -> Record:
+    """Return a record of CHAIN, which is valid while `view` lives."""
+    overrides, records = (
+        view.get_chain(prefix + region).tables if region else (),
+        _chain_records.setdefault(view, {}),
+    )
+    if (key := (prefix, region if overrides else "")) not in records:
+        defaults = _describe_tables(view.get_chain(prefix).tables, _EMPTY_TABLE)
+        records[key] = Record(CHAIN, overrides=_describe_tables(overrides), defaults=defaults)
+    return records[key]
 
 
 @kernel

@@ -1,6 +1,5 @@
 """The rules of a device's arms and campaigns, and their promoted items, as cached response fields."""
 
-from bisect import bisect_right
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
 from itertools import accumulate, chain, pairwise, starmap
@@ -10,10 +9,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.candidates.frames import Change, FrameEncoder, Plan, SlotRevisions, find_changed_slots
+from splitrank.candidates.change_counts import ChangeCounts, tally_changes
+from splitrank.candidates.frames import Change, FrameEncoder, Plan, find_changed_slots
+from splitrank.candidates.index import CatalogState
 from splitrank.candidates.ordered_items import OrderIndex
-from splitrank.candidates.overlays import ENTRY_BYTES
+from splitrank.catalog.segments import TableChain
 from splitrank.catalog.view import AVAILABILITIES, ITEMS, PRICES, PRIORS, REVISION_DTYPE, Availability
+from splitrank.compilation.fragments import FragmentTable
 from splitrank.feed_settings.campaigns import Campaign
 from splitrank.feed_settings.experiments import Experiment
 from splitrank.protocol.digests import compute_digest, compute_item_key, compute_name_code
@@ -23,27 +25,40 @@ from splitrank.protocol.rules import NO_RULES, RULES_DIGEST_SIZE, CampaignRule, 
 from splitrank.protocol.wire import encode_fields
 
 _MAX_PROMOTED_TEXT_BYTES = 750_000  # With SKU codes. A response also has room for the first blocks.
-_MAX_CACHED_BYTES = 16 << 20
+_MAX_RULE_BYTES = 16 << 20
+_MAX_UPDATE_BYTES = 1 << 17  # For each of the next number of libraries.
 _MAX_LIBRARY_COUNT = 512
+_MAX_COMPARED_COUNT = 4096  # After more changes, reading the items of the campaigns is faster.
 
 
-class _RegionCampaigns(NamedTuple):
+class RegionCampaigns(NamedTuple):
     """Each sequence is by campaign."""
 
     item_numbers: tuple[bytes, ...]  # Without those that are hidden in the region.
     rules: Sequence[CampaignRule]
     rule_digests: Sequence[bytes]
-    catalog_revision: int = 0
-    last_revisions: Sequence[int] = ()  # At which the rows of its promoted items last changed.
+    last_revisions: Sequence[int]  # At which the rows of its promoted items last changed.
 
 
-class _PromotedItems(NamedTuple):
+class PromotedItems:
     """The small library of some campaigns in one region, until one of its items changes."""
 
-    last_revision: int
-    plan: Plan
-    slot_revisions: SlotRevisions
-    change_revisions: list[int]  # Ascending. Devices between two of them lack the same changes.
+    def __init__(self, encoder: FrameEncoder, item_numbers: bytes, last_revision: int) -> None:
+        numbers = _list_distinct_items(item_numbers)
+        self.last_revision = last_revision
+        self._plan = plan = Plan(numbers, np.ones(len(numbers), np.uint64))
+        changes = list(Change)[: Change.RELATED]
+        self._revisions = replace(encoder, plan=plan).read_slot_revisions(plan.sorted_slots, None, changes)
+        self.counts = ChangeCounts(0)
+        self.counts.add_changes(tally_changes(np.concatenate(self._revisions[: Change.RELATED]), 0))
+        self.updates = FragmentTable(_MAX_UPDATE_BYTES)
+
+    def encode_updates(self, encoder: FrameEncoder, since_revision: int) -> bytes:
+        """Return the field with what changed after `since_revision`; for 0, with every item."""
+        frames = replace(encoder, plan=self._plan).encode_overlay(
+            find_changed_slots(self._revisions, since_revision), MAX_RESPONSE_BYTES, _MAX_PROMOTED_TEXT_BYTES
+        )
+        return encode_fields(SyncResponse, promoted_updates=frames.content)
 
 
 class CampaignTracker:
@@ -53,87 +68,82 @@ class CampaignTracker:
         self._campaigns = list(campaigns.items())
         self._item_keys = [b"".join(map(compute_item_key, each.item_ids)) for each in campaigns.values()]
         self._orders: OrderIndex | None = None
-        self._item_numbers = np.zeros(0, "<u4")  # Of all campaigns, one after another.
-        self._parts: list[slice] = []
-        self._regions: dict[str, _RegionCampaigns] = {}
-        self._libraries: dict[tuple[str, bytes], _PromotedItems] = {}  # By region and item numbers.
-        self._updates: dict[tuple[object, ...], bytes] = {}
-        self._update_bytes = 0
+        self._history_id = b""
+        self._item_numbers: list[list[int]] = []  # By campaign.
+        self._item_set: set[int] = set()
+        self._regions: dict[str, tuple[int, RegionCampaigns]] = {}  # With the revision that it was read at.
+        self._libraries: dict[tuple[str, bytes], PromotedItems] = {}  # By region and item numbers.
+        self.rules = FragmentTable(_MAX_RULE_BYTES)
 
-    def follow_catalog(self, encoder: FrameEncoder, orders: OrderIndex) -> _RegionCampaigns:
-        view, region, state = encoder.view, encoder.region, self._regions.get(encoder.region)
-        if state and state.catalog_revision == encoder.revision:
-            return state
-        if orders is not self._orders:
-            lists = list(map(orders.find_items, self._item_keys))
-            self._orders, self._item_numbers = orders, np.array(list(chain(*lists)), "<u4")
-            self._parts = list(starmap(slice, pairwise(accumulate(map(len, lists), initial=0))))
-        numbers = self._item_numbers
-        is_visible = view.get_availabilities(region, numbers) != Availability.HIDDEN
-        names = dict.fromkeys(
-            [ITEMS, PRIORS, PRICES, PRICES + region, AVAILABILITIES, AVAILABILITIES + region]
+    def follow_catalog(self, encoder: FrameEncoder, catalog: CatalogState) -> RegionCampaigns:
+        """Return the same object until an item of a campaign changes."""
+        if catalog.history_id != self._history_id:
+            self._history_id, self._regions, self._libraries = catalog.history_id, {}, {}
+        if catalog.orders is not self._orders:
+            self._orders, lists = catalog.orders, list(map(catalog.orders.find_items, self._item_keys))
+            if lists != self._item_numbers:
+                self._item_numbers, self._item_set, self._regions = lists, set(chain(*lists)), {}
+        view, region = encoder.view, encoder.region
+        names = {ITEMS, PRIORS, PRICES, PRICES + region, AVAILABILITIES, AVAILABILITIES + region}
+        chains = list(map(view.get_chain, names))
+        revision, state = self._regions.get(region, (0, None))
+        if (
+            not state
+            or encoder.revision < revision
+            or (self._item_set and self._has_changes(chains, revision))
+        ):
+            state = self._read_campaigns(encoder, chains)
+        self._regions[region] = encoder.revision, state
+        return state
+
+    def _has_changes(self, chains: Sequence[TableChain], since_revision: int) -> bool:
+        changes = (each.list_keys(since_revision) for each in chains)
+        return any(
+            len(keys) > _MAX_COMPARED_COUNT or not self._item_set.isdisjoint(keys.tolist())
+            for keys in changes
         )
-        table = np.stack(
-            [view.get_chain(name).get_rows(numbers, REVISION_DTYPE)["revision"] for name in names]
-        )
+
+    def _read_campaigns(self, encoder: FrameEncoder, chains: Sequence[TableChain]) -> RegionCampaigns:
+        numbers = np.array(list(chain(*self._item_numbers)), "<u4")
+        parts = list(starmap(slice, pairwise(accumulate(map(len, self._item_numbers), initial=0))))
+        is_visible = encoder.view.get_availabilities(encoder.region, numbers) != Availability.HIDDEN
+        table = np.stack([each.get_rows(numbers, REVISION_DTYPE)["revision"] for each in chains])
         item_revisions = table.max(axis=0).tolist()
         last_revisions = [
             max(item_revisions[part], default=0) if campaign.action != "bury" else 0
-            for part, (_, campaign) in zip(self._parts, self._campaigns, strict=True)
+            for part, (_, campaign) in zip(parts, self._campaigns, strict=True)
         ]
-        item_numbers = tuple(numbers[part][is_visible[part]].tobytes() for part in self._parts)
+        item_numbers = tuple(numbers[part][is_visible[part]].tobytes() for part in parts)
         # Variants recognize unchanged lists by their identity.
-        state = next((each for each in self._regions.values() if each.item_numbers == item_numbers), None)
-        if state is None:
-            pairs = zip(self._campaigns, item_numbers, strict=True)
-            rules = [_create_rule(*campaign, each) for campaign, each in pairs]
-            state = _RegionCampaigns(
-                item_numbers, rules, [compute_digest(encode_frame(rule)) for rule in rules]
-            )
-        state = self._regions[region] = state._replace(
-            catalog_revision=encoder.revision, last_revisions=last_revisions
-        )
-        return state
+        for _, state in self._regions.values():
+            if state.item_numbers == item_numbers:
+                return state._replace(last_revisions=last_revisions)
+        rules = [
+            _create_rule(*each, numbers) for each, numbers in zip(self._campaigns, item_numbers, strict=True)
+        ]
+        digests = [compute_digest(encode_frame(rule)) for rule in rules]
+        return RegionCampaigns(item_numbers, rules, digests, last_revisions)
 
-    def join_promoted_items(self, state: _RegionCampaigns, indexes: Sequence[int]) -> bytes:
+    def join_promoted_items(self, state: RegionCampaigns, indexes: Sequence[int]) -> bytes:
         """They form a second, small library. An item may repeat."""
         return b"".join(
             state.item_numbers[each] for each in indexes if self._campaigns[each][1].action != "bury"
         )
 
-    def get_updates(self, encoder: FrameEncoder, indexes: tuple[int, ...], since_revision: int) -> bytes:
-        """Return the field with what changed after `since_revision`; for 0, with every promoted item."""
-        state = self._regions[encoder.region]
+    def get_promoted_items(
+        self, encoder: FrameEncoder, state: RegionCampaigns, indexes: Sequence[int]
+    ) -> PromotedItems:
         last_revision = max([state.last_revisions[index] for index in indexes], default=0)
-        numbers = self.join_promoted_items(state, indexes)
-        library_key = encoder.region, numbers
-        library = self._libraries.get(library_key)
-        if library is None or library.last_revision != last_revision:
+        key = encoder.region, self.join_promoted_items(state, indexes)
+        if (library := self._libraries.get(key)) is None or library.last_revision != last_revision:
             if len(self._libraries) >= _MAX_LIBRARY_COUNT:
                 del self._libraries[next(iter(self._libraries))]
-            library = self._libraries[library_key] = _read_promoted_items(encoder, numbers, last_revision)
-        key = library_key, last_revision, bisect_right(library.change_revisions, since_revision)
-        if key not in self._updates:
-            changed_slots = find_changed_slots(library.slot_revisions, since_revision)
-            frames = replace(encoder, plan=library.plan).encode_overlay(
-                changed_slots, MAX_RESPONSE_BYTES, _MAX_PROMOTED_TEXT_BYTES
-            )
-            while self._update_bytes > _MAX_CACHED_BYTES:
-                self._update_bytes -= ENTRY_BYTES + len(self._updates.pop(next(iter(self._updates))))
-            self._updates[key] = encode_fields(SyncResponse, promoted_updates=frames.content)
-            self._update_bytes += ENTRY_BYTES + len(self._updates[key])
-        return self._updates[key]
+            library = self._libraries[key] = PromotedItems(encoder, key[1], last_revision)
+        return library
 
 
 def _list_distinct_items(item_numbers: bytes) -> NDArray[np.uint32]:
     return np.unique(np.frombuffer(item_numbers, "<u4"))
-
-
-def _read_promoted_items(encoder: FrameEncoder, item_numbers: bytes, last_revision: int) -> _PromotedItems:
-    numbers = _list_distinct_items(item_numbers)
-    plan, changes = Plan(numbers, np.ones(len(numbers), np.uint64)), list(Change)[: Change.RELATED]
-    revisions = replace(encoder, plan=plan).read_slot_revisions(plan.sorted_slots, None, changes)
-    return _PromotedItems(last_revision, plan, revisions, np.unique(revisions).tolist())
 
 
 def _create_rule(name: str, campaign: Campaign, item_numbers: bytes) -> CampaignRule:
@@ -173,32 +183,29 @@ class FeedVariant:
         self._digested_numbers: tuple[bytes, ...] | None = None
         self._digest = b""
 
-    def follow_catalog(self, encoder: FrameEncoder, orders: OrderIndex) -> tuple[bytes, int]:
-        """Return the digest of its rules, and the revision at which its promoted items last changed."""
-        state, indexes = self._campaigns.follow_catalog(encoder, orders), self.campaign_indexes
+    def get_digest(self, state: RegionCampaigns) -> bytes:
+        """Return that of its rules, which is empty if it has none."""
         if self._has_rules and state.item_numbers is not self._digested_numbers:
-            digests = [self._arm_digest, *map(state.rule_digests.__getitem__, indexes)]
+            digests = [self._arm_digest, *map(state.rule_digests.__getitem__, self.campaign_indexes)]
             self._digest = compute_digest(b"".join(digests))[:RULES_DIGEST_SIZE]
             self._digested_numbers = state.item_numbers
-        return self._digest, max([state.last_revisions[index] for index in indexes], default=0)
+        return self._digest
 
-    def encode_rules(self, encoder: FrameEncoder, orders: OrderIndex) -> bytes:
-        state = self._campaigns.follow_catalog(encoder, orders)
+    def encode_rules(self, state: RegionCampaigns) -> bytes:
         promoted_items = self._campaigns.join_promoted_items(state, self.campaign_indexes)
         rules = msgspec.structs.replace(
             self._arm_rules,
-            digest=self.follow_catalog(encoder, orders)[0],
+            digest=self.get_digest(state),
             revision=self.revision,
             campaigns=tuple(state.rules[index] for index in self.campaign_indexes),
             promoted_item_count=len(_list_distinct_items(promoted_items)),
         )
         return encode_fields(SyncResponse, rules=rules)
 
-    def get_updates(self, encoder: FrameEncoder, since_revision: int) -> bytes:
-        return self._campaigns.get_updates(encoder, self.campaign_indexes, since_revision)
-
 
 class VariantSource(Protocol):
+    campaigns: CampaignTracker
+
     @property
     def experiments(self) -> Sequence[Experiment]:
         """The running ones."""
@@ -220,7 +227,8 @@ class SingleVariant:
     segment_codes: Sequence[int] = ()
 
     def __init__(self) -> None:
-        self._variant = FeedVariant(NO_RULES, 0, CampaignTracker({}), (), (), b"")
+        self.campaigns = CampaignTracker({})
+        self._variant = FeedVariant(NO_RULES, 0, self.campaigns, (), (), b"")
 
     def get_variant(
         self, arm_digits: int, arm_code: int, segment_code: int | None, region: str

@@ -1,9 +1,13 @@
 """The items that last became unavailable or were repriced in a region, for tiles outside the library."""
 
+from functools import lru_cache
+
 import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.candidates.fields import ResponseField
 from splitrank.candidates.layout import Fragment, Library, Workspace
+from splitrank.catalog.segments import TableChain
 from splitrank.catalog.view import AVAILABILITIES, PRICES, REVISION_DTYPE, Availability, CatalogView
 from splitrank.compilation import kernel
 from splitrank.compilation.buffers import write_bytes, write_field_prefix, write_integer_field, write_slice
@@ -12,6 +16,7 @@ from splitrank.compilation.integers import bisect_right, get_integer
 from splitrank.compilation.memory import SPAN, Record, define_record, view_array
 from splitrank.protocol.integers import encode_rice_list
 from splitrank.protocol.messages import MAX_EARLIER_WITHDRAWAL_COUNT, MAX_WITHDRAWAL_COUNT, SyncResponse
+from splitrank.protocol.tables import compute_slot_gaps
 from splitrank.protocol.wire import encode_fields
 
 ITEM_NUMBER_SIZE = 4
@@ -19,31 +24,47 @@ _MINUTE_MODULUS = 2**16 - 1
 _MAX_RECENT_MINUTES = 6  # A device that has not synced for longer has only expired tiles.
 # The items from `latest_index` on fit `withdrawn_item_numbers`.
 _WITHDRAWALS = define_record("latest_index", revisions=SPAN, item_numbers=SPAN)
+_NO_REVISIONS, _NO_ITEMS = np.zeros(1, np.int64), np.zeros(0, "<u4")
 
 
 class WithdrawalList:
     """Every item whose price changed after a start revision, or that is unavailable after such a change."""
 
-    def __init__(self, region: str) -> None:
-        self._region = region
-        self._followed_revision = 0
-        self._revisions = np.zeros(1, np.int64)  # The start revision, and then each item's, ascending.
-        self._item_numbers = np.zeros(0, "<u4")
-        self._latest_index = 0
-        self.record = Record(_WITHDRAWALS, revisions=self._revisions, item_numbers=self._item_numbers)
+    def __init__(
+        self,
+        region: str,
+        followed_revision: int = 0,
+        revisions: NDArray[np.int64] = _NO_REVISIONS,
+        item_numbers: NDArray[np.uint32] = _NO_ITEMS,
+    ) -> None:
+        """`revisions` are ascending: the start revision, and then that of each of `item_numbers`."""
+        self._region, self._followed_revision = region, followed_revision
+        self._revisions, self._item_numbers = revisions, item_numbers
+        latest_start_revision = revisions[max(len(item_numbers) - MAX_WITHDRAWAL_COUNT, 0)]
+        self._latest_index = int(revisions.searchsorted(latest_start_revision, "right")) - 1
+        self.record = Record(
+            _WITHDRAWALS, latest_index=self._latest_index, revisions=revisions, item_numbers=item_numbers
+        )
 
-    def follow_view(self, view: CatalogView) -> None:
+    def follow_view(self, view: CatalogView) -> "WithdrawalList":
+        """Return the list as of `view`."""
         region, since_revision = self._region, self._followed_revision
         prefixes = (AVAILABILITIES, PRICES)
         chains = [view.get_chain(prefix + suffix) for prefix in prefixes for suffix in ("", region)]
         if (last_revision := max(chain.max_revision for chain in chains)) <= since_revision:
-            return
+            return self
         start_revision = int(self._revisions[0])
         if not since_revision:  # Every price has changed for a device before the oldest one.
             tables = (chain.tables[0] for chain in chains[2:] if chain.tables)
             start_revision = min((int(table.columns["revision"].min()) for table in tables), default=0)
         if view.dropped_removal_revision > since_revision:
             start_revision = max(start_revision, view.dropped_removal_revision)
+        start_revision = (
+            _skip_old_prices(
+                chains[3] if chains[3].tables else chains[2], max(since_revision, start_revision)
+            )
+            or start_revision
+        )
         changed_numbers = [
             view.list_changed_items(each, region, max(since_revision, start_revision)) for each in prefixes
         ]
@@ -59,23 +80,33 @@ class WithdrawalList:
         order = np.argsort(revisions, kind="stable")
         start_revision = int(revisions[order[:-MAX_EARLIER_WITHDRAWAL_COUNT]].max(initial=start_revision))
         order = order[revisions[order] > start_revision]
-        self._item_numbers = numbers[order].astype("<u4")
-        self._revisions = np.append(start_revision, revisions[order])
-        latest_start_revision = self._revisions[max(len(order) - MAX_WITHDRAWAL_COUNT, 0)]
-        self._latest_index = int(self._revisions.searchsorted(latest_start_revision, "right")) - 1
-        self._followed_revision = last_revision
-        self.record.set_fields(
-            latest_index=self._latest_index, revisions=self._revisions, item_numbers=self._item_numbers
-        )
+        revisions = np.append(start_revision, revisions[order])
+        return WithdrawalList(region, last_revision, revisions, numbers[order].astype("<u4"))
 
     def encode_earlier_fields(self, index: int) -> bytes:
         """Return the fields for the items from `index` on that `withdrawn_item_numbers` has no room for."""
-        numbers = np.sort(self._item_numbers[index : self._latest_index]).astype(np.int64)
-        return encode_fields(
-            SyncResponse,
-            earlier_withdrawals=encode_rice_list(np.diff(numbers, prepend=-1) - 1),
-            earlier_withdrawal_start_revision=int(self._revisions[index]),
-        )
+        numbers = np.sort(self._item_numbers[index : self._latest_index])
+        return _encode_earlier_fields(numbers.tobytes(), int(self._revisions[index]))
+
+
+def _skip_old_prices(chain: TableChain, since_revision: int) -> int:
+    """Return a later revision that more items follow than a list holds, or 0. It saves reading those."""
+    for table in reversed(chain.tables):
+        if table.max_revision > since_revision and len(table.keys) > MAX_EARLIER_WITHDRAWAL_COUNT:
+            revisions = table.columns["revision"][table.columns["revision"] > since_revision]
+            if len(revisions) > MAX_EARLIER_WITHDRAWAL_COUNT:
+                return int(np.sort(revisions, kind="stable")[-MAX_EARLIER_WITHDRAWAL_COUNT - 1])
+    return 0
+
+
+@lru_cache(maxsize=64)  # Regions mostly have the same changes.
+def _encode_earlier_fields(item_numbers: bytes, start_revision: int) -> bytes:
+    gaps = compute_slot_gaps(np.frombuffer(item_numbers, "<u4"))
+    return encode_fields(
+        SyncResponse,
+        earlier_withdrawals=encode_rice_list(gaps),
+        earlier_withdrawal_start_revision=start_revision,
+    )
 
 
 @kernel

@@ -139,7 +139,7 @@ class VariantSelector:
         self.segment_codes = sorted(self._segments)
         self._variants: dict[tuple[int, int, str | None, str], FeedVariant] = {}
         self._regions = {name for each in served.settings.campaigns.values() for name in each.regions}
-        self._campaigns = CampaignTracker(served.settings.campaigns)
+        self.campaigns = CampaignTracker(served.settings.campaigns)
 
     def get_variant(
         self, arm_digits: int, arm_code: int, segment_code: int | None, region: str
@@ -199,5 +199,5 @@ class VariantSelector:
         )
         excluded_sources = {source for arm in arms.values() for source in arm.excluded_sources}
         return FeedVariant(
-            rules, settings.revision, self._campaigns, campaign_indexes, excluded_sources, switch_fields
+            rules, settings.revision, self.campaigns, campaign_indexes, excluded_sources, switch_fields
         )
