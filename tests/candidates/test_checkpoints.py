@@ -85,3 +85,17 @@ async def test_queue_takes_vectors_first_and_skips_replaced_checkpoints(monkeypa
     await asyncio.gather(*futures)
     expected_kinds = [PackKind.VECTORS, PackKind.DETAILS, PackKind.BLOCKS]
     assert [key[:2] for key in encoded_keys] == [(kind, catalog.revision) for kind in expected_kinds]
+
+
+def test_regions_that_share_encodings_get_the_packs_that_each_would_encode_alone():
+    catalog = LocalCatalog(create_items(1500))
+    offers = {"DE": {"price": "9.00", "currency": "EUR", "sale_price": "8.00"}, "JP": {"available": False}}
+    catalog.apply_changes(
+        [ItemPatch("item-5", {"offers": offers}), ItemPatch("item-1400", {"regions": ("DE",)})]
+    )
+    shared = packs._Checkpoint(catalog.view.segments)
+    for kind, start, end in [(PackKind.BLOCKS, 0, 4), (PackKind.BLOCKS, 4, 16), (PackKind.VECTORS, 0, 16)]:
+        for region in ("DE", "", "JP", "DE"):
+            key = PackKey(kind, catalog.revision, catalog.feature_space, start, end, region)
+            expected = packs._encode_pack(packs._Checkpoint(catalog.view.segments), key)
+            assert packs._encode_pack(shared, key) == expected

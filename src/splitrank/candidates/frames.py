@@ -48,6 +48,7 @@ from splitrank.protocol.tables import (
 from splitrank.protocol.wire import parse_message
 
 _ROW_BYTES = 32
+_OFFER_FIELDS = "availabilities", "prices", "currencies", "sale_prices", "sale_periods", "price_schedules"
 # A pack, or the first blocks together, have SKU codes as far as their display fields fit this size.
 _MAX_TEXT_BYTES = 3_000_000
 _EMPTY_DISPLAY = PLAIN_PREFIX + b"\t" * 6
@@ -236,14 +237,14 @@ class FrameEncoder:
         return np.maximum(values, assignments) if change == Change.ITEM else values
 
     def encode_block(self, block_index: int, count: int = 1) -> Frames:
-        slots = self._list_visible_slots(block_index, count)
+        slots = self.list_visible_slots(block_index, count)
         first_count = min(len(self.plan.item_numbers), MIN_BLOCK_COUNT * BLOCK_SIZE)
         max_text_bytes = _MAX_TEXT_BYTES * min(len(slots) / max(first_count, 1), 1)
         frames = [encode_table(self.read_whole_items(slots, max_text_bytes))] if len(slots) else []
         return self._join_frames(frames, slots)
 
     def encode_vectors(self, block_index: int, count: int = 1) -> Frames:
-        return self.encode_slot_vectors(self._list_visible_slots(block_index, count))
+        return self.encode_slot_vectors(self.list_visible_slots(block_index, count))
 
     def encode_slot_vectors(self, slots: IndexArray) -> Frames:
         vectors = self._get_vectors(self.plan.item_numbers[slots])
@@ -259,6 +260,16 @@ class FrameEncoder:
             message.vectors = self._get_vectors(frames.item_numbers)["vectors"].tobytes()
             content = create_frame(message.SerializeToString()) + content[end:]
         return frames._replace(content=content, feature_space=self.feature_space)
+
+    def replace_offers(self, frame: bytes, slots: IndexArray) -> bytes:
+        """Return the `frame` of another region's whole items in `slots` as this region would encode it."""
+        message = parse_message(read_frame(frame)[0], "ItemTable")
+        for name in _OFFER_FIELDS:
+            message.ClearField(name)
+        message.MergeFromString(
+            read_frame(encode_table(ItemTable(row_count=len(slots), **self._get_offers(slots))))[0]
+        )
+        return create_frame(message.SerializeToString())
 
     def encode_overlay(
         self, changed: ChangedSlots, max_item_bytes: int, max_text_bytes: int = _MAX_TEXT_BYTES
@@ -292,9 +303,7 @@ class FrameEncoder:
 
     def read_whole_items(self, slots: IndexArray, max_text_bytes: float = np.inf) -> ItemTable:
         item_numbers = self.plan.item_numbers[slots]
-        columns = self._get_item_columns(item_numbers, max_text_bytes)
-        if not (is_available := self.get_availabilities(slots) == Availability.AVAILABLE).all():
-            columns["availabilities"] = is_available
+        columns = self._get_item_columns(item_numbers, max_text_bytes) | self._get_offers(slots)
         if self.has_related_items:
             columns["related_slots"] = self._get_related_slots(item_numbers)
         return _create_table(slots, **columns)
@@ -330,7 +339,7 @@ class FrameEncoder:
     def select_visible(self, slots: IndexArray) -> IndexArray:
         return slots[self.get_availabilities(slots) != Availability.HIDDEN] if len(slots) else slots
 
-    def _list_visible_slots(self, block_index: int, count: int) -> IndexArray:
+    def list_visible_slots(self, block_index: int, count: int) -> IndexArray:
         end = min((block_index + count) * BLOCK_SIZE, len(self.plan.item_numbers))
         return self.select_visible(np.arange(block_index * BLOCK_SIZE, end))
 
@@ -363,8 +372,14 @@ class FrameEncoder:
             "displays": displays,
             "priors": self.view.get_priors(item_numbers),
             **self._get_vectors(item_numbers),
-            **self._get_prices(item_numbers, has_defaults=True),
         }
+
+    def _get_offers(self, slots: IndexArray) -> dict[str, Any]:
+        """Return the _OFFER_FIELDS of whole rows."""
+        columns = self._get_prices(self.plan.item_numbers[slots], has_defaults=True)
+        if not (is_available := self.get_availabilities(slots) == Availability.AVAILABLE).all():
+            columns["availabilities"] = is_available
+        return columns
 
     def _get_vectors(self, item_numbers: ItemNumbers) -> dict[str, Any]:
         rows = self.view.get_chain(VECTORS + self.feature_space.hex()).get_rows(item_numbers, VECTOR_DTYPE)

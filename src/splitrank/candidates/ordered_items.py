@@ -5,6 +5,7 @@ from typing import Annotated, Any
 from weakref import WeakKeyDictionary
 
 import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.candidates.layout import MAX_ORDERED_ITEM_COUNT
 from splitrank.catalog.segments import Table, merge_tables
@@ -26,6 +27,7 @@ _ORDER_INDEX = define_record(new_keys=SPAN, old_keys=SPAN, new_skus=SPAN, old_sk
 _SEARCH = define_record(orders=SPAN, keys=SPAN, item_numbers=SPAN)
 
 _key_tables: WeakKeyDictionary[Table, Record] = WeakKeyDictionary()
+_first_entries: WeakKeyDictionary[Table, NDArray[np.uint32]] = WeakKeyDictionary()  # Of a snapshot's keys.
 _EMPTY_TABLE = Table(np.zeros(0, np.uint64), {"item_number": np.zeros(0, np.uint32)})
 
 
@@ -47,6 +49,12 @@ def _index_keys(tables: Sequence[Table]) -> Record:
     return _key_tables[table]
 
 
+def _store_categories(items: NDArray[np.uint32], table: Table) -> None:
+    items[table.columns["item_number"]] = (
+        table.columns["category"].astype(np.uint32) << _FLAG_BITS | _IS_KNOWN
+    )
+
+
 class OrderIndex:
     """Immutable. Kernels take `record` as `orders`."""
 
@@ -55,10 +63,14 @@ class OrderIndex:
         key_tables, sku_tables, removal_tables, derived_tables, supplied_tables = self.sources
         item_count = max((int(table.columns["item_number"].max()) + 1 for table in key_tables), default=0)
         items = np.zeros(item_count, np.uint32)  # One read replaces the cache misses of several bisections.
-        for table in key_tables:
-            items[table.columns["item_number"]] = (
-                table.columns["category"].astype(np.uint32) << _FLAG_BITS | _IS_KNOWN
-            )
+        for table in key_tables[:1]:
+            if table not in _first_entries:
+                entries = np.zeros(int(table.columns["item_number"].max()) + 1, np.uint32)
+                _store_categories(entries, table)
+                _first_entries[table] = entries
+            items[: len(_first_entries[table])] = _first_entries[table]
+        for table in key_tables[1:]:
+            _store_categories(items, table)
         for flag, tables in (
             (_HAS_RELATED_ITEMS, [*derived_tables, *supplied_tables]),
             (_IS_REMOVED, removal_tables),

@@ -7,16 +7,18 @@ older part changes seldom, so they agree on a checkpoint although they are at di
 import asyncio
 import re
 from enum import IntEnum
-from functools import partial
+from functools import cached_property, partial
 from typing import NamedTuple
 
 from splitrank.candidates.change_counts import round_start
 from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
 from splitrank.candidates.frames import Change, FrameEncoder, Plan, deflate_vectors, find_changed_slots
 from splitrank.candidates.overlays import ENTRY_BYTES
+from splitrank.candidates.steps import has_default_plan
 from splitrank.catalog.segments import Segment
 from splitrank.catalog.view import (
     COMPACTION,
+    DEFAULT_REGION,
     DICTIONARY,
     ITEMS,
     PAGES,
@@ -148,23 +150,56 @@ def list_checkpoints(view: CatalogView) -> dict[int, list[Segment]]:
     return dict(reversed(checkpoints.items()))
 
 
-def _encode_pack(view: CatalogView, key: PackKey) -> Pack:
-    plan = Plan(*view.get_plan(key.region))
-    encoder = FrameEncoder(view, key.revision, key.region, key.feature_space, plan, omits_buckets=True)
-    block_count = min(key.block_count, plan.block_count)
+class _Checkpoint:
+    """Its packs are encoded in threads. The regions with the default plan share all but their offers."""
+
+    def __init__(self, segments: list[Segment]) -> None:
+        self.view = CatalogView(segments)
+        # By the key without its region, the visible slots and the content of the first such pack.
+        self._shared_packs: dict[PackKey, tuple[bytes, bytes]] = {}
+
+    @cached_property
+    def _default_plan(self) -> Plan:
+        return Plan(*self.view.get_plan(DEFAULT_REGION))
+
+    def create_encoder(self, key: PackKey) -> FrameEncoder:
+        is_default = has_default_plan(self.view, key.region)
+        plan = self._default_plan if is_default else Plan(*self.view.get_plan(key.region))
+        return FrameEncoder(self.view, key.revision, key.region, key.feature_space, plan, omits_buckets=True)
+
+    def encode_blocks(self, encoder: FrameEncoder, key: PackKey, count: int) -> bytes:
+        if not len(slots := encoder.list_visible_slots(key.start, count)):
+            return b""
+        shared_key = key._replace(region="")
+        shared_packs = self._shared_packs if has_default_plan(self.view, key.region) else {}
+        shared_slots, content = shared_packs.get(shared_key, (b"", b""))
+        if shared_slots == compute_digest(slots.tobytes()):
+            return encoder.replace_offers(content, slots) if key.kind == PackKind.BLOCKS else content
+        encode = encoder.encode_block if key.kind == PackKind.BLOCKS else encoder.encode_vectors
+        content = deflate_vectors(encode(key.start, count).content)
+        shared_packs[shared_key] = compute_digest(slots.tobytes()), content
+        return content
+
+    def has_segments(self, segments: list[Segment]) -> bool:
+        return list(map(id, segments)) == list(map(id, self.view.segments))
+
+
+def _encode_pack(checkpoint: _Checkpoint, key: PackKey) -> Pack:
+    encoder = checkpoint.create_encoder(key)
+    block_count = max_block_count = min(key.block_count, encoder.plan.block_count)
     if key.kind == PackKind.DETAILS:
-        revisions = encoder.read_slot_revisions(plan.sorted_slots)
+        revisions = encoder.read_slot_revisions(encoder.plan.sorted_slots)
         revisions[Change.LOST_RELATIVE] = revisions[Change.RELATED]  # Offers delete those related slots.
         changed = find_changed_slots(revisions, max(key.start, encoder.first_revision), block_count)
         no_slots = changed.items[:0]
         frames = encoder.encode_overlay(
             changed._replace(availabilities=no_slots, prices=no_slots), MAX_PACK_BYTES
         )
+        content = deflate_vectors(frames.content) if len(frames.item_numbers) else frames.content
+        max_block_count = frames.max_block_count
     else:
-        encode = encoder.encode_block if key.kind == PackKind.BLOCKS else encoder.encode_vectors
-        frames = encode(key.start, block_count - key.start)
-    content = deflate_vectors(frames.content) if len(frames.item_numbers) else frames.content
-    is_usable = len(content) <= MAX_PACK_BYTES and frames.max_block_count >= block_count
+        content = checkpoint.encode_blocks(encoder, key, block_count - key.start)
+    is_usable = len(content) <= MAX_PACK_BYTES and max_block_count >= block_count
     content = content if is_usable else b""
     reference = PackReference(key.format_name(), compute_digest(content), len(content))
     field = encode_fields(SyncResponse, packs=(reference,))
@@ -181,7 +216,7 @@ _ENCODING_ORDER: tuple[int, ...] = (
 class _EncodingQueue:
     def __init__(self) -> None:
         self.budget = EncodingBudget(_MAX_TIME_FRACTION)
-        self.views: dict[PackKey, CatalogView] = {}  # In the order of arrival.
+        self.checkpoints: dict[PackKey, _Checkpoint] = {}  # In the order of arrival.
         self.task: asyncio.Task[None] | None = None
 
 
@@ -196,6 +231,7 @@ class PackStore:
         self._catalog_id = b""
         self._checkpoints: dict[int, list[Segment]] = {}
         self._retained: dict[int, tuple[float, list[Segment]]] = {}  # With the time of expiry.
+        self._current: _Checkpoint | None = None  # That of `revision`.
         self._packs: dict[PackKey, Pack] = {}  # The least recently used is first.
         self._byte_count = 0
         self._pending: dict[PackKey, asyncio.Future[None]] = {}
@@ -206,14 +242,19 @@ class PackStore:
         if catalog_id != self._catalog_id:
             self._catalog_id, self._byte_count = catalog_id, 0
             self._checkpoints, self._retained, self._packs = {}, {}, {}
+            self._current = None
             for key in list(self._pending):
                 self._end_encoding(key)
         previous, now = self._checkpoints.get(self.revision), get_monotonic_time()
         if previous:
             self._retained[self.revision] = now + RETENTION_SECONDS, previous
         self._checkpoints, self._regions = list_checkpoints(view), view.named_regions | {""}
-        self.revision = next(iter(self._checkpoints))
-        for key in list(self._queues[True].views):
+        previous_revision, (self.revision, segments) = self.revision, next(iter(self._checkpoints.items()))
+        if not (
+            self._current and self.revision == previous_revision and self._current.has_segments(segments)
+        ):
+            self._current = _Checkpoint(segments)
+        for key in list(self._queues[True].checkpoints):
             if key.revision != self.revision and key not in self._downloaded_keys:  # No response lists it.
                 self._end_encoding(key)
         self.release_expired_checkpoints()
@@ -243,18 +284,23 @@ class PackStore:
             self._packs[key] = pack
             return pack
         if key not in self._pending:
-            view = CatalogView(self._get_segments(key.revision))
+            checkpoint = self._current
+            if not checkpoint or key.revision != self.revision:
+                checkpoint = _Checkpoint(self._get_segments(key.revision))
             if (
                 key.region not in self._regions
-                or not view.get_chain(VECTORS + key.feature_space.hex()).tables
+                or not checkpoint.view.get_chain(VECTORS + key.feature_space.hex()).tables
             ):
                 return None
             if not self._budget.executor:
-                return self._add_pack(key, _encode_pack(view, key))
+                return self._add_pack(key, _encode_pack(checkpoint, key))
             if len(self._pending) >= _MAX_PENDING_COUNT << has_token:
                 raise RefusalError(RefusalCode.OVERLOADED, "too many packs are being encoded")
             queue = self._queues[has_token]
-            self._pending[key], queue.views[key] = asyncio.get_running_loop().create_future(), view
+            self._pending[key], queue.checkpoints[key] = (
+                asyncio.get_running_loop().create_future(),
+                checkpoint,
+            )
             if queue.task is None or queue.task.done():
                 queue.task = asyncio.create_task(self._drain_queue(queue))
         if not has_token:
@@ -264,16 +310,18 @@ class PackStore:
     def _end_encoding(self, key: PackKey, error: Exception | None = None) -> None:
         self._downloaded_keys.discard(key)
         for queue in self._queues:
-            queue.views.pop(key, None)
+            queue.checkpoints.pop(key, None)
         if not (future := self._pending.pop(key)).done():
             future.set_exception(error) if error else future.set_result(None)
 
     async def _drain_queue(self, queue: _EncodingQueue) -> None:
-        while queue.views:
+        while queue.checkpoints:
             await asyncio.sleep(queue.budget.get_wait_seconds())
-            if not (key := min(queue.views, key=lambda key: _ENCODING_ORDER.index(key.kind), default=None)):
+            if not (
+                key := min(queue.checkpoints, key=lambda key: _ENCODING_ORDER.index(key.kind), default=None)
+            ):
                 return
-            future, encode = self._pending[key], partial(_encode_pack, queue.views.pop(key), key)
+            future, encode = self._pending[key], partial(_encode_pack, queue.checkpoints.pop(key), key)
             try:
                 pack = await asyncio.to_thread(queue.budget.run_encoding, encode)
             except Exception as error:

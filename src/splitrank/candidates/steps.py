@@ -58,7 +58,7 @@ class LibraryStep(NamedTuple):
         return np.stack([row[slots] for row in self.slot_revisions])
 
 
-def _has_default_plan(view: CatalogView, region: str) -> bool:
+def has_default_plan(view: CatalogView, region: str) -> bool:
     """A region that has returned to the default plan has its items, but other revisions."""
     return not (view.get_plan_region(region) or view.get_chain(RETIREMENTS + region).tables)
 
@@ -82,7 +82,7 @@ def read_library(
     view: CatalogView, revision: int, region: str, feature_space: bytes, default: LibraryStep | None = None
 ) -> LibraryStep:
     """`default` is the default region's step at `view`. A region with its plan shares its memory."""
-    default = default if _has_default_plan(view, region) else None
+    default = default if has_default_plan(view, region) else None
     plan = default.encoder.plan if default else Plan(*view.get_plan(region))
     encoder, slots = FrameEncoder(view, revision, region, feature_space, plan), plan.sorted_slots
     if default:
@@ -128,7 +128,7 @@ def compute_step(
     _, previous, categories, revisions, *_ = last_step
     region, plan = previous.region, previous.plan
     encoder = FrameEncoder(view, revision, region, previous.feature_space, plan)
-    default = default if _has_default_plan(view, region) else None
+    default = default if has_default_plan(view, region) else None
     has_new_plan = view.get_plan_revision(region) > previous.revision
     if default and not has_new_plan and (step := _share_default_step(last_step, encoder, default)):
         return step

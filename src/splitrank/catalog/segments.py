@@ -22,6 +22,7 @@ PENDING_REVISION = 2**63
 _HEADER_LENGTH = struct.Struct("<Q")
 _ALIGNMENT = 8  # NumPy copies a whole unaligned array before it searches it.
 _JOIN_BATCH_SIZE = 10_000
+_MIN_SORTED_KEY_COUNT = 512  # A search for ascending keys is several times as fast.
 
 Keys = NDArray[np.unsignedinteger]
 
@@ -165,6 +166,8 @@ class TableChain:
     def _locate_rows(self, keys: NDArray[np.integer]) -> Iterator[tuple[Table, IndexArray, IndexArray]]:
         """Yield each table with the indexes of the `keys` whose newest row it has, and of those rows."""
         key_indexes = np.arange(len(keys))
+        if len(keys) >= _MIN_SORTED_KEY_COUNT and len(self.tables) > 1:
+            keys = keys.take(key_indexes := keys.argsort())
         for table in reversed(self.tables):
             if int(table.keys[-1]) == len(table.keys) - 1:  # Without gaps, each key is its own index.
                 row_indexes = keys.astype(np.intp)
