@@ -425,6 +425,8 @@ def test_regions_that_differ_in_one_price_share_their_memory_and_their_encodings
         client.cache.create_request(b""),
         create_model(catalog.feature_space),
     )
+    catalog.answer_sync(request, create_claims(), model)  # This creates the snapshot, whose size is fixed.
+    encodings.clear()
     tracemalloc.start()
     for region in regions:
         regional_request = msgspec.structs.replace(request, library_id=request.library_id + region.encode())

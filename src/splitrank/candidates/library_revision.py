@@ -68,11 +68,11 @@ class LibraryRevision:
         self.is_available: MaskArray = np.zeros(MAX_BLOCK_COUNT * BLOCK_SIZE, np.bool_)
         self.price_codes: NDArray[np.int64] = np.zeros(len(plan.item_numbers), np.int64)
         offer_slots = self._follow_offers(previous, caches.price_codes)
-        # Those whose item or availability has changed.
-        self.restocked_slots: IndexArray = offer_slots
+        # Those whose item or availability has changed since `previous`.
+        self.changed_stock_slots: IndexArray = np.zeros(0, np.intp)
         if previous:
             is_assigned = plan.revisions[offer_slots] > previous.step.encoder.revision
-            self.restocked_slots = offer_slots[
+            self.changed_stock_slots = offer_slots[
                 is_assigned | (self.is_available != previous.is_available)[offer_slots]
             ]
         is_available = self.is_available[: len(plan.item_numbers)]
