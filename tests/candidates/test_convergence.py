@@ -21,7 +21,7 @@ from splitrank.candidates.replica import CatalogReplica
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.device.cache import apply_sync_response
 from splitrank.device.library import TEXT_NAMES
-from splitrank.protocol.displays import decode_fields
+from splitrank.protocol.displays import decode_display
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_PACK_BYTES
 from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.store.sqlite import SqliteStore
@@ -194,7 +194,7 @@ async def test_offers_are_always_current_and_the_library_converges(seed, tmp_pat
     monkeypatch.setattr(
         "splitrank.candidates.pack_listing._MAX_BACKLOG_BYTES", 60_000 if seed % 3 else 10_000
     )
-    monkeypatch.setattr("splitrank.device.library.decode_fields", lru_cache(maxsize=None)(decode_fields))
+    monkeypatch.setattr("splitrank.device.library.decode_display", lru_cache(maxsize=None)(decode_display))
     for name, value in SMALL_LIMITS.items():
         monkeypatch.setattr(f"splitrank.{name}", value)
     shop, backups, counts = Shop(rng, tmp_path), {}, Counter()
