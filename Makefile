@@ -11,7 +11,7 @@ export SPLITRANK_KERNEL_CACHE ?= $(CURDIR)/src/splitrank/compilation/__pycache__
 unexport PYTHONDONTWRITEBYTECODE
 # A test needs more than one core on average. Unlike pytest's own count of the cores, nproc respects the CPU affinity.
 export PYTEST_XDIST_AUTO_NUM_WORKERS ?= $(shell echo $$((($$(env -u OMP_NUM_THREADS nproc) * 2 + 1) / 3)))
-COMPILE_KERNELS := python -m splitrank.compilation splitrank.gateway.worker
+COMPILE_KERNELS := python -m splitrank.compilation splitrank.gateway.worker splitrank.aggregation.service
 PARALLEL := --numprocesses auto --dist worksteal
 
 .PHONY: install demo example-app test test-lowest test-prerequisites test-procedures test-quick test-react-native test-seeds test-store test-typescript test-upgrade test-generator lint bench bench-setup etcd go kernels kotlin nginx promtool schema
@@ -29,7 +29,7 @@ kernels: .venv/installed-dev
 	.venv/bin/$(COMPILE_KERNELS) fixtures.kernels
 
 # What several test targets share, so that they can then run at once.
-test-prerequisites: kernels sdk/typescript/node_modules/.package-lock.json etcd go nginx promtool
+test-prerequisites: kernels sdk/typescript/node_modules/.package-lock.json etcd go kotlin nginx promtool
 
 test-quick: kernels etcd
 	.venv/bin/pytest $(PARALLEL) --maxprocesses 24 -m 'not slow' $(ARGS)
@@ -46,6 +46,7 @@ sdk/typescript/node_modules/.package-lock.json: sdk/typescript/package-lock.json
 # With install-links in the example's .npmrc, npm packs both packages and installs the archives.
 example-app: sdk/typescript/node_modules/.package-lock.json
 	cd sdk/typescript && npm run prepack
+	cd sdk/react-native && npm run prepack
 	cd examples/expo && npm ci --no-audit --no-fund
 
 # conda-forge's kotlinc needs CONDA_PREFIX, and brings Java.
@@ -162,3 +163,5 @@ build/release-%/installed:
 	$(PYTHON) -m venv .venv-peers/flower  # Its pinned dependencies conflict with this project's.
 	.venv-peers/flower/bin/pip install --quiet flwr==1.42.0
 	touch $@
+
+include sdk/native.mk

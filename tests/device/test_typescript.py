@@ -10,22 +10,13 @@ from pathlib import Path
 import pytest
 
 from fixtures.cluster import create_items, run_cluster
+from fixtures.conformance import VECTORS, approximate
 from sdk.conformance.evaluate import evaluate_case
-from sdk.conformance.generate import VECTORS_PATH
 from splitrank.demo.storefront.server import STATIC_DIRECTORY
 from splitrank.versions.audit import audit_version
 
 BUNDLE_PATH = STATIC_DIRECTORY / "splitrank.js"
 SDK_DIRECTORY = Path(__file__).parents[2] / "sdk" / "typescript"
-VECTORS = json.loads(VECTORS_PATH.read_text())
-
-
-def approximate(expected):
-    if isinstance(expected, dict):
-        return {key: approximate(value) for key, value in expected.items()}
-    if isinstance(expected, list):
-        return [approximate(value) for value in expected]
-    return pytest.approx(expected, abs=2e-4) if isinstance(expected, float) else expected
 
 
 @pytest.mark.parametrize("section", VECTORS)

@@ -17,12 +17,11 @@ from msgspec.structs import replace
 from playwright.async_api import expect
 
 from fixtures.browser import launch_chromium
-from fixtures.cluster import create_items, run_cluster
-from fixtures.image_host import LOOPBACK_LIMITS, draw_photo, serve_images
+from fixtures.cluster import count_uploads, create_items, run_cluster
+from fixtures.image_host import LOOPBACK_LIMITS, create_pictured_items, draw_photo, serve_images
 from fixtures.scripted_gateway import create_token
 from fixtures.waiting import wait_until
 from splitrank.previews.publishing import publish_previews
-from splitrank.versions.audit import audit_version
 
 pytestmark = [
     pytest.mark.slow,
@@ -74,16 +73,6 @@ async def bundle_script(script_name, phone_directory):
         (phone_directory / name).mkdir()
 
 
-def create_pictured_items(host, item_count):
-    return [replace(item, image=f"{host.url}/photos/{item.item_id}") for item in create_items(item_count)]
-
-
-async def count_uploads(operator):
-    await operator.publish()
-    versions = range(2, await operator.get_latest_version() + 1)
-    return sum([(await audit_version(operator.stores, each)).counted_upload_count for each in versions])
-
-
 def test_feed_takes_at_most_40_lines():
     assert len((EXPO_DIRECTORY / "App.tsx").read_text().splitlines()) <= 40
 
@@ -115,7 +104,8 @@ async def test_phone_replaces_a_corrupt_file_uploads_and_restarts_offline(tmp_pa
         if shutil.which("kotlinc") is None:
             pytest.skip("kotlinc is not on PATH")
         variables["BRIDGE_JAR"] = tmp_path / "bridge.jar"
-        sources = [*TEST_DIRECTORY.parent.rglob("UdpSockets.kt"), TEST_DIRECTORY / "SocketBridge.kt"]
+        (socket_source,) = (EXPO_DIRECTORY / "node_modules/@splitrank/react-native").rglob("UdpSockets.kt")
+        sources = [socket_source, TEST_DIRECTORY / "SocketBridge.kt"]
         await run_program("kotlinc", *sources, "-include-runtime", "-d", variables["BRIDGE_JAR"])
     await bundle_script("phone.mjs", tmp_path)
     # The next test corrupts the records file, whose loss must prevent the upload.

@@ -13,7 +13,7 @@ Pod::Spec.new do |spec|
   spec.platforms = { ios: '16.4' }
   spec.swift_version = '5.9'
   spec.static_framework = true
-  spec.source_files = '*.swift'
+  spec.source_files = '**/*.swift'
   spec.pod_target_xcconfig = { 'DEFINES_MODULE' => 'YES' }
   spec.dependency 'ExpoModulesCore'
 end

@@ -1,6 +1,5 @@
 /** UDP sockets and AES-GCM. The SDK needs a synchronous cipher, and that of expo-crypto is asynchronous. */
 
-import { gcm } from "@noble/ciphers/aes.js";
 import type { DatagramPlatform } from "@splitrank/device";
 import type { SplitRankModule } from "./native-module";
 
@@ -11,14 +10,8 @@ export const createDatagramPlatform = (
   sources: Pick<DatagramPlatform, "drawBytes" | "getNetworkName">,
 ): DatagramPlatform => ({
   ...sources,
-  encrypt: (key, nonce, plaintext, associatedData) => gcm(key, nonce, associatedData).encrypt(plaintext),
-  decrypt(key, nonce, ciphertext, associatedData) {
-    try {
-      return gcm(key, nonce, associatedData).decrypt(ciphertext);
-    } catch {
-      return undefined;
-    }
-  },
+  encrypt: (...values) => native.encrypt!(...values),
+  decrypt: (...values) => native.decrypt!(...values) ?? undefined,
   openSocket(host, port, onDatagram, onError) {
     const socketId = nextSocketId++;
     native.openSocket(socketId, host, port);

@@ -25,7 +25,9 @@ export const platform: Platform = {
   deviceOptions: {
     // Backups leave out the cache directory too, but the operating system may empty it.
     storage: new SqliteStorage(nativeModule?.getNoBackupDirectory() ?? Paths.cache.uri),
-    datagrams: nativeModule ? createDatagramPlatform(nativeModule, { drawBytes, getNetworkName }) : false,
+    datagrams: nativeModule?.encrypt
+      ? createDatagramPlatform(nativeModule, { drawBytes, getNetworkName })
+      : false,
     getRandomValues,
     isInForeground: () => AppState.currentState !== "background",
     setBackgroundTimer: nativeModule?.sleep && setNativeTimer,

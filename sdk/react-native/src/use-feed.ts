@@ -69,12 +69,10 @@ export function useFeed({ columnCount = 2, isFocused = true, surface }: FeedOpti
   useEffect(() => {
     if (!runtime || !isFocused) return;
     tracker.setPaused(true); // Discards a dwell that began before the device was open.
-    tracker.setPaused(runtime.isInBackground);
+    runtime.addTracker(tracker);
     focusedRuntime.current = runtime;
-    runtime.trackers.add(tracker);
     return () => {
-      tracker.setPaused(true);
-      runtime.trackers.delete(tracker);
+      runtime.removeTracker(tracker);
       focusedRuntime.current = undefined;
     };
   }, [runtime, isFocused]);

@@ -1,10 +1,11 @@
-// Replaces Expo and React Native in Node. SQLite is real, and so is the Kotlin code if BRIDGE_JAR is set.
+// Replaces Expo and React Native in Node. SQLite is real, and so are the Kotlin sockets if BRIDGE_JAR is set.
 import { spawn } from "node:child_process";
 import { EventEmitter } from "node:events";
 import { existsSync, rmSync, writeFileSync } from "node:fs";
 import { rm } from "node:fs/promises";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
+import { createNodePlatform } from "@splitrank/device";
 import sqlite from "node-sqlite3-wasm";
 
 const { BRIDGE_JAR, PHONE_DIRECTORY } = process.env;
@@ -27,7 +28,10 @@ export function requireOptionalNativeModule() {
       error,
     });
   });
+  const { encrypt, decrypt } = createNodePlatform(); // The pipe to the JVM is asynchronous.
   return {
+    encrypt,
+    decrypt: (...values) => decrypt(...values) ?? null,
     addListener,
     getNoBackupDirectory: () => `${PHONE_DIRECTORY}/no-backup`,
     isNetworkMetered: () => false,

@@ -11,6 +11,8 @@ const server = new DatagramServer(() => createSlate({ keptBlockCount: 1, updates
 const retry = { initialBackoffMs: 30_000, maxBackoffMs: 30_000, hedgeDelayMs: 2000, hedgeBudgetPercent: 0 };
 const [sockets, listeners] = [new Map(), new Set<Function>()];
 const nativeModule = {
+  encrypt: server.platform.encrypt,
+  decrypt: (...values) => server.platform.decrypt(...values) ?? null,
   addListener: (_, listener) => (listeners.add(listener), { remove: () => listeners.delete(listener) }),
   openSocket(socketId, host, port) {
     const onDatagram = (datagram) => listeners.forEach((listener) => listener({ socketId, datagram }));

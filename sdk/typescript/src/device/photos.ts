@@ -9,7 +9,7 @@ const CONCURRENT_DOWNLOAD_COUNT = 4;
 const TIMEOUT_MS = 20_000;
 const RETRY_DELAYS_MS = [1000, 2000, 4000];
 const MAX_PAUSE_MS = 100;
-const FULL_STORAGE_PATTERN = /QuotaExceeded|disk is full/; // From browsers and SQLite.
+const FULL_STORAGE_PATTERN = /QuotaExceeded|disk is full|No space left/; // From browsers, SQLite and ENOSPC.
 
 export interface Photo {
   mediaType: string;
@@ -49,9 +49,14 @@ export class PhotoCache {
     return cache;
   }
 
-  /** Return the photo as a data URL, or undefined if the device does not hold it. It makes no request. */
+  /** Return undefined if the device does not hold the photo. It makes no request. */
+  async readPhoto(url: string): Promise<Photo | undefined> {
+    return (await this.store.readPhoto(url)) ?? (await this.pagePhotos.get(url))?.photo;
+  }
+
+  /** Like `readPhoto`, as a data URL. */
   async readDataUrl(url: string): Promise<string | undefined> {
-    const photo = (await this.store.readPhoto(url)) ?? (await this.pagePhotos.get(url))?.photo;
+    const photo = await this.readPhoto(url);
     return photo && formatDataUrl(photo);
   }
 

@@ -26,6 +26,12 @@ class SplitRankModule : Module() {
     AsyncFunction("sleep") { delayMs: Double, promise: Promise ->
       Handler(Looper.getMainLooper()).postDelayed({ promise.resolve() }, delayMs.toLong())
     }
+    Function("encrypt") { key: ByteArray, nonce: ByteArray, plaintext: ByteArray, associatedData: ByteArray ->
+      AesGcm.encrypt(key, nonce, plaintext, associatedData)
+    }
+    Function("decrypt") { key: ByteArray, nonce: ByteArray, ciphertext: ByteArray, associatedData: ByteArray ->
+      AesGcm.decrypt(key, nonce, ciphertext, associatedData)
+    }
     Function("openSocket") { socketId: Int, host: String, port: Int -> sockets.openSocket(socketId, host, port) }
     Function("sendDatagram") { socketId: Int, datagram: ByteArray -> sockets.sendDatagram(socketId, datagram) }
     Function("closeSocket") { socketId: Int -> sockets.closeSocket(socketId) }

@@ -10,7 +10,7 @@ import kotlin.concurrent.thread
 private const val RECEIVE_BUFFER_BYTES = 1500
 
 /** Connected UDP sockets by identifier. No method blocks, and none uses Android, so a JVM can test them. */
-class UdpSockets(private val sendEvent: (Map<String, Any>) -> Unit) {
+internal class UdpSockets(private val sendEvent: (Map<String, Any>) -> Unit) {
   private val connections = ConcurrentHashMap<Int, Connection>()
 
   fun openSocket(socketId: Int, host: String, port: Int) {

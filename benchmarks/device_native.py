@@ -1,0 +1,54 @@
+"""An event's time, the first tile's time and the memory of a native host, with a full library.
+
+Run `make android-driver ios-driver`, and then: python -m benchmarks.device_native android ios
+"""
+
+import argparse
+import asyncio
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+from fixtures.cluster import create_items, run_cluster
+from fixtures.native_app import run_app
+
+ITEM_COUNT = 30_000
+EVENT_COUNT = 600
+
+
+async def measure_host(host: str, directory: Path) -> None:
+    settings = {"gateway": {"sync_interval_seconds": 1}}
+    async with run_cluster(directory / "cluster", create_items(ITEM_COUNT), settings=settings) as (
+        cluster,
+        operator,
+    ):
+        gateway_urls, token = cluster.gateway_urls, operator.issue_token("phone")
+        async with run_app(host, directory / "app") as app:
+            await app.open_device(gateway_urls, token)
+            await app.fill_library()
+            await app.call("close")
+    async with run_app(host, directory / "app", checks_jni=False) as app:
+        await app.set_state(is_in_foreground=True)
+        process = psutil.Process(app.process.pid)
+        initial_bytes, start_time = process.memory_info().rss, time.perf_counter()
+        await app.open_device(gateway_urls, token)
+        await app.call("getNextTiles", count=4)
+        first_tile_ms = 1000 * (time.perf_counter() - start_time)
+        await app.call("enableSessions")
+        median_ms, p99_ms = np.percentile(await app.call("timeEvents", count=EVENT_COUNT), [50, 99])
+        added_megabytes = (process.memory_info().rss - initial_bytes) / 1e6
+    print(
+        f"{host}: event {median_ms:.2f} ms, p99 {p99_ms:.2f} ms; first tile {first_tile_ms:.0f} ms;"
+        f" {added_megabytes:.0f} MB added"
+    )
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("hosts", nargs="+", choices=["android", "ios"])
+    for host_name in parser.parse_args().hosts:
+        with tempfile.TemporaryDirectory() as directory_name:
+            asyncio.run(measure_host(host_name, Path(directory_name)))

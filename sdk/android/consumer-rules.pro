@@ -1,0 +1,2 @@
+# engine.c finds these by name.
+-keep class splitrank.Engine { *; }

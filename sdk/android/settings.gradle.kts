@@ -1,0 +1,9 @@
+pluginManagement.repositories {
+  google()
+  gradlePluginPortal()
+}
+dependencyResolutionManagement.repositories {
+  google()
+  mavenCentral()
+}
+rootProject.name = "splitrank-android"

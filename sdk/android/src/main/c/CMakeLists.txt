@@ -1,0 +1,31 @@
+cmake_minimum_required(VERSION 3.22)
+project(splitrank C)
+
+set(QUICKJS_DIRECTORY "" CACHE PATH "The unpacked source of QuickJS 2025-04-26")
+set(quickjs_sources quickjs.c libregexp.c libunicode.c cutils.c dtoa.c)
+list(TRANSFORM quickjs_sources PREPEND ${QUICKJS_DIRECTORY}/)
+set(CMAKE_C_VISIBILITY_PRESET hidden)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+# An app's debug build needs a fast interpreter too.
+add_compile_options(-O2 -fwrapv -ffunction-sections -fdata-sections)
+
+add_library(quickjs STATIC ${quickjs_sources})
+target_compile_definitions(quickjs PRIVATE _GNU_SOURCE CONFIG_VERSION="2025-04-26")
+target_compile_options(quickjs PRIVATE -w)
+target_include_directories(quickjs SYSTEM PUBLIC ${QUICKJS_DIRECTORY})
+target_link_libraries(quickjs PUBLIC m)
+
+if(ANDROID OR JAVA_HOME)
+  add_library(splitrank SHARED engine.c)
+  target_compile_options(splitrank PRIVATE -Wall -Werror)
+  target_link_libraries(splitrank PRIVATE quickjs)
+  # Android 15 needs pages of 16 KiB.
+  target_link_options(splitrank PRIVATE -s -Wl,--gc-sections -Wl,-z,max-page-size=16384)
+endif()
+if(JAVA_HOME)
+  target_include_directories(splitrank PRIVATE ${JAVA_HOME}/include ${JAVA_HOME}/include/linux)
+endif()
+if(NOT ANDROID)
+  add_executable(compile-bytecode compile-bytecode.c)
+  target_link_libraries(compile-bytecode PRIVATE quickjs)
+endif()

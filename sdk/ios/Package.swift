@@ -1,0 +1,18 @@
+// swift-tools-version:5.9
+import PackageDescription
+
+// Apple's platforms have JavaScriptCore and CryptoKit. On Linux, these modules replace them.
+#if os(Linux)
+  let linuxModules = ["CJavaScriptCore", "COpenSSL"]
+#else
+  let linuxModules: [String] = []
+#endif
+
+let package = Package(
+  name: "SplitRank",
+  platforms: [.iOS(.v16)],
+  products: [.library(name: "SplitRank", targets: ["SplitRank"])],
+  targets: linuxModules.map { .systemLibrary(name: $0, path: "Linux/\($0)") } + [
+    .target(name: "SplitRank", dependencies: linuxModules.map { .target(name: $0) }, resources: [.copy("core.js")])
+  ]
+)

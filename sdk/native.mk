@@ -1,0 +1,73 @@
+# The native hosts. The root's Makefile includes this file.
+CORE_SOURCES := $(shell find sdk/typescript/src sdk/typescript/native -type f) sdk/typescript/node_modules/.package-lock.json
+BUNDLE := node sdk/typescript/native/bundle.mjs
+QUICKJS_DIRECTORY ?= $(CURDIR)/.tools/quickjs
+KOTLIN_PREFIX := $(CURDIR)/.tools/kotlinc/conda
+KOTLINC := CONDA_PREFIX=$(KOTLIN_PREFIX) PATH="$(KOTLIN_PREFIX)/bin:$$PATH" kotlinc -Werror
+KOTLIN_SOURCES := $(shell find sdk/android/src/main -name '*.kt')
+JAR_DIRECTORY := .tools/jars/usr/share/java
+KOTLIN_LIBRARIES := $(KOTLIN_PREFIX)/libexec/kotlin/lib/kotlinx-coroutines-core-jvm.jar:$(JAR_DIRECTORY)/okhttp.jar:$(JAR_DIRECTORY)/okio.jar
+SWIFT_CORE := sdk/ios/Sources/SplitRank/core.js
+
+.PHONY: android-core ios-core android-driver ios-driver test-android test-ios
+
+# What Gradle and SwiftPM cannot build themselves.
+android-core: build/android/resources/splitrank/core.qbc
+ios-core: $(SWIFT_CORE)
+
+android-driver: build/android/driver.jar build/android/resources/splitrank/core.qbc build/android/jvm/libsplitrank.so
+ios-driver: build/ios/release/Driver
+
+test-android: kernels etcd android-driver build/android/conformance/splitrank/core.qbc build/android/api-check.jar
+	NATIVE_HOST=android .venv/bin/pytest $(PARALLEL) --maxprocesses 3 tests/native $(ARGS)
+
+test-ios: kernels etcd ios-driver build/ios/conformance.js build/ios/syntax-check
+	NATIVE_HOST=ios .venv/bin/pytest $(PARALLEL) --maxprocesses 3 tests/native $(ARGS)
+
+$(SWIFT_CORE) build/android/resources.js: $(CORE_SOURCES)
+	$(BUNDLE) sdk/typescript/native/main.ts $@
+
+build/ios/conformance.js build/android/conformance.js: $(CORE_SOURCES) $(wildcard sdk/typescript/test/*) sdk/conformance/vectors.json
+	$(BUNDLE) sdk/typescript/test/native-conformance.ts $@
+
+build/android/%/splitrank/core.qbc: build/android/%.js build/android/compiler/compile-bytecode
+	mkdir -p $(@D)
+	build/android/compiler/compile-bytecode <$< >$@.tmp && mv $@.tmp $@
+
+build/android/compiler/compile-bytecode: sdk/android/src/main/c/compile-bytecode.c | $(QUICKJS_DIRECTORY)/quickjs.c
+	cmake --log-level=WARNING -S sdk/android/src/main/c -B $(@D) -DQUICKJS_DIRECTORY=$(QUICKJS_DIRECTORY)
+	cmake --build $(@D) --target compile-bytecode
+
+build/android/jvm/libsplitrank.so: $(wildcard sdk/android/src/main/c/*) build/android/compiler/compile-bytecode | kotlin
+	cmake --log-level=WARNING -B build/android/compiler -S sdk/android/src/main/c -DJAVA_HOME=$(KOTLIN_PREFIX)/lib/jvm
+	cmake --build build/android/compiler --target splitrank
+	mkdir -p $(@D) && cp build/android/compiler/libsplitrank.so $@
+
+build/android/driver.jar: $(KOTLIN_SOURCES) sdk/android/test/Driver.kt | kotlin .tools/jars/installed
+	$(KOTLINC) -cp $(KOTLIN_LIBRARIES):$(JAR_DIRECTORY)/json-android.jar $^ -include-runtime -d $@
+
+# With -no-jdk, a use of any API that Android 6 lacks is an error.
+build/android/api-check.jar: $(KOTLIN_SOURCES) sdk/android/src/android/kotlin/splitrank/AndroidPlatform.kt | kotlin .tools/jars/installed
+	$(KOTLINC) -no-jdk -cp $(KOTLIN_LIBRARIES):$(JAR_DIRECTORY)/com.android.android-23.jar $^ -d $@
+
+build/ios/release/Driver: $(shell find sdk/ios -name '*.swift') $(SWIFT_CORE) | .tools/swift/run
+	.tools/swift/run swift build -c release --package-path sdk/ios/test --scratch-path build/ios -Xcc -I/usr/include/webkitgtk-4.1
+	touch $@
+
+# The parser also reads the branches that need Apple's frameworks.
+build/ios/syntax-check: $(shell find sdk/ios/Sources sdk/ios/example -name '*.swift') sdk/react-native/ios/SplitRankModule.swift | .tools/swift/run
+	.tools/swift/run swiftc -parse $^
+	mkdir -p $(@D) && touch $@
+
+$(CURDIR)/.tools/quickjs/quickjs.c:
+	scripts/download-debian trixie $(@D) source --download-only quickjs
+	tar --extract --strip-components 1 --directory $(@D) --file $(@D)/quickjs_*.orig.tar.xz
+
+# Debian 11 was the last release with android.jar.
+.tools/jars/installed:
+	scripts/download-debian bullseye $(@D) download libandroid-23-java libandroid-json-org-java libokhttp-java libokio-java
+	for package in $(@D)/*.deb; do dpkg -x $$package $(@D); done
+	touch $@
+
+.tools/swift/run:
+	scripts/install-swift $(@D)

@@ -1,0 +1,14 @@
+import functools
+import os
+
+import pytest
+
+from fixtures.native_app import run_app
+
+
+@pytest.fixture
+def start_app(tmp_path):
+    """A function that starts the app, always on the directory `tmp_path / "app"`."""
+    if "NATIVE_HOST" not in os.environ:
+        pytest.skip("run `make test-android` or `make test-ios`")
+    return functools.partial(run_app, os.environ["NATIVE_HOST"], tmp_path / "app")
