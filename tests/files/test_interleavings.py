@@ -16,8 +16,8 @@ from splitrank.files import client, maintenance
 from splitrank.files.client import FileStore
 from splitrank.files.entries import FILES_PREFIX, HOLD_PREFIX, PENDING_PREFIX, get_entry_range
 from splitrank.membership.connections import open_stores
-from splitrank.membership.file_holders import get_files_directory
 from splitrank.membership.heartbeats import get_heartbeat_key
+from splitrank.membership.placement import get_files_directory
 from splitrank.membership.topology import get_topology
 from splitrank.simulation.scenarios.file_invariants import get_copy_path
 from splitrank.simulation.server_faults.procedures import retry_while_unavailable

@@ -16,7 +16,8 @@ from splitrank.files.client import FileStore
 from splitrank.files.entries import get_entry_range
 from splitrank.files.format import PAGE_BYTES, DamagedFileError, read_local_file
 from splitrank.files.holders import PART_BYTES, FileLostError, FileUnavailableError
-from splitrank.membership.file_holders import FILES_PATH_PREFIX, get_files_directory
+from splitrank.membership.file_holders import FILES_PATH_PREFIX
+from splitrank.membership.placement import get_files_directory
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.store.interface import StoreUnavailableError

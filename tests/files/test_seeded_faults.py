@@ -13,23 +13,66 @@ from splitrank.environment.virtual.disk import VirtualDisk
 from splitrank.environment.virtual.runner import run_in_virtual_time
 from splitrank.errors import SplitRankError
 from splitrank.files import client, format, keeper
+from splitrank.files.client import FileStore
+from splitrank.files.entries import get_entry_range
+from splitrank.files.holders import FileUnavailableError
 from splitrank.files.maintenance import FileHolder
 from splitrank.membership.connections import open_stores
-from splitrank.simulation.scenarios.file_faults import FileCommands, FileFaults, shorten_scrub_cycle
+from splitrank.simulation.scenarios.file_faults import FileFaults, shorten_scrub_cycle
 from splitrank.simulation.scenarios.file_invariants import FileChecker
 from splitrank.simulation.scenarios.ledger import Ledger, get_true_time
 from splitrank.simulation.server_faults.injector import FaultNotExercisedError
 from splitrank.simulation.virtual.machines import VirtualFaults, start_operator_process
 from splitrank.simulation.workload import TimelineEvent
+from splitrank.store.fencing import fence_store
 
 pytestmark = pytest.mark.slow
 
 DURATION_SECONDS = 30
+KEYS = ("test/a", "test/b", "test/c")
+FILE_SIZES = (1, 100, format.PAGE_BYTES, 3 * format.PAGE_BYTES + 1)
 FAULTS = [
     *(("power_loss", target) for target in ("random", "all")),
     *((kind, "random") for kind in ("process_kill", "process_pause", "partition", "packet_loss")),
     *((kind, "random") for kind in ("empty_disk", "old_disk", "store_node_replacement")),
 ]
+
+
+class FileCommands:
+    """Each key is a register in the ledger, whose value is a file's content."""
+
+    def __init__(self, checker, ledger, rng):
+        self._checker, self._ledger, self._rng = checker, ledger, rng
+
+    async def change_file(self, config):
+        rng, key = self._rng, self._rng.choice(KEYS)
+        async with await open_stores(config) as stores:
+            files = FileStore(store := await fence_store(stores.control))
+            if rng.random() < 0.2:
+                with self._ledger.record_write({f"file {key}": None}):
+                    await store.commit(
+                        expected={}, puts={}, deleted_ranges=[get_entry_range(key, f"{key}\0")]
+                    )
+                await files.purge_files()
+            elif await files.is_writable():
+                content = rng.randbytes(rng.choice(FILE_SIZES))
+                with self._ledger.record_write({f"file {key}": content}):
+                    topology, replaced = await self._checker.read_topology(stores), await files.get_entry(key)
+                    if (entry := await files.put_file(key, content, replaces=replaced)) is None:
+                        raise SplitRankError(f"another command has changed the file {key}")
+                await self._checker.check_entries(stores, topology, 0, [entry])
+
+    async def check_files(self, stores):
+        """Call this once the cluster has healed."""
+        files = FileStore(stores.control)
+        for key in KEYS:
+            start_time, entry = get_true_time(), await files.get_entry(key)
+            try:
+                content = await files.read_file(entry) if entry else None
+            except FileUnavailableError as error:
+                self._ledger.expect("listed files stay readable", False, str(error))
+            else:
+                self._ledger.check_read("listed files stay readable", f"file {key}", content, start_time)
 
 
 async def run_commands(faults, commands, rng):

@@ -1,6 +1,6 @@
-"""Immutable blobs: chunks in the store, addressed by digest, and verified memory-mapped copies on disk.
+"""Immutable blobs: chunks or files of the store, addressed by digest, and verified memory-mapped copies.
 
-Each blob has a marker key, written before its chunks and deleted with them. A head is committed only if the
+Each blob has a marker key, written before its content and deleted with it. A head is committed only if the
 markers of its new blobs still exist, so garbage collection can never leave a head with a missing blob.
 """
 
@@ -19,25 +19,31 @@ from typing import IO, Any, ClassVar, TypeVar
 
 import msgspec
 
+from splitrank.catalog.blob_contents import (
+    CHUNK_BYTES,
+    ChunkReader,
+    get_chunk_key,
+    get_chunk_range,
+    get_file_key,
+    list_content_ranges,
+    split_into_chunks,
+)
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_environment, get_monotonic_time, get_random, get_unix_time
 from splitrank.errors import SplitRankError
+from splitrank.files.client import FileStore
 from splitrank.runtime.resources import get_core_count
 from splitrank.store.interface import (
-    MAX_COMMIT_BYTES,
     CorruptRecordError,
     Store,
     StoreUnavailableError,
-    get_prefix_range,
 )
-from splitrank.store.quota import wait_for_space
+from splitrank.store.quota import StoreFullError, wait_for_space
 
 MARKER_PREFIX = "catalog/blobs/"
-CHUNK_PREFIX = "catalog/chunks/"
 PENDING = b"pending"
 COMMITTED = b"committed"
 
-_CHUNK_BYTES = MAX_COMMIT_BYTES // 4
 _CHUNKS_PER_COMMIT = 3
 _CHUNKS_PER_READ = 2
 _CONCURRENT_READ_COUNT = 8
@@ -82,21 +88,13 @@ async def delete_blob(store: Store, marker_key: str, state: bytes) -> None:
     """Do nothing unless the marker has `state`."""
     deleted_ranges = [
         (marker_key, marker_key + "\0"),
-        get_chunk_range(marker_key.removeprefix(MARKER_PREFIX)),
+        *list_content_ranges(marker_key.removeprefix(MARKER_PREFIX)),
     ]
     await store.commit(expected={marker_key: state}, puts={}, deleted_ranges=deleted_ranges)
 
 
 def get_cache_directory(config: NodeConfig) -> Path:
     return config.data_directory / "catalog"
-
-
-def get_chunk_range(blob_name: str) -> tuple[str, str]:
-    return get_prefix_range(f"{CHUNK_PREFIX}{blob_name}/")
-
-
-def _get_chunk_key(reference: BlobReference, offset: int) -> str:
-    return f"{get_chunk_range(reference.name)[0]}{offset:012x}"
 
 
 def _compute_digest(content: bytes | mmap.mmap) -> str:
@@ -115,6 +113,8 @@ async def _retry_call(call_store: Callable[[], Awaitable[_Result]]) -> _Result:
 
 class BlobStore:
     _download_rate: ClassVar[float] = math.inf  # Bytes a second.
+    # Smaller blobs stay chunks, so that a removal or a price needs only etcd. A simulation lowers it.
+    min_file_bytes: ClassVar[int] = 1 << 20
 
     @classmethod
     def pace_downloads(cls) -> None:
@@ -123,6 +123,7 @@ class BlobStore:
 
     def __init__(self, store: Store, cache_directory: Path) -> None:
         self._store = store
+        self._files, self._chunk_reader = FileStore(store), ChunkReader(store)
         self._cache_directory = cache_directory
         self.is_urgent = False  # While true, no download that this instance runs or waits for is paced.
         self._late_calls: list[asyncio.Future[Any]] = []  # Those on the cache that have timed out.
@@ -147,23 +148,70 @@ class BlobStore:
         digest = await asyncio.to_thread(_compute_digest, content)
         reference = BlobReference(digest, get_random().randbytes(4).hex(), len(content))
         marker = {reference.marker_key: PENDING}
-        await _retry_call(partial(wait_for_space, self._store, len(content)))
+        if not (is_file := await _retry_call(partial(self._is_written_as_file, len(content)))):
+            await _retry_call(partial(wait_for_space, self._store, len(content)))
         _uploads.get(set()).add(reference)
         # A failed comparison here means that an attempt with an unknown outcome has created the marker.
         await _retry_call(partial(self._store.commit, expected=dict.fromkeys(marker), puts=marker))
-        offsets = range(0, len(content), _CHUNK_BYTES)
-        for index in range(0, len(offsets), _CHUNKS_PER_COMMIT):
-            if index:  # Other writers may have taken the space meanwhile.
-                await _retry_call(partial(wait_for_space, self._store, len(content) - offsets[index]))
-            chunks = {
-                _get_chunk_key(reference, offset): content[offset : offset + _CHUNK_BYTES]
-                for offset in offsets[index : index + _CHUNKS_PER_COMMIT]
-            }
-            if not await _retry_call(partial(self._store.commit, expected=marker, puts=chunks)):
-                raise MissingBlobError(f"the upload of catalog blob {reference.name} timed out; repeat it")
+        if is_file:
+            try:
+                await _retry_call(partial(self._write_file, reference, content))
+                return reference
+            except (StoreFullError, StoreUnavailableError) as error:
+                logger.warning("a catalog blob is stored in records, because %s", error)
+            await _retry_call(partial(wait_for_space, self._store, len(content)))
+        await self._write_chunks(reference, content)
         if len(content) >= _MIN_CACHED_BYTES:
             await self._call_cache(self._write_cached_file, reference, content)
         return reference
+
+    async def _is_written_as_file(self, size: int) -> bool:
+        return size >= self.min_file_bytes and await self._files.is_writable()
+
+    async def wait_for_space(self, sizes: Collection[int]) -> None:
+        """Wait until the store's quota has room for all of the blobs of `sizes` that need it."""
+        chunk_sizes = [size for size in sizes if not await self._is_written_as_file(size)]
+        await wait_for_space(self._store, sum(chunk_sizes))
+
+    async def _write_file(self, reference: BlobReference, content: bytes) -> None:
+        key, marker = get_file_key(reference.name), {reference.marker_key: PENDING}
+        # An attempt with an unknown outcome may have listed the file.
+        if not (
+            await self._files.put_file(key, content, expected=marker) or await self._files.get_entry(key)
+        ):
+            raise MissingBlobError(f"the upload of catalog blob {reference.name} timed out; repeat it")
+
+    async def _write_chunks(self, reference: BlobReference, content: bytes) -> None:
+        marker = {reference.marker_key: PENDING}
+        for offset in (offsets := range(0, len(content), _CHUNKS_PER_COMMIT * CHUNK_BYTES)):
+            if offset:  # Other writers may have taken the space meanwhile.
+                await _retry_call(partial(wait_for_space, self._store, len(content) - offset))
+            chunks = split_into_chunks(
+                reference.name, memoryview(content)[offset : offset + offsets.step], offset
+            )
+            if not await _retry_call(partial(self._store.commit, expected=marker, puts=chunks)):
+                raise MissingBlobError(f"the upload of catalog blob {reference.name} timed out; repeat it")
+
+    async def move_chunks_to_file(self, reference: BlobReference) -> bool:
+        """Return True once a committed blob is where `put_blob` would write it, and False if that must wait.
+
+        Every holder must take the file, so that the blob ends with as many copies as its chunks had.
+        """
+        if reference.content or reference.size < self.min_file_bytes or not self._files.is_readable:
+            return True
+        if not await self._files.is_writable():
+            return False
+        key, chunk_range = get_file_key(reference.name), get_chunk_range(reference.name)
+        return not await self._store.get_range(*chunk_range, 1) or bool(
+            await self._files.put_file(
+                key,
+                await self.get_blob(reference),
+                replaces=await self._files.get_entry(key),
+                expected={reference.marker_key: COMMITTED},
+                deleted_ranges=[chunk_range],
+                requires_all_holders=True,
+            )
+        )
 
     async def get_blob(self, reference: BlobReference) -> memoryview:
         """Return the verified content. One process of a node downloads it, and the others map its file."""
@@ -228,8 +276,8 @@ class BlobStore:
         content = mmap.mmap(-1, reference.size, flags=mmap.MAP_PRIVATE)
         end_key = get_chunk_range(reference.name)[1]
         rate = max(self._download_rate, reference.size / _MAX_PACING_SECONDS)
-        offsets = range(0, reference.size, _CHUNKS_PER_READ * _CHUNK_BYTES)
-        read_chunks = partial(self._store.get_range, end_key=end_key, limit=_CHUNKS_PER_READ)
+        offsets = range(0, reference.size, _CHUNKS_PER_READ * CHUNK_BYTES)
+        read_chunks = partial(self._chunk_reader.get_range, end_key=end_key, limit=_CHUNKS_PER_READ)
         is_concurrent = reference.size >= _MIN_CONCURRENT_BYTES and rate == math.inf
         read_count = _CONCURRENT_READ_COUNT if is_concurrent else 1
         for index in range(0, len(offsets), read_count):
@@ -237,7 +285,7 @@ class BlobStore:
                 self.is_urgent or (not self._late_calls and self._get_urgency_path(reference).exists())
             )
             await asyncio.sleep(offsets.step / rate if is_paced else 0)
-            keys = [_get_chunk_key(reference, each) for each in offsets[index : index + read_count]]
+            keys = [get_chunk_key(reference.name, each) for each in offsets[index : index + read_count]]
             for chunks in await asyncio.gather(*(_retry_call(partial(read_chunks, key)) for key in keys)):
                 if not chunks:
                     raise MissingBlobError(
@@ -282,12 +330,17 @@ class BlobStore:
         return self._cache_directory / f"{reference.digest}.urgent"
 
     def _map_cached_file(self, reference: BlobReference) -> mmap.mmap | None:
-        try:
-            with (self._cache_directory / f"{reference.digest}.blob").open("rb") as file:
+        """A store node needs no cached file if it has a copy of the blob's file."""
+        paths = [self._cache_directory / f"{reference.digest}.blob"]
+        if reference.size >= self.min_file_bytes:
+            with suppress(OSError):
+                paths[:0] = self._files.list_local_paths(get_file_key(reference.name))
+        for path in paths:
+            with suppress(OSError, ValueError), path.open("rb") as file:  # It may be absent or truncated.
                 content = mmap.mmap(file.fileno(), reference.size, access=mmap.ACCESS_READ)
-        except (OSError, ValueError):  # Absent or truncated.
-            return None
-        return content if _compute_digest(content) == reference.digest else None
+                if _compute_digest(content) == reference.digest:
+                    return content
+        return None
 
     def _write_cached_file(self, reference: BlobReference, content: bytes | mmap.mmap) -> None:
         """No fsync: every load verifies the file, and a large one would delay the store's own fsync."""

@@ -6,12 +6,20 @@ import math
 from collections import deque
 from collections.abc import Awaitable, Callable
 
-from splitrank.catalog.blobs import COMMITTED, MARKER_PREFIX, BlobStore, delete_blob, get_cache_directory
+from splitrank.catalog.blobs import (
+    COMMITTED,
+    MARKER_PREFIX,
+    BlobReference,
+    BlobStore,
+    delete_blob,
+    get_cache_directory,
+)
 from splitrank.catalog.compaction import find_compaction_start
 from splitrank.catalog.head import (
     FORMAT_VERSION,
     HEAD_KEY,
     REBUILD_LEASE_KEY,
+    CatalogHead,
     can_raise_format,
     decode_head,
     read_head,
@@ -45,6 +53,7 @@ _POLL_INTERVAL_SECONDS = 5.0
 _EXPIRATION_INTERVAL_SECONDS = 1.0  # Dates are whole seconds.
 _TIMER_MARGIN_SECONDS = 0.01
 _MARKERS_PER_COLLECTION = 10_000
+_FILING_RETRY_SECONDS = 60.0  # A failed attempt may have sent the whole blob.
 _LEASE_KEY = "catalog/leases/maintenance"
 
 logger = logging.getLogger(__name__)
@@ -131,7 +140,9 @@ async def run_catalog_maintenance(
         store = await fence_store(stores.control)
         async with hold_lease(store, _LEASE_KEY) as renewal, asyncio.TaskGroup() as tasks:
             writer = CatalogWriter(store, get_cache_directory(config))
-            indexer = _Indexer(store, writer, config.time_scale)
+            indexer = _Indexer(
+                store, writer, BlobStore(store, get_cache_directory(config)), config.time_scale
+            )
             steps = (
                 lambda: indexer.follow_model(get_latest_manifest()),
                 indexer.relate_items,
@@ -172,7 +183,10 @@ async def _repeat_step(
 
 
 class _Indexer:
-    def __init__(self, store: Store, writer: CatalogWriter, time_scale: float) -> None:
+    def __init__(self, store: Store, writer: CatalogWriter, blobs: BlobStore, time_scale: float) -> None:
+        self._blobs = blobs
+        self._filed_blobs: set[BlobReference] = set()  # Those of the head that need no move to a file.
+        self._filing_due_at = -math.inf
         self._store = store
         self._writer = writer
         self._time_scale = time_scale
@@ -237,3 +251,18 @@ class _Indexer:
             if 0 in starts:
                 await self._writer.improve_dictionary()
                 await self._writer.index_skus()
+        elif head and get_monotonic_time() >= self._filing_due_at:
+            await self._move_chunks_to_files(head)
+
+    async def _move_chunks_to_files(self, head: CatalogHead) -> None:
+        """Large blobs are in chunks if an earlier release wrote them, or if too few holders took them."""
+        self._filed_blobs.intersection_update(head.list_blobs())
+        try:
+            for blob in head.list_blobs():
+                if blob not in self._filed_blobs:
+                    if not await self._blobs.move_chunks_to_file(blob):
+                        return
+                    self._filed_blobs.add(blob)
+        except SplitRankError:
+            self._filing_due_at = get_monotonic_time() + _FILING_RETRY_SECONDS
+            raise

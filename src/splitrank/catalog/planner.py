@@ -32,7 +32,7 @@ from splitrank.environment import get_unix_time
 from splitrank.model.weights import Weights
 from splitrank.store.compatibility import ClusterFormat, read_cluster_format
 from splitrank.store.interface import Store
-from splitrank.store.quota import allow_reserved_space, wait_for_space
+from splitrank.store.quota import allow_reserved_space
 
 _MAX_ATTEMPT_COUNT = 3
 
@@ -61,7 +61,7 @@ class Planner:
         base_head, base_view = await self._rebuilder.load_view()
         segment = await asyncio.to_thread(relate_items, base_view, PENDING_REVISION, is_exact=is_exact)
         if segment:
-            await wait_for_space(self._store, estimate_size(segment))
+            await self._builder.blobs.wait_for_space([estimate_size(segment)])
         head = await self._append_segment(base_head, base_view, segment, (PAIRS,))
         return head or (await self._committer.require_head())[1]
 
@@ -73,7 +73,7 @@ class Planner:
             return await self._builder.append_revision(head, segment) if segment else head
 
         if segment := await asyncio.to_thread(renumber_relations, (await self._rebuilder.load_view())[1]):
-            await wait_for_space(self._store, estimate_size(segment))
+            await self._builder.blobs.wait_for_space([estimate_size(segment)])
             async with self._rebuilder.hold_rebuild_lease():
                 await self._rebuilder.commit_rebuild(
                     RebuildBase(*await self._rebuilder.load_view(), {}), append_rows

@@ -16,7 +16,6 @@ from splitrank.catalog.revisions import SMALL_DELTA_BYTES, RevisionBuilder, mark
 from splitrank.catalog.segments import Segment, estimate_size, merge_segments
 from splitrank.catalog.source import SourceEntry, encode_source
 from splitrank.store.interface import Store
-from splitrank.store.quota import wait_for_space
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -100,7 +99,7 @@ async def prepare_delta(
 
     segment, source, listing_change = await asyncio.to_thread(encode_entries)
     report_progress("Saving the catalog", 0.0)
-    await wait_for_space(store, len(source) + estimate_size(segment))
+    await builder.blobs.wait_for_space([len(source), estimate_size(segment)])
     return PreparedDelta(
         builder=builder,
         base=base,

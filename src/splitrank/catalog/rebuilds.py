@@ -163,7 +163,7 @@ class Rebuilder:
 
         source, index = await asyncio.to_thread(encode_snapshots)
         report_progress("Saving the catalog", 0.0)
-        await wait_for_space(self._store, len(source) + len(index))
+        await self._blobs.wait_for_space([len(source), len(index)])
         return replace(
             forget_new_items(head),
             catalog_id=get_random().randbytes(4),

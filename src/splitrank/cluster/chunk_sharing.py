@@ -13,7 +13,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from splitrank.catalog.blobs import CHUNK_PREFIX, get_chunk_range
+from splitrank.catalog.blob_contents import CHUNK_PREFIX, get_chunk_range
 from splitrank.cluster.peers import GATEWAY_PATH_PREFIX, PEER_TIMEOUT_SECONDS, serve_peers
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.errors import SplitRankError

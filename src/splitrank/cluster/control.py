@@ -29,8 +29,8 @@ from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.health import NodeInspector
 from splitrank.config.node import NodeConfig
 from splitrank.files.maintenance import FileHolder
-from splitrank.membership.connections import get_sqlite_files_directory
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
+from splitrank.membership.placement import get_files_directory
 from splitrank.membership.proxied_store import NodeRevokedError
 from splitrank.membership.ticket_seeds import rotate_ticket_seeds
 from splitrank.model.quality_signal import QUALITY_WINDOW
@@ -94,7 +94,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
     if config.store.backend == "sqlite":
         interval_seconds = config.store.integrity_check_interval_seconds
         sqlite_holder = FileHolder(
-            config.name, stores.control, get_sqlite_files_directory(config), interval_seconds
+            config.name, stores.control, get_files_directory(config, 0), interval_seconds
         )
 
     async def announce_node() -> None:

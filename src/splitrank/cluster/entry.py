@@ -35,10 +35,12 @@ from splitrank.environment import get_environment
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.records import TOKEN_ARMS_PREFIX
 from splitrank.membership.connections import open_stores
+from splitrank.membership.placement import get_files_directory
 from splitrank.runtime.logs import configure_logging
 from splitrank.runtime.progress import get_progress_time, record_loop_progress
 from splitrank.runtime.resources import get_worker_count
 from splitrank.runtime.signals import run_until_terminated
+from splitrank.store.interface import FileAccess
 from splitrank.store.relay import RelayedStore, StoreRelay
 from splitrank.store.stores import Stores
 
@@ -64,9 +66,11 @@ def _lower_thread_priority(config: NodeConfig) -> bool:
 
 async def _run_follower(config: NodeConfig, stores: Stores, relay_path: Path) -> None:
     from splitrank.catalog.announcements import PROGRESS_PREFIX
+    from splitrank.catalog.blob_contents import ChunkReader
     from splitrank.membership.heartbeats import MembershipFollower
 
-    membership, services, get_range = MembershipFollower(config, RelayedStore(relay_path)), [], None
+    membership, services = MembershipFollower(config, RelayedStore(relay_path)), []
+    get_range = ChunkReader(stores.control).get_range
     if forwarder_path := _get_forwarder_path(config):
         from splitrank.aggregation.forwarding import run_forwarder
 
@@ -105,9 +109,11 @@ async def _run_role(
         shared_readiness = SharedReadiness(readiness_paths, slot.role_index)
         aggregator_readiness = AggregatorReadiness(*get_aggregator_readiness_paths(config))
         follower_path = get_process_slot(config, Role.FOLLOWER, 0).progress_path
+        store = RelayedStore(relay_path)
+        store.file_holders = None if config.is_gateway_node else FileAccess(get_files_directory(config, 0))
         worker = (worker_type or GatewayWorker)(
             config,
-            Stores((RelayedStore(relay_path),)),
+            Stores((store,)),
             forwarder_path=_get_forwarder_path(config),
             get_heartbeat_time=functools.partial(get_progress_time, get_heartbeat_progress_path(config)),
             get_follower_time=functools.partial(get_progress_time, follower_path),

@@ -20,8 +20,8 @@ from splitrank.membership.file_holders import (
     ERROR_BY_STATUS,
     FILES_PATH_PREFIX,
     PURGE_NAME,
-    get_files_directory,
 )
+from splitrank.membership.placement import get_files_directory
 from splitrank.membership.topology import get_topology
 from splitrank.store.interface import Store
 

@@ -13,7 +13,7 @@ from splitrank.access.gateway_nodes import GatewayAuthenticator, NodeCredentialE
 from splitrank.access.records import ACCESS_PREFIX, REVISIONS_KEY
 from splitrank.admin.reports import NodeReport, get_report_key
 from splitrank.catalog.announcements import LOADED, LOADING, PROGRESS_PREFIX
-from splitrank.catalog.blobs import CHUNK_PREFIX
+from splitrank.catalog.blob_contents import CHUNK_PREFIX, ChunkReader
 from splitrank.catalog.head import HEAD_KEY
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
@@ -54,6 +54,7 @@ class _SharedStore:
 
     def __init__(self, store: Store) -> None:
         self.direct = store
+        self._chunk_reader = ChunkReader(store)
         self._merger = CallMerger()
         self._chunk_reads = asyncio.Semaphore(MAX_CONCURRENT_CHUNK_READS)
         self._pending_writes: dict[str, bytes | None] = {}
@@ -65,7 +66,7 @@ class _SharedStore:
         return await read()
 
     async def get_range(self, start_key: str, end_key: str, limit: int) -> list[tuple[str, bytes]]:
-        read = partial(self.direct.get_range, start_key, end_key, limit)
+        read = partial(self._chunk_reader.get_range, start_key, end_key, limit)
 
         async def read_chunks() -> list[tuple[str, bytes]]:
             """They queue here. In etcd they would delay heartbeats, and be hedged to every member."""

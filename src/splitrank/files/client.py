@@ -20,6 +20,8 @@ from splitrank.files.entries import (
     decode_entry,
     get_entry_range,
     get_key_range,
+    get_name_prefix,
+    parse_name,
 )
 from splitrank.files.format import Content
 from splitrank.files.holders import (
@@ -106,9 +108,13 @@ class FileStore:
             raise FileUnavailableError("this process has no access to the store's files")
         return self._store.file_holders
 
+    @property
+    def is_readable(self) -> bool:
+        return isinstance(self._store.file_holders, HolderSet)
+
     async def is_writable(self) -> bool:
         """False for an external etcd, and while a registered node runs a release that reads no files."""
-        return self._store.file_holders is not None and await self._holders.is_writable()
+        return self.is_readable and await self._holders.is_writable()
 
     async def get_entry(self, key: str) -> FileEntry | None:
         value = await self._store.get_value(ENTRY_PREFIX + key)
@@ -194,8 +200,14 @@ class FileStore:
 
     def get_local_path(self, entry: FileEntry) -> Path | None:
         """Return the path of this node's copy. It starts with the content, which the caller must verify."""
-        directory = self._store.file_holders and self._holders.local_path
-        return directory / entry.name if isinstance(directory, Path) else None
+        return self._store.file_holders.local_path / entry.name if self._store.file_holders else None
+
+    def list_local_paths(self, key: str) -> list[Path]:
+        """Like `get_local_path`, for the copies of any file that is or was under `key`. It blocks."""
+        if self._store.file_holders is None:
+            return []
+        paths = self._store.file_holders.local_path.glob(f"{get_name_prefix(key)}.*")
+        return sorted(path for path in paths if parse_name(path.name))
 
     async def read_range(self, entry: FileEntry, offset: int, length: int) -> bytes:
         """Raise FileUnavailableError, also if the file was replaced or deleted after `entry` was read."""
@@ -232,6 +244,8 @@ class FileStore:
             raise StoreUnavailableError(
                 "most nodes could not delete their files; run `splitrank store status`"
             )
+        if len(results) < len(holders):  # One that was only paused or cut off then reads the list at once.
+            await self._store.commit(expected={}, puts={CHANGE_KEY: get_random().randbytes(8)})
         return all(results)
 
     @contextlib.asynccontextmanager

@@ -23,6 +23,10 @@ MAX_METADATA_BYTES = 1024
 _PAGE_LENGTH = 1000
 
 
+def get_name_prefix(key: str) -> str:
+    return key.replace("/", "_")
+
+
 class FileEntry(msgspec.Struct, frozen=True, array_like=True):
     key: str
     digest: str
@@ -34,7 +38,7 @@ class FileEntry(msgspec.Struct, frozen=True, array_like=True):
     @property
     def name(self) -> str:
         """The name of each copy, which suffices to verify it and to find its records."""
-        return f"{self.key.replace('/', '_')}.{self.digest}.{self.size}.{self.store_id}.{self.nonce}"
+        return f"{get_name_prefix(self.key)}.{self.digest}.{self.size}.{self.store_id}.{self.nonce}"
 
     @property
     def store_key(self) -> str:
@@ -93,7 +97,7 @@ def get_entry_range(start_key: str = "", end_key: str = "~") -> tuple[str, str]:
 
 def get_pending_range(key_prefix: str) -> tuple[str, str]:
     """A commit that deletes this range makes every running `put_file` under `key_prefix` fail."""
-    return get_prefix_range(PENDING_PREFIX + key_prefix.replace("/", "_"))
+    return get_prefix_range(PENDING_PREFIX + get_name_prefix(key_prefix))
 
 
 async def scan_prefix(store: StoreReader, prefix: str) -> AsyncIterator[tuple[str, bytes]]:

@@ -4,7 +4,6 @@ import math
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from enum import IntEnum
-from pathlib import Path
 
 from splitrank.environment import get_monotonic_time
 from splitrank.files.entries import FileEntry
@@ -62,11 +61,10 @@ class Holder(CopySource):
         """Delete the copies of the files that had no entry before this call. False if a backup holds some."""
 
 
-class HolderSet(FileAccess):
+class HolderSet(FileAccess, ABC):
     """The holders of one group."""
 
-    local_disk: CopySource | None = None  # If this node holds copies.
-    local_path: Path | None = None  # Their directory.
+    local_disk: CopySource | None = None  # Read before any holder.
 
     @abstractmethod
     async def is_writable(self) -> bool:

@@ -12,8 +12,8 @@ from splitrank.store.interface import Store
 
 class LocalHolderSet(HolderSet):
     def __init__(self, store: Store, path: Path) -> None:
+        super().__init__(path)
         self.keeper = CopyKeeper("this node", store, FileDirectory(path))
-        self.local_path = path
 
     async def is_writable(self) -> bool:
         return await read_cluster_format(self.keeper.store) >= FILES_FORMAT
@@ -23,9 +23,6 @@ class LocalHolderSet(HolderSet):
 
     def list_known_holders(self, *, includes_leaving: bool) -> Sequence[Holder]:
         return [self.keeper]
-
-    async def close(self) -> None:
-        """No file stays open."""
 
 
 def attach_local_holder(store: Store, path: Path) -> Store:

@@ -7,7 +7,12 @@ from typing import TYPE_CHECKING
 from splitrank.config.node import ConfigError, NodeConfig
 from splitrank.files.local import attach_local_holder
 from splitrank.membership.fixed_settings import check_fixed_settings
-from splitrank.membership.placement import get_client_url, get_group_count, get_group_nodes
+from splitrank.membership.placement import (
+    get_client_url,
+    get_files_directory,
+    get_group_count,
+    get_group_nodes,
+)
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.interface import Store
 from splitrank.store.sqlite import SqliteStore
@@ -20,10 +25,6 @@ if TYPE_CHECKING:
 
 def get_sqlite_path(config: NodeConfig) -> Path:
     return config.data_directory / "store" / "store.sqlite3"
-
-
-def get_sqlite_files_directory(config: NodeConfig) -> Path:
-    return get_sqlite_path(config).with_name("files")
 
 
 def create_group_client(config: NodeConfig, group_index: int, *, is_member: bool = False) -> "EtcdClient":
@@ -81,7 +82,7 @@ async def open_stores(config: NodeConfig, *, is_command: bool = False) -> Stores
     quota_bytes = config.store.quota_bytes
     if config.store.backend == "sqlite":
         store = SqliteStore(get_sqlite_path(config), quota_bytes, is_command=is_command)
-        return Stores((attach_local_holder(store, get_sqlite_files_directory(config)),))
+        return Stores((attach_local_holder(store, get_files_directory(config, 0)),))
     if config.is_gateway_node:
         from splitrank.membership.proxied_store import ProxiedStore
 

@@ -3,7 +3,6 @@
 import contextlib
 from collections.abc import AsyncIterator, Callable, Sequence
 from http import HTTPStatus
-from pathlib import Path
 from typing import Any
 
 import aiohttp
@@ -14,7 +13,7 @@ from splitrank.files.directory import FileDirectory
 from splitrank.files.entries import FileEntry
 from splitrank.files.format import Content, DamagedFileError
 from splitrank.files.holders import Holder, HolderSet, HolderStoppedError, SpacePriority
-from splitrank.membership.placement import get_group_directory
+from splitrank.membership.placement import get_files_directory as get_files_directory
 from splitrank.membership.topology import Topology, get_topology, read_topology
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
@@ -32,10 +31,6 @@ _CONNECTION_TIMEOUT_SECONDS = 2.0
 _PURGE_TIMEOUT_SECONDS = 30.0
 _KEEPALIVE_SECONDS = 3600.0  # aiohttp reads the system's clock for it, so it must outlast a simulation.
 _WRITE_BYTES = 256 << 10  # The event loop encrypts this much at a time.
-
-
-def get_files_directory(config: NodeConfig, group_index: int) -> Path:
-    return get_group_directory(config, group_index) / "files"
 
 
 class _RemoteHolder(Holder):
@@ -94,10 +89,10 @@ class GroupHolderSet(HolderSet):
     """A group's holders are its nodes in the topology, whether or not their members vote."""
 
     def __init__(self, config: NodeConfig, group_index: int, control: Store) -> None:
+        super().__init__(get_files_directory(config, group_index))
         self._config, self._group_index, self._control = config, group_index, control
         self._holders: dict[NodeAddress, Holder] = {}
         self._session: aiohttp.ClientSession | None = None
-        self.local_path = get_files_directory(config, group_index)
         self.local_disk = FileDirectory(self.local_path)
 
     def _get_session(self) -> aiohttp.ClientSession:

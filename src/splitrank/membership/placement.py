@@ -25,6 +25,12 @@ def get_group_directory(config: NodeConfig, group_index: int) -> Path:
     return config.data_directory / "store" / f"group-{group_index}"
 
 
+def get_files_directory(config: NodeConfig, group_index: int) -> Path:
+    if config.store.backend == "sqlite":
+        return config.data_directory / "store" / "files"
+    return get_group_directory(config, group_index) / "files"
+
+
 def get_client_url(node: NodeAddress, group_index: int) -> str:
     return f"https://{node.host}:{node.get_etcd_client_port(group_index)}"
 

@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Mapping, Sequence
+from pathlib import Path
 from typing import Self
 
 from splitrank.config.store import DEFAULT_QUOTA_BYTES
@@ -41,11 +42,17 @@ class StoreReader(ABC):
         """
 
 
-class FileAccess(ABC):
-    """The connections to a group's files, which `splitrank.files` implements and uses."""
+class FileAccess:
+    """The connections to a group's files, which `splitrank.files` implements and uses.
 
-    @abstractmethod
-    async def close(self) -> None: ...
+    This base class has none. It suits a process that only maps this node's copies.
+    """
+
+    def __init__(self, local_path: Path) -> None:
+        self.local_path = local_path  # The directory of this node's copies. It may not exist.
+
+    async def close(self) -> None:
+        return
 
 
 class Store(StoreReader):

@@ -1,34 +1,27 @@
-"""Faults of the copies of files, and a writer of files whose contents the ledger knows."""
+"""Faults of the copies of files, and limits that make the small files of a seed count."""
 
 import asyncio
 import contextlib
 import logging
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 from random import Random
 from typing import NoReturn
 
-from splitrank.config.node import NodeConfig
+from splitrank.catalog.blobs import BlobStore
 from splitrank.errors import SplitRankError
-from splitrank.files.client import FileStore
-from splitrank.files.entries import get_entry_range
 from splitrank.files.format import PAGE_BYTES
-from splitrank.files.holders import FileUnavailableError
 from splitrank.files.keeper import read_file_list
 from splitrank.files.maintenance import FileHolder
-from splitrank.membership.connections import open_stores
 from splitrank.simulation.scenarios.file_invariants import FileChecker, get_copy_path
-from splitrank.simulation.scenarios.ledger import Ledger, get_true_time
 from splitrank.simulation.server_faults.injector import ServerFaults
+from splitrank.simulation.server_faults.machine import Machine
 from splitrank.simulation.virtual.machines import get_node_host
-from splitrank.store.fencing import fence_store
 from splitrank.store.stores import Stores
 
 _SCRUB_CYCLE_SECONDS = 10.0
 _FAULT_SECONDS = (0.5, 3.0, 15.0)
-_KEYS = ("test/a", "test/b", "test/c")
-_FILE_SIZES = (1, 100, PAGE_BYTES, 3 * PAGE_BYTES + 1)
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +38,10 @@ def override_attribute(owner: object, name: str, value: object) -> Iterator[None
 
 def shorten_scrub_cycle() -> contextlib.AbstractContextManager[None]:
     return override_attribute(FileHolder, "max_scrub_cycle_seconds", _SCRUB_CYCLE_SECONDS)
+
+
+def file_every_blob() -> contextlib.AbstractContextManager[None]:
+    return override_attribute(BlobStore, "min_file_bytes", 0)
 
 
 def damage_copy(rng: Random, path: Path) -> str:
@@ -81,7 +78,10 @@ class FileFaults:
             rng,
             counts,
         )
-        self.spares_first_machine = False  # For a timeline in which it may be the only survivor.
+        self.spared_names: Collection[str] = ()  # Of the nodes that may become the only survivors.
+
+    def _draw_machine(self, machines: Sequence[Machine]) -> Machine:
+        return self._rng.choice([each for each in machines if each.node.config.name not in self.spared_names])
 
     async def _damage_copies(self) -> None:
         """A copy is damaged only while every holder has one, so that a disk may be lost besides."""
@@ -89,7 +89,7 @@ class FileFaults:
         group_index = rng.randrange(len(self._stores.groups))
         entries = list((await read_file_list(self._stores.groups[group_index])).entries.values())
         machines = checker.list_machines((await checker.read_topology()).groups[group_index])
-        target = rng.choice([each for each in machines if each.index or not self.spares_first_machine])
+        target = self._draw_machine(machines)
         for entry in rng.sample(entries, rng.choice((min(len(entries), 1), len(entries)))):
             if all(
                 not each.is_lost and checker.has_valid_copy(each, group_index, entry) for each in machines
@@ -101,7 +101,7 @@ class FileFaults:
     async def _impair_disk(self) -> None:
         """This affects files only: etcd's simulation has its own disk."""
         rng = self._rng
-        machine, kind = rng.choice(self._faults.machines), rng.choice(("full", "filling", "slow"))
+        machine, kind = self._draw_machine(self._faults.machines), rng.choice(("full", "filling", "slow"))
         disk = get_node_host(machine.node).disk
         logger.info("the disk of %s is %s for files", machine.node.config.name, kind)
         self._counts[f"fault {kind}_file_disk"] += 1
@@ -121,40 +121,3 @@ class FileFaults:
             await asyncio.sleep(self._rng.expovariate(1 / mean_gap_seconds))
             with contextlib.suppress(SplitRankError):
                 await self._rng.choice((self._damage_copies, self._impair_disk))()
-
-
-class FileCommands:
-    """Each key is a register in the ledger, whose value is a file's content."""
-
-    def __init__(self, checker: FileChecker, ledger: Ledger, rng: Random) -> None:
-        self._checker, self._ledger, self._rng = checker, ledger, rng
-
-    async def change_file(self, config: NodeConfig) -> None:
-        rng, key = self._rng, self._rng.choice(_KEYS)
-        async with await open_stores(config) as stores:
-            files = FileStore(store := await fence_store(stores.control))
-            if rng.random() < 0.2:
-                with self._ledger.record_write({f"file {key}": None}):
-                    await store.commit(
-                        expected={}, puts={}, deleted_ranges=[get_entry_range(key, f"{key}\0")]
-                    )
-                await files.purge_files()
-            elif await files.is_writable():
-                content = rng.randbytes(rng.choice(_FILE_SIZES))
-                with self._ledger.record_write({f"file {key}": content}):
-                    topology, replaced = await self._checker.read_topology(stores), await files.get_entry(key)
-                    if (entry := await files.put_file(key, content, replaces=replaced)) is None:
-                        raise SplitRankError(f"another command has changed the file {key}")
-                await self._checker.check_entries(stores, topology, 0, [entry])
-
-    async def check_files(self, stores: Stores) -> None:
-        """Call this once the cluster has healed."""
-        files = FileStore(stores.control)
-        for key in _KEYS:
-            start_time, entry = get_true_time(), await files.get_entry(key)
-            try:
-                content = await files.read_file(entry) if entry else None
-            except FileUnavailableError as error:
-                self._ledger.expect("listed files stay readable", False, str(error))
-            else:
-                self._ledger.check_read("listed files stay readable", f"file {key}", content, start_time)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import NoReturn
 
@@ -13,7 +13,7 @@ from splitrank.files.client import FileStore
 from splitrank.files.entries import FileEntry, parse_name
 from splitrank.files.format import DamagedFileError, get_final_name, read_local_file
 from splitrank.files.keeper import read_file_list
-from splitrank.membership.file_holders import get_files_directory
+from splitrank.membership.placement import get_files_directory
 from splitrank.membership.topology import Topology, read_topology
 from splitrank.runtime.files import get_file_stamp
 from splitrank.simulation.scenarios.ledger import Ledger, get_true_time
@@ -120,6 +120,15 @@ class FileChecker:
         for machine in self._faults.machines:
             for group_index in range(0 if machine.is_lost else len(self._stores.groups)):
                 yield from sorted(get_files_directory(machine.node.config, group_index).glob("*"))
+
+    def check_erasures(self, device_ids: Mapping[str, bytes]) -> None:
+        """Call this while every holder is complete. `device_ids` are by name."""
+        for path in self.list_copy_paths():
+            content = path.read_bytes()
+            for name in (name for name, device_id in device_ids.items() if device_id in content):
+                self._ledger.check_read(
+                    "no file names an erased device", f"erased {name}", None, get_true_time()
+                )
 
     async def _list_differences(self) -> list[str]:
         differences, topology = [], await self.read_topology()

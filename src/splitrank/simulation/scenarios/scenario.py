@@ -18,20 +18,31 @@ from splitrank.config.node import NodeConfig
 from splitrank.environment.virtual.process import VirtualProcess
 from splitrank.environment.virtual.runner import get_current_process, run_in_virtual_time
 from splitrank.errors import SplitRankError
+from splitrank.protocol.token_format import get_device_id, parse_token
 from splitrank.simulation.harness.local import LocalOptions, LocalSimulation, open_simulation
 from splitrank.simulation.harness.phases import fetch_lineage
 from splitrank.simulation.sampling import create_random
-from splitrank.simulation.scenarios.commands import ITEM_COMMANDS, OTHER_COMMANDS, Command, Commands
+from splitrank.simulation.scenarios.commands import (
+    DEVICE_NAMES,
+    ITEM_COMMANDS,
+    OTHER_COMMANDS,
+    Command,
+    Commands,
+)
+from splitrank.simulation.scenarios.file_faults import FileFaults, file_every_blob, shorten_scrub_cycle
+from splitrank.simulation.scenarios.file_invariants import FileChecker
 from splitrank.simulation.scenarios.invariants import Invariants
 from splitrank.simulation.scenarios.ledger import Ledger, get_true_time
 from splitrank.simulation.scenarios.overrides import is_override_justified
 from splitrank.simulation.scenarios.workloads import draw_workload
 from splitrank.simulation.server_faults.procedures import ignore_progress
 from splitrank.simulation.virtual.machines import start_operator_process
+from splitrank.store.stores import Stores
 
 _TIMEOUT_SECONDS = 900.0
 _COMMAND_TIMEOUT_SECONDS = 300.0  # From the repair of the last fault.
 _COMMAND_GAP_SECONDS = (0.01, 0.1, 0.5, 3.0)
+_FILE_FAULT_GAP_SECONDS = (0, 1, 5)  # With 0, there is none.
 _SETTLING_SECONDS = 4.0
 _LOSS_MARGIN_SECONDS = 8.0  # For the lag of a surviving disk, and that of the harness's observations.
 # For each fault in which the operator accepts data loss, the keys that must survive it. Nodes keep the access
@@ -73,6 +84,7 @@ class _Scenario:
 
     def __init__(self, seed: int) -> None:
         self._rng = create_random("scenario", seed)
+        self._file_rng = create_random("files", seed)
         self._workload = draw_workload(self._rng, seed)
         self.ledger = Ledger(self._may_be_lost)
         self.counts: Counter[str] = Counter()
@@ -116,6 +128,16 @@ class _Scenario:
                 processes.append(start_operator_process(node, command))
         return processes
 
+    async def _inject_file_faults(self, stores: Stores, checker: FileChecker) -> None:
+        faults = self._simulation.faults
+        file_faults = FileFaults(faults, stores, checker, self._file_rng, self.counts)
+        if any(event.kind == "majority_loss" for event in self._workload.timeline):
+            file_faults.spared_names = [faults.cluster.config.name]
+        if mean_gap_seconds := self._file_rng.choice(_FILE_FAULT_GAP_SECONDS):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._workload.run.duration_s):
+                    await file_faults.inject_faults(mean_gap_seconds)
+
     async def _check_cluster(self, directory: Path) -> None:
         simulation, ledger = self._simulation, self.ledger
         faults, cluster = simulation.faults, simulation.faults.cluster
@@ -123,6 +145,9 @@ class _Scenario:
         async with open_operator(cluster.config) as operator, asyncio.TaskGroup() as tasks:
             invariants = Invariants(cluster, operator, commands, ledger)
             watcher = tasks.create_task(invariants.watch_cluster())
+            file_checker = FileChecker(faults, operator.stores, ledger)
+            file_watcher = tasks.create_task(file_checker.watch_files())
+            tasks.create_task(self._inject_file_faults(operator.stores, file_checker))
             operators = tasks.create_task(self._run_operators(commands))
             report = await simulation.run(ignore_progress)
             for name, check in report.checks.items():
@@ -149,6 +174,11 @@ class _Scenario:
             for node in cluster.nodes:
                 await invariants.probe_node(node.config, 0.0)
             await invariants.check_erasures()
+            file_checker.check_erasures(
+                {name: get_device_id(parse_token(operator.issue_token(name))) for name in DEVICE_NAMES}
+            )
+            await file_checker.check_healed()
+            file_watcher.cancel()
             await invariants.check_lineage(await fetch_lineage(simulation.plan))
             for path, start_time in list(commands.backup_times.items())[-1:]:
                 await invariants.check_backup(path, start_time)
@@ -198,6 +228,7 @@ class _Scenario:
 def run_seed(seed: int, log_file: TextIO | None = None) -> SeedResult:
     scenario, start_cpu_seconds = _Scenario(seed), time.process_time()
     result = SeedResult(seed=seed, violations=scenario.ledger.violations)
-    run_in_virtual_time(scenario.run(result, log_file), seed)
+    with shorten_scrub_cycle(), file_every_blob() if seed % 4 else contextlib.nullcontext():
+        run_in_virtual_time(scenario.run(result, log_file), seed)
     result.cpu_seconds = time.process_time() - start_cpu_seconds
     return result
