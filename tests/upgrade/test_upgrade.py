@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import random
 import shutil
 import threading
 import time
@@ -139,6 +140,16 @@ class Shop:
         machine.run_command("store", "backup", self.backup_path)
         self.first_manifest = machine.fetch_manifest(1)
         self.released_items, self.released_versions = dict(self.items), self.list_versions()
+
+    def import_large_blob(self):
+        """Add sold-out items, which no phone shows, whose random descriptions fill a blob of over 1 MiB."""
+        rng = random.Random(0)
+        items = [
+            self.create_item(f"large-{index}", 0)
+            | {"available": False, "description": rng.randbytes(1000).hex()}
+            for index in range(1200)
+        ]
+        assert self.machines[0].post_change(upserts=items) == 200
 
     def list_versions(self):
         versions = self.machines[0].read_json("versions", "--json", "--limit", 10_000)
@@ -363,8 +374,14 @@ def test_rolling_upgrade_of_three_nodes(shop):
                 shop.upsert_item(machine, shop.create_item(f"added-{next(shop.numbers)}", 0))
             ] += 1
 
+    def list_files(machine):
+        return list((machine.node_directory / "data/store/group-0/files").glob("catalog_*"))
+
+    if has_large_blob := shop.release.version == "0.4.0":
+        shop.import_large_blob()
     with repeat_in_background(check_readiness, send_changes):
         for index, machine in enumerate(machines):
+            assert not any(map(list_files, machines))
             serving_machines.remove(machine)
             machine.stop()
             upgrade_stopped_machine(machine)
@@ -392,5 +409,6 @@ def test_rolling_upgrade_of_three_nodes(shop):
             if index == 1:
                 time.sleep(max(migration_time + COLLECTION_SECONDS - time.monotonic(), 0))
     assert change_statuses[200] >= 30
+    poll_until(lambda: not has_large_blob or all(map(list_files, machines)))
     shop.check_upgraded_cluster()
     shop.check_restored_backup()

@@ -23,6 +23,7 @@ from splitrank.admin.epochs import start_epoch
 from splitrank.admin.operator import Operator, ProgressCallback
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.version_records import LATEST_KEY
+from splitrank.catalog.blob_contents import FILE_KEY_PREFIX, split_into_chunks
 from splitrank.catalog.blobs import BlobStore, get_cache_directory
 from splitrank.catalog.head import HEAD_KEY, read_head
 from splitrank.config.node import NodeConfig
@@ -284,6 +285,10 @@ async def _restore_file(stores: Stores, files: BackupFiles, entry: FileEntry) ->
     store, content = _get_destination(stores, entry.key), await files.read_range(entry, 0, entry.size)
     if store.file_holders is None and entry.key.startswith(_SHARD_PREFIX):
         await ShardLog(stores, _parse_shard(entry.key)).write_file_as_segments(entry, bytes(content))
+        return
+    if store.file_holders is None and entry.key.startswith(FILE_KEY_PREFIX):
+        blob_name = entry.key.removeprefix(FILE_KEY_PREFIX)
+        await _write_entries(store, split_into_chunks(blob_name, content).items())
         return
     if store.file_holders is None:
         raise SplitRankError(f"a store in an existing etcd cannot hold the backup's file {entry.key}")
