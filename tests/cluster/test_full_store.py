@@ -2,7 +2,9 @@
 
 import asyncio
 import random
+import time
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -12,6 +14,8 @@ from splitrank.catalog import maintenance
 from splitrank.catalog.blobs import BlobStore
 from splitrank.catalog.head import REBUILD_LEASE_KEY
 from splitrank.errors import SplitRankError
+from splitrank.membership.heartbeats import get_heartbeat_key
+from splitrank.store.compatibility import ClusterFormat
 from splitrank.store.sqlite import SqliteStore
 
 pytestmark = pytest.mark.slow
@@ -35,9 +39,16 @@ async def test_changes_and_an_oversized_import_stop_no_urgent_command(tmp_path, 
             for _ in range(20):
                 await operator.apply_catalog_changes(add_random_images(items[:150], rng))
 
+        async def prevent_files():
+            """While an earlier release is registered, every blob is stored in records."""
+            heartbeat = msgspec.msgpack.encode((time.time(), False, None, None, ClusterFormat.RELEASE_0_4))
+            await operator.stores.control.commit(expected={}, puts={get_heartbeat_key("earlier"): heartbeat})
+
+        await prevent_files()
         async with asyncio.TaskGroup() as tasks:
             writer = tasks.create_task(overwrite_catalog())
             while not (await asyncio.wait([writer], timeout=1))[0]:
+                await prevent_files()
                 await operator.publish()
                 await operator.roll_back(1)
                 await operator.set_controls(is_reranking_enabled=False)

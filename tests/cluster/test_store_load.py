@@ -30,7 +30,9 @@ async def harness(tmp_path, monkeypatch):
     monkeypatch.setattr(chunk_sharing, "_CACHE_SECONDS", 600)
     monkeypatch.setattr(blobs, "_MIN_CONCURRENT_BYTES", 0)
     async with open_harness(tmp_path / "cluster", node_count=6) as harness:
-        harness.reference = await BlobStore(harness.stores.control, tmp_path / "writer").put_blob(CONTENT)
+        with monkeypatch.context() as context:  # Chunks are what loads the store.
+            context.setattr(BlobStore, "min_file_bytes", 2 * len(CONTENT))
+            harness.reference = await BlobStore(harness.stores.control, tmp_path / "writer").put_blob(CONTENT)
         yield harness
 
 
@@ -68,6 +70,7 @@ async def test_starting_nodes_share_a_download_and_survive_silent_peers(
     store, configs = SlowStore(harness.stores.control, delay_seconds), harness.configs[:listening_count]
     sharers = [ChunkSharer(config, store, harness.membership) for config in configs]
     for sharer in sharers:
+        sharer.file_holders = None  # It stands for the relayed store of a gateway node's worker.
         harness.start_task(sharer.serve())
     ports = {config.address.store_report_port for config in configs}
     await wait_until(lambda: ports <= {each.laddr.port for each in psutil.Process().net_connections()})
@@ -92,6 +95,14 @@ async def test_proxy_queues_slow_chunk_reads_and_its_client_does_not_repeat_them
     client = await open_proxied_store(harness, store := SlowStore(harness.stores.control, 0.6))
     await assert_downloads_succeed(harness, [BlobStore(client, tmp_path / "reader")])
     assert store.call_count == READ_COUNT and store.max_open_count <= MAX_CONCURRENT_CHUNK_READS
+
+
+async def test_proxy_serves_a_file_without_a_store_call_for_each_range(harness, tmp_path, monkeypatch):
+    monkeypatch.setattr(blobs, "_MIN_CONCURRENT_BYTES", 2 * len(CONTENT))
+    harness.reference = await BlobStore(harness.stores.control, tmp_path / "writer").put_blob(CONTENT)
+    client = await open_proxied_store(harness, store := SlowStore(harness.stores.control, 0))
+    await assert_downloads_succeed(harness, [BlobStore(client, tmp_path / "reader")])
+    assert store.call_count == 2  # For the absent chunks, and for the file's entry.
 
 
 async def test_proxy_merges_waits_heartbeats_and_polls(harness):

@@ -15,6 +15,8 @@ from splitrank.cluster.etcd.status import fetch_member_statuses
 from splitrank.files import client, maintenance
 from splitrank.files.client import FileStore
 from splitrank.files.entries import FILES_PREFIX, HOLD_PREFIX, PENDING_PREFIX, get_entry_range
+from splitrank.files.holders import SpacePriority
+from splitrank.files.keeper import RESERVED_BYTES
 from splitrank.membership.connections import open_stores
 from splitrank.membership.heartbeats import get_heartbeat_key
 from splitrank.membership.placement import get_files_directory
@@ -172,6 +174,13 @@ async def test_absent_node_deletes_its_copies_before_it_is_complete(faults, stor
         assert list(map(list_copies, faults.machines)) == [[], [], [entry.name]]
     await faults.procedures.wait_for_store()
     assert list_copies(faults.machines[2]) == []
+
+
+async def test_holder_uses_its_reserve_only_for_the_catalog(faults, store):
+    get_disk(faults.machines[2]).free_bytes = RESERVED_BYTES[SpacePriority.NORMAL]
+    entries = [await FileStore(store).put_file(key, b"content") for key in ("catalog/a", "test/a")]
+    await asyncio.sleep(3)
+    assert list_copies(faults.machines[2]) == [entries[0].name]
 
 
 async def test_silent_holder_delays_one_write_and_one_read(faults, store):

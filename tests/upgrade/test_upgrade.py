@@ -142,14 +142,14 @@ class Shop:
         self.released_items, self.released_versions = dict(self.items), self.list_versions()
 
     def import_large_blob(self):
-        """Add sold-out items, which no phone shows, whose random descriptions fill a blob of over 1 MiB."""
-        rng = random.Random(0)
-        items = [
-            self.create_item(f"large-{index}", 0)
-            | {"available": False, "description": rng.randbytes(1000).hex()}
-            for index in range(1200)
-        ]
-        assert self.machines[0].post_change(upserts=items) == 200
+        """Add sold-out items, which no phone shows, whose random URLs fill a blob of over 1 MiB."""
+        rng, path = random.Random(0), self.directory / "large.csv"
+        rows = (
+            f"large-{index},Large,Department 0,1.00,false,https://cdn.test/{rng.randbytes(500).hex()}.jpg"
+            for index in range(2400)
+        )
+        path.write_text("\n".join(["item_id,title,category,price,available,image", *rows]))
+        self.machines[0].run_command("catalog", "update", path)
 
     def list_versions(self):
         versions = self.machines[0].read_json("versions", "--json", "--limit", 10_000)

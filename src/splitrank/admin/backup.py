@@ -23,7 +23,7 @@ from splitrank.admin.epochs import start_epoch
 from splitrank.admin.operator import Operator, ProgressCallback
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.version_records import LATEST_KEY
-from splitrank.catalog.blob_contents import FILE_KEY_PREFIX, split_into_chunks
+from splitrank.catalog.blob_contents import split_into_chunks
 from splitrank.catalog.blobs import BlobStore, get_cache_directory
 from splitrank.catalog.head import HEAD_KEY, read_head
 from splitrank.config.node import NodeConfig
@@ -31,7 +31,7 @@ from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.records import SETTINGS_KEY, merge_settings
 from splitrank.files.client import FileStore
-from splitrank.files.entries import ENTRY_PREFIX, FILES_PREFIX, PENDING_PREFIX, FileEntry
+from splitrank.files.entries import CATALOG_KEY_PREFIX, ENTRY_PREFIX, FILES_PREFIX, PENDING_PREFIX, FileEntry
 from splitrank.files.local import LocalHolderSet
 from splitrank.membership.heartbeats import CONTROLS_KEY, is_node_record
 from splitrank.protocol.versions import Manifest
@@ -286,8 +286,8 @@ async def _restore_file(stores: Stores, files: BackupFiles, entry: FileEntry) ->
     if store.file_holders is None and entry.key.startswith(_SHARD_PREFIX):
         await ShardLog(stores, _parse_shard(entry.key)).write_file_as_segments(entry, bytes(content))
         return
-    if store.file_holders is None and entry.key.startswith(FILE_KEY_PREFIX):
-        blob_name = entry.key.removeprefix(FILE_KEY_PREFIX)
+    if store.file_holders is None and entry.key.startswith(CATALOG_KEY_PREFIX):
+        blob_name = entry.key.removeprefix(CATALOG_KEY_PREFIX)
         await _write_entries(store, split_into_chunks(blob_name, content).items())
         return
     if store.file_holders is None:

@@ -4,13 +4,12 @@ A process without access to files asks for chunks in both cases, and the one tha
 """
 
 from splitrank.files.client import FileStore
-from splitrank.files.entries import FileEntry, get_entry_range, get_pending_range
+from splitrank.files.entries import CATALOG_KEY_PREFIX, FileEntry, get_entry_range, get_pending_range
 from splitrank.files.format import Content
 from splitrank.files.holders import FileUnavailableError
 from splitrank.store.interface import MAX_COMMIT_BYTES, Store, get_prefix_range
 
 CHUNK_PREFIX = "catalog/chunks/"
-FILE_KEY_PREFIX = "catalog/"
 CHUNK_BYTES = MAX_COMMIT_BYTES // 4
 _MAX_CACHED_ENTRY_COUNT = 64
 
@@ -24,7 +23,7 @@ def get_chunk_key(blob_name: str, offset: int) -> str:
 
 
 def get_file_key(blob_name: str) -> str:
-    return FILE_KEY_PREFIX + blob_name
+    return CATALOG_KEY_PREFIX + blob_name
 
 
 def list_content_ranges(blob_name: str) -> list[tuple[str, str]]:

@@ -17,6 +17,7 @@ from splitrank.errors import SplitRankError
 from splitrank.files.client import HOLD_TIMEOUT_SECONDS, get_transfer_timeout
 from splitrank.files.directory import FileDirectory
 from splitrank.files.entries import (
+    CATALOG_KEY_PREFIX,
     CHANGE_KEY,
     HOLD_PREFIX,
     PENDING_PREFIX,
@@ -234,7 +235,9 @@ class FileHolder(CopyKeeper):
     async def _fetch_copy(self, entry: FileEntry, peers: Sequence[CopySource]) -> None:
         offset = zlib.crc32(entry.name.encode()) % max(len(peers), 1)
         sources = [*peers[offset:], *peers[:offset], self.directory]  # A damaged copy has valid pages too.
-        priority = SpacePriority.URGENT if entry.name in self._damaged_names else SpacePriority.NORMAL
+        # A recovery from this node alone needs the catalog, which its cache would otherwise hold anyway.
+        is_urgent = entry.name in self._damaged_names or entry.key.startswith(CATALOG_KEY_PREFIX)
+        priority = SpacePriority.URGENT if is_urgent else SpacePriority.NORMAL
         await self.receive_copy(entry, CopyReader(sources, sources).read_parts(entry), priority)
 
     async def _fetch_copies(self, list_peers: Callable[[], Sequence[CopySource]]) -> None:
