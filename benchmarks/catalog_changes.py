@@ -1,6 +1,6 @@
 """Single-change requests and a sale through the admin API of a three-node cluster, as a device sees them.
 
-python -m benchmarks.catalog_changes [--items 200000] [--rate 200] [--seconds 30]
+python -m benchmarks.catalog_changes [--items 200000] [--rate 200] [--seconds 30] [--only "64 clients"]
 """
 
 import argparse
@@ -9,6 +9,7 @@ import random
 import tempfile
 import time
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 import aiohttp
@@ -53,6 +54,16 @@ async def measure_changes(directory: Path, arguments: argparse.Namespace) -> Non
                 for result in each
             ]
 
+        async def send_from_many_clients(node_count: int) -> list[tuple[int, float]]:
+            results, end_time = [], time.monotonic() + arguments.seconds
+
+            async def send_until_end() -> None:
+                while time.monotonic() < end_time:
+                    results.append(await send_upserts(node_count))
+
+            await asyncio.gather(*(send_until_end() for _ in range(64)))
+            return results
+
         async def send_at_rate(node_count: int) -> list[tuple[int, float]]:
             tasks, start = [], time.monotonic()
             for count in range(arguments.rate * arguments.seconds):
@@ -79,16 +90,20 @@ async def measure_changes(directory: Path, arguments: argparse.Namespace) -> Non
             print("sale of 50,000 random items: status {} after {:.1f} s".format(*sale.result()))
             return results
 
-        for name, requests in {
-            "one request at a time": send_in_sequence(),
-            "eight requests at a time": send_from_clients(),
-            "open loop to one node": send_at_rate(1),
-            "open loop to three nodes": send_at_rate(3),
-            "one request at a time during that sale": send_during_sale(),
-            "sale of 50,000 items": send_sale(),
+        for name, send_requests in {
+            "one request at a time": send_in_sequence,
+            "eight requests at a time": send_from_clients,
+            "64 clients to one node": partial(send_from_many_clients, 1),
+            "64 clients to three nodes": partial(send_from_many_clients, 3),
+            "open loop to one node": partial(send_at_rate, 1),
+            "open loop to three nodes": partial(send_at_rate, 3),
+            "one request at a time during that sale": send_during_sale,
+            "sale of 50,000 items": send_sale,
         }.items():
+            if arguments.only not in name:
+                continue
             start, first_revision = time.monotonic(), (await operator.catalog.get_summary()).revision
-            statuses, latencies = zip(*await requests, strict=True)
+            statuses, latencies = zip(*await send_requests(), strict=True)
             print(
                 f"{name}: {len(statuses) / (time.monotonic() - start):.0f} requests/s, "
                 f"{dict(Counter(statuses))}, "
@@ -111,6 +126,7 @@ def main() -> None:
     parser.add_argument("--items", type=int, default=200_000)
     parser.add_argument("--rate", type=int, default=200)
     parser.add_argument("--seconds", type=int, default=30)
+    parser.add_argument("--only", default="", help="a part of the names of the loads to run")
     with tempfile.TemporaryDirectory() as directory:
         asyncio.run(measure_changes(Path(directory), parser.parse_args()))
 

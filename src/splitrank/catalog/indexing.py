@@ -2,10 +2,11 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
-from itertools import compress
-from operator import attrgetter
+from itertools import compress, filterfalse
+from operator import attrgetter, ne
 
 import numpy as np
+from msgspec.structs import replace
 
 from splitrank.catalog.demand import estimate_popularity
 from splitrank.catalog.display_encoder import create_dictionary, encode_displays
@@ -72,6 +73,10 @@ _get_display_values = attrgetter(*_DISPLAY_NAMES)
 # The last two are included because devices that could not see the item have none of its fields.
 _get_description = attrgetter(*_DISPLAY_NAMES, "skus", "vector", "regions", "has_listed_variant")
 _get_price_inputs = attrgetter(*PRICE_FIELDS, "offers", "variant_rows", "format_6_variants", "variant_period")
+_get_defaults = attrgetter(
+    *PRICE_FIELDS, "available", "regions", "expiration_date", "passed_expiration_date", "is_recalled",
+    "variant_period", "has_listed_variant",
+)  # fmt: skip
 _get_prior_inputs = attrgetter("sales_rank", "category")
 
 
@@ -237,8 +242,18 @@ def _list_prices(item: CatalogItem) -> _RegionalRows:
         DEFAULT_REGION: _create_price_row(item.resolve_offer(DEFAULT_REGION) if item.sale_price else item)
     }
     for offer in item.offers:
-        if offer.price or offer.sale_price:
-            rows[offer.region] = _create_price_row(item.resolve_offer(offer.region))
+        if offer.sale_price:
+            rows[offer.region] = _create_price_row(item.complete_offer(offer))
+        elif price := offer.price:
+            rows[offer.region] = (
+                True,
+                compute_price_bucket(price),
+                price,
+                offer.currency or item.currency,
+                "",
+                0,
+                0,
+            )
     return rows
 
 
@@ -298,6 +313,22 @@ def _has_dates(item: CatalogItem | None) -> bool:
     return item is not None and bool(item.list_expiration_dates() or item.variant_period)
 
 
+def _drop_equal_offers(change: ItemChange) -> ItemChange:
+    """A region's rows depend only on its offer and on the defaults, so a change of one spares the others."""
+    old, entry = change
+    if not (old and old.offers and (item := entry.item) and _get_defaults(old) == _get_defaults(item)):
+        return change
+    if len(old.offers) == len(item.offers):
+        is_changed = list(map(ne, old.offers, item.offers))
+        old_offers: Iterable[Offer] = compress(old.offers, is_changed)
+        offers: Iterable[Offer] = compress(item.offers, is_changed)
+    else:
+        is_equal = {*old.offers}.intersection(item.offers).__contains__
+        old_offers, offers = filterfalse(is_equal, old.offers), filterfalse(is_equal, item.offers)
+    reduced = SourceEntry(entry.item_id, entry.item_number, replace(item, offers=tuple(offers)))
+    return replace(old, offers=tuple(old_offers)), reduced
+
+
 def _index_regional_rows(
     prefix: str,
     dtype: np.dtype[np.void],
@@ -307,11 +338,14 @@ def _index_regional_rows(
     unset_row = tuple(np.zeros(1, dtype).tolist()[0])
     tables: dict[str, dict[int, tuple[object, ...]]] = defaultdict(dict)
     for old_item, entry in changes:
-        old_rows = list_rows(old_item) if old_item else {}
         rows = list_rows(entry.item) if entry.item else {DEFAULT_REGION: unset_row}
-        for region in rows | old_rows if old_rows else rows:
-            if rows.get(region) != old_rows.get(region):
-                tables[region][entry.item_number] = rows.get(region, unset_row)
+        if old_item:
+            old_rows = list_rows(old_item)
+            regions = (each for each in rows | old_rows if rows.get(each) != old_rows.get(each))
+            rows = {region: rows.get(region, unset_row) for region in regions}
+        item_number = entry.item_number
+        for region, row in rows.items():
+            tables[region][item_number] = row
     return {
         prefix + region: create_table(np.fromiter(rows, np.uint32), np.array(list(rows.values()), dtype))
         for region, rows in tables.items()
@@ -340,14 +374,15 @@ def _index_batch(
             if entry.item and (old is None or get_values(old) != get_values(entry.item))
         ]
 
-    segment = _index_regional_rows(AVAILABILITIES, AVAILABILITY_DTYPE, _list_availabilities, changes)
+    reduced = list(map(_drop_equal_offers, changes))
+    segment = _index_regional_rows(AVAILABILITIES, AVAILABILITY_DTYPE, _list_availabilities, reduced)
     # A removal also unsets regional prices, which would count toward MAX_REGION_COUNT.
     priced, scheduled = [], []
-    for old, entry in changes:
+    for (old, entry), reduced_change in zip(changes, reduced, strict=True):
         if has_later_period(old) or has_later_period(entry.item):
             scheduled.append((old, entry))
         elif entry.item or (old and old.offers):
-            priced.append((old, entry))
+            priced.append(reduced_change)
     prices = _index_regional_rows(PRICES, PRICE_DTYPE, _list_prices, priced)
     segment |= merge_segments([prices, _index_scheduled_prices(scheduled)])
     expiring = ((old, entry) for old, entry in changes if _has_dates(old) or _has_dates(entry.item))

@@ -66,7 +66,10 @@ class _OfferRows(msgspec.Struct, frozen=True, gc=False):
 
     def get_offer(self, region: str) -> Offer:
         """Return the exceptions for `region`, which may be none."""
-        return next((offer for offer in self.offers if offer.region == region), None) or Offer(region)
+        for offer in self.offers if region else ():
+            if offer.region == region:
+                return offer
+        return Offer(region)
 
     def get_row(self, region: str) -> Self | Offer:
         return self.get_offer(region) if region else self
@@ -251,7 +254,10 @@ class CatalogItem(_OfferRows, frozen=True, gc=False, omit_defaults=True, forbid_
 
     def resolve_offer(self, region: str) -> Offer:
         """Return the offer that applies in `region`, with the item's own values filled in."""
-        regional = self.get_offer(region)
+        return self.complete_offer(self.get_offer(region))
+
+    def complete_offer(self, regional: Offer) -> Offer:
+        region = regional.region
         sale = regional if regional.price or regional.sale_price else self
         if self.variant_period and self.sale_price and regional.sale_price and not regional.price:
             sale = _choose_next_sale(self, regional, self.variant_period[0])

@@ -26,7 +26,10 @@ IS_SELLING_PRICE = "is_selling_price"  # `price` already includes any sale witho
 _FORMAT_6_KEYS = frozenset({CURRENCY_CANDIDATES, IS_SELLING_PRICE, *INTERNAL_FIELDS})
 _KEEPS_STATED_DATES = "keeps_stated_dates"  # Only in a completed patch.
 _EMPTY_ITEM = CatalogItem("")
+_EMPTY_VARIANT = Variant()
+_NO_VALUES: Mapping[str, Any] = {}
 _NO_SALE_PERIOD = dict.fromkeys(SALE_DATES)
+_NO_SALE = {name: getattr(DEFAULT_OFFER, name) for name in (*SALE_FIELDS, "has_derived_sale")}
 _CLEARED_OFFER = dict.fromkeys(("price", "sale_price", "available", "expiration_date"))
 
 _Rows = TypeVar("_Rows", CatalogItem, Variant)
@@ -141,7 +144,7 @@ def _complete_implied_fields(item: CatalogItem | Variant, patch: ItemPatch, valu
         elif name in implied_fields or not getattr(item, name):
             values[name] = value
             implied_fields.add(name)
-    is_whole = patch.replaced_offer_fields is not None or item in (CatalogItem(patch.item_id), Variant())
+    is_whole = patch.replaced_offer_fields is not None or item in (CatalogItem(patch.item_id), _EMPTY_VARIANT)
     if is_whole and row_regions and "" not in row_regions:
         if stated_regions := () if has_regional_rows_only else values.get("regions", item.regions):
             row_regions = row_regions.intersection(stated_regions) or set(stated_regions)
@@ -247,30 +250,37 @@ def _complete_offers(
     item_currency: str,
     unix_time: float,
 ) -> dict[str, Any]:
-    offers: dict[str, Any] = {offer.region: {} for offer in item.offers} | item_values.get("offers", {})
+    cleared_values = dict.fromkeys(patch.replaced_offer_fields or ())
+    hides_offers = item_values.get("available") is False and not patch.is_regional
+    is_new_sale, has_new_currency = _is_new_sale(item, item_values), item_currency != item.currency
+    stored = {offer.region: offer for offer in item.offers}
+    offers: dict[str, Any] = dict(item_values.get("offers", {}))
+    if cleared_values or hides_offers or is_new_sale or has_new_currency:  # Only these reach other regions.
+        offers = dict.fromkeys(stored, _NO_VALUES) | offers
     for region, stated_values in offers.items():
         if stated_values is None:
             continue
-        offer = item.get_offer(region)
-        offers[region] = values = dict.fromkeys(patch.replaced_offer_fields or ()) | stated_values
+        offer = stored.get(region, DEFAULT_OFFER)
+        offers[region] = values = {**cleared_values, **stated_values}
         old_currency = offer.currency or item.currency
         if not values.get("price", offer.price):
             if values.get("currency") and values.get("sale_price"):
                 values[CURRENCY_CANDIDATES] = (values.pop("currency"),)
             if offer.currency:
                 values.setdefault("currency", None)
-        elif item.currency and item_currency != item.currency and not (offer.currency or "price" in values):
+        elif item.currency and has_new_currency and not (offer.currency or "price" in values):
             values.setdefault("currency", item.currency)
         currency = values.get("currency", offer.currency) or item_currency
-        _check_currency(values, currency)
-        _check_relabeling(offer, values, old_currency, currency)
-        _complete_sale(offer, values, old_currency, currency, unix_time)
-        if offer.available and item_values.get("available") is False and not patch.is_regional:
+        if CURRENCY_CANDIDATES in values:
+            _check_currency(values, currency)
+        if currency != old_currency or offer.sale_price or offer.sale_end or IS_SELLING_PRICE in values:
+            _check_relabeling(offer, values, old_currency, currency)
+            _complete_sale(offer, values, old_currency, currency, unix_time)
+        if offer.available and hides_offers:
             values.setdefault("available", None)
-        if values.get("is_sold_out") and offer.available is False:
+        if offer.available is False and values.get("is_sold_out"):
             values["is_sold_out"] = offer.is_sold_out  # A withdrawal lasts until a restock.
-        has_own_sale = offer.price or "sale_end" in values
-        if _is_new_sale(item, item_values) and _has_ended(offer, unix_time) and not has_own_sale:
+        if is_new_sale and _has_ended(offer, unix_time) and not (offer.price or "sale_end" in values):
             values.setdefault("sale_price", None)
     return offers
 
@@ -283,23 +293,25 @@ def apply_patch(item: _Rows, patch: ItemPatch) -> _Rows:
     if isinstance(values.get("offers"), Mapping):
         offers = {offer.region: offer for offer in item.offers}
         for region, offer_values in values["offers"].items():
-            offer = offers.pop(region, Offer(region))
+            offer = offers.pop(region, empty_offer := Offer(region))
             if offer_values is not None:
                 if "available" in offer_values:
                     offer_values = {"is_sold_out": False, **offer_values}
-                offers[region] = replace(offer, **_fill_defaults(offer_values, DEFAULT_OFFER))
-        values["offers"] = tuple(offer for region, offer in sorted(offers.items()) if offer != Offer(region))
+                if (offer := replace(offer, **_fill_defaults(offer_values, DEFAULT_OFFER))) != empty_offer:
+                    offers[region] = offer
+        values["offers"] = tuple(map(offers.__getitem__, sorted(offers)))
     return replace(item, **values)
 
 
 def _fill_defaults(values: Mapping[str, Any], defaults: CatalogItem | Offer) -> dict[str, Any]:
-    filled = {name: getattr(defaults, name) if value is None else value for name, value in values.items()}
+    filled = dict(values)
+    if None in filled.values():
+        filled = {name: getattr(defaults, name) if value is None else value for name, value in values.items()}
     keeps_stated_dates = filled.pop(_KEEPS_STATED_DATES, False)
     if filled.get("sale_price") != "":
         return filled
     # Dates that outlived their sale would silently limit the next one.
-    no_sale = {name: getattr(defaults, name) for name in (*SALE_FIELDS, "has_derived_sale")}
-    return no_sale | filled if keeps_stated_dates else filled | no_sale
+    return _NO_SALE | filled if keeps_stated_dates else filled | _NO_SALE
 
 
 def describe_item(item: CatalogItem) -> dict[str, Any]:

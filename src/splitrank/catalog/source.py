@@ -1,5 +1,6 @@
 """The items as the shop sent them, in compressed batches that can be read one at a time."""
 
+import math
 import zlib
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
@@ -15,6 +16,7 @@ from splitrank.catalog.spreadsheet_ids import list_spreadsheet_keys
 from splitrank.protocol.digests import compute_item_key
 
 _BATCH_SIZE = 64
+_BATCH_BYTES = 32_000  # Before compression. A lookup decompresses a whole batch.
 
 
 class SourceEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -60,13 +62,18 @@ def compute_item_keys(item_ids: Iterable[str]) -> NDArray[np.uint64]:
 
 
 def encode_source(entries: Iterable[_Entry]) -> bytes:
-    batches, encoded_keys, remaining = [], bytearray(), iter(entries)
-    while batch := list(islice(remaining, _BATCH_SIZE)):
-        batches.append(memoryview(zlib.compress(msgspec.msgpack.encode(batch), 1)))
-        encoded_keys += compute_item_keys(entry.item_id for entry in batch).data
+    batches, batch_sizes, encoded_keys, remaining = [], [], bytearray(), iter(entries)
+    while group := list(islice(remaining, _BATCH_SIZE)):
+        encoded = msgspec.msgpack.encode(group)
+        size = math.ceil(len(group) / math.ceil(len(encoded) / _BATCH_BYTES))
+        for batch in (group[start : start + size] for start in range(0, len(group), size)):
+            content = encoded if size == len(group) else msgspec.msgpack.encode(batch)
+            batches.append(memoryview(zlib.compress(content, 1)))
+            batch_sizes.append(len(batch))
+        encoded_keys += compute_item_keys(entry.item_id for entry in group).data
     keys = np.frombuffer(encoded_keys, "<u8")
     order = np.argsort(keys)
-    batch_indexes = (order // _BATCH_SIZE).astype("<u4")
+    batch_indexes = np.arange(len(batches), dtype="<u4").repeat(batch_sizes)[order]
     return msgspec.msgpack.encode(SourceTable(batches, keys[order].data, batch_indexes.data))
 
 

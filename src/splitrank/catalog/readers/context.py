@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from operator import itemgetter
 from urllib.parse import quote
 
 from msgspec.structs import replace
@@ -93,6 +94,10 @@ class ReadContext:
                 region, _, field = name.rpartition(".")
                 self._offer_indexes.setdefault(region, {})[field] = index
         clean_regions(tuple(self._offer_indexes))
+        self._offer_getters = {  # Of a row that starts with an empty cell.
+            region: itemgetter(*(indexes.get(field, 0) for field in _OFFER_FIELDS))
+            for region, indexes in self._offer_indexes.items()
+        }
         if (count := len(self._attribute_indexes)) > MAX_ATTRIBUTE_COUNT + len(_PUBLIC_ATTRIBUTES):
             raise CatalogError(f"a file has at most {MAX_ATTRIBUTE_COUNT} attribute columns, got {count}")
 
@@ -140,27 +145,28 @@ class ReadContext:
         )
         for listing in listings if listings[0].region else listings[:1]:
             listing.item = replace(listing.item, attributes=tuple(attributes), url=url)
-        for region, indexes in self._offer_indexes.items():
-            cells = dict.fromkeys(_OFFER_FIELDS, "") | {field: row[index] for field, index in indexes.items()}
-            if "".join(cells.values()).strip():
-                if listings[-1].region:
-                    raise CatalogError(
-                        f"a row with a region must have no value in the offers.{region} columns"
-                    )
-                listings[-1].regional_listings += (self._create_regional_listing(region, cells),)
+        if self._offer_getters and (regional_listings := tuple(self._read_offers(("", *row)))):
+            if listings[-1].region:
+                region = regional_listings[0].offer.region
+                raise CatalogError(f"a row with a region must have no value in the offers.{region} columns")
+            listings[-1].regional_listings += regional_listings
 
-    def _create_regional_listing(self, region: str, cells: Mapping[str, str]) -> RegionalListing:
-        offer = Offer(
-            region,
-            cells["price"],
-            check_currency(cells["currency"]),
-            *self.parse_sale(
-                cells["sale_price"], cells["sale_start"], cells["sale_end"], f"offers.{region}."
-            ),
-            parse_flag(f"offers.{region}.available", cells["available"]),
-        )
-        is_included = parse_flag(f"offers.{region}.included", cells["included"])
-        return RegionalListing(offer, cells["compare_at_price"], is_included is False)
+    def _read_offers(self, row: Row) -> Iterator[RegionalListing]:
+        for region, get_cells in self._offer_getters.items():
+            if not "".join(cells := get_cells(row)).strip():
+                continue
+            price, currency, sale_price, start, end, available, compare_at_price, included = cells
+            offer = Offer(region, price, currency and check_currency(currency))
+            if sale_price or start or end or available:
+                offer = Offer(
+                    region,
+                    price,
+                    offer.currency,
+                    *self.parse_sale(sale_price, start, end, f"offers.{region}."),
+                    parse_flag(f"offers.{region}.available", available),
+                )
+            is_excluded = bool(included) and parse_flag(f"offers.{region}.included", included) is False
+            yield RegionalListing(offer, compare_at_price, is_excluded)
 
     def has_field(self, field: str) -> bool:
         """Whether the current row has a column or an element for `field`."""

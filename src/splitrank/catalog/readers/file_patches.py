@@ -4,6 +4,7 @@ An import writes every field that the columns can express. An update writes only
 """
 
 from collections.abc import Collection, Iterable, Mapping
+from functools import lru_cache
 from typing import Any
 
 from msgspec.structs import replace
@@ -18,7 +19,7 @@ from splitrank.catalog.patches import (
 )
 from splitrank.catalog.products.descriptions import PARENT_FIELDS, drop_empty_values
 from splitrank.catalog.readers.folding import ProductRows, Variant
-from splitrank.catalog.readers.listings import Listing
+from splitrank.catalog.readers.listings import Listing, RegionalListing
 from splitrank.catalog.readers.options import SHOP_FORMATS, CatalogFormat
 from splitrank.catalog.readers.pricing import PriceTable
 from splitrank.catalog.readers.row_fields import FEED_COLUMNS, RowFields, find_row_fields
@@ -249,7 +250,7 @@ class PatchBuilder:
         is_import = import_fields is not None
         fields = import_fields or self._find_fields(listing.row_fields)
         values: dict[str, Any] = {}
-        offers: dict[str, dict[str, Any]] = {}
+        offers: dict[str, Mapping[str, Any]] = {}
         if not listing.region or (is_import and not is_supplement):
             candidates = self._list_candidates(listing.item, "", listing.compare_at_price) or find_currencies(
                 item.currency
@@ -265,27 +266,13 @@ class PatchBuilder:
                 values[IS_SELLING_PRICE] = True
             if not is_import and self._price_table.has_invalid_text(listing.item, listing.compare_at_price):
                 values = _drop_prices(values)
-            for region, names in fields.offer_names.items():
-                offers[region] = _select_offer_values(Offer(region), names, frozenset(), is_import)
+            offers = dict(_list_empty_offers(fields, is_import))
+        item_offers = {offer.region: offer for offer in item.offers}
         for regional in listing.regional_listings:
             region = regional.offer.region
-            row_fields = import_fields or self._find_fields(regional.row_fields)
-            names = (
-                row_fields.variant_names - {"regions"}
-                if regional.is_row
-                else fields.offer_names.get(region, frozenset())
+            offers[region] = self._select_regional_values(
+                regional, item_offers.get(region), fields, is_import, bool(listing.identifiers)
             )
-            offer = item.get_offer(region)
-            if offer.available is False or (is_import and regional.is_row and fields.has_status):
-                names |= {"available"}  # A status can withdraw an offer, but it states no stock.
-            candidates = self._list_candidates(regional.offer, region, regional.compare_at_price)
-            offers[region] = _select_offer_values(offer, names, candidates, is_import)
-            if not is_import and self._price_table.has_invalid_text(
-                regional.offer, regional.compare_at_price
-            ):
-                offers[region] = _drop_prices(offers[region])
-            if offer.available is False and listing.identifiers and not regional.is_withdrawal:
-                offers[region]["is_sold_out"] = True
         row_regions = [each.offer.region for each in listing.regional_listings if each.is_row]
         row_regions += [""] if not listing.region and (fields.has_region or row_regions) else []
         patch = ItemPatch(
@@ -302,6 +289,33 @@ class PatchBuilder:
         if is_supplement:
             patch = replace(patch, row_regions=())
         return replace(patch, replaced_offer_fields=tuple(sorted(cleared_names)))
+
+    def _select_regional_values(
+        self,
+        regional: RegionalListing,
+        offer: Offer | None,
+        fields: RowFields,
+        is_import: bool,
+        is_named: bool,
+    ) -> Mapping[str, Any]:
+        """`offer` is the result of `regional`, and `fields` are those of its variant, which `is_named`."""
+        region = regional.offer.region
+        if regional.is_row:
+            names = (fields if is_import else self._find_fields(regional.row_fields)).variant_names - {
+                "regions"
+            }
+        else:
+            names = fields.offer_names.get(region, frozenset())
+        offer = offer or Offer(region)
+        if offer.available is False or (is_import and regional.is_row and fields.has_status):
+            names |= {"available"}  # A status can withdraw an offer, but it states no stock.
+        candidates = self._list_candidates(regional.offer, region, regional.compare_at_price)
+        values = _select_offer_values(offer, names, candidates, is_import)
+        if not is_import and self._price_table.has_invalid_text(regional.offer, regional.compare_at_price):
+            values = _drop_prices(values)
+        if offer.available is False and is_named and not regional.is_withdrawal:
+            values["is_sold_out"] = True
+        return values
 
     def _list_removals(self, rows: ProductRows, import_fields: RowFields | None) -> tuple[ItemPatch, ...]:
         patches = (self._create_variant_patch(each, import_fields) for each in rows.unlisted_variants)
@@ -377,6 +391,14 @@ def _select_product_values(item: CatalogItem, fields: RowFields) -> dict[str, An
         attributes = dict(item.attributes)
         values["attributes"] = {name: attributes.get(name) for name in fields.attribute_names}
     return values
+
+
+@lru_cache(maxsize=1 << 10)
+def _list_empty_offers(fields: RowFields, is_import: bool) -> Mapping[str, Mapping[str, Any]]:
+    return {
+        region: _select_offer_values(Offer(region), names, frozenset(), is_import)
+        for region, names in fields.offer_names.items()
+    }
 
 
 def _drop_prices(values: Mapping[str, Any]) -> dict[str, Any]:

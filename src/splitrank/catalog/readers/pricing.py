@@ -3,12 +3,19 @@
 from collections import defaultdict
 from collections.abc import Mapping
 from decimal import ROUND_HALF_UP, Decimal
+from functools import cache
+from operator import attrgetter
 from typing import TypeVar
 
 from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
-from splitrank.catalog.readers.listings import Exclusion, Listing, PriceAdjustment
+from splitrank.catalog.readers.listings import (
+    Exclusion,
+    Listing,
+    PriceAdjustment,
+    RegionalListing,
+)
 from splitrank.catalog.validation import MAX_SALE_TIME, clean_price
 from splitrank.tables.currencies import Currencies, find_currencies, get_currency_code
 from splitrank.tables.prices import (
@@ -21,6 +28,8 @@ from splitrank.tables.prices import (
 
 _Priced = TypeVar("_Priced", CatalogItem, Offer)
 
+_get_region = attrgetter("region")
+
 
 class PriceTable:
     """A file's prices, which decide together on the decimal separator.
@@ -32,14 +41,16 @@ class PriceTable:
         self._decimal_separator = decimal_separator
         self._default_currencies = default_currencies
         # The first line of each text, by region, currency cell and whether an invalid text is an error.
-        self._first_lines: dict[tuple[str, str, bool], dict[str, int]] = defaultdict(dict)
-        self._default_lines = self._first_lines["", "", True] = {"": 0}
+        self._first_lines: dict[tuple[str, str, bool], dict[str, int]] = defaultdict(lambda: {"": 0})
+        self._default_lines = self._first_lines["", "", True]
         self._unlisted_texts: dict[tuple[str, str], set[str]] = defaultdict(set)  # They decide nothing.
         self._is_plain = True  # Whether every available listing has one price, in normal form.
         self._prices: dict[tuple[str, str], dict[str, Price]] = defaultdict(
             dict
         )  # By region and currency cell.
         self._shared_currencies: dict[str, Currencies] = {}  # By region; empty if its prices disagree.
+        self._find_candidates = cache(self._intersect_currencies)
+        self._choose_plain_currency = cache(self._find_plain_currency)
         self.invalid_lines: dict[
             str, int
         ] = {}  # The first line of each sold-out row's text that is no price.
@@ -71,8 +82,9 @@ class PriceTable:
     ) -> None:
         first_lines = self._first_lines[region, offer.currency, is_available]
         first_lines.setdefault(offer.price, line_number)
-        first_lines.setdefault(offer.sale_price, line_number)
-        first_lines.setdefault(compare_at, line_number)
+        if offer.sale_price or compare_at:
+            first_lines.setdefault(offer.sale_price, line_number)
+            first_lines.setdefault(compare_at, line_number)
 
     def parse_texts(self) -> None:
         merged_lines: dict[bool, dict[PriceText, int]] = {True: {}, False: {}}
@@ -118,8 +130,16 @@ class PriceTable:
         if not self._shared_currencies:
             return frozenset()
         prices = self._prices[region, offer.currency]
-        named = (prices[text].currencies for text in (offer.price, offer.sale_price, compare_at))
-        stated = [each for each in (find_currencies(offer.currency), *named) if each]
+        return self._find_candidates(
+            region,
+            offer.currency,
+            prices[offer.price].currencies,
+            prices[offer.sale_price].currencies,
+            prices[compare_at].currencies,
+        )
+
+    def _intersect_currencies(self, region: str, cell: str, *named: Currencies) -> Currencies:
+        stated = [each for each in (find_currencies(cell), *named) if each]
         candidates = frozenset.intersection(*stated) if stated else frozenset()
         if stated and not candidates:
             raise CatalogError("the price, the sale price and the currency name different currencies")
@@ -157,14 +177,21 @@ class PriceTable:
             item = self._resolve_prices(listing.item, "", listing.compare_at_price, listing.adjustment)
             if listing.exclusion is None and not listing.regional_listings:
                 return item
-            offers = [
-                self._resolve_prices(regional.offer, regional.offer.region, regional.compare_at_price, None)
-                for regional in sorted(listing.regional_listings, key=lambda regional: regional.offer.region)
-            ]
+            offers = sorted(
+                filter(None, map(self._resolve_offer, listing.regional_listings)), key=_get_region
+            )
         except CatalogError as error:
             raise CatalogError(f"line {listing.line_number}: {error}") from None
-        offers = [offer for offer in offers if offer != Offer(offer.region)]
         return replace(item, available=listing.exclusion is None, offers=tuple(offers))
+
+    def _resolve_offer(self, listing: RegionalListing) -> Offer | None:
+        offer = listing.offer
+        price = self._prices[offer.region, offer.currency][offer.price]
+        if price.number and not (offer.sale_price or listing.compare_at_price):  # The common case.
+            currency = self._choose_plain_currency(offer.region, offer.currency, price.currencies)
+            return replace(offer, price=price.number, currency=currency)
+        offer = self._resolve_prices(offer, offer.region, listing.compare_at_price, None)
+        return None if offer == Offer(offer.region) else offer
 
     def _resolve_prices(
         self, offer: _Priced, region: str, compare_at: str, adjustment: PriceAdjustment | None
@@ -205,6 +232,11 @@ class PriceTable:
             sale_end=end,
             has_derived_sale=has_derived_sale,
         )
+
+    def _find_plain_currency(self, region: str, cell: str, named: Currencies) -> str:
+        if not self._shared_currencies:
+            return cell
+        return self._choose_currency(region, self._find_candidates(region, cell, named))
 
     def _choose_currency(self, region: str, candidates: Currencies) -> str:
         """Other rows can make a price ambiguous, but never give it a currency."""

@@ -32,7 +32,7 @@ _FALLBACK_FIELDS = {
 }
 
 
-@dataclass(frozen=True, slots=True, kw_only=True)
+@dataclass(frozen=True, slots=True, kw_only=True, eq=False)
 class RowFields:
     product_names: frozenset[str]  # Such as `title`.
     fallback_names: frozenset[str]  # Not in `product_names`.
