@@ -48,17 +48,16 @@ A file's **holders** are the active nodes of its group. A copy is **durable** on
 
 1. **Acknowledgment.** An upload is acknowledged only by a commit of its batch in etcd. No file takes part.
 2. **Coverage.** Each retained batch is in etcd or in exactly one listed file. One commit lists a file and deletes its segments. The rewrite of a segment compares `filed`, and an epoch's cut lowers it.
-3. **Majority.** That commit needs durable copies on a majority of the holders. It compares the record of the holders, and the `start_id` under which each of that majority gave its copy.
-4. **Start.** A holder commits a new random `start_id` at each start, and whenever its directory or its group's incarnation changes. That commit compares the previous value. Only then does it read the list or accept a file. So a file that
-   counted a copy which a lost or old disk has forgotten is either in the list that this node reads, or is never committed.
-5. **Completeness.** A holder is complete once it has a copy of each file of a list that it read after its `start_id`, with no known damage. A disk counts as rebuilt only when its member votes and it is complete.
+3. **Majority.** That commit needs durable copies on a majority of the holders. It compares the file's pending record, whose value was obtained before the topology was read and the holders were asked.
+4. **Start.** A holder rewrites every pending record at each start, and whenever its directory or the topology changes. Only then does it read the list. So a file that
+   counted a copy which a lost or old disk has forgotten, or one on a departed node, is either in the list that this node reads, or its writer asks again.
+5. **Completeness.** A holder is complete once it has a copy of each file of such a list, with no known damage. A disk counts as rebuilt only when its member votes and it is complete.
    `store status` and the departure of another holder wait for that.
-6. **Immutability.** A name is used for one content, and never again after its entry is deleted. A change writes a new file, and each `pending` entry has a new nonce.
+6. **Immutability.** A name is used for one content, and never again after its records are deleted. Each write has a new nonce, and the commit that creates a pending record is never repeated.
 7. **Verification.** No byte of a file is used or forwarded as good before its checksum has passed. The expected digest comes from etcd, confirmed by two members.
 8. **Repair.** A copy is replaced only by a verified one, through a rename. A damaged copy is kept until then, since its other pages may be the last.
-9. **Deletion.** A holder deletes a file only if a linearizable read, begun after it saw the file, shows no entry, and its own member has none either. In the same transaction, which is never a shared or watched read,
-   the group must have the directory's `store_id`, no write barrier and no unfinished recovery.
-   An entry is written as `pending` before any holder gets the file, so its absence is final.
+9. **Deletion.** A holder deletes a file only if a commit, begun after it saw the file, shows that the store which the name identifies has no record of it and no write barrier. Its own member must not list it either, and no backup may hold files.
+   A pending record is written before any holder gets the file, so the absence of both records is final.
 10. **The index has no false negative.** An aggregator appends only if verified runs and its tail cover every batch after `deleted_sequence` without a gap. It recomputes what is missing, damaged or of another history.
 11. **The index decides no refusal and no receipt.** A duplicate, a conflict and a rate limit each rest on rows read from the log. If such a row is unreadable, that upload gets `unavailable`, and the others of its batch go on.
 12. **History.** A run covers only filed rows, and is used only for the files and ranges that its header names and the log still lists.
@@ -72,13 +71,13 @@ No invariant depends on a clock, except that 15 assumes of the clocks what an ep
 
 ### Format
 
-A file is `store/group-N/files/STORE_ID/NAME`, on the volume of the member that lists it. `NAME` is the present blob name: 128 bits of the content's SHA-256, and a nonce of 64 bits.
+A file is `store/group-N/files/KEY.DIGEST.SIZE.STORE_ID.NONCE`, on the volume of the member that lists it. The digest is 128 bits of SHA-256. So a name suffices to verify a copy and to find its records.
 
 | Part | Content |
 |---|---|
 | Content | From offset 0, so that a catalog blob is mapped as it is |
 | Page table | For each 4 KiB of content, a CRC-32C that is seeded with `NAME` and the page number. A misplaced or zeroed page fails |
-| Footer | `u64` content length, `u32` CRC-32C of the page table, `u16` format 1, and the magic `SRF1`. All are little-endian |
+| Footer | The content's length as a little-endian `u64`, and the magic `SRF1` |
 
 A whole file is checked against its digest on receipt, in a repair, in a backup and by the scrubber. A range is checked by its pages.
 
@@ -87,25 +86,26 @@ segment, its rows and its payloads. Each 64th payload has an offset too, so one 
 
 | Key in the file's group | Value |
 |---|---|
-| `files/store-id` | Random, and created with the group. Nothing replaces it |
-| `files/holders` | The names of the holders, which the leader's supervisor copies from the topology, with its revision, which only rises. That commit deletes a former holder's `start_id`. A log group cannot compare a key of the control group |
-| `files/starts/NODE` | The node's `start_id` |
-| `files/entries/NAME` | Length, shard, and `pending`, `listed` or `retired` |
+| `files/store-id` | Random, and created with the first file. Nothing replaces it |
+| `files/entries/KEY` | The listed file of that key, with the writer's metadata. Deleting this record deletes the file |
+| `files/pending/NAME` | Random, while the file is being sent |
+| `files/holds/ID` | Renewed while a backup runs |
+| `files/change` | Random after each listing. Holders watch it |
 | `shards/S/files/LAST_SEQUENCE` | First sequence, row count and `NAME` |
 | `shards/S/filed` | The last filed sequence. It is apart from the head, so filing never conflicts with an append |
 
 ### Writing
 
-1. Commit the `pending` entry. For a segment file, that compares the shard's erasure count.
-2. Send the file to every holder. Each verifies it in a temporary file, checks that the entry still exists, makes it durable and answers with its `start_id`.
-3. Wait for all holders. Go on with a majority after 2 s for a blob, or 60 s for a segment file, whose rows are safe in etcd meanwhile. A holder without heartbeats, and any holder while etcd is half full, is not waited for.
-4. Commit `listed`, for a segment file together with the reference, under the comparisons of invariant 3. After a failed comparison, ask the holders again, which costs no transfer if they have the file.
+1. Commit the pending record, under the writer's own comparisons. Then read the topology.
+2. Send the file to every holder. Each creates a temporary file, checks that a record still exists, verifies the content and makes it durable.
+3. Once a majority has answered, wait as long again for the others, and at least 1 s. A holder that was late in the last 30 s is not waited for. A writer may also require all holders.
+4. Commit the entry with the writer's other writes, under the same comparisons and that of invariant 3. If the pending record was rewritten, send the file again.
 
 The filer runs in the control process of a shard's first live aggregator node. Two filers are safe, since each compares `filed` and the shard's erasure count. A file is due at 8 MiB, or when its oldest row is 10 minutes old.
 Seals stay in etcd until their batches are folded, and are then deleted: the audit decodes rows.
 
-A blob of at least 1 MiB is a file. Smaller ones stay chunks, so a removal or a price change still needs only etcd. Its file is listed as soon as it is durable, and the blob's marker names it, so the catalog's committer and collector do not change.
-A store node's cache links to its copy. A gateway node gets ranges from a holder, through the sharing that it has for chunks.
+A blob of at least 1 MiB is the file `catalog/BLOB_NAME`. Smaller ones stay chunks, so a removal or a price change still needs only etcd. Its marker stays, so the catalog's committer and collector do not change.
+A store node maps its copy. A gateway node asks for chunks as before, and the proxy reads them from the file. A blob that no majority takes is written as chunks.
 
 SQLite has one holder, and the same code. With `external_endpoints`, nothing is filed: those nodes' disks were never promised to last. That keeps today's limits and today's index there.
 
@@ -114,17 +114,17 @@ SQLite has one holder, and the same code. With `external_endpoints`, nothing is 
 A reader tries its own disk and then the other holders, with the store's hedge delay. If no holder has a name, it reads the reference again, because an erasure may have replaced it.
 `ShardLog.read_segments` reads `filed` again when etcd lacks a batch. An unreadable listed file raises `StoreUnavailableError`, because an epoch cuts the log at a `MissingBatchError`. So the publisher, the audit and the quality reports do not change.
 
-Each holder follows the list, fetches what it lacks, catalog blobs first, and scrubs every file in 6 hours, which is 0.6 MB/s. A failed checksum makes it incomplete, and starts a repair. If every copy is damaged, it combines their valid pages.
-Transfers are synchronized each 4 MiB and yield while etcd's probe is slow, so that they do not stall its log.
+Each holder follows the list, fetches what it lacks, catalog blobs first, and scrubs every file within 6 hours. A failed checksum makes it incomplete, and starts a repair. If every copy is damaged, it combines their valid pages.
+Transfers are synchronized each 4 MiB, and pause for as long as a slow `fsync` took, so that they do not stall etcd's log.
 
-Retention and the catalog's collector mark an entry `retired`, and delete it 10 minutes later, or later if a backup holds it. An erasure deletes its shard's retired entries at once, unless a backup holds them. A `pending` entry is deleted after 10 minutes without progress.
+A holder deletes a copy within a minute of its entry, or at once when an erasure asks. It also deletes a pending record after 10 minutes and a hold after 2, unless they have changed.
 
-A holder reserves 1 GiB plus etcd's content, for a defragmentation and a reseed. The quota's shares divide the rest, so segment files stop before blobs do. Rows then stay in etcd, whose quota refuses uploads as it does today.
-An erasure and a repair may use the reserve, for one file at a time.
+A holder reserves 1 GiB plus etcd's content, for a defragmentation and a reseed, and 2 GiB more from segment files. Rows then stay in etcd, whose quota refuses uploads as it does today.
+An erasure, a repair and the fetch of a listed blob may use the reserve down to 256 MiB.
 
 ### Changes of the nodes
 
-A leaving node stops being a holder, but serves its copies. It departs once each remaining holder is complete by a list that it read after the change of `files/holders`.
+A leaving node stops being a holder, but serves its copies. It departs once each remaining holder is complete by a list that it read after it learned of the change.
 A cluster that grows from three to five tolerates two bad disks once all five are complete, which `store status` shows.
 
 ## The index
@@ -175,7 +175,7 @@ Two salted fingerprints and a bucket are 32 bits of a device's key, which identi
 
 | Operation | Design |
 |---|---|
-| Backup | Still one file: the SQLite file of today, followed by the listed files and a table of their offsets. It omits `files/`. A lease of its own, taken before the snapshot, keeps `retired` entries without holding etcd's history. The trial restore loads the records, and verifies each file by rereading it from the backup, without a second copy. Backups of every earlier release stay readable |
+| Backup | Still one file: the SQLite file of today, followed by the listed files and a table of their offsets. It omits `files/`. A hold, taken before the snapshot, keeps the copies of deleted files without holding etcd's history. The trial restore loads the records, and verifies each file by rereading it from the backup, without a second copy. Backups of every earlier release stay readable |
 | Restore | Writes each file by the four ordinary steps, under a new name, then the records, and then the epoch. The epoch expires every earlier upload, so it builds no index. An earlier release's rows are filed as they are read, so they never fill etcd |
 | Audit | Unchanged, through `read_segments` |
 | Erasure | Replaces the barrier, scans the shard's files (3.2 GB, about 6 s) and its rows in etcd with one cursor that allows no gap, and deletes the shard's `pending` entries. Each affected file is rewritten and exchanged in a commit that raises the erasure count. It then waits for the running holders to drop old files and runs. A backup in progress gives today's error |
@@ -236,7 +236,7 @@ A full store of 0.4.0 needs no converter, because filing is an ordinary backgrou
 | 1. Nodes are upgraded in turn | Nothing new is in etcd. Each aggregator reads the log into the shipped tables, in about 141 s at 140M. It is not ready until then, so its partner serves | A node can go back to its earlier release |
 | 2. The last registered node runs the new release | The cluster's format rises. Holders register, and each head's format rises | Each is one commit. There is no way back but a backup |
 | 3. The backlog is filed, oldest first, at up to 30 MB/s | 5.3 GiB take 3 minutes, and runs replace the tables. The filer anonymizes the devices that are listed as erased, because an earlier release's erasure would skip filed rows. Deletions work at the quota. The two small writes for each file use the share that is reserved from uploads | Each file is one commit. A `pending` entry is collected |
-| 4. Chunks of large blobs are filed | The blob's name and the head stay the same, and a reader that misses a chunk finds the file's name in the marker | The same |
+| 4. Chunks of large blobs are filed | The blob's name and the head stay the same, and a reader that misses a chunk finds the file under the blob's name. Every holder must take it | The same |
 | 5. Members defragment one at a time, after the leader has moved away | The file shrinks. The rule that waits for half of the quota also applies above 1 GiB | etcd renames the new file |
 
 The disk needs the files beside the old database, and the reserve, which falls with each file. The manual's free space of twice the data covers that. A store that refuses uploads accepts them again early in stage 3.
@@ -248,12 +248,12 @@ A 0.4.0 aggregator may answer slowly while its partner loads, but no stage stops
 |---|---|---|
 | The filer dies or is paused at any step | The rows are still in etcd. Its late commit fails on `filed`, the erasure count or the deleted entry | 2, 9 |
 | Power fails during a transfer | A temporary file, which the next start deletes. No answer was given | 3 |
-| A holder answers, and then loses or rolls back its disk before the commit | If it has restarted, the commit fails. Otherwise it finds the file in its list | 3, 4 |
+| A holder answers, and then loses or rolls back its disk before the commit | If it has restarted, the writer asks again. Otherwise it finds the file in its list | 3, 4 |
 | A disk returns empty or old | It fetches what it lacks, deletes what is gone, and is incomplete until then | 4, 5, 9 |
 | A copy is corrupt, truncated or missing | The reader takes another, and the holder repairs it | 7, 8 |
 | A file is on A and B, A is down and C has just returned | C fetches it from B. If B's copy is also corrupt, reads of it wait for A | 5, 11 |
 | A copy of etcd is corrupt, and hides an entry | A second member must confirm the read, so nothing is deleted | 7, 9 |
-| All nodes start without their volumes, and these are mounted later | The empty store has another `store_id`, so it deletes nothing. A foreign directory is deleted only when its member is rebuilt for a later epoch | 9 |
+| All nodes start without their volumes, and these are mounted later | The empty store has another `store_id`, so it deletes nothing. Foreign files are deleted only when their member is erased for a rebuild | 9 |
 | A run is corrupt, half-written, old, or from another node's history | It is recomputed, or extended from the log | 10, 12 |
 | A disk is full | That holder is incomplete, and a majority goes on. With two, rows stay in etcd until its quota. An aggregator keeps unsaved runs in memory | 1 |
 | A disk is slow | It loses the leadership, and delays filing by at most 60 s | |
@@ -261,7 +261,7 @@ A 0.4.0 aggregator may answer slowly while its partner loads, but no stage stops
 | A backup races retention or an erasure | Its lease keeps the files, and the erasure must be repeated. If the lease expires, the backup fails and writes nothing | 9 |
 | A declared node returns | It is refused. Its member has an older generation | 15 |
 | The resume is interrupted | The declaration and the plan are durable, so the nodes finish it without the command | 15 |
-| **A majority of the disks is lost** | The survivor may list a file that it never received, which etcd alone could not do. It was absent or slow then, so this is rare. `store recover` collects copies from every node and gateway cache. It cuts the log before a missing unfolded file, so those uploads are `lost`, and names the import or restore that a missing blob needs. Filing only folded batches would remove the first case, if 1 GiB holds five minutes of a burst | |
+| **A majority of the disks is lost** | The survivor may list a file that it never received, which etcd alone could not do. It was absent or slow then, so this is rare. The holders fetch from every node that is left. The epoch cuts the log before a missing unfolded file, so those uploads are `lost`. `store status` names a missing blob, which needs a restore. Filing only folded batches would remove the first case, if 1 GiB holds five minutes of a burst | |
 
 ## Store traffic
 
@@ -279,7 +279,7 @@ Files must not add polling, and the rest should fall to one reader for each node
 | The member's probe, status and member list | 0.5 each. Each runs at today's rate only without a leader or during a change | The same |
 | Appends | 0 | 9 commits, each with one confirming read |
 | Seals; the standby's catch-up | 0; none while the head is unchanged | 0.6 commits; 0.8 reads |
-| Files: three commits each, and one key in the shared read that shows a change of the list | 0 | 0.06 commits |
+| Files: two commits each, and one key in the shared read that shows a change of the list | 0 | 0.06 commits |
 | **Requests to etcd** | **9, against 66 measured** | **30** |
 
 ## Alternatives
@@ -306,7 +306,7 @@ Packages on one line are independent. Each lands with its tests, and changes no 
 | 1 | C. An epoch that keeps the floors and the libraries | `aggregation/{log,shard}.py`, `admin/epochs.py`, `versions/`, the catalog's history | |
 | 1 | D. Confirmed exposure | `versions/`, the catalog's committer, `admin/epochs.py` | |
 | 1 | E. One reader for each node | `store/relay.py`, `cluster/control.py`, `cluster/announcer.py` | |
-| 2 | F. `FileStore`: `put_file`, `read_range`, `retire_file`. Holders, repair, scrubbing, deletion and completeness | `files/entries.py`, `files/client.py`, `files/holder.py`, a sans-I/O `files/planning.py`, `cluster/etcd/{status,evictions}.py`. Transfers run in the control process, not in etcd's supervisor | A |
+| 2 | F. `FileStore`: `put_file`, `read_range`, `purge_files`. Holders, repair, scrubbing, deletion and completeness | `files/entries.py`, `files/client.py`, `files/{keeper,maintenance}.py`, `cluster/etcd/{status,evictions}.py`. They run in the supervisor | A |
 | 2 | H. `store resume` | `cluster/etcd/{decision_table,recovery}.py` | C, D |
 | 3 | I. Backup and restore with files | `admin/backup.py`, `admin/backup_file.py` | F |
 | 3 | J. Segment files, the filer and their erasure | `aggregation/{segment_files,filer,erasure,log}.py` | F; I before it is switched on |
@@ -334,7 +334,7 @@ which knows what was synchronized. Each seed draws tiny limits: files of 1 to 20
 The checker reads the disks, not the product's reports. After each commit and each fault, every listed file must have a durable valid copy on a majority of the disks, counting those that are still within the fault budget as holders.
 After healing, every holder must have exactly the listed files, and no byte of any disk may name an erased device. The present ledger already checks that each acknowledged upload is counted once.
 
-Each invariant gets a planted defect that some seed among the first 50 must find: no `fsync`, no `start_id`, a deletion without the `store_id`, an unverified run, a run of a replaced file, a missing range, and a single commit of a version. So does each attack of the review.
+Each invariant gets a planted defect that some seed among the first 50 must find: no `fsync`, no rewrite of pending records, a deletion without the `store_id`, an unverified run, a run of a replaced file, a missing range, and a single commit of a version. So does each attack of the review.
 Property tests compare the runs with the shipped index, verdict for verdict. Real ext4 images cover power loss and full disks, and a real 0.4.0 covers the migration.
 
 ## What is built
@@ -344,3 +344,4 @@ Property tests compare the runs with the shipped index, verdict for verdict. Rea
 - [A hung etcd restarts without the operator](bug-override-in-seed-751.md).
 - [Readiness waits for the aggregator](bug-ready-before-aggregator.md).
 - [Confirmed exposure](confirmed-exposure.md), package D.
+- [Files, their holders and blobs as files](store-files.md), with virtual disks and the checker: packages A, B, F and K.
