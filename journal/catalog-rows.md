@@ -29,7 +29,8 @@ arrived late, and an earlier title that was applied again created a product with
 `resolve_item` is the one function from these rows and a time to what devices see. Its result is stored beside them, because the index is updated by comparing the old result with the new one, and nothing reads it back
 as a source. It only completes a request, whose absent currency or dates are those that `catalog show` prints. An item with one variant keeps that in its own fields, so such a catalog has the bytes that it had.
 
-- An unlisted variant is a row like any other. A product without a listed one is stored, and hidden from devices and tokens.
+- An unlisted variant is a row like any other. A product without a listed one is stored like one that is out of stock, and its SKUs name it only for writers. It was first hidden like a removed item, but a compaction
+  then dropped its index rows, and its SKUs named nothing.
 - Hiding a product writes `hidden_regions`, so no stock is overwritten and none is recovered.
 - A product that is stated again without `skus` gets a placeholder variant, which any row of a variant ends. "Restore all variants" was tried on paper: a late removal then revives a variant that the right order never restores.
 

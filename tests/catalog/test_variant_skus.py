@@ -121,12 +121,12 @@ async def test_product_without_variants_is_withdrawn_until_one_returns(tmp_path)
         head, view = await catalog.writer.load_view()
         assert (result.removed_count, head.item_count, head.withdrawal_revision) == (1, 1, result.revision)
         assert find_item_number(view, "0-S") is None
-        await catalog.writer.compact()
         await send_change(catalog.writer, upserts=[{"item_id": "item-0", "title": "New"}])
+        await catalog.writer.compact()
         assert await list_prices(catalog) == {"item-1": "10"}
-        result = await send_change(catalog.writer, upserts=[{"item_id": "0-M", "price": "8"}])
+        result = await send_change(catalog.writer, upserts=[{"item_id": "0-M", "price": "20"}])
         item = (await catalog.get_served_items())["item-0"]
-        assert (result.added_count, item.display.title, item.offer.price) == (1, "New", "8")
+        assert (result.added_count, item.display.title, item.offer.price) == (1, "New", "20")
         assert await find_products(catalog.writer, ["0-S"]) == {"0-S": "item-0"}
 
 

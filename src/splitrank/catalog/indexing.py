@@ -70,12 +70,12 @@ _AVAILABLE_EVERYWHERE: _RegionalRows = {DEFAULT_REGION: (True, Availability.AVAI
 
 _DISPLAY_NAMES = [name for name in DisplayFields._fields if name != "sku_list"]
 _get_display_values = attrgetter(*_DISPLAY_NAMES)
-# The last two are included because devices that could not see the item have none of its fields.
-_get_description = attrgetter(*_DISPLAY_NAMES, "skus", "vector", "regions", "has_listed_variant")
+# `regions` is included because devices in an added region have none of the item's fields.
+_get_description = attrgetter(*_DISPLAY_NAMES, "skus", "vector", "regions")
 _get_price_inputs = attrgetter(*PRICE_FIELDS, "offers", "variant_rows", "format_6_variants", "variant_period")
 _get_defaults = attrgetter(
     *PRICE_FIELDS, "available", "regions", "expiration_date", "passed_expiration_date", "is_recalled",
-    "variant_period", "has_listed_variant",
+    "variant_period",
 )  # fmt: skip
 _get_prior_inputs = attrgetter("sales_rank", "category")
 
@@ -283,8 +283,6 @@ def _index_scheduled_prices(changes: Iterable[ItemChange]) -> Segment:
 
 
 def _list_availabilities(item: CatalogItem) -> _RegionalRows:
-    if not item.has_listed_variant:
-        return {DEFAULT_REGION: (False, Availability.HIDDEN.value)}
     is_available = item.is_offer_available()
     if is_available and not (item.regions or item.offers):
         return _AVAILABLE_EVERYWHERE
