@@ -64,3 +64,30 @@ An erasure of an earlier release that has passed its check of the head would ski
 - A holder that loses its disk between its answer and the commit, unless a commit of its `start_id` is delayed.
 - Volumes that are mounted late.
 - The resume's preconditions, also after etcd has removed an absent member.
+
+## Attacks on the corrections
+
+A second model-run review, by the builder of the segment files and the index, covered invariants 1, 2 and 10 to 14 and the migration. Invariants 1, 10 and 11 held.
+`tests/aggregation/test_filing.py` suspends the filer, the eraser and a reader at each store call, which covers 25 and the earlier attacks 6 to 8.
+
+| # | Breaks | Interleaving | Correction |
+|--:|---|---|---|
+| 25 | 13 | A filer reads a segment and is paused. Retention deletes the segment. An erasure finds nothing, raises no count and returns. The filer then lists a file that names the device | Both commits of the filer compare its first segment, which retention deletes before any other |
+| 26 | 13, 14 | An eraser of 0.4.0 reads the head only for a segment with a hit, so a raised format does not stop its scan. It skips the filed rows and succeeds. The filer's anonymization would miss a device that is listed after a file | The commit that lists a file leaves a marker of an unknown format among the segments, and adds a field to the record of erasures. That scan fails on the first, and a rewrite on the second. The head keeps its format, and the filer anonymizes nothing |
+| 27 | Promise 1 | C's holder is slow, and unfolded uploads are filed on A and B. C alone survives. Its etcd has deleted rows that it would have kept without files | A file with unfolded uploads needs every holder, unless etcd is half full. So a stopped node delays filing by one version, and the wait of 60 s goes. Simplification 6 would instead have added 900,000 rows to each restart's tail |
+| 28 | Recovery | A file is on no surviving disk. By correction 9, the epoch and its repeated erasures fail for ever | A file that every holder reports as absent or damaged is lost. An epoch deletes it, and an erasure does so once its uploads have expired |
+| 29 | 13 | A node runs a shard only on demand, or is no longer its aggregator. Nothing rewrites its runs | It deletes them when it unloads the shard, and at its start. A run is also rebuilt when retention deletes one of its files |
+| 30 | Memory | Every run is rebuilt after a large erasure, beside the old ones, on three shards at once | One build at a time in a process, and each run replaces its predecessor at once |
+| 31 | etcd's size | A migrated member defragments at half of 5.3 GiB, and never again, because that file is below half of the quota | A file above 1 GiB is also rewritten once it uses at most 512 MiB |
+
+These parts were not needed:
+
+| Designed | Built |
+|---|---|
+| One cursor over the records and the files, for an erasure | The records are scanned first and the files after them, because a batch moves only that way |
+| `filed`, and a count of erasures, as two keys | One record, which each of those commits compares |
+| A cut shortens a file's entry | It moves the kept batches back to the records, so an entry never changes its range |
+| A run's header names its files, and is compared with the list | Its file name is a digest of theirs, and seeds its checksums. A run of other files is never opened |
+| Fingerprints are merged into the last run, and a run ends after 3 hours | Neighbors of similar size are rebuilt from their files, at 0.1 µs a row. A run holds at most a twelfth of the rows |
+| The control process of one elected node files, also after 10 minutes | The aggregator that appends files, by size alone, and a standby takes over after 15 s. Neither polls for it |
+| A cache of each limited device's count | None. Reads have a timeout of 0.5 s for each batch |
