@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from prometheus_client import Gauge
 
@@ -29,6 +29,8 @@ _MIN_POLL_SECONDS = 0.01  # A timer may fire just before a multiple of an interv
 _ADOPTION_BURST_COUNT = 8
 _ANNOUNCEMENT_RETENTION_SECONDS = 120.0  # Of a loaded blob that no head has named yet.
 _MAX_WARMING_CPU_SECONDS = 0.5  # No further cache is warmed after this time.
+
+_Result = TypeVar("_Result")
 
 _REPLICAS = Gauge(
     "splitrank_catalog_replicas", "Gateway workers that follow the catalog.", multiprocess_mode="livesum"
@@ -133,16 +135,21 @@ class CatalogReplica(KeyFollower):
             # All workers read at the same times, because each refuses a device that has a later revision.
             await wait_for_event(self._has_pending_withdrawal, -get_unix_time() % self._adoption_interval)
 
+    async def _run_in_thread(self, function: Callable[[], _Result]) -> _Result:
+        """The default threads yield to a busy event loop, which a withdrawal cannot wait for."""
+        executor = self._budget.executor if self._has_pending_withdrawal.is_set() else None
+        return await asyncio.get_running_loop().run_in_executor(executor, function)
+
     async def _adopt_head(self, head: CatalogHead) -> None:
         view = await self._builder.load_view(head)
         if self._orders is None or self._orders.sources != OrderIndex.list_sources(view):
-            self._orders = await asyncio.to_thread(OrderIndex, view)
+            self._orders = await self._run_in_thread(lambda: OrderIndex(view))
         counts = CatalogCounts(head.item_count, head.new_item_numbers[0], head.next_item_number)
         state = CatalogState(
             head.history_id, head.revision, view, counts, self._orders, head.catalog_id, head.lost_revisions
         )
         preparations = {tag: index.prepare_state(state) for tag, index in self._indexes.items()}
-        revisions = await asyncio.to_thread(lambda: {tag: create() for tag, create in preparations.items()})
+        revisions = await self._run_in_thread(lambda: {tag: create() for tag, create in preparations.items()})
         new_indexes = {
             tag: CandidateIndex(tag, state, self._budget, self._indexes.values())
             for tag in head.feature_spaces

@@ -43,6 +43,7 @@ from splitrank.store.quota import StoreFullError, wait_for_space
 MARKER_PREFIX = "catalog/blobs/"
 PENDING = b"pending"
 COMMITTED = b"committed"
+MIN_THREADED_BYTES = 1 << 16  # A smaller blob is hashed and decoded before a busy core would start a thread.
 
 _CHUNKS_PER_COMMIT = 3
 _CHUNKS_PER_READ = 2
@@ -296,7 +297,9 @@ class BlobStore:
             if lock_file:
                 with suppress(OSError):
                     lock_file.write(b".")
-        if await asyncio.to_thread(_compute_digest, content) != reference.digest:
+        is_small = reference.size < MIN_THREADED_BYTES
+        digest = _compute_digest(content) if is_small else await asyncio.to_thread(_compute_digest, content)
+        if digest != reference.digest:
             raise CorruptRecordError(f"catalog blob {reference.name} does not match its digest")
         return content
 

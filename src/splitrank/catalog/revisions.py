@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from splitrank.catalog.announcements import announce_blob
-from splitrank.catalog.blobs import BlobReference, BlobStore
+from splitrank.catalog.blobs import MIN_THREADED_BYTES, BlobReference, BlobStore
 from splitrank.catalog.encoder import ItemEncoder, deserialize_encoder
 from splitrank.catalog.head import (
     FORMAT_VERSION,
@@ -98,7 +98,11 @@ class RevisionBuilder:
         decoded: _Decoded | None = self._decoded.get(blob)
         if decoded is None:
             content = await self.blobs.get_blob(blob)
-            decoded = decode(content) if blob.content else await asyncio.to_thread(decode, content)
+            decoded = (
+                decode(content)
+                if blob.size < MIN_THREADED_BYTES
+                else await asyncio.to_thread(decode, content)
+            )
             self._decoded[blob] = decoded
         return decoded
 
