@@ -22,6 +22,8 @@ _HUGE_PAGE_HEAP = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 _MAPPED_BUFFERS = {
     "GLIBC_TUNABLES": "glibc.malloc.mmap_threshold=2097152:glibc.malloc.trim_threshold=8388608"
 }
+# Otherwise each thread keeps the temporary arrays of its largest plan or merge.
+_SINGLE_ARENA = {"GLIBC_TUNABLES": "glibc.malloc.arena_max=1"}
 
 
 class Role(StrEnum):
@@ -113,7 +115,8 @@ async def start_child(
 
     A supervisor leads a new process group, which its own children join.
     """
-    defaults = {Role.GATEWAY: _HUGE_PAGE_HEAP, Role.AGGREGATOR: _MAPPED_BUFFERS}.get(role, {})
+    settings = {Role.GATEWAY: _HUGE_PAGE_HEAP, Role.AGGREGATOR: _MAPPED_BUFFERS, Role.CONTROL: _SINGLE_ARENA}
+    defaults = settings.get(role, {})
     if role is not Role.SUPERVISOR:  # A node's processes must agree, also after its CPU quota has changed.
         environment = {CORE_CAPACITY_VARIABLE: str(get_core_capacity()), **environment}
     return await asyncio.create_subprocess_exec(
