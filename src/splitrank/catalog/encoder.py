@@ -20,7 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import sparse
 
-from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.item import CatalogError, CatalogItem, DescribedItem
 from splitrank.model.weights import FEATURE_SCHEMA
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.items import (
@@ -85,7 +85,7 @@ class ItemEncoder:
         records["vector"] = self.encode_vectors(items)
         return records
 
-    def encode_vectors(self, items: Sequence[CatalogItem]) -> NDArray[np.uint8]:
+    def encode_vectors(self, items: Sequence[DescribedItem]) -> NDArray[np.uint8]:
         vectors = np.zeros((len(items), VECTOR_DIMENSION // 2), np.uint8)
         for start in range(0, len(items), _BATCH_SIZE):
             batch = slice(start, start + _BATCH_SIZE)
@@ -94,7 +94,7 @@ class ItemEncoder:
             vectors[batch] = pack_vectors(_round_to_four_levels(unit_vectors) if is_rounded else unit_vectors)
         return vectors
 
-    def project_items(self, items: Sequence[CatalogItem]) -> tuple[Matrix, NDArray[np.intp]]:
+    def project_items(self, items: Sequence[DescribedItem]) -> tuple[Matrix, NDArray[np.intp]]:
         """Return the vectors before centring, and 1 for each that came from the shop's vector."""
         vectors = _normalize_rows(_build_token_matrix(items, self.vocabulary) @ self.token_vectors)
         sources = np.zeros(len(items), np.intp)
@@ -104,7 +104,7 @@ class ItemEncoder:
             vectors[sources == 1] = shop_vectors @ self.shop_projection
         return vectors, sources
 
-    def _compute_vectors(self, items: Sequence[CatalogItem]) -> Matrix:
+    def _compute_vectors(self, items: Sequence[DescribedItem]) -> Matrix:
         vectors, sources = self.project_items(items)
         undescribed = np.flatnonzero(~vectors.any(axis=1)).tolist()
         rows = [self.category_rows.get(compute_bucket(item.category), -1) for item in items]
@@ -162,14 +162,14 @@ def encode_catalog(items: Sequence[CatalogItem], seed: bytes = b"") -> ItemArray
     return records
 
 
-def compute_numbering_key(item: CatalogItem) -> str:
+def compute_numbering_key(item: DescribedItem) -> str:
     """Return the key of natural order (A2 before A10), in which one batch of items receives its numbers."""
     if item.item_id.isascii() and item.item_id.isdigit():
         return item.item_id.zfill(20)
     return _DIGITS_PATTERN.sub(lambda match: match[0].zfill(20), item.item_id)
 
 
-def fit_encoder(items: Sequence[CatalogItem], seed: bytes) -> ItemEncoder:
+def fit_encoder(items: Sequence[DescribedItem], seed: bytes) -> ItemEncoder:
     rng = np.random.default_rng([len(seed), *seed])
     sample = [items[index] for index in rng.permutation(len(items))[:_SAMPLE_SIZE]]
     buckets, categories = np.unique([compute_bucket(item.category) for item in sample], return_inverse=True)
@@ -192,7 +192,7 @@ def fit_encoder(items: Sequence[CatalogItem], seed: bytes) -> ItemEncoder:
     return encoder
 
 
-def _fit_typical_price_buckets(sample: Sequence[CatalogItem]) -> dict[int, int]:
+def _fit_typical_price_buckets(sample: Sequence[DescribedItem]) -> dict[int, int]:
     price_buckets = defaultdict(list)
     for item in sample:
         if item.category and item.price:
@@ -214,11 +214,11 @@ def tokenize_text(text: str) -> set[str]:
 _tokenize_name = lru_cache(maxsize=1 << 16)(tokenize_text)
 
 
-def _extract_style_tokens(item: CatalogItem) -> set[str]:
+def _extract_style_tokens(item: DescribedItem) -> set[str]:
     return tokenize_text(item.title) - _tokenize_name(item.category) - _tokenize_name(item.brand)
 
 
-def _build_token_matrix(items: Sequence[CatalogItem], vocabulary: dict[str, int]) -> sparse.csr_array:
+def _build_token_matrix(items: Sequence[DescribedItem], vocabulary: dict[str, int]) -> sparse.csr_array:
     """Return a 1 for each of `_extract_style_tokens`. Titles differ, but their words repeat."""
 
     @cache
@@ -244,7 +244,7 @@ def _build_token_matrix(items: Sequence[CatalogItem], vocabulary: dict[str, int]
 
 
 def _fit_token_vectors(
-    sample: Sequence[CatalogItem], categories: NDArray[np.intp], rng: np.random.Generator
+    sample: Sequence[DescribedItem], categories: NDArray[np.intp], rng: np.random.Generator
 ) -> tuple[dict[str, int], Matrix]:
     """Latent semantic analysis within categories, plus a random direction for what it leaves of a token.
 
@@ -263,7 +263,7 @@ def _fit_token_vectors(
 
 
 def _fit_shop_projection(
-    sample: Sequence[CatalogItem], categories: NDArray[np.intp], rng: np.random.Generator
+    sample: Sequence[DescribedItem], categories: NDArray[np.intp], rng: np.random.Generator
 ) -> Matrix:
     has_vector = np.array([bool(item.vector) for item in sample], np.bool_)
     if not has_vector.any():
@@ -299,7 +299,7 @@ def _compute_category_means(vectors: Matrix, categories: NDArray[np.intp], row_c
     return np.asarray(sums / counts[:, None], np.float32)
 
 
-def _read_shop_vectors(items: Sequence[CatalogItem], dimension: int) -> Matrix:
+def _read_shop_vectors(items: Sequence[DescribedItem], dimension: int) -> Matrix:
     """Return the unit vectors of the items that have one."""
     for item in items:
         if len(item.vector) not in (0, 4 * dimension):

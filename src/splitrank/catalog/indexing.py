@@ -12,7 +12,7 @@ from splitrank.catalog.demand import estimate_popularity
 from splitrank.catalog.display_encoder import create_dictionary, encode_displays
 from splitrank.catalog.edits import index_edits
 from splitrank.catalog.encoder import ItemEncoder, compute_popularity
-from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem, Offer
+from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem, DescribedItem, Offer
 from splitrank.catalog.price_schedules import compute_schedules, has_later_period, list_priced_regions
 from splitrank.catalog.related_items import find_sequence_items
 from splitrank.catalog.returning_items import find_previous_numbers, index_removals
@@ -188,7 +188,12 @@ def find_outdated_displays(
 
 
 def index_vectors(feature_space: bytes, encoder: ItemEncoder, entries: Iterable[SourceEntry]) -> Segment:
-    item_numbers, items = _split_entries(entries)
+    return index_item_vectors(feature_space, encoder, *_split_entries(entries))
+
+
+def index_item_vectors(
+    feature_space: bytes, encoder: ItemEncoder, item_numbers: ItemNumbers, items: Sequence[DescribedItem]
+) -> Segment:
     rows = np.zeros(len(items), VECTOR_DTYPE)
     rows["vector"] = encoder.encode_vectors(items)
     return {VECTORS + feature_space.hex(): create_table(item_numbers, rows)}

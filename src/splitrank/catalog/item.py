@@ -295,3 +295,17 @@ def get_current_price(offer: CatalogItem | Offer, unix_time: float) -> str:
         and float(offer.sale_price) < float(offer.price or math.inf)
     )
     return offer.sale_price if is_on_sale else offer.price
+
+
+class ItemDescription(msgspec.Struct, frozen=True, gc=False):
+    """The fields of a stored CatalogItem that determine a feature space. Decoding skips the others."""
+
+    item_id: str
+    title: str = ""
+    category: str = ""
+    brand: str = ""
+    price: str = ""
+    vector: bytes = b""
+
+
+DescribedItem = CatalogItem | ItemDescription

@@ -19,7 +19,7 @@ from splitrank.catalog.committer import Committer
 from splitrank.catalog.compaction import merge_chains
 from splitrank.catalog.encoder import ItemEncoder, compute_feature_space, fit_encoder, serialize_encoder
 from splitrank.catalog.head import COMMIT_LEASE_KEY, REBUILD_LEASE_KEY, CatalogHead, Space, commit_head
-from splitrank.catalog.item import CatalogBusyError
+from splitrank.catalog.item import CatalogBusyError, DescribedItem
 from splitrank.catalog.plans import create_snapshot
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.segments import (
@@ -28,7 +28,14 @@ from splitrank.catalog.segments import (
     merge_segments,
 )
 from splitrank.catalog.sku_index import index_sku_changes, repair_sku_index
-from splitrank.catalog.source import SourceEntry, apply_entries, encode_source, sample_entries
+from splitrank.catalog.source import (
+    SourceEntry,
+    SourceTable,
+    apply_entries,
+    encode_source,
+    merge_sources,
+    sample_entries,
+)
 from splitrank.catalog.view import PRIORS, SKUS, CatalogView
 from splitrank.environment import get_random, get_unix_time
 from splitrank.store.interface import Store
@@ -109,19 +116,30 @@ class Rebuilder:
         return head
 
     @asynccontextmanager
-    async def start_rebuild(self) -> AsyncIterator[RebuildBase]:
+    async def read_catalog(
+        self, read_sources: Callable[[Sequence[SourceTable]], object]
+    ) -> AsyncIterator[tuple[CatalogHead, CatalogView]]:
+        """Start a rebuild. A thread calls `read_sources` with the snapshot, and then with the deltas."""
         await self.migrate()
         await wait_for_space(self._store, 0)  # Before minutes of work.
         async with self.hold_rebuild_lease():
             # The snapshots are loaded first: they take longer than a replaced delta is kept.
             _, head = await self._committer.require_head()
             await self._builder.load_view(replace(head, index=head.index[:1]))
-            entries = await self._builder.load_entries(head.source[:1])
+            await asyncio.to_thread(read_sources, await self._builder.load_tables(head.source[:1]))
             _, base_head = await self._committer.require_head()
             _count_rebuild(head, base_head)
             view = await self._builder.load_view(base_head)
-            delta_entries = await self._builder.load_entries(base_head.source[1:])
-            yield RebuildBase(base_head, view, apply_entries(entries, delta_entries.values()))
+            await asyncio.to_thread(read_sources, await self._builder.load_tables(base_head.source[1:]))
+            yield base_head, view
+
+    @asynccontextmanager
+    async def start_rebuild(self) -> AsyncIterator[RebuildBase]:
+        entries: dict[str, SourceEntry] = {}
+        async with self.read_catalog(
+            lambda tables: apply_entries(entries, merge_sources(tables).values())
+        ) as state:
+            yield RebuildBase(*state, entries)
 
     async def commit_rebuild(
         self,
@@ -141,11 +159,14 @@ class Rebuilder:
     async def create_space(
         self, entries: Iterable[SourceEntry], report_progress: ReportProgress
     ) -> tuple[Space, ItemEncoder]:
+        return await self.fit_space([each.item for each in entries if each.item], report_progress)
+
+    async def fit_space(
+        self, items: Sequence[DescribedItem], report_progress: ReportProgress
+    ) -> tuple[Space, ItemEncoder]:
         """Fit an encoder with a random seed, so that the tag and the vectors differ from all earlier ones."""
         report_progress("Fitting the encoder", 0.0)
-        encoder = await asyncio.to_thread(
-            fit_encoder, [each.item for each in entries if each.item], get_random().randbytes(16)
-        )
+        encoder = await asyncio.to_thread(fit_encoder, items, get_random().randbytes(16))
         serialized = await asyncio.to_thread(serialize_encoder, encoder)
         blob = await self._blobs.put_blob(serialized)
         return Space(feature_space=compute_feature_space(serialized), encoder=blob), encoder

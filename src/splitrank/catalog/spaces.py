@@ -4,23 +4,25 @@ import asyncio
 from collections.abc import Mapping
 from functools import partial
 
+import numpy as np
 from msgspec.structs import replace
 
 from splitrank.catalog import indexing
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.head import CatalogHead, read_served_space
 from splitrank.catalog.rebuilds import (
+    RebuildBase,
     Rebuilder,
     ReportProgress,
     exclude_priors,
     ignore_progress,
 )
-from splitrank.catalog.revisions import RevisionBuilder
+from splitrank.catalog.revisions import SMALL_DELTA_BYTES, RevisionBuilder
 from splitrank.catalog.segments import (
     Segment,
     merge_segments,
 )
-from splitrank.catalog.source import SourceEntry
+from splitrank.catalog.source import Descriptions, SourceEntry, apply_descriptions, apply_entries
 from splitrank.store.interface import Store
 
 
@@ -36,17 +38,22 @@ class SpaceWriter:
     async def reencode(self, report_progress: ReportProgress | None = None) -> bytes:
         """Add a feature space, which later changes keep current, and return its tag."""
         report_progress = report_progress or ignore_progress
-        async with self._rebuilder.start_rebuild() as base:
-            space, encoder = await self._rebuilder.create_space(base.entries.values(), report_progress)
+        descriptions: Descriptions = {}
+        async with self._rebuilder.read_catalog(partial(apply_descriptions, descriptions)) as (head, view):
+            # A commit repeats only the entries of small deltas, so the others are not needed to find changes.
+            small_deltas = [blob for blob in head.source[1:] if blob.size < SMALL_DELTA_BYTES]
+            entries = apply_entries({}, (await self._builder.load_entries(small_deltas)).values())
+            items = [item for _, item in descriptions.values()]
+            space, encoder = await self._rebuilder.fit_space(items, report_progress)
             index_vectors = partial(indexing.index_vectors, space.feature_space, encoder)
 
             def index_space() -> Segment:
                 report_progress("Encoding items", 0.0)
-                return index_vectors(base.entries.values()) | indexing.index_typical_prices(
-                    base.view, encoder
-                )
+                numbers = np.fromiter((number for number, _ in descriptions.values()), np.uint32)
+                vectors = indexing.index_item_vectors(space.feature_space, encoder, numbers, items)
+                return vectors | indexing.index_typical_prices(view, encoder)
 
-            segment = await asyncio.to_thread(index_space)
+            base, segment = RebuildBase(head, view, entries), await asyncio.to_thread(index_space)
 
             async def add_space(head: CatalogHead, later: Mapping[str, SourceEntry]) -> CatalogHead:
                 rows = merge_segments([exclude_priors(segment, later), index_vectors(later.values())])
