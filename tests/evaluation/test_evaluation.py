@@ -294,3 +294,9 @@ def test_product_keeps_three_quarters_of_the_cloud_hit_rate_on_real_validation_s
     targets = dataset.sample_targets(2000, seed=0)
     hit_rate = Evaluator().evaluate_returning_device(dataset, targets)["hit_rate_at_10"]
     assert hit_rate > 0.75 * compute_hit_rate(list(rank_by_item_knn(dataset, targets)))
+
+
+def test_library_share_limits_the_library(tmp_path):
+    dataset = create_random_dataset(0, 20, 3, 4000)
+    assert Fleet(Evaluator(library_share=0.3).create_server(dataset)).count_library_items() == 1200
+    assert "must be in (0, 1]" in str(run_evaluate(tmp_path, "--library-share", "2.5").exception)

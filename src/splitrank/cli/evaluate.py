@@ -60,6 +60,13 @@ def evaluate_log(
         bool,
         typer.Option("--displayed-tiles", help="In training, display and skip ten tiles before each tap."),
     ] = False,
+    library_share: Annotated[
+        float | None,
+        typer.Option(help="Share of the catalog on a device, such as 0.025 to emulate a million items."),
+    ] = None,
+    has_lightgbm: Annotated[
+        bool, typer.Option("--lightgbm", help="Also score a cloud LightGBM ranker. Needs that package.")
+    ] = False,
     tap_events: Annotated[
         list[str] | None, typer.Option("--tap-event", help="An event value that means a tap. Repeatable.")
     ] = None,
@@ -85,6 +92,7 @@ def evaluate_log(
 
     Example: splitrank evaluate --catalog catalog.csv --events events.csv.gz --report report.json
     """
+    from splitrank.evaluation.boosted_trees import import_lightgbm
     from splitrank.evaluation.dataset import build_dataset
     from splitrank.evaluation.evaluation import Evaluator
     from splitrank.evaluation.event_log import read_event_log
@@ -98,6 +106,10 @@ def evaluate_log(
         epsilon=DEFAULT_PRIVACY.epsilon if epsilon is None else epsilon,
     )
     validate_privacy(privacy)
+    if library_share is not None and not 0 < library_share <= 1:
+        raise SplitRankError(f"--library-share must be in (0, 1], got {library_share}")
+    if has_lightgbm:
+        import_lightgbm()  # Before minutes of work.
     if report_path and (report_path.is_dir() or not report_path.parent.is_dir()):
         raise SplitRankError(f"--report must name a file in an existing directory, got {report_path}")
     if report_path and report_path.resolve() in (catalog_path.resolve(), events_path.resolve()):
@@ -122,6 +134,8 @@ def evaluate_log(
             has_user_history=has_user_history,
             has_server_views=has_server_views,
             has_displayed_tiles=has_displayed_tiles,
+            library_share=library_share,
+            has_lightgbm=has_lightgbm,
             projected_upload_count=projected_upload_count,
             report_progress=report_progress,
         )
@@ -134,6 +148,7 @@ def evaluate_log(
         "user_history": has_user_history,
         "server_views": has_server_views,
         "displayed_tiles": has_displayed_tiles,
+        "library_share": library_share,
         "seed": seed,
         "validation": is_validation,
     }

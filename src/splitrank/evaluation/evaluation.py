@@ -1,5 +1,6 @@
 """The whole evaluation: federated training on the training sessions, then every ranker on the targets."""
 
+import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from random import Random
@@ -10,6 +11,7 @@ from numpy.typing import NDArray
 
 from splitrank.catalog.held_out import build_validation_set
 from splitrank.config.aggregation import AggregationConfig
+from splitrank.evaluation.boosted_trees import rank_by_boosted_trees
 from splitrank.evaluation.dataset import Dataset, Target
 from splitrank.evaluation.federation import Federation
 from splitrank.evaluation.gating import Cohorts, replay_gate
@@ -86,6 +88,8 @@ class Evaluator:
     has_user_history: bool = False
     has_server_views: bool = False  # The server imports the training taps as a view log.
     has_displayed_tiles: bool = False  # Training sessions also display the feed, and skip its other tiles.
+    library_share: float | None = None  # Of the catalog. By default, the library has its usual size.
+    has_lightgbm: bool = False
     report_progress: Callable[[str, float], None] = lambda *_: None
 
     def _track_progress(self, stage: str, elements: Iterable[ElementT], count: int) -> Iterator[ElementT]:
@@ -96,7 +100,8 @@ class Evaluator:
 
     def create_server(self, dataset: Dataset) -> Server:
         views = dataset.list_training_taps() if self.has_server_views else []
-        return Server(dataset.items, dataset.training_purchases, views=views)
+        slot_count = math.ceil(self.library_share * len(dataset.items)) if self.library_share else None
+        return Server(dataset.items, dataset.training_purchases, slot_count, views)
 
     def create_sequences(self, dataset: Dataset, fleet: Fleet) -> UserSequences:
         """Training sees earlier sessions if scoring does."""
@@ -246,6 +251,9 @@ class Evaluator:
         versions = sorted(set(map(round, np.geomspace(1, federation.version, _MAX_CURVE_POINT_COUNT))))
         curve_targets = dataset.sample_targets(min(max_target_count, MAX_CURVE_TARGET_COUNT), self.seed)
         curve_ranks, _ = self.rank_targets(fleet, curve_targets, [gates[each].weights for each in versions])
+        if self.has_lightgbm:
+            self.report_progress("Fitting LightGBM", 0)
+            ranks_by_ranker["cloud_lightgbm"] = list(rank_by_boosted_trees(dataset, targets, self.seed))
         return Evaluation(
             hit_rate_at_10={name: compute_hit_rate(each) for name, each in ranks_by_ranker.items()},
             ndcg_at_10={name: compute_ndcg(each) for name, each in ranks_by_ranker.items()},
