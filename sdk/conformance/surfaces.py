@@ -56,6 +56,20 @@ def _create_library(feature_space, random):
     )
 
 
+def _draw_page(random):
+    """Return related items, of which some are held and some recur on other pages."""
+    return [
+        {
+            "item_id": f"item-{200 * number}",
+            "item_number": number,
+            "category": _CATEGORIES[number % len(_CATEGORIES)],
+            "regular_price": f"{10 + number % 20}",
+            "popularity": 130 + number % 50,
+        }
+        for number in random.sample(range(_ITEM_COUNT - 15, _ITEM_COUNT + 45), 12)
+    ]
+
+
 def _list_calls(random):
     def draw_item():
         if random.random() < 0.6:
@@ -79,6 +93,8 @@ def _list_calls(random):
         items = ["item-600", *(draw_item() for _ in range(30))]
         calls += [["rank_items", items, round_index / 4], ["record_view", f"item-{200 * round_index}"]]
         calls += [["get_similar_tiles", f"item-{200 * round_index}", 8], ["get_next_tiles", "", 4]]
+        for page_index in range(3):
+            calls += [["set_related_items", _draw_page(random)], ["get_next_tiles", "", 1 + 4 * page_index]]
         calls += [["start_session"]] * (round_index == 1)
     return calls
 
@@ -121,7 +137,7 @@ def evaluate_surfaces(body, unix_time, calls):
             target = feeds[arguments.pop(0)] if name == "get_next_tiles" else device
             tiles = getattr(target, name)(*arguments)
             results.append([f"{tile.item_id}|{tile.price}|{tile.surface}" for tile in tiles])
-        elif isinstance(arguments[0], str):
+        elif not isinstance(arguments[0], int):
             getattr(device, name)(*arguments)
         elif arguments[0] < len(tiles):
             getattr(device, name)(tiles[arguments[0]], *arguments[1:])

@@ -257,3 +257,73 @@ def test_reloaded_product_page_leads_with_the_same_related_items(is_restarted):
         if is_restarted:
             phone.restart()
     assert all(each[:2] == ["item-800", "item-801"] and {*related_ids} < {*each} for each in orders)
+
+
+def create_page(first_number, count=16, **fields):
+    return [
+        LAMP | {"item_id": f"lamp-{number}x", "item_number": 900_000 + number, "popularity": 200} | fields
+        for number in range(first_number, first_number + count)
+    ]
+
+
+def list_page_numbers(phone, count=2000):
+    tiles = phone.device.get_next_tiles(count)
+    return [tile.item_number - 900_000 for tile in tiles if tile.item_number >= 900_000]
+
+
+def test_model_ranks_the_items_of_the_last_four_pages_once(phone):
+    for first_number in (0, 100, 200, 300, 400, 400):
+        phone.device.set_related_items(create_page(first_number))
+    phone.device.hide_item("lamp-305x")
+    numbers = list_page_numbers(phone, 400)
+    assert numbers[:6] == [*range(400, 405), 300]
+    assert sorted(numbers) == [each for each in range(100, 416) if each % 100 < 16 and each != 305]
+    phone.device.end_session()
+    phone.open_feed()
+    assert list_page_numbers(phone, 400) == []
+
+
+def test_item_of_several_pages_and_of_an_interest_ranks_higher(phone):
+    phone.device.record_view("absent", category="Rare")
+    phone.device.set_related_items(create_page(15, 1) + create_page(100))
+    phone.device.set_related_items(
+        create_page(0, 14) + create_page(14, 1, category="Rare") + create_page(15, 1)
+    )
+    assert set(list_page_numbers(phone, 400)[4:6]) == {14, 15}
+
+
+@pytest.mark.parametrize(
+    "withdraw",
+    [
+        lambda phone: phone.run_for(301),
+        lambda phone: phone.device.set_related_items([]),
+        lambda phone: phone.device.reset(),
+        lambda phone: (phone.gateway.response_overrides.update(library_id=b"DE"), phone.sync_again()),
+    ],
+)
+def test_earlier_pages_are_dropped_with_the_latest(phone, withdraw):
+    phone.device.set_related_items(create_page(0))
+    phone.device.set_related_items(create_page(100))
+    phone.device.get_next_tiles(6)
+    withdraw(phone)
+    assert list_page_numbers(phone) == []
+
+
+def test_page_has_the_16_best_items_of_the_catalog_and_a_sync_withdraws_a_ranked_one():
+    views = [
+        (f"{other} {count}", f"item-{each}")
+        for other in range(1500, 1520)
+        for count in range(1530 - other)
+        for each in (1, other)
+    ]
+    items = [msgspec.structs.replace(item, title="") for item in create_items(1600)]
+    phone = CatalogPhone(catalog := LocalCatalog(items, views=views, slot_count=1024))
+    phone.open_feed()
+    related_items = describe_related_items(catalog.view, "item-1")
+    item_ids = [each.item_id for each in related_items]
+    assert len(item_ids) == 16 and set(item_ids[:4]) < {f"item-{each}" for each in range(1500, 1508)}
+    phone.device.set_related_items(msgspec.to_builtins(related_items))
+    assert list_next_ids(phone, 5)[:4] == item_ids[:4]
+    catalog.apply_changes([ItemPatch(item_ids[14], {"price": "1.00"})], [item_ids[15]])
+    phone.sync_again()
+    assert set(list_next_ids(phone)) & set(item_ids[5:]) == set(item_ids[5:14])

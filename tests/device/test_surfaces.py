@@ -186,6 +186,18 @@ def test_complementary_tiles_were_bought_with_the_cart():
     assert device.get_complementary_tiles([]) == device.get_complementary_tiles(["absent"]) == []
 
 
+def test_views_do_not_displace_the_items_that_were_bought_together():
+    views = [
+        (f"{other} {count}", f"item-{each}")
+        for other in range(23, 300, 20)
+        for count in range(9)
+        for each in (3, other)
+    ]
+    orders = [(buyer, item_id) for buyer in range(3) for item_id in ("item-3", "item-904")]
+    device = open_offline_device(LocalCatalog(create_items(1000), orders=orders, views=views))
+    assert list_ids(device.get_complementary_tiles(["item-3"], 1)) == ["item-904"]
+
+
 def test_incompatible_model_gives_server_order_and_the_given_order():
     phone = VirtualPhone()
     phone.gateway.publish(feature_schema=999)

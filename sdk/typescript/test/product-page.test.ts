@@ -235,3 +235,28 @@ test("a reloaded product page leads with the same related items", async () => {
     expect(listNextIds(12).slice(0, 4)).toEqual(["200", "201", "lamp", "202"]);
   }
 });
+
+test("the model ranks the last four pages' items once, until a timeout or a reset", async () => {
+  const createPage = (firstNumber: number) =>
+    Array.from({ length: 16 }, (_, index) => ({
+      item_id: `lamp-${firstNumber + index}x`,
+      item_number: 900_000 + firstNumber + index,
+      popularity: 200,
+    }));
+  const countPageTiles = (count = 2000) =>
+    phone.device.getNextTiles(count).filter((tile) => !tile.isInLibrary).length;
+  phone.device.startSession();
+  await runFor(2);
+  for (const firstNumber of [0, 100, 200, 300, 400, 400])
+    phone.device.setRelatedItems(createPage(firstNumber));
+  phone.device.hideItem("lamp-305x");
+  expect(countPageTiles()).toBe(63);
+  await phone.device.endSession();
+  phone.device.startSession();
+  expect(countPageTiles()).toBe(0);
+  for (const withdraw of [() => runFor(301), () => phone.device.reset()]) {
+    for (const firstNumber of [500, 600]) phone.device.setRelatedItems(createPage(firstNumber));
+    await withdraw();
+    expect(countPageTiles()).toBe(0);
+  }
+});

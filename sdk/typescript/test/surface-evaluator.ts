@@ -19,9 +19,11 @@ export function evaluateSurfaces(cache: Cache, { unix_time, calls }: any) {
   const feeds: Record<string, any> = { "": device };
   const results: string[][] = [];
   let tiles: Tile[] = [];
-  for (const [name, ...values] of JSON.parse(toCamelCase(JSON.stringify(calls)))) {
+  for (const call of calls) {
+    const [name, ...values] = JSON.parse(toCamelCase(JSON.stringify(call)));
     if (name === "openSurface") feeds[values[0]] = device.openSurface(...values);
     else if (name === "startSession") (feed.endSession(), feed.startSession());
+    else if (name === "setRelatedItems") device.setRelatedItems(call[1]);
     else if (name === "rankItems")
       results.push(
         device.rankItems(values[0], { orderWeight: values[1] }).map((each: any) => each.itemId ?? each),

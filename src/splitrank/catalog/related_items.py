@@ -22,12 +22,13 @@ from splitrank.catalog.view import (
     RELATED,
     RELATED_DTYPE,
     SINGLE_KEY,
+    SUPPLIED,
     CatalogView,
     ItemNumbers,
 )
 from splitrank.model.arrays import IndexArray, MaskArray, count_earlier_occurrences, create_triangular_kernel
 from splitrank.protocol.displays import decode_display
-from splitrank.protocol.items import POPULARITY_PER_DOUBLING, PRICE_BUCKETS_PER_DOUBLING
+from splitrank.protocol.items import NO_ITEM_NUMBER, POPULARITY_PER_DOUBLING, PRICE_BUCKETS_PER_DOUBLING
 from splitrank.protocol.tables import MAX_RELATED_COUNT
 
 _MAX_STORED_ITEM_COUNT = 1 << 18  # For each source: those in the most sequences.
@@ -40,6 +41,9 @@ _PRIOR_TITLE_WEIGHT = 20  # Titles count in full until pairs show otherwise.
 _TITLE_SAMPLE_SIZE = 32
 _ABSENT_TARGET_FACTOR = 1e-3
 _MIN_KEPT_SCORE_FRACTION = 0.5
+_COMPLEMENT_COUNT = 2
+_MIN_COMPLEMENT_WEIGHT = 1.5  # One buyer adds at most 1.
+_COMPLEMENT_FACTOR = 1e6
 
 
 def replace_rows(view: CatalogView, name: str, item_numbers: ItemNumbers, rows: NDArray[np.void]) -> Table:
@@ -99,6 +103,26 @@ def index_pairs(
     return {PAIRS + source: replace_rows(view, PAIRS + source, item_numbers[indexes], rows)}
 
 
+def list_page_items(view: CatalogView, item_number: int) -> ItemNumbers:
+    """Return the related items of the whole catalog, best first. The row of RELATED prefers the library's."""
+    key = np.array([item_number], np.uint32)
+    related = view.get_related_items(key).ravel()
+    if not view.get_chain(RELATED + SUPPLIED).get_rows(key, RELATED_DTYPE)["is_set"].any():
+        rows = np.concatenate(
+            [view.get_chain(PAIRS + source).get_rows(key, PAIR_DTYPE) for source in get_args(Source)]
+        )
+        is_used = rows["references"] > 0
+        targets, indexes = np.unique(rows["references"][is_used] - 1, return_inverse=True)
+        counts = np.sum([get_sequence_counts(view, source, targets) for source in get_args(Source)], axis=0)
+        pairs = Pairs(
+            np.zeros_like(counts),
+            np.arange(len(counts)),
+            np.bincount(indexes, rows["weights"][is_used]) * _WEIGHT_UNIT,
+        )
+        related = np.append(targets[np.argsort(-score_pairs(pairs, counts), kind="stable")], related)
+    return np.array([each for each in dict.fromkeys(related.tolist()) if each != NO_ITEM_NUMBER], np.uint32)
+
+
 def relate_items(view: CatalogView, revision: int, *, is_exact: bool = False) -> Segment:
     """Return the changed rows of RELATED.
 
@@ -119,7 +143,13 @@ def relate_items(view: CatalogView, revision: int, *, is_exact: bool = False) ->
     pairs = sum_pairs(join_pairs(parts), len(item_numbers))
     factors = np.where(is_held[pairs.sources] & ~is_held[pairs.targets], _ABSENT_TARGET_FACTOR, 1)
     pairs = pairs._replace(weights=pairs.weights * factors)
-    best = pairs.select_best(pairs.weights, MAX_RELATED_COUNT)
+    is_complement = np.isin(
+        pairs.sources << 32 | pairs.targets, _find_complements(view, item_numbers, is_held)
+    )
+    best = pairs.select_best(
+        pairs.weights * np.where(is_complement, _COMPLEMENT_FACTOR, 1), MAX_RELATED_COUNT
+    )
+    best = best.select_best(best.weights, MAX_RELATED_COUNT)
     indexes = np.unique(best.sources)
     rows = np.zeros(len(indexes), RELATED_DTYPE)
     rows["is_set"], rows["references"][_locate_cells(indexes, best)] = True, item_numbers[best.targets] + 1
@@ -133,6 +163,21 @@ def relate_items(view: CatalogView, revision: int, *, is_exact: bool = False) ->
         is_kept &= ~np.isin(old_rows, list_renumbered_items(view)[0] + 1).any(axis=1)
         table = table.select_rows(~np.isin(table.keys, item_numbers[indexes[is_kept]]))
     return segment | assign_revision({RELATED: table}, revision)
+
+
+def _find_complements(view: CatalogView, item_numbers: ItemNumbers, is_held: MaskArray) -> IndexArray:
+    """Return source << 32 | target for each item's best pairs from orders that cross categories.
+
+    They keep their entries in a row, because complementary tiles need them, and views would displace them.
+    """
+    pairs, sequence_counts = _read_pairs(view, item_numbers, ("orders",))
+    pairs = pairs.select_pairs(
+        is_held[pairs.sources] & is_held[pairs.targets] & (pairs.weights >= _MIN_COMPLEMENT_WEIGHT)
+    )
+    sources, targets = (view.get_records(item_numbers[each])["category"] for each in pairs[:2])
+    pairs = pairs.select_pairs(sources != targets)
+    best = pairs.select_best(score_pairs(pairs, sequence_counts), _COMPLEMENT_COUNT)
+    return best.sources << 32 | best.targets
 
 
 def _migrate_order_rows(view: CatalogView) -> Segment:
@@ -162,10 +207,12 @@ def _locate_cells(indexes: IndexArray, pairs: Pairs) -> tuple[IndexArray, IndexA
     return indexes.searchsorted(sources), np.arange(len(sources)) - sources.searchsorted(sources)
 
 
-def _read_pairs(view: CatalogView, item_numbers: ItemNumbers) -> tuple[Pairs, IndexArray]:
-    """Return the pairs of both sources, and each item's number of sequences."""
+def _read_pairs(
+    view: CatalogView, item_numbers: ItemNumbers, sources: tuple[Source, ...] = get_args(Source)
+) -> tuple[Pairs, IndexArray]:
+    """Return the pairs of `sources`, and each item's number of sequences."""
     parts, sequence_counts = [], np.zeros(len(item_numbers), np.intp)
-    for source in get_args(Source):
+    for source in sources:
         chain = view.get_chain(PAIRS + source)
         indexes = np.flatnonzero(np.isin(item_numbers, chain.list_keys()))
         rows = chain.get_rows(item_numbers[indexes], PAIR_DTYPE)

@@ -25,12 +25,14 @@ class Target(NamedTuple):
     item_index: int
     earlier_taps: IndexArray
     recent_orders: tuple[int, ...]  # The user's before the session, newest first.
+    earlier_times: NDArray[np.float64]  # Of `earlier_taps`, in Unix seconds. NaN if the log has none.
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class Dataset:
     items: Sequence[CatalogItem]
     tapped_items: IndexArray  # By session, then by time. Sessions are ordered by their first tap.
+    tap_times: NDArray[np.float64]  # Of `tapped_items`.
     session_starts: IndexArray  # Offsets into `tapped_items`, and finally its length.
     training_session_count: int
     training_purchases: list[tuple[int, int]]  # Buyer and item, in time order.
@@ -71,6 +73,7 @@ class Dataset:
                 int(self.tapped_items[offset]),
                 self.tapped_items[self.session_starts[session_index] : offset],
                 self.recent_orders[session_index],
+                self.tap_times[self.session_starts[session_index] : offset],
             )
             for session_index, offset in zip(session_indexes.tolist(), offsets.tolist(), strict=True)
         ]
@@ -141,6 +144,7 @@ def build_dataset(items: Sequence[CatalogItem], log: EventLog, *, is_validation:
     return Dataset(
         items=_remove_regions(items),
         tapped_items=log.item_indexes[taps[kept]],
+        tap_times=log.activity["time"][_find_rows(log, taps[kept])],
         session_starts=session_starts,
         training_session_count=training_session_count,
         training_purchases=list(

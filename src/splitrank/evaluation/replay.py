@@ -18,12 +18,14 @@ from splitrank.device.feed import MAX_VIEWED_COUNT, Feed
 from splitrank.device.images import PREVIEW_BUDGET_SHARE, ImagePlanner, ImageSpending
 from splitrank.device.observer import Observer
 from splitrank.device.options import ImagePolicy
+from splitrank.device.product_page import PAGE_TIMEOUT_SECONDS
 from splitrank.device.tiles import Tile
 from splitrank.evaluation.dataset import Target
 from splitrank.evaluation.scoring import MISS, TILE_COUNT, Ranks
 from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.model.examples import Session
 from splitrank.model.history import (
+    MAX_ANCHOR_COUNT,
     EventArray,
     EventKind,
     History,
@@ -46,6 +48,7 @@ _WEEKLY_PREVIEW_COUNT = (
     7 * PACK_LENGTH * int(ImagePolicy().metered_daily_bytes * PREVIEW_BUDGET_SHARE / _PREVIEW_PACK_BYTES)
 )
 _EMPTY_HISTORY = History()
+_CACHED_PAGE_COUNT = 1024
 _ANONYMOUS_DEVICE_COUNT = 64  # Sessions of users without orders take turns on this many devices.
 
 
@@ -101,6 +104,9 @@ class Server:
         self.catalog = LocalCatalog(items, orders=orders, views=view_log, slot_count=slot_count)
         self.item_numbers = self.get_records()["item_number"].copy()
         self._model = self._create_model(1, create_starting_weights())
+        self.describe_page = lru_cache(_CACHED_PAGE_COUNT)(
+            lambda index: describe_related_items(self.catalog.view, items[index].item_id)
+        )
 
     def get_records(self) -> ItemArray:
         return self.catalog.get_records(item.item_id for item in self.items)
@@ -234,8 +240,10 @@ class ReplayDevice:
         for index in target.earlier_taps[-MAX_VIEWED_COUNT:].tolist():
             self.record_tap(feed, index)
         if has_product_pages:
-            item_id = self.server.items[target.earlier_taps[-1]].item_id
-            feed.set_related_items(describe_related_items(self.server.catalog.view, item_id))
+            is_expired = target.earlier_times <= target.earlier_times[-1] - PAGE_TIMEOUT_SECONDS
+            latest_indexes = list(dict.fromkeys(target.earlier_taps[~is_expired][::-1].tolist()))
+            for index in reversed(latest_indexes[:MAX_ANCHOR_COUNT]):
+                feed.set_related_items(self.server.describe_page(index))
         return feed.get_next_tiles(TILE_COUNT)
 
     def rank_target(

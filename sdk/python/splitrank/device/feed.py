@@ -30,13 +30,21 @@ from splitrank.device.display_bitmap import (
 from splitrank.device.images import ImagePlanner
 from splitrank.device.moved_offers import find_moved_prices
 from splitrank.device.observer import Observer, Ranking
-from splitrank.device.product_page import ProductPage, create_page, is_withheld
+from splitrank.device.page_candidates import PageCandidates, PageEntry, join_entries
+from splitrank.device.product_page import ProductPage, can_show_absent_item, create_page
 from splitrank.device.tiles import Tile, create_price_fields, read_catalog_fields
 from splitrank.device.trainers import SessionExamples
 from splitrank.model.arrays import FloatArray, IndexArray, MaskArray, has_true_element
 from splitrank.model.examples import MAX_SESSION_EVENT_COUNT
 from splitrank.model.history import EventArray, EventKind, History, create_event
-from splitrank.model.ranking import MAX_RESERVED_TILE_GAP, DisplayState, RankedPool, Scorer, rank_rows
+from splitrank.model.ranking import (
+    MAX_RESERVED_TILE_GAP,
+    DisplayState,
+    RankedPool,
+    Scorer,
+    rank_rows,
+    select_tiles,
+)
 from splitrank.model.retrieval import list_server_order, retrieve_rows
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.displays import DisplayFields
@@ -79,7 +87,8 @@ class Feed:
         self._examples = SessionExamples(behaviour.feature_space, behaviour.history)
         self._reset_count = 0
         self.session_number = 0  # It changes whenever the feed forgets its displayed tiles.
-        self._page = ProductPage(behaviour.page)
+        self._page_candidates = PageCandidates()
+        self._set_page(ProductPage(behaviour.page))
         self._campaigns = CampaignPlanner()
         self._verified_items: set[ExcludedItem] = set()  # Their numbers are right in the adopted library.
         self._clear_displayed()
@@ -116,7 +125,7 @@ class Feed:
     def reset_behaviour(self) -> None:
         with self._lock:
             self._reset_count += 1
-            self._page = ProductPage(PageState())
+            self._set_page(ProductPage(PageState()))
             self._adopted.pool.library.clear_caches()
             self._restart_examples(Behaviour(feature_space=self.behaviour.feature_space))
             self._clear_displayed()
@@ -162,7 +171,7 @@ class Feed:
     def set_related_items(self, items: Sequence[RelatedItem]) -> None:
         with self._lock:
             library_id = self._adopt_candidates().cache.state.library_id
-            self._page = create_page(items, self._clock.get_unix_time())
+            self._set_page(create_page(items, self._clock.get_unix_time()))
             self._page.set_library(library_id)
             self._is_unrepeated: MaskArray | None = None
             self._copy_page_state()
@@ -195,22 +204,29 @@ class Feed:
                 default = Placement(*self._limit_repeats(min(count - len(tiles), MAX_SELECTION_COUNT)))
                 context = len(self._displayed) + 1, self.behaviour.impressions, server_time
                 placement = self._campaigns.plan_placement(default, self._is_available, *context)
+                entries: list[PageEntry] = []
                 if scorer:
                     placement, is_reserved = self._apply_reservation(placement)
-                    if not (is_reserved or placement.rule) and (
-                        tile := self._take_page_tile(placement, len(tiles))
-                    ):
-                        tiles.append(tile)
-                        continue
-                ranking = self._rank_candidates(placement, scorer)
-                rows, rule = ranking.selected_rows, placement.rule
-                selected = self._create_tiles(ranking, len(tiles), rule.label if rule else "")
+                    if not (is_reserved or placement.rule):
+                        if tile := self._take_page_tile(placement, len(tiles)):
+                            tiles.append(tile)
+                            continue
+                        entries = self._page_candidates.list_entries(
+                            self._adopted,
+                            self._clock.get_unix_time(),
+                            placement.is_available,
+                            self._is_excluded,
+                        )
+                ranking, rule = self._rank_candidates(placement, scorer, entries), placement.rule
+                selected = self._create_tiles(ranking, len(tiles), rule.label if rule else "", entries)
                 if sum(self._resolve_skus(tile, tile.item_number) for tile in selected):
                     continue
-                if excluded_rows := self._find_excluded_rows(rows, selected):
+                rows = [row for row in ranking.selected_rows if row >= 0]
+                held = [tile for row, tile in zip(ranking.selected_rows, selected, strict=True) if row >= 0]
+                if excluded_rows := self._find_excluded_rows(rows, held):
                     self._remove_rows(excluded_rows)
                     continue
-                if self._avoid_renumbered_repeats(rows, selected):
+                if self._avoid_renumbered_repeats(rows, held):
                     continue
                 if rule:
                     impressions = self._campaigns.record_tile(rule, *context)
@@ -297,7 +313,8 @@ class Feed:
 
     def is_tile_excluded(self, tile: Tile) -> bool:
         self._resolve_skus(tile, tile.item_number)
-        return compute_item_key(tile.item_id) in self._excluded_keys
+        is_known = compute_item_key(tile.item_id) in self._excluded_keys
+        return is_known or may_have_sku(tile.sku_list, self._unresolved_codes)
 
     def compute_picture_bonuses(self, rows: IndexArray) -> FloatArray:
         if (has_image := self._images.get_image_mask(self._adopted)) is None:
@@ -416,24 +433,29 @@ class Feed:
                     placement.is_available[self._adopted.find_rows([tile.item_number])]
                 )
             else:
-                cache, withdrawals = self._adopted.cache, self._adopted.cache.withdrawals
-                fields = self._page.read_fields(item, self._get_sale_time(), cache.state.clock_offset_seconds)
-                revision = item.catalog_revision or withdrawals.start_revision
-                fields.update(catalog_revision=revision, library_id=cache.state.library_id)
-                if self._page.is_restored:  # Loading its image in this run would reveal the tile.
-                    fields.update(self._read_picture_fields(item.image))
-                tile = self._complete_tile(fields, position)
-                is_allowed = not (
-                    is_withheld(item, cache) or withdrawals.may_be_withdrawn(item.item_number, revision)
-                )
+                tile = self._create_absent_tile(self._page, item, position)
+                is_allowed = can_show_absent_item(item, self._adopted.cache)
             self._resolve_skus(tile, tile.item_number)
-            if is_allowed and not self._is_excluded(compute_item_key(tile.item_id), tile):
+            if is_allowed and not self._is_excluded(compute_item_key(tile.item_id), tile.sku_list):
                 self._page.record_tile()
                 self._remove_rows(self.find_item_rows([tile.item_number], [tile.item["identifier_code"]]))
                 self._display_state = self._display_state.add_tile(int(tile.item["category"]))
                 self._record_displayed([tile])
                 return tile
         return None
+
+    def _create_absent_tile(self, page: ProductPage, item: RelatedItem, position: int) -> Tile:
+        cache = self._adopted.cache
+        fields = page.read_fields(item, self._get_sale_time(), cache.state.clock_offset_seconds)
+        revision = item.catalog_revision or cache.withdrawals.start_revision
+        fields.update(catalog_revision=revision, library_id=cache.state.library_id)
+        if page.is_restored:  # Loading its image in this run would reveal the tile.
+            fields.update(self._read_picture_fields(item.image))
+        return self._complete_tile(fields, position)
+
+    def _set_page(self, page: ProductPage) -> None:
+        self._page = page
+        self._page_candidates.add_page(page)
 
     def _copy_page_state(self) -> None:
         if self.behaviour.page is not self._page.state:
@@ -467,6 +489,7 @@ class Feed:
             if candidates.cache.state.library_id != self._adopted.cache.state.library_id:
                 self._verified_items.clear()
                 self._page.set_library(candidates.cache.state.library_id)
+                self._page_candidates.set_library(candidates.cache.state.library_id)
                 self._copy_page_state()
             self._adopted = candidates
             self._campaigns.set_candidates(candidates)
@@ -528,9 +551,9 @@ class Feed:
         numbers = [number for _, number, _ in self._verified_items.intersection(items) if number is not None]
         return self._adopted.find_rows(numbers)
 
-    def _is_excluded(self, key: bytes, tile: Tile) -> bool:
+    def _is_excluded(self, key: bytes, sku_list: str) -> bool:
         is_known = key in self._excluded_keys or key in self._displayed_keys
-        return is_known or may_have_sku(tile.sku_list, self._unresolved_codes)
+        return is_known or may_have_sku(sku_list, self._unresolved_codes)
 
     def _remove_rows(self, rows: list[int] | NDArray[np.int32]) -> None:
         self._is_available = self._is_available.copy()  # A Ranking refers to the previous mask.
@@ -544,7 +567,7 @@ class Feed:
                 # Only a hostile server repeats an item_id, to learn from the time for its copies who hid it.
                 is_copy = self._adopted.get_column("identifier_code") == tile.item["identifier_code"]
                 excluded_rows += np.flatnonzero(is_copy).tolist()
-            elif self._is_excluded(key, tile) or key in selected_keys:
+            elif self._is_excluded(key, tile.sku_list) or key in selected_keys:
                 self._recognized_keys.add(key)
                 excluded_rows.append(row)
             selected_keys.add(key)
@@ -556,6 +579,7 @@ class Feed:
         item_numbers = [tile.item_number for tile in tiles]
         codes = [int(tile.item["identifier_code"]) for tile in tiles]
         keys = [compute_item_key(tile.item_id) for tile in tiles]
+        self._page_candidates.record_displayed(keys)
         self._displayed.extend(item_numbers)
         self._displayed_codes.extend(codes)
         self._displayed_keys.update(dict.fromkeys(keys))
@@ -674,13 +698,19 @@ class Feed:
             return None
         return Scorer(cache.weights, history, self._adopted.pool.library)
 
-    def _rank_candidates(self, placement: Placement, scorer: Scorer | None) -> Ranking:
+    def _rank_candidates(
+        self, placement: Placement, scorer: Scorer | None, entries: Sequence[PageEntry]
+    ) -> Ranking:
         cache, pool, behaviour = self._adopted.cache, self._adopted.pool, self.behaviour
         is_available, count, rows = placement.is_available, placement.tile_count, placement.rows
         state, has_image = self._display_state, self._images.get_image_mask(self._adopted)
         if scorer is None:
             rows = list_server_order(pool, is_available, count)
             result = RankedPool(rows, pool.get_candidates(rows), list(range(len(rows))), state)
+        elif entries:
+            result = self._rank_with_pages(
+                scorer, retrieve_rows(pool, behaviour.history, is_available), entries, count
+            )
         else:
             rows = retrieve_rows(pool, behaviour.history, is_available) if rows is None else rows
             result = rank_rows(scorer, pool, rows, state, count, has_image, self._images.get_image_bonus())
@@ -696,11 +726,36 @@ class Feed:
             result=result,
         )
 
-    def _create_tiles(self, ranking: Ranking, first_position: int, label: str) -> list[Tile]:
+    def _rank_with_pages(
+        self, scorer: Scorer, rows: IndexArray, entries: Sequence[PageEntry], count: int
+    ) -> RankedPool:
+        rows, candidates, relatedness = join_entries(self._adopted.pool, rows, entries)
+        scores = scorer.score_candidates(candidates) + scorer.related_weight * np.array(
+            relatedness, np.float32
+        )
+        scores[rows >= 0] += self.compute_picture_bonuses(rows[rows >= 0])
+        if self._images.get_image_mask(self._adopted) is not None:
+            absent = [entries[~row] for row in rows[rows < 0].tolist()]
+            has_picture = [
+                any(self._read_picture_fields(each.item.image).values())
+                if each.page.is_restored
+                else bool(each.item.image)
+                for each in absent
+            ]
+            scores[rows < 0] += self._images.get_image_bonus() * np.array(has_picture, np.float32)
+        return RankedPool(rows, candidates, *select_tiles(scores, candidates, self._display_state, count))
+
+    def _create_tiles(
+        self, ranking: Ranking, first_position: int, label: str, entries: Sequence[PageEntry]
+    ) -> list[Tile]:
         indexes, candidates = ranking.result.selected_indexes, ranking.result.candidates
         items = candidates.items.take(indexes)  # A copy, so that a tile retains no other candidate.
         tiles = []
         for position, row in enumerate(ranking.selected_rows):
+            if row < 0:
+                entry = entries[~row]
+                tiles.append(self._create_absent_tile(entry.page, entry.item, first_position + position))
+                continue
             fields = self._read_current_fields(row)
             fields.update(item=items[position], server_score=int(candidates.server_scores[indexes[position]]))
             tiles.append(self._complete_tile(fields, first_position + position, label, ranking.is_reranked))

@@ -15,7 +15,7 @@ from splitrank.protocol.related_item import RelatedItem
 
 MAX_RELATED_TILE_COUNT = 4
 _MAX_RELATED_ITEM_COUNT = 32
-_PAGE_TIMEOUT_SECONDS = 300  # No sync corrects the price of such an item.
+PAGE_TIMEOUT_SECONDS = 300  # No sync corrects the price of such an item.
 
 
 def parse_related_items(values: Sequence[str | Mapping[str, Any]]) -> list[RelatedItem]:
@@ -37,6 +37,25 @@ def _decompress_items(content: bytes) -> list[RelatedItem]:
         return []
 
 
+def create_record(item: RelatedItem, price: str = "") -> np.void:
+    """Return the features of an item outside the library. `price` replaces the one that it came with."""
+    price = price or item.sale_price or item.regular_price
+    record = create_external_item(item.item_id, item.category, item.brand, price)
+    record["item_number"], record["popularity"] = item.item_number, item.popularity or record["popularity"]
+    return record
+
+
+def can_show_absent_item(item: RelatedItem, cache: Cache) -> bool:
+    """Return False if it lacks its fields, was just ordered, is in a campaign or may have been withdrawn."""
+    lists = [cache.state.ordered_item_numbers, *(rule.item_numbers for rule in cache.state.rules.campaigns)]
+    revision = item.catalog_revision or cache.withdrawals.start_revision
+    return not (
+        item.item_number == NO_ITEM_NUMBER
+        or any(item.item_number in np.frombuffer(each, "<u4", len(each) // 4) for each in lists)
+        or cache.withdrawals.may_be_withdrawn(item.item_number, revision)
+    )
+
+
 class ProductPage:
     """Without `items`, it continues the `state` that an earlier run has stored."""
 
@@ -53,10 +72,15 @@ class ProductPage:
         else:
             self.state, self._items = PageState(), ()
 
+    def is_current(self, unix_time: float) -> bool:
+        return abs(unix_time - self.state.unix_time) < PAGE_TIMEOUT_SECONDS and bool(self._items)
+
+    def list_untaken_items(self) -> Sequence[RelatedItem]:
+        return self._items[self.state.taken_count :]
+
     def list_pending_items(self, unix_time: float) -> Sequence[RelatedItem]:
-        is_current = abs(unix_time - self.state.unix_time) < _PAGE_TIMEOUT_SECONDS
-        is_open = is_current and self.state.tile_count < MAX_RELATED_TILE_COUNT
-        return self._items[self.state.taken_count :] if is_open else ()
+        is_open = self.is_current(unix_time) and self.state.tile_count < MAX_RELATED_TILE_COUNT
+        return self.list_untaken_items() if is_open else ()
 
     def take_items(self, unix_time: float) -> Iterator[RelatedItem]:
         """Yield each item at most once, over all calls."""
@@ -73,8 +97,8 @@ class ProductPage:
         sale_end_time = fields.pop("sale_end") - clock_offset_seconds
         sale_price = "" if item.sale_end and sale_end_time <= unix_time else item.sale_price
         price = sale_price or item.regular_price
-        record = create_external_item(item.item_id, item.category, item.brand, price)
-        record["item_number"] = fields.pop("item_number")
+        record = create_record(item, price)
+        del fields["item_number"], fields["popularity"]
         return fields | {
             "price": price,
             "sale_price": sale_price,
@@ -92,11 +116,3 @@ def create_page(items: Sequence[RelatedItem], unix_time: float) -> ProductPage:
     # Unlike msgspec, the module json accepts text with unpaired surrogates.
     lines = "".join(json.dumps(msgspec.structs.asdict(item)) + "\n" for item in items)
     return ProductPage(PageState(float(unix_time), compressed_items=zlib.compress(lines.encode())), items)
-
-
-def is_withheld(item: RelatedItem, cache: Cache) -> bool:
-    """Return whether an item outside the library lacks its fields, was just ordered or is in a campaign."""
-    lists = [cache.state.ordered_item_numbers, *(rule.item_numbers for rule in cache.state.rules.campaigns)]
-    return item.item_number == NO_ITEM_NUMBER or any(
-        item.item_number in np.frombuffer(each, "<u4", len(each) // 4) for each in lists
-    )

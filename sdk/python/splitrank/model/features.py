@@ -45,7 +45,7 @@ POPULARITY_UNIT = 48
 SERVER_SCORE_UNIT = 128
 POSITION_SCALE = 0.25
 CATEGORY_BIAS_SCALE = 0.5
-_ANCHOR_SCALES = [2 * 0.6**age for age in range(MAX_ANCHOR_COUNT)]
+ANCHOR_SCALES = [2 * 0.6**age for age in range(MAX_ANCHOR_COUNT)]
 _MAX_PRICE_PREMIUM = 2
 # A dwell of 3 s. Otherwise short dwells hold a category at the maximum, where a long one has no effect.
 _MIN_DECAY_STRENGTH = 0.36
@@ -179,7 +179,7 @@ def _compute_skip_attention(interest_count: int, skip_count: int) -> FloatArray:
 
 
 def _list_anchor_shares(anchors: list[Anchor]) -> list[float]:
-    return [anchor.strength * scale for anchor, scale in zip(anchors, _ANCHOR_SCALES, strict=False)]
+    return [anchor.strength * scale for anchor, scale in zip(anchors, ANCHOR_SCALES, strict=False)]
 
 
 class HistorySummary:

@@ -22,7 +22,7 @@ from splitrank.model.features import CATEGORY_BIAS_SCALE, Candidates, HistorySum
 from splitrank.model.history import MIN_ANCHOR_STRENGTH, EventArray, History
 from splitrank.model.library_index import EMPTY_LIBRARY, LibraryIndex
 from splitrank.model.retrieval import CANDIDATE_COUNT, Pool, retrieve_rows
-from splitrank.model.weights import FEATURE_COUNT, Weights
+from splitrank.model.weights import FEATURE_COUNT, FEATURE_INDEXES, Weights
 from splitrank.protocol.items import ItemArray
 
 DIVERSITY_WINDOW = 8
@@ -61,7 +61,7 @@ class DisplayState(NamedTuple):
 
 
 class RankedPool(NamedTuple):
-    rows: IndexArray  # The retrieved rows.
+    rows: IndexArray  # The retrieved rows. A product page's item that the device lacks has a negative one.
     candidates: Candidates  # Their items.
     selected_indexes: list[int]  # Into `rows`, in display order.
     display_state: DisplayState  # After the selected tiles.
@@ -71,7 +71,7 @@ class Scorer:
     """Scores any number of candidate lists for one history."""
 
     def __init__(self, weights: Weights, history: History, library: LibraryIndex = EMPTY_LIBRARY) -> None:
-        self._weights = weights
+        self.related_weight = np.float32(weights[FEATURE_INDEXES["anchor_related"]])
         self._summary = HistorySummary(history, library)
         self._term_weights = self._summary.compute_term_weights(weights)
         self._biases = CATEGORY_BIAS_SCALE * weights[FEATURE_COUNT:]  # Their number divides 256.

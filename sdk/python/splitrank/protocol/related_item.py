@@ -27,3 +27,4 @@ class RelatedItem(msgspec.Struct, frozen=True, kw_only=True):
     currency: str = ""
     sale_end: UInt32 = 0  # The Unix time at which `sale_price` ends; 0 is unbounded.
     catalog_revision: UInt53 = 0  # At which the item was available at these prices; 0 if unknown.
+    popularity: Annotated[int, msgspec.Meta(ge=0, le=255)] = 0  # A feature. With 0, it is not ranked.

@@ -57,14 +57,19 @@ export class ImagePlanner {
     };
   }
 
+  /** It is 0 if a picture makes no difference. */
+  get pictureBonus(): number {
+    if (this.hasAnonymousPath) return 0;
+    return this.previews.hasPacks ? PREVIEW_BONUS : this.cached.size && CACHED_IMAGE_BONUS;
+  }
+
   addPictureBonus(pool: Pool, rows: Int32Array, scores: { [index: number]: number }): void {
-    const { previews } = this;
-    if (this.hasAnonymousPath || !(this.cached.size || previews.hasPacks)) return;
+    const { previews, pictureBonus: bonus } = this;
+    if (bonus === 0) return;
     const revision = this.revision + previews.revision;
     if (this.pictureStates?.pool !== pool || this.pictureStates.revision !== revision)
       this.pictureStates = { pool, revision, states: new Int8Array(pool.isListed.length) };
     const { states } = this.pictureStates;
-    const bonus = previews.hasPacks ? PREVIEW_BONUS : CACHED_IMAGE_BONUS;
     for (let index = rows.length - 1; index >= 0; index--) {
       const row = rows[index];
       if ((states[row] ||= this.hasPicture(pool, row) ? 1 : -1) > 0) scores[index] += bonus;

@@ -2,7 +2,6 @@
 
 import type { Feed } from "./feed.js";
 import type { ParsedItem } from "./given-items.js";
-import { createRange } from "../model/library-index.js";
 import { hashText } from "../protocol/framing.js";
 import { type ItemColumns, SCALAR_NAMES } from "../protocol/items.js";
 import type { Pool } from "./candidates.js";
@@ -59,8 +58,8 @@ export function rankGivenItems(feed: Feed, items: ParsedItem[], orderWeight: num
       : -1;
   });
   const columns = createListColumns(pool, items, rows);
-  const scorer = feed.createScorer(behaviour.history, columns);
-  const scores = scorer?.scoreRows(new Int32Array(createRange(items.length)));
+  const scorer = feed.createScorer();
+  const scores = scorer?.scoreColumns(columns);
   scorer?.release();
   const keys = new Float64Array(items.length);
   for (let index = 0; index < keys.length; index++) {

@@ -9,6 +9,7 @@ const CONCURRENT_DOWNLOAD_COUNT = 4;
 const TIMEOUT_MS = 20_000;
 const RETRY_DELAYS_MS = [1000, 2000, 4000];
 const MAX_PAUSE_MS = 100;
+const MAX_PAGE_PHOTO_COUNT = 64; // Those of the four pages whose items the feed ranks.
 const FULL_STORAGE_PATTERN = /QuotaExceeded|disk is full|No space left/; // From browsers, SQLite and ENOSPC.
 
 export interface Photo {
@@ -60,9 +61,11 @@ export class PhotoCache {
     return photo && formatDataUrl(photo);
   }
 
-  /** Download the photos of all related items of a product page. They stay in memory until the next call. */
+  /** Download the photos of all related items of a product page. The latest 64 stay in memory. */
   loadPagePhotos(urls: readonly string[]): void {
-    this.pagePhotos = new Map(urls.map((url) => [url, this.downloadPhoto(url)]));
+    const earlier = [...this.pagePhotos].filter(([url]) => !urls.includes(url));
+    const added = urls.map((url) => [url, this.downloadPhoto(url)] as const);
+    this.pagePhotos = new Map([...earlier, ...added].slice(-Math.max(MAX_PAGE_PHOTO_COUNT, urls.length)));
   }
 
   /** Photos share their quota or disk with the records, which must be able to store recalls and prices. */

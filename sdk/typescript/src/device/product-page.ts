@@ -2,7 +2,7 @@
 
 import { STORED_PAGE_SIZE } from "./behaviour.js";
 import type { Cache } from "./cache.js";
-import { NO_ITEM_NUMBER, createExternalItem } from "../protocol/items.js";
+import { type Item, NO_ITEM_NUMBER, createExternalItem } from "../protocol/items.js";
 import {
   defineList,
   defineRecord,
@@ -13,6 +13,7 @@ import {
   text,
   uint32,
   uint53,
+  uint8,
 } from "../protocol/framing.js";
 import { getUnixTime } from "./clock.js";
 import type { ImagePlanner } from "./images.js";
@@ -36,11 +37,12 @@ const EMPTY_FIELDS = {
   currency: "",
   sale_end: 0,
   catalog_revision: 0,
+  popularity: 0,
 };
 
 /** As the admin API describes it. */
 export type RelatedItem = { item_id: string } & Partial<typeof EMPTY_FIELDS>;
-type CompleteItem = Required<RelatedItem>;
+export type CompleteItem = Required<RelatedItem>;
 
 const StoredItem = defineRecord<CompleteItem>(
   {
@@ -61,8 +63,9 @@ const StoredItem = defineRecord<CompleteItem>(
     sale_end: uint32,
     catalog_revision: uint53,
     sku_list: text,
+    popularity: uint8,
   },
-  [""],
+  ["", 0],
 );
 const StoredPage = defineRecord({
   unixTime: float,
@@ -79,6 +82,14 @@ function parseRelatedItem(value: string | RelatedItem): CompleteItem {
   });
   if (isValid) return item;
   throw new TypeError("items must be item identifiers or related items of the admin API");
+}
+
+/** Return the features of an item outside the library. */
+export function createItem(related: CompleteItem, price = related.sale_price || related.regular_price): Item {
+  const item = createExternalItem(related.item_id, related.category, related.brand, price);
+  item.itemNumber = related.item_number;
+  item.serverScore = item.popularity = related.popularity || item.popularity;
+  return item;
 }
 
 export class ProductPage {
@@ -109,10 +120,12 @@ export class ProductPage {
     return encoded.length > STORED_PAGE_SIZE ? this.encode(items.slice(0, -1)) : encoded;
   }
 
+  isCurrent(libraryCode: number): boolean {
+    return libraryCode === this.libraryCode && Math.abs(getUnixTime() - this.unixTime) < PAGE_TIMEOUT_SECONDS;
+  }
+
   canTakeItem(libraryCode: number): boolean {
-    const isCurrent =
-      libraryCode === this.libraryCode && Math.abs(getUnixTime() - this.unixTime) < PAGE_TIMEOUT_SECONDS;
-    return isCurrent && this.tileCount < MAX_RELATED_TILE_COUNT && this.items.length > 0;
+    return this.isCurrent(libraryCode) && this.tileCount < MAX_RELATED_TILE_COUNT && this.items.length > 0;
   }
 
   /** Return the fields of a tile that describe an item outside the library. */
@@ -121,19 +134,21 @@ export class ProductPage {
     const salePrice = isWithinPeriod(serverTime, 0, saleEnd) ? related.sale_price : "";
     const { title, category, brand, image, url, attributes, currency } = related;
     const price = salePrice || regularPrice;
-    const item = createExternalItem(itemId, category, brand, price);
     return {
       ...{ itemId, title, category, brand, image, url, attributes, price, regularPrice, salePrice, currency },
       skuList: related.sku_list,
       saleEndTime: (salePrice !== "" && saleEnd) || null,
       catalogRevision: related.catalog_revision,
       priceTime: this.unixTime,
-      canShowImage: image !== "",
-      preview: "",
-      ...(this.isRestored && images.getPictureFields(image)),
+      ...this.getPictureFields(related, images),
+      label: "",
       isInLibrary: false,
-      item: { ...item, itemNumber: related.item_number, serverScore: item.popularity },
+      item: createItem(related, price),
     };
+  }
+
+  getPictureFields({ image }: CompleteItem, images: ImagePlanner) {
+    return this.isRestored ? images.getPictureFields(image) : { canShowImage: image !== "", preview: "" };
   }
 }
 

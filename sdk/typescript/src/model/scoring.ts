@@ -33,6 +33,7 @@ import {
 } from "./features.js";
 import type { Pool } from "../device/candidates.js";
 import { CLOSENESS, CLOSE_DISTANCE, MAX_CLOSENESS, findRelatives } from "./retrieval.js";
+import { createRange } from "./library-index.js";
 import { VectorAverages } from "./vector-averages.js";
 import { CATEGORY_BIAS_COUNT, FEATURE_COUNT } from "./weights.js";
 
@@ -123,7 +124,9 @@ export class Scorer {
   private readonly anchors: { relatedness: Map<number, number>; weight: number }[];
   private readonly dotProduct: ReturnType<typeof createDotProduct>;
   private readonly latestScale: number; // From the packed dot product to one with the latest unit vector.
-  private readonly words: Int32Array;
+  readonly relatedWeight: number;
+  private columns!: ItemColumns; // Of the rows to score.
+  private words!: Int32Array;
   private readonly strength: number; // Of the latest interest.
   private readonly latestCode: number;
   private readonly maxDeferredScore: number; // No row's deferred terms exceed it.
@@ -131,8 +134,7 @@ export class Scorer {
   constructor(
     private readonly weights: number[],
     private readonly history: History,
-    pool: Pool, // It supplies related items.
-    private readonly columns: ItemColumns = pool.columns, // Of the rows to score.
+    pool: Pool,
   ) {
     const { interests } = history;
     const views = findViews(interests);
@@ -160,7 +162,8 @@ export class Scorer {
     popularities.buildTable();
 
     const latest = interests[interests.length - 1];
-    this.words = new Int32Array(columns.vector.buffer);
+    this.setColumns(pool.columns);
+    this.relatedWeight = weights[42];
     this.strength = latest?.strength ?? 0;
     this.latestCode = latest?.item.identifierCode ?? 0;
     this.maxDeferredScore = this.computeDeferredBound(query);
@@ -238,9 +241,24 @@ export class Scorer {
     return query;
   }
 
+  private setColumns(columns: ItemColumns): void {
+    this.words = new Int32Array((this.columns = columns).vector.buffer);
+  }
+
+  /** Score all of `columns`, whose items need not be the pool's. */
+  scoreColumns(columns: ItemColumns): Float64Array {
+    const poolColumns = this.columns;
+    this.setColumns(columns);
+    const scores = this.scoreRows(new Int32Array(createRange(columns.category.length)));
+    this.setColumns(poolColumns);
+    return scores;
+  }
+
   scoreRows(rows: Int32Array): Float64Array {
     const bounds = this.boundScores(rows, new Uint16Array(rows.length));
-    return bounds.map((bound, index) => bound - this.computeBoundExcess(rows[index]));
+    for (let index = rows.length - 1; index >= 0; index--)
+      bounds[index] -= this.computeBoundExcess(rows[index]);
+    return bounds;
   }
 
   /**
