@@ -33,7 +33,7 @@ class RoundScheduler:
         self._descriptor = descriptor
         self._serve_round = serve_round
         self._admission = admission
-        self._period_seconds = period_seconds
+        self.period_seconds = period_seconds
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(descriptor, self._run_round)
 
@@ -62,7 +62,7 @@ class RoundScheduler:
 
     def _run_round(self) -> None:
         self._cancel_round()
-        self.has_work, period = True, self._period_seconds
+        self.has_work, period = True, self.period_seconds
         # Periods start at multiples of their length, so that one wake-up serves both transports.
         next_time = (int(self._loop.time() / period + 0.2) + 1) * period  # Timers can fire early.
         try:
