@@ -70,7 +70,7 @@ async def test_request_without_its_continuation_is_compact_and_asks_for_no_pack(
     for _ in range(100):
         await client._sync()
     requests = [each.request for each in history.syncs[1:] if not each.request.continuation]
-    assert {(each.accepts_compact, each.max_pack_bytes) for each in requests} == {(True, 0)}
+    assert {(each.protocol_level, each.max_pack_bytes) for each in requests} == {(2, 0)}
 
 
 @pytest.mark.parametrize(

@@ -26,7 +26,7 @@ from splitrank.protocol.tokens import issue_token
 from splitrank.protocol.wire import decode_response, encode_message
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
 
-FIRST_SYNC = SyncRequest(token=b"", accepts_compact=True, max_pack_bytes=MAX_PACK_BYTES)
+FIRST_SYNC = SyncRequest(token=b"", max_pack_bytes=MAX_PACK_BYTES)
 _TIMEOUT_SECONDS = 600
 _RETRY_SECONDS = 1.0
 _CURSOR_FIELDS = (

@@ -105,9 +105,7 @@ class Recorder:
 
 
 def create_first_request(token, max_block_count=4):
-    return wire.SyncRequest(
-        token, max_block_count=max_block_count, max_feature_schema=2, accepts_compact=True
-    )
+    return wire.SyncRequest(token, max_block_count=max_block_count, max_feature_schema=2, protocol_level=2)
 
 
 def create_next_request(request, response):
@@ -223,7 +221,7 @@ async def run_client(recorder, name, token, tasks, is_stopping):
             receipts = list(recorder.receipts.get(token, ()))
             receipts = receipts[-8:] + random.sample(receipts, min(len(receipts), 8))
             is_plain = recorder.is_upgraded and random.random() < 0.02  # It must be refused.
-            sync = request._replace(receipts=receipts, accepts_compact=not is_plain)
+            sync = request._replace(receipts=receipts, protocol_level=0 if is_plain else 1)
             exchange, _, _ = await recorder.send_sync(name, sync)
             if exchange.code != "ok":
                 continue

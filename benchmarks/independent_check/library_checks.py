@@ -227,7 +227,10 @@ def _replay_installs(history):
             if slot < response.kept_block_count * wire.BLOCK_SIZE
         }
         _apply_updates(library, install.updates, response.block_count * wire.BLOCK_SIZE)
-        if response.rules or not wire.may_keep_rules(request, response):
+        if response.keeps_promoted_items and request.protocol_level >= 2:
+            held = promoted[install.client]
+            promoted[install.client] = {slot: item._replace(vector=b"") for slot, item in held.items()}
+        elif response.rules or not wire.may_keep_rules(request, response):
             promoted[install.client].clear()
         _apply_updates(promoted[install.client], install.promoted_updates, math.inf)
         slot_count = (response.block_count - response.hidden_block_count) * wire.BLOCK_SIZE

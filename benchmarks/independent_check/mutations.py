@@ -297,7 +297,7 @@ def _list_mutations(history):
     yield (
         transport_checks.check_packs,
         "answered plain sync",
-        change_sync("request.accepts_compact", lambda _: False),
+        change_sync("request.protocol_level", lambda _: 0),
     )
     yield (
         transport_checks.check_credentials,

@@ -28,7 +28,7 @@ def check_packs(evidence):
             yield f"{client} allowed {request.max_pack_bytes} bytes of packs, and was told of {byte_count}"
         if response.applied_pack_count > request.downloaded_pack_count:
             yield f"{client} was told to apply a pack that it lacks"
-        if not request.accepts_compact:
+        if not request.protocol_level:
             yield f"{client} got a response to a plain request"
 
 

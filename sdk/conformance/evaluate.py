@@ -67,7 +67,7 @@ def evaluate_sync_request(token, feature_space, library_id, rules_digest, receip
         feature_space=bytes.fromhex(feature_space),
         rules_digest=bytes.fromhex(rules_digest),
         receipts=tuple(map(bytes.fromhex, receipts)),
-        **{"accepts_compact": False} | numbers,  # A vector omits the fields that are 0 on the wire.
+        **{"protocol_level": 0} | numbers,  # A vector omits the fields that are 0 on the wire.
     )
     return {"body": encode_message(request).hex(), "device_id": get_device_id(request.token).hex()}
 

@@ -156,7 +156,7 @@ def test_server_scores_are_those_of_the_planned_page_and_the_groups(catalog, cli
 
 
 def test_plain_sync_is_refused_with_the_remedy(catalog):
-    request = SyncRequest(token=b"", accepts_compact=False)
+    request = SyncRequest(token=b"", protocol_level=0)
     with pytest.raises(RefusalError, match="upgrade this app's SplitRank SDK") as error:
         catalog.answer_sync(request, create_claims(), create_model(catalog.feature_space))
     assert error.value.refusal.code == RefusalCode.MALFORMED

@@ -159,7 +159,7 @@ def test_blocks_without_current_prices_stay_hidden_after_a_restart_and_a_refusal
     phone.answer = lambda *request: create_refusal(RefusalCode.MALFORMED)
     phone.device.request_sync()
     phone.run_for(5)
-    assert decode_request(phone.sent[-1][1].body, SyncRequest).accepts_compact
+    assert decode_request(phone.sent[-1][1].body, SyncRequest).protocol_level
     phone.answer = phone.answer_from_catalog
     phone.open_feed()
     phone.run_for(40)

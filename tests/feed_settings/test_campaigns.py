@@ -19,9 +19,11 @@ from splitrank.device.cache import apply_sync_response
 from splitrank.feed_settings.campaigns import Campaign, list_conflicts
 from splitrank.feed_settings.experiments import Arm
 from splitrank.protocol.digests import compute_name_code
+from splitrank.protocol.messages import SyncRequest
 from splitrank.protocol.refusals import RefusalError
 from splitrank.protocol.rules import CampaignRule, FeedRules
 from splitrank.protocol.sync_body import decode_sync_head
+from splitrank.protocol.wire import decode_request, encode_message
 
 
 @pytest.fixture
@@ -121,6 +123,31 @@ def test_promoted_items_outside_the_library_follow_the_catalog(shop):
             key: each.price for key, each in items.items() if each.available
         }
         assert all(tile.is_reranked and tile.item["vector"].any() for tile in tiles)
+
+
+@pytest.mark.parametrize(("protocol_level", "min_bytes", "max_bytes"), [(1, 5000, 20_000), (2, 1000, 1800)])
+def test_new_feature_space_replaces_only_the_vectors_of_promoted_items(
+    shop, protocol_level, min_bytes, max_bytes
+):
+    shop.set_campaign("a", "boost", range(1400, 1600), interval=1, label="Ad")
+    phone = shop.open_phone()
+    answer_sync = phone.answer
+    phone.answer = lambda path, body: answer_sync(
+        path,
+        encode_message(replace(decode_request(body, SyncRequest), protocol_level=protocol_level))
+        if body
+        else body,
+    )
+    shop.catalog.apply_changes([create_item(1500, price="1.00")])
+    shop.model = replace(shop.model, version=2, feature_space=shop.catalog.reencode())
+    shop.apply_settings()
+    phone.sync_again()
+    assert min_bytes < len(shop.responses[1].promoted_updates) < max_bytes
+    tiles, new_tiles = (
+        {tile.item_id: (tile.price, tile.item.tobytes()) for tile in each.device.get_next_tiles(200)}
+        for each in (phone, shop.open_phone())
+    )
+    assert tiles == new_tiles and tiles["item-1500"][0] == "1.00"
 
 
 def test_only_changes_are_sent_and_an_outdated_gateway_refuses(shop):

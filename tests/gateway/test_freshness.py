@@ -66,7 +66,7 @@ class Shop:
 
     def encode_sync(self, device=None, slate_counter=0):
         token = parse_token(self.operator.issue_token(device or f"device-{next(self._device_numbers)}"))
-        return encode_message(SyncRequest(token=token, accepts_compact=True, slate_counter=slate_counter))
+        return encode_message(SyncRequest(token=token, slate_counter=slate_counter))
 
     async def post_sync(self, node, message, query):
         address = node.config.address

@@ -43,7 +43,7 @@ async def test_paused_follower_serves_no_recall_and_a_paused_store_stops_no_feed
         async def fetch_revision():
             """Return None if a new device's first sync is refused."""
             token = parse_token(operator.issue_token(f"device-{next(device_numbers)}"))
-            request = encode_message(SyncRequest(token=token, accepts_compact=True))
+            request = encode_message(SyncRequest(token=token))
             port = node.config.address.gateway_port
             with contextlib.closing(await HttpConnection.open(port, context)) as connection:
                 response = await connection.send_request(SYNC_PATH, request)

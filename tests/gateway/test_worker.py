@@ -243,7 +243,7 @@ async def test_flooding_device_is_limited_and_others_are_not(gateway):
 
 
 async def test_plain_sync_is_refused_and_a_damaged_one_does_not_make_an_older_app_send_it(gateway):
-    refusal = (await gateway.send_sync(accepts_compact=False)).refusal
+    refusal = (await gateway.send_sync(protocol_level=0)).refusal
     assert refusal.code == RefusalCode.MALFORMED and "upgrade this app's SplitRank SDK" in refusal.message
     request = encode_message(SyncRequest(token=gateway.issue_token()))
     refusal = (await gateway.send(SYNC_PATH, request[:-1] + bytes([request[-1] ^ 1]))).refusal
@@ -265,7 +265,7 @@ async def test_device_over_its_byte_limit_still_gets_a_removal(gateway):
     await gateway.operator.set_recalls([ITEMS[2].item_id], is_recalled=True)
     names = ("model_version", "library_id", "catalog_revision", "block_count", "vector_block_count")
     fields = {name: getattr(first, name) for name in names} | {"feature_space": first.model.feature_space}
-    request = encode_message(SyncRequest(token=token, accepts_compact=True, **fields))
+    request = encode_message(SyncRequest(token=token, **fields))
     async with asyncio.TaskGroup() as group:
         services = group.create_task(worker.run_services())
         await wait_until(lambda: not worker.get_unready_reason())

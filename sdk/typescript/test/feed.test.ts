@@ -1,7 +1,8 @@
 import { expect, test, vi } from "vitest";
 import { TILE_BITMAP_LENGTH, decodeBehaviour, encodeBehaviour } from "../src/device/behaviour.js";
 import { TileList } from "../src/index.js";
-import { BOOST, CampaignRule, FeedRules, PIN } from "../src/protocol/messages.js";
+import { BOOST, CampaignRule, FeedRules, ItemTable, PIN } from "../src/protocol/messages.js";
+import { encodeMessage } from "../src/protocol/wire.js";
 import { createItems, createRange, createSlate, encodeLines, encodePlanes, selectSlots } from "./gateway.js";
 import { phone, runFor } from "./phone.js";
 
@@ -168,4 +169,21 @@ test.each([false, true])("a related item leads the next session, restart: %s", a
   phone.device.setRelatedItems(["215"]);
   await startSession(isRestarted);
   expect(phone.device.getNextTiles(1)[0].itemId).toBe("215");
+});
+
+test.each([true, false])("a new feature space with keepsPromotedItems %s", async (keepsPromotedItems) => {
+  const campaigns = [createRule(1, [300], { action: PIN, positions: [1] })];
+  const rules = { ...FeedRules.defaultValue, digest: Uint8Array.of(1), campaigns, promotedItemCount: 1 };
+  const item = { ...createItems([300]), ...selectSlots([0]) };
+  phone.slate = createSlate({ rules, promotedUpdates: encodeMessage(ItemTable, item) });
+  await startSession(false);
+  const { vector } = phone.device.getNextTiles(1)[0].item;
+  const model = { version: 2, featureSpace: Uint8Array.of(9) };
+  phone.slate = createSlate({ model, rules, keptBlockCount: 1, keepsPromotedItems });
+  await runFor(80);
+  await startSession(true);
+  const [tile] = phone.device.getNextTiles(1);
+  expect([phone.device.modelVersion, tile.itemId === "300"]).toEqual([2, keepsPromotedItems]);
+  if (keepsPromotedItems)
+    expect([vector.some(Boolean), tile.item.vector.some(Boolean)]).toEqual([true, false]);
 });

@@ -23,12 +23,12 @@ from splitrank.protocol.versions import Model
 from splitrank.protocol.wire import encode_message
 
 PLAIN_SYNC_MESSAGE = (
-    "accepts_compact must be true, because gateways since 0.5.0 answer only compact syncs; "
+    "protocol_level must be positive, because gateways since 0.5.0 answer only compact syncs; "
     "upgrade this app's SplitRank SDK to 0.5.0 or later"
 )
 _BUFFER_BYTES = 1 << 20  # Pages that no response reaches take no memory.
 _MAX_REPEAT_COUNT = 16  # Of one miss in a row. More would be an endless loop.
-_VARIANT_KINDS = {Fragment.VARIANT, Fragment.RULES, Fragment.PROMOTED_UPDATES}
+_VARIANT_KINDS = {Fragment.VARIANT, Fragment.RULES, Fragment.PROMOTED_UPDATES, Fragment.PROMOTED_REFILL}
 _SLATE_KINDS = {Fragment.PAGE_SELECTION, Fragment.PAGE, Fragment.PAGE_ASSIGNMENTS, Fragment.SUPPLEMENT}
 
 

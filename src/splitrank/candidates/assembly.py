@@ -58,6 +58,7 @@ REGION_HALF_SIZE = 6  # In bytes, of each integer in the key of a REGION.
 _MIN_SLATE_BYTES = 1100  # Any page fits, and usually the other groups too.
 _PROMOTED_PRECISION_BITS = 1  # Of a cursor, as for offers. Few promoted items change.
 _PACK_REFERENCE_BYTES = 100  # A response without room to list a pack causes an early sync.
+_KEEPING_LEVEL = 2  # From this `protocol_level` on, a device follows `keeps_promoted_items`.
 _FALLBACK_BLOCK_COUNT = 2  # These fit a response beside the promoted items, even at the largest size.
 
 SINGLE_SYNC = define_record("max_bytes", message=SPAN, request=REQUEST, claims=CLAIMS)
@@ -127,25 +128,34 @@ def _write_variant_fragment(work: Workspace, table: Span, kind: int, argument: i
 
 
 @kernel
-def _write_rules(work: Workspace, request: Request, variant: Fields, keeps_rules: bool) -> bool:
+def _can_keep_promoted_items(work: Workspace, request: Request, variant: Fields) -> bool:
+    """A device that changes its feature space then needs only their vectors."""
+    has_items = request.feature_space.length and work.update.kept_count and variant.last_promoted_revision
+    return bool(has_items and request.protocol_level >= _KEEPING_LEVEL)
+
+
+@kernel
+def _write_rules(work: Workspace, request: Request, variant: Fields, has_space: bool) -> bool:
     """Write the switches, and whatever the device lacks of the rules and the promoted items.
 
     Return False if it has later rules. A restore may lower their revision, but then no device keeps them.
     """
     rules, since_revision = view_array(work.snapshot, SNAPSHOT)[0].rules, request.catalog_revision
     write_bytes(work.output, variant.switch_fields)
+    keeps_rules, kind = has_space and work.update.kept_count > 0, Fragment.PROMOTED_UPDATES.value
     has_digest = are_bytes_equal(request.rules_digest, variant.rules_digest)
     if not has_digest or (variant.rules_digest.length and not keeps_rules):
         if keeps_rules and request.rules_revision > variant.rules_revision:
             return False
         digest = read_little_endian(variant.rules_digest, 0, variant.rules_digest.length)
         _write_variant_fragment(work, rules, Fragment.RULES.value, digest, variant)
-        since_revision = 0
-    if since_revision < variant.last_promoted_revision:
+        if has_digest and _can_keep_promoted_items(work, request, variant):
+            kind = Fragment.PROMOTED_REFILL.value
+        else:
+            since_revision = 0
+    if since_revision < variant.last_promoted_revision or kind == Fragment.PROMOTED_REFILL:
         since_revision = round_revision(variant.promoted_counts, since_revision, _PROMOTED_PRECISION_BITS)
-        _write_variant_fragment(
-            work, variant.promoted_updates, Fragment.PROMOTED_UPDATES.value, since_revision, variant
-        )
+        _write_variant_fragment(work, variant.promoted_updates, kind, since_revision, variant)
     return True
 
 
@@ -223,7 +233,7 @@ def _write_head(
     _write_model(work, snapshot, request, claims, has_space)
     is_lost = _has_lost_revision(snapshot, request)
     write_bytes(work.output, region.lost_revision_fields if is_lost else region.encoded_fields)
-    has_rules = _write_rules(work, request, variant, has_space and work.update.kept_count > 0)
+    has_rules = _write_rules(work, request, variant, has_space)
     _write_orders_and_dictionary(work, snapshot)
     return has_rules
 
@@ -234,7 +244,7 @@ def write_answer(work: Workspace, request: Request, claims: Claims, max_bytes: i
 
     Return a Status. Unless it returns ANSWERED, the caller discards what it has appended.
     """
-    if not request.accepts_compact:
+    if not request.protocol_level:
         return Status.PLAIN_SYNC.value
     snapshot, region = view_array(work.snapshot, SNAPSHOT)[0], get_region(work, claims)
     library, update, output = view_array(region.library, LIBRARY)[0], work.update, work.output

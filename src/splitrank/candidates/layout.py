@@ -17,6 +17,7 @@ class Fragment(IntEnum):
 
     # In the table of the snapshot
     REGION = auto()  # The two halves of the token's region: REGION.
+    PROMOTED_REFILL = auto()  # Likewise, but the field also has the vectors of all items.
     PACK_LIST = auto()  # The region's index and the kind, the start, the end block: PACK_LIST.
     # In a region's table for its current revision
     BLOCK = auto()  # The block's index, whether it is held: BLOCK.
@@ -69,7 +70,7 @@ REQUEST = define_record(
     "vector_block_count",
     "max_block_count",
     "rules_revision",
-    "accepts_compact",
+    "protocol_level",
     "downloaded_pack_count",
     "max_pack_bytes",
     token=SPAN,

@@ -25,7 +25,8 @@ class RegionVariants:
                 (kind, first, 0, 0), variant.encode_rules(self.campaigns)
             )
         else:
-            promoted.updates.add_fragment((kind, first, 0, 0), promoted.encode_updates(encoder, first))
+            fields = promoted.encode_updates(encoder, first, refills_vectors=kind == Fragment.PROMOTED_REFILL)
+            promoted.updates.add_fragment((kind, first, 0, 0), fields)
 
     def _create_variant(self, encoder: FrameEncoder, segment: int, arm_digits: int, arm_code: int) -> Record:
         segment_code = self._source.segment_codes[segment - 1] if segment else None

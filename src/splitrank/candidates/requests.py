@@ -61,8 +61,8 @@ def _set_integer(request: Request, number: int, value: int) -> bool:
     """Return whether the field exists. As in Protocol Buffers, a uint32 is truncated."""
     if number == RequestField.CATALOG_REVISION:
         request.catalog_revision = value
-    elif number == RequestField.ACCEPTS_COMPACT:
-        request.accepts_compact = value != 0
+    elif number == RequestField.PROTOCOL_LEVEL:
+        request.protocol_level = value & MAX_UINT32
     elif number == RequestField.MODEL_VERSION:
         request.model_version = value & MAX_UINT32
     elif number == RequestField.SLATE_COUNTER:
@@ -110,7 +110,7 @@ def _set_bytes(request: Request, number: int, message: Span, offset: int, length
 def _clear_request(request: Request) -> None:
     request.model_version = request.slate_counter = request.receipt_count = request.catalog_revision = 0
     request.block_count = request.vector_block_count = request.max_block_count = request.rules_revision = 0
-    request.accepts_compact = request.downloaded_pack_count = request.max_pack_bytes = 0
+    request.protocol_level = request.downloaded_pack_count = request.max_pack_bytes = 0
     request.token.length = request.feature_space.length = request.library_id.length = 0
     request.rules_digest.length = request.continuation.length = 0
 

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.candidates.change_counts import ChangeCounts, tally_changes
-from splitrank.candidates.frames import Change, FrameEncoder, Plan, find_changed_slots
+from splitrank.candidates.frames import Change, FrameEncoder, Plan, deflate_vectors, find_changed_slots
 from splitrank.candidates.index import CatalogState
 from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.catalog.segments import TableChain
@@ -22,6 +22,7 @@ from splitrank.protocol.digests import compute_digest, compute_item_key, compute
 from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import MAX_RESPONSE_BYTES, SyncResponse
 from splitrank.protocol.rules import NO_RULES, RULES_DIGEST_SIZE, CampaignRule, FeedRules, RuleAction
+from splitrank.protocol.versions import Model
 from splitrank.protocol.wire import encode_fields
 
 _MAX_PROMOTED_TEXT_BYTES = 750_000  # With SKU codes. A response also has room for the first blocks.
@@ -53,12 +54,16 @@ class PromotedItems:
         self.counts.add_changes(tally_changes(np.concatenate(self._revisions[: Change.RELATED]), 0))
         self.updates = FragmentTable(_MAX_UPDATE_BYTES)
 
-    def encode_updates(self, encoder: FrameEncoder, since_revision: int) -> bytes:
-        """Return the field with what changed after `since_revision`; for 0, with every item."""
-        frames = replace(encoder, plan=self._plan).encode_overlay(
-            find_changed_slots(self._revisions, since_revision), MAX_RESPONSE_BYTES, _MAX_PROMOTED_TEXT_BYTES
+    def encode_updates(self, encoder: FrameEncoder, since_revision: int, *, refills_vectors: bool) -> bytes:
+        """Return the fields with what changed after `since_revision`; for 0, with every item."""
+        encoder, changed_slots = (
+            replace(encoder, plan=self._plan),
+            find_changed_slots(self._revisions, since_revision),
         )
-        return encode_fields(SyncResponse, promoted_updates=frames.content)
+        frames = encoder.encode_overlay(changed_slots, MAX_RESPONSE_BYTES, _MAX_PROMOTED_TEXT_BYTES).content
+        if refills_vectors and (vectors := encoder.encode_vectors(0, self._plan.block_count).content):
+            frames += deflate_vectors(vectors)
+        return encode_fields(SyncResponse, promoted_updates=frames, keeps_promoted_items=refills_vectors)
 
 
 class CampaignTracker:
@@ -171,14 +176,18 @@ class FeedVariant:
         campaign_indexes: tuple[int, ...],
         excluded_sources: Collection[str],
         switch_fields: bytes,
+        frozen_source: Model | None = None,
     ) -> None:
+        """`frozen_source` is the origin of a frozen model. With it, the digest is the same in every space."""
         self.excluded_sources = excluded_sources
         self.switch_fields = switch_fields
         self.revision = revision
         self.campaign_indexes = campaign_indexes
         self._has_rules = arm_rules != NO_RULES or bool(campaign_indexes)
         self._arm_rules = arm_rules
-        self._arm_digest = compute_digest(encode_frame(arm_rules))
+        self._arm_digest = compute_digest(
+            encode_frame(msgspec.structs.replace(arm_rules, frozen_model=frozen_source))
+        )
         self._campaigns = campaigns
         self._digested_numbers: tuple[bytes, ...] | None = None
         self._digest = b""

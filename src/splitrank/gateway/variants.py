@@ -199,5 +199,11 @@ class VariantSelector:
         )
         excluded_sources = {source for arm in arms.values() for source in arm.excluded_sources}
         return FeedVariant(
-            rules, settings.revision, self.campaigns, campaign_indexes, excluded_sources, switch_fields
+            rules,
+            settings.revision,
+            self.campaigns,
+            campaign_indexes,
+            excluded_sources,
+            switch_fields,
+            frozen.model if frozen else None,
         )

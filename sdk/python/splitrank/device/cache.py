@@ -224,9 +224,11 @@ def apply_sync_response_in_steps(
         if model.feature_space != cache.feature_space:
             library = library.drop_vectors()
         library = yield from library.apply_updates(body.updates)
-        promoted = (
-            cache.slate.inline_items if keeps_rules and cache.slate else create_library(library.dictionary)
-        )
+        promoted = create_library(library.dictionary)
+        if cache.slate and response.keeps_promoted_items:
+            promoted = cache.slate.inline_items.drop_vectors()
+        elif cache.slate and keeps_rules:
+            promoted = cache.slate.inline_items
         promoted = promoted.resize_blocks(-(-rules.promoted_item_count // BLOCK_SIZE))
         promoted = yield from promoted.apply_updates(promoted_updates)
         slate = create_slate(body.groups, response.group_scores, promoted, library)

@@ -27,6 +27,7 @@ MAX_MOVED_TABLE_COUNT = 16
 MAX_PACK_COUNT = 32
 MAX_PACK_BYTES = 4 << 20
 
+PROTOCOL_LEVEL = 2
 BLOCK_SIZE = 256  # Slots in a block of the library.
 MIN_BLOCK_COUNT = 4  # The lowest `max_block_count`: a slate refers to library items.
 MAX_BLOCK_COUNT = 255  # A slot fits 16 bits, and the highest value is NO_SLOT.
@@ -54,7 +55,7 @@ class SyncRequest(Message, frozen=True, kw_only=True):
     max_feature_schema: UInt32 = 0
     rules_digest: RulesDigest = b""
     rules_revision: UInt32 = 0
-    accepts_compact: bool = True
+    protocol_level: UInt32 = PROTOCOL_LEVEL
     continuation: Continuation = b""
     downloaded_pack_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_PACK_COUNT)] = 0
     max_pack_bytes: UInt32 = 0
@@ -173,6 +174,7 @@ class SyncResponse(Message, frozen=True, kw_only=True):
     earlier_withdrawals: bytes = b""
     earlier_withdrawal_start_revision: UInt53 = 0
     sku_codes: tuple[SkuCodes, ...] = ()
+    keeps_promoted_items: bool = False
 
 
 class UploadKind(IntEnum):

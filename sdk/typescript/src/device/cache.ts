@@ -100,6 +100,8 @@ export function keepPreviousModel(cache: Cache, previous: Cache): Cache {
   return { ...cache, cursor, model, weights: model && selectWeights(model, cursor.rules?.frozenModel) };
 }
 
+const dropVectors = (block: Block) => block.map((record, part) => (part === VECTORS ? NO_BYTES : record));
+
 const resizeBlocks = (blocks: Block[], slotCount: number) =>
   Array.from({ length: Math.ceil(slotCount / BLOCK_SIZE) }, (_, index) => blocks[index] ?? EMPTY_BLOCK);
 
@@ -180,13 +182,17 @@ export function* applySyncResponse(
   const dictionary = keptBlockCount > 0 ? previous.dictionary : response.displayDictionary;
   const blocks = Array.from({ length: Math.min(response.blockCount, maxBlockCount) }, (_, index) => {
     const block = index < keptBlockCount ? previousBlocks[index] : EMPTY_BLOCK;
-    return isSameSpace ? block : block.map((record, part) => (part === VECTORS ? NO_BYTES : record));
+    return isSameSpace ? block : dropVectors(block);
   });
   const keepsRules =
     !response.rules && keptBlockCount > 0 && areBytesEqual(featureSpace, getReportedFeatureSpace(previous));
   const rules = keepsRules ? previous.cursor.rules : response.rules;
+  const heldPromoted = previous.slate?.blocks ?? [];
   const promotedBlocks = yield* applyUpdates(
-    resizeBlocks(keepsRules ? previous.slate!.blocks : [], rules?.promotedItemCount ?? 0),
+    resizeBlocks(
+      response.keepsPromotedItems ? heldPromoted.map(dropVectors) : keepsRules ? heldPromoted : [],
+      rules?.promotedItemCount ?? 0,
+    ),
     promotedUpdates,
     dictionary,
   );

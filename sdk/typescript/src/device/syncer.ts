@@ -74,7 +74,7 @@ export class Syncer {
     const { catalogRevision, continuation, detailLag } = cache.cursor;
     const body = encodeMessage(SyncRequest, {
       ...cache.cursor,
-      acceptsCompact: true,
+      protocolLevel: 2,
       downloadedPackCount: downloaded.length,
       maxPackBytes: packs.getMaxPackBytes(),
       catalogRevision: catalogRevision - (continuation.length > 0 ? 0 : detailLag),

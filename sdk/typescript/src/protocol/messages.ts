@@ -111,7 +111,7 @@ export const SyncRequest = defineMessage("SyncRequest", {
   maxFeatureSchema: [11, UINT32],
   rulesDigest: [12, BYTES],
   rulesRevision: [13, UINT32],
-  acceptsCompact: [14, BOOL],
+  protocolLevel: [14, UINT32],
   continuation: [15, BYTES],
   downloadedPackCount: [16, UINT32],
   maxPackBytes: [17, UINT32],
@@ -197,6 +197,7 @@ export const SyncResponse = defineMessage("SyncResponse", {
   firstScheduleRevision: [42, UINT64],
   earlierWithdrawals: [43, BYTES],
   earlierWithdrawalStartRevision: [44, UINT64],
+  keepsPromotedItems: [45, BOOL],
   skuCodes: [50, defineRepeated(defineNested(SkuCodes))],
 });
 export type SyncResponse = Decoded<typeof SyncResponse>;

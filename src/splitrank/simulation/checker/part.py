@@ -237,7 +237,7 @@ class PartChecker:
                 raise ProtocolError("it keeps blocks that the device lacks")
             if response.applied_pack_count > request.downloaded_pack_count:
                 raise ProtocolError("it applies packs that the device lacks")
-            if not request.accepts_compact:
+            if not request.protocol_level:
                 raise ProtocolError("it answers a plain request")
             sizes = measure_response_parts(
                 exchange.response, response, (response.model or request).feature_space
