@@ -19,6 +19,7 @@ from fixtures.aggregation import (
 )
 from fixtures.cluster import create_items
 from fixtures.filed_logs import LogWriter
+from fixtures.waiting import wait_until
 from splitrank.access.revocations import record_erasures
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.operator import Operator
@@ -292,3 +293,29 @@ async def test_idle_aggregator_files_a_backlog_and_restarts_from_its_runs(start_
         assert set(reply.verdicts) == {UploadStatus.DUPLICATE}
         assert reply.sequences == [index // 2 + 1 for index in range(20, 42)]
         task.cancel()
+
+
+async def test_standby_that_is_far_behind_indexes_filed_uploads_in_runs(start_harness, monkeypatch):
+    monkeypatch.setattr("splitrank.aggregation.shard._MAX_LAG_UPLOAD_COUNT", 10)
+    harness = await start_harness(shard_count=1, with_aggregator=False)
+    writer, uploads, is_connected = (
+        LogWriter(harness.stores),
+        [create_upload() for _ in range(21)],
+        asyncio.Event(),
+    )
+
+    async def wait_for_connection(name, keywords, call):
+        await is_connected.wait()
+        return await call()
+
+    aggregator = create_aggregator(harness.config, intercept_stores(harness.stores, wait_for_connection))
+    harness.start_task(aggregator.run())
+    is_connected.set()
+    await wait_until(lambda: aggregator.is_loaded)
+    is_connected.clear()
+    await writer.append_batches([upload] for upload in uploads)
+    await writer.file_all_segments(TWO_BATCH_BYTES)
+    is_connected.set()
+    await wait_until(lambda: aggregator.is_loaded and aggregator.indexed_sequence == 21)
+    assert len(aggregator._index.tail) == 1
+    assert (await aggregator.submit_uploads(create_table(uploads))).sequences == list(range(1, 22))

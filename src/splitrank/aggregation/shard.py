@@ -55,6 +55,7 @@ _FOLLOW_INTERVAL_SECONDS = 5.0
 _USAGE_INTERVAL_SECONDS = 5.0
 _REWRITES_INTERVAL_SECONDS = 5.0  # Between reads of what erasure and filing have done.
 _ERASURES_PER_APPEND = 32
+_MAX_LAG_UPLOAD_COUNT = 1 << 20  # After a longer absence, filed uploads are indexed in runs, not in the tail.
 _RETRY_DELAY_SECONDS = 0.1
 _LOADING_RETRY_SECONDS = 0.5  # The node is not ready meanwhile.
 _LOADING_DEADLINE_SECONDS = 0.3  # A rebuild can take a minute, and another aggregator may be ready.
@@ -206,7 +207,7 @@ class ShardAggregator:
         if head != self._head:
             await self._log.check_fence()
         check_head(head, record, self._log.shard)
-        if head.epoch != self._head.epoch:
+        if head.epoch != self._head.epoch or await self._is_far_behind(head):
             self._reset_state(head.epoch)
         if head.sequence < self.indexed_sequence:
             raise SplitRankError(
@@ -223,6 +224,13 @@ class ShardAggregator:
         async for segment in self._log.read_segments(after, head.sequence):
             self._apply_segment(segment, head)
         self._adopt_head(head)
+
+    async def _is_far_behind(self, head: Head) -> bool:
+        return (
+            self.is_loaded
+            and head.upload_count - self._head.upload_count > _MAX_LAG_UPLOAD_COUNT
+            and (await self._log.read_rewrites()).filed_sequence > self.indexed_sequence
+        )
 
     async def _apply_erasures(self, rewrites: Rewrites) -> None:
         """Remove erased identities from the tail. Verdicts are the same before and after."""
@@ -355,7 +363,6 @@ class ShardAggregator:
 
     def _send_replies(self, requests: list[QueuedRequest], classification: Classification) -> None:
         verdicts, sequences = classification.verdicts.tobytes(), classification.sequences.tolist()
-        verdicts = verdicts.replace(bytes([UploadStatus.UNREADABLE]), bytes([UploadStatus.STORE_FULL]))
         versions = self._versions
         epoch = qualify_epoch(self._head.epoch, versions.history_id, versions.first_tagged_version)
         distribute_reply(AppendReply("", epoch, verdicts, sequences), requests)
