@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import os
+from types import SimpleNamespace
 
 import pytest
 from aetcd import rpc
@@ -11,7 +12,7 @@ from aetcd import rpc
 from fixtures.etcd import EtcdCluster
 from fixtures.waiting import wait_until
 from splitrank.store import quota
-from splitrank.store.etcd_maintenance import SpaceMaintainer
+from splitrank.store.etcd_maintenance import SpaceMaintainer, _is_defragmentation_due
 from splitrank.store.interface import StoreUnavailableError, get_prefix_range
 from splitrank.store.quota import StoreFullError, allow_reserved_space, wait_for_space
 from splitrank.store.sqlite import SqliteStore
@@ -126,3 +127,12 @@ async def test_compaction_that_doubles_the_file_stops_no_write(tmp_path, monkeyp
         await member.kv.Compact(rpc.CompactionRequest(revision=revision, physical=True))
         assert await store.get_file_size_fraction() > 1.4
         assert await store.commit(expected={}, puts={"heartbeat": b""})
+
+
+@pytest.mark.parametrize(
+    ("file_mib", "used_mib", "is_due"),
+    [(5400, 2600, True), (2600, 900, False), (2600, 100, True), (900, 10, False)],
+)
+def test_file_whose_uploads_were_filed_shrinks_to_at_most_one_gibibyte(file_mib, used_mib, is_due):
+    status = SimpleNamespace(dbSize=file_mib << 20, dbSizeInUse=used_mib << 20)
+    assert _is_defragmentation_due(status, 8 << 30) == is_due

@@ -1,6 +1,8 @@
 """Clusters and device storage that each release wrote, upgraded as CHANGELOG.md says."""
 
+import asyncio
 import itertools
+import json
 import os
 import random
 import shutil
@@ -9,16 +11,22 @@ import time
 import tomllib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 
+import psutil
 import pytest
 import tomli_w
 
+from fixtures.bulk_uploads import SEGMENT_SIZE, BulkLog, UploadLoad
 from fixtures.releases import Machine, Phone, Release, list_values, poll_until, run_process
+from fixtures.waiting import wait_until
 from splitrank.cluster.ports import reserve_port_block
+from splitrank.config.node import load_node_config
+from splitrank.membership.connections import open_stores
 from splitrank.protocol.token_format import compute_shard, get_device_id, parse_token
 from splitrank.protocol.tokens import issue_token
 from splitrank.runtime.secrets import load_token_keys
+from splitrank.versions.erasure import erase_uploads
 
 pytestmark = [
     pytest.mark.slow,
@@ -36,9 +44,9 @@ SYNC_ERRORS = {
     "0.2.0": {"python": "upgrade this app", "typescript": "400 malformed"},
 }
 CREATE_CLUSTER = """
-import pathlib, sys
+import json, pathlib, sys
 from splitrank.cluster.launcher import LocalCluster
-settings = {"gateway": {"worker_count": 1, "tls_enabled": True}}
+settings = {"gateway": {"worker_count": 1, "tls_enabled": True}, **json.loads(sys.argv[2])}
 LocalCluster.create(pathlib.Path(sys.argv[1]), node_count=3, settings=settings)
 """
 
@@ -320,9 +328,9 @@ def test_comparison_that_an_app_queued_before_the_upgrade_is_acknowledged(shop):
         phone.run_app("upload")
 
 
-def prepare_three_nodes(shop):
+def start_three_nodes(shop, **settings):
     deployment = shop.directory / "deployment"
-    run_process(shop.release.python, "-c", CREATE_CLUSTER, deployment)
+    run_process(shop.release.python, "-c", CREATE_CLUSTER, deployment, json.dumps(settings))
     base_ports = {f"node-{number}": shop.reserve_base_port() for number in (1, 2, 3)}
 
     def start_machine(name):
@@ -337,8 +345,13 @@ def prepare_three_nodes(shop):
     poll_until(machines[0].has_healthy_store)
     machines[0].run_command("catalog", "import", shop.catalog_path)
     run_in_parallel(Machine.wait_until_ready, machines)
-    shop.use_previous_release()
     run_process("splitrank", "cluster", "upgrade", "--directory", deployment)
+    return machines
+
+
+def prepare_three_nodes(shop):
+    machines = start_three_nodes(shop)
+    shop.use_previous_release()
     return machines
 
 
@@ -412,3 +425,63 @@ def test_rolling_upgrade_of_three_nodes(shop):
     poll_until(lambda: not has_large_blob or all(map(list_files, machines)))
     shop.check_upgraded_cluster()
     shop.check_restored_backup()
+
+
+def crash_machine(machine):
+    supervisor = psutil.Process(machine.process.pid)
+    for process in (processes := [supervisor, *supervisor.children(recursive=True)]):
+        with suppress(psutil.NoSuchProcess):
+            process.kill()
+    psutil.wait_procs(processes, timeout=5)
+
+
+def upgrade_to_small_files(machine):
+    machine.stop()
+    config = tomllib.loads(machine.config_path.read_text())
+    config.setdefault("aggregation", {})["segment_file_bytes"] = 400_000
+    machine.config_path.write_text(tomli_w.dumps(config))
+    upgrade_stopped_machine(machine)
+    machine.wait_until_ready()
+
+
+@pytest.mark.parametrize("released_version", ["0.4.0"])
+@pytest.mark.parametrize("is_full", [False, True])
+async def test_uploads_move_to_files_in_a_rolling_upgrade_despite_a_crash_of_every_node(shop, is_full):
+    store_settings = {"quota_bytes": 32 << 20} if is_full else {}
+    machines = await asyncio.to_thread(start_three_nodes, shop, store=store_settings)
+    async with await open_stores(config := load_node_config(machines[0].config_path)) as stores:
+        logs = [BulkLog(stores, shard, 24 * SEGMENT_SIZE) for shard in range(SHARD_COUNT)]
+
+        async def count_files():
+            return [len(await log.log.files.list_files(0)) for log in logs]
+
+        async def has_files():
+            return any(await count_files())
+
+        async def is_backlog_filed():
+            return min(await count_files()) >= 12
+
+        await asyncio.gather(*(log.fill_log(writes_files=False) for log in logs))
+        load = UploadLoad(config, stores, logs, rate=400)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(load.run())
+            for machine in machines[:-1]:
+                await asyncio.to_thread(upgrade_to_small_files, machine)
+            assert not await has_files() and bool(load.refusal_counts["STORE_FULL"]) == is_full
+            last_upgrade = tasks.create_task(asyncio.to_thread(upgrade_to_small_files, machines[-1]))
+            await wait_until(has_files, timeout=90)
+            for machine in machines:
+                crash_machine(machine)
+            for machine in machines:
+                machine.start()
+            await last_upgrade
+            await asyncio.to_thread(run_in_parallel, Machine.wait_until_ready, machines)
+            await wait_until(is_backlog_filed, timeout=90)
+            upload_count = load.count_uploads()
+            await wait_until(lambda: load.count_uploads() > upload_count + 1000, timeout=90)
+            await load.repeat_uploads(stride=101)
+            load.stop()
+        assert await erase_uploads(config, stores, logs[0].list_device_ids([12 * SEGMENT_SIZE - 1])) == 2
+    assert machines[0].read_json("publish", "--json")["counted_upload_count"] == load.count_uploads()
+    for machine in machines:
+        assert "Traceback" not in machine.log_path.read_text()

@@ -19,6 +19,7 @@ COMPACTION_INTERVAL_SECONDS = 60.0
 _COMPACTION_GROWTH_SHARE = 0.02  # Of the quota. This much growth makes a compaction due at once.
 _MAX_COMPACTION_COPY_BYTES = 512 << 20  # A transaction covers 1,000 revisions, and few exceed 512 KiB.
 _DEFRAGMENTATION_TIMEOUT_SECONDS = 600.0
+_MAX_SPARSE_FILE_BYTES = 1 << 30  # A larger file shrinks once its uploads have moved to the store's files.
 
 _logger = logging.getLogger(__name__)
 
@@ -37,6 +38,8 @@ def _is_defragmentation_due(status: Any, quota_bytes: int) -> bool:
     file_share, used_share = status.dbSize / quota_bytes, status.dbSizeInUse / quota_bytes
     if file_share >= RESERVED_QUOTA_SHARE:
         return bool(file_share - used_share >= 1 - RESERVED_QUOTA_SHARE)
+    if status.dbSize > _MAX_SPARSE_FILE_BYTES >= 2 * status.dbSizeInUse:
+        return True
     return bool(file_share >= max(URGENT_COLLECTION_QUOTA_SHARE, 2 * used_share))
 
 
