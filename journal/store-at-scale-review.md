@@ -91,3 +91,15 @@ These parts were not needed:
 | Fingerprints are merged into the last run, and a run ends after 3 hours | Neighbors of similar size are rebuilt from their files, at 0.1 µs a row. A run holds at most a twelfth of the rows |
 | The control process of one elected node files, also after 10 minutes | The aggregator that appends files, by size alone, and a standby takes over after 15 s. Neither polls for it |
 | A cache of each limited device's count | None. Reads have a timeout of 0.5 s for each batch |
+
+## Attacks on confirmed exposure, backups and the resume
+
+A further model-run review, made while those parts were built, broke three of the corrections above. The linked entries have each interleaving.
+
+| Correction | What broke it | Now |
+|---|---|---|
+| Simplification 3 | Readers fetch a manifest by its number, so they would see the first commit. A publisher of 0.4.0 would stop at the taken key. The second commit can fail on the majority and succeed on an isolated leader. A repeated recovery reused its planned epoch | [Confirmed exposure](confirmed-exposure.md) |
+| 15 | A declaration in the topology can collide with a committed revision. "Its etcd has exited" does not cover a supervisor that is paused before a start. The preconditions forbid the states of an interrupted resume | [The restart](resuming.md#the-restart) |
+| Simplification 1 | More than three things are new: the lag across the gap, a device's tiles, a gateway's caches, a log group that lacks a folded batch, and a log that is ahead of an old control group. Kept floors counted a retry twice in the fourth case, and a lost upload read `counted` in the fifth | [The epoch](resuming.md#the-epoch) |
+
+Corrections 4, 5 and 21 held for backups. Release 0.4.0 would have restored such a backup without its files, so [it now refuses one](backup-with-files.md).

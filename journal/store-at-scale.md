@@ -175,8 +175,7 @@ Two salted fingerprints and a bucket are 32 bits of a device's key, which identi
 
 | Operation | Design |
 |---|---|
-| Backup | Still one file: the SQLite file of today, followed by the listed files and a table of their offsets. It omits `files/`. A hold, taken before the snapshot, keeps the copies of deleted files without holding etcd's history. The trial restore loads the records, and verifies each file by rereading it from the backup, without a second copy. Backups of every earlier release stay readable |
-| Restore | Writes each file by the four ordinary steps, under a new name, then the records, and then the epoch. The epoch expires every earlier upload, so it builds no index. An earlier release's rows are filed as they are read, so they never fill etcd |
+| Backup and restore | Still one file: the SQLite file of today, followed by the listed files. See [that entry](backup-with-files.md) |
 | Audit | Unchanged, through `read_segments` |
 | Erasure | Replaces the barrier, scans the shard's files (3.2 GB, about 6 s) and its rows in etcd with one cursor that allows no gap, and deletes the shard's `pending` entries. Each affected file is rewritten and exchanged in a commit that raises the erasure count. It then waits for the running holders to drop old files and runs. A backup in progress gives today's error |
 
@@ -201,23 +200,11 @@ The declaration supplies the missing fact. The lost disks are the tolerated bad 
 | Precondition | Reason |
 |---|---|
 | The declared nodes are a minority of each group's nodes, and include no quorum of any voter list that a survivor records | Every acknowledged write, and every listed file, is then on a survivor |
-| Every other node answers, and no surviving voter is damaged, empty or rebuilding. No survivor's list of files had a gap that the others cannot fill | It would be one more bad disk. The command then names `store recover` |
+| Every other node answers, and no surviving voter is damaged, empty or rebuilding. | It would be one more bad disk. The command then names `store recover` |
 | No declared node answers, and the outage is the one in which the command began | As for the override |
-| No registered node runs an earlier release | Its aggregator would give a duplicate the wrong epoch |
+| No store node runs an earlier release | Its aggregator would give a duplicate the wrong epoch |
 
-1. Each survivor saves the declaration in its topology, as a removal with the flag `lost`. It reports that once its etcd has exited, and the next step reads the logs' positions only when all do. A declared node's reports, gossip and files are refused from then on, and it exits when it learns of its removal. Its name is never used again.
-2. The most recent log is reseeded whole, which removes the declared members, raises the generation and replaces the incarnation before any client connects. The other survivors rebuild their etcd, and retain their files.
-3. Once a majority has joined, any node starts an **epoch that keeps the floors and the `catalog_id`**, by a plan as in a recovery. So no upload expires, and no library is reset.
-
-`start_epoch` already renews the settings, suspends the credentials, repeats erasures, records the last batches and cancels a trial, and every cache follows the epoch. These are new:
-
-| Subject | After such an epoch |
-|---|---|
-| Duplicates | The receipt has the epoch of the original's batch, by the recorded cuts |
-| Versions | An upload on a version in the gap before the epoch is `stale`. The cut of a later epoch spares base versions from the floor on |
-| Catalog revisions | A device whose revision is at most the surviving one goes on with its library. Only one in the gap loads it again |
-
-With intact survivors nothing real is in the gaps, so nothing is lost or reset. By estimate, the copy takes 1 s, two starts of etcd 3 s, the second member 5 s, and the epoch and the aggregators' tails 4 s.
+The survivors stop, the most recent log is reseeded whole, and an epoch starts that keeps the floors and the `catalog_id`. With intact survivors nothing real is in its gaps, so nothing is lost or reset. [That entry](resuming.md) has the steps.
 Starting both survivors on private ports would save the rebuild, but a declared node that still ran could then serve clients before the fence.
 
 ### Confirmed exposure
@@ -344,4 +331,6 @@ Property tests compare the runs with the shipped index, verdict for verdict. Rea
 - [A hung etcd restarts without the operator](bug-override-in-seed-751.md).
 - [Readiness waits for the aggregator](bug-ready-before-aggregator.md).
 - [Confirmed exposure](confirmed-exposure.md), package D.
+- [Backups with files](backup-with-files.md), package I.
+- [`store resume` and its epoch](resuming.md), packages C and H.
 - [Files, their holders and blobs as files](store-files.md), with virtual disks and the checker: packages A, B, F and K.

@@ -105,7 +105,8 @@ def compute_weights(manifest, manifests, deltas):
     for base in sorted({delta.base_version for delta in deltas}, reverse=True):
         model = manifests[base].model
         codewords = [_compute_codeword(each, model) for each in deltas if each.base_version == base]
-        discount = min(lag_tolerance * divisor / (1 + manifest.parent_version - base), 1)
+        lag = sum(base < version <= manifest.parent_version for version in manifests)
+        discount = min(lag_tolerance * divisor / (1 + lag), 1)
         scale = _compute_scale(model.privacy) / (8 if any(model.dimensions[3:]) else 1)
         integer_sum = sum(codewords)[: len(total)]
         discounts = np.full(len(total), float(discount))

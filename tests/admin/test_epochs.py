@@ -204,7 +204,7 @@ async def test_interrupted_restore_exposes_no_revision_of_its_epoch(operator, mo
     await create_backup(operator, tmp_path / "backup", ignore_progress)
     await erase_stores(operator.stores)
     with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
-        patch.setattr("splitrank.admin.epochs.publish_restore", lambda *_: 1 / 0)
+        patch.setattr("splitrank.admin.epochs.publish_restore", lambda *_, **__: 1 / 0)
         await restore_backup(operator, tmp_path / "backup", ignore_progress)
     exposed_revision = (await operator.catalog.get_summary()).revision
     await restore_backup(operator, tmp_path / "backup", ignore_progress)

@@ -117,6 +117,20 @@ async def recover_from_lost_majority(machines, traffic):
     await confirm_credentials(machines)
 
 
+async def resume_without_lost_machine(machines, traffic):
+    """The power fails, and one machine does not return. Nothing may be lost."""
+    await asyncio.gather(*(node.kill() for node in machines.store_nodes))
+    lost_node = max(machines.store_nodes, key=lambda node: len(get_supervised_groups(node.config)))
+    await machines.destroy_nodes([lost_node])
+    await asyncio.gather(*(node.start() for node in machines.store_nodes))
+    await machines.run_command("store", "resume", "--lost", lost_node.config.name)
+    await traffic.write_everything()
+    await install_new_node(machines, lost_node)
+    await machines.wait_until_ready()
+    save_topology(machines)
+    await confirm_credentials(machines)
+
+
 async def restore_backup(machines, traffic, loses_machines=False):
     """Every data directory is lost, or with `loses_machines` everything but the saved files."""
     backup_path = machines.directory / "store.backup"
@@ -145,4 +159,5 @@ PROCEDURES = [
     remove_store_node,
     restart_each_node,
     rotate_token_keys,
+    resume_without_lost_machine,
 ]

@@ -17,6 +17,7 @@ from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.feed_settings.experiments import ExperimentSummary
 from splitrank.feed_settings.records import read_settings
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Controls, MembershipFollower
+from splitrank.membership.lost_nodes import get_lost_names
 from splitrank.membership.probes import GatewayHealth, NodeState
 from splitrank.membership.topology import get_topology
 from splitrank.model.quality_signal import QUALITY_WINDOW, QualitySignal, assess_quality
@@ -159,6 +160,8 @@ def list_warnings(config: NodeConfig, status: ClusterStatus) -> Iterator[str]:
         yield f"Shards {unavailable_shards} are unavailable, so their devices' uploads wait."
     if any(fraction and fraction >= UPLOAD_QUOTA_SHARE for fraction in status.store_usage_fractions):
         yield "The store is nearly full and may refuse uploads and imports: raise store.quota_bytes."
+    if get_lost_names(config) and len(get_topology(config).active_nodes) < 3:
+        yield "The store has two nodes, and stops if one fails: run `splitrank store replace-node`."
     if not status.controls.is_training_enabled:
         yield "Training is paused: `splitrank training on` resumes it."
     if not status.controls.is_reranking_enabled:

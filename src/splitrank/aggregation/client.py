@@ -181,7 +181,7 @@ class _ShardSender:
         ):
             device_id, upload_id, base_version, _ = ROW_STRUCT.unpack(upload.row)
             if verdict in _ACKNOWLEDGMENTS:
-                position = LogPosition(epoch.number, shard, sequence, base_version)
+                position = LogPosition(epoch.find_number(sequence), shard, sequence, base_version)
                 is_tagged = 0 < epoch.first_tagged_version <= base_version
                 tag = compute_upload_tag(device_id, upload_id) if is_tagged else b""
                 receipt = sign_receipt(self._receipt_key, device_id, position, epoch.history_id, tag)

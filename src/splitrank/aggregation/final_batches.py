@@ -6,20 +6,25 @@ it. The position in a receipt then does not show which of the two was counted, b
 receipt from before a cluster's upgrade has no tag, and is verified by a digest of its device.
 """
 
+import contextlib
 import zlib
-from collections.abc import AsyncIterator, Collection, Container
+from collections.abc import AsyncIterator, Collection, Container, Mapping
 from typing import NamedTuple
 
 from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.log import ShardLog
+from splitrank.aggregation.segments import MissingBatchError
 from splitrank.aggregation.uploads import ERASED_KIND, ROW_STRUCT, UploadTable
 from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION, VersionRecord
+from splitrank.files.holders import FileLostError
+from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message, MessageT
 from splitrank.protocol.receipts import UPLOAD_TAG_SIZE, LogPosition, compute_upload_tag
 from splitrank.store.interface import Store, StoreReader
 
 _PREFIX = f"{LATEST_KEY}/final-batches/"
 _TAGS_PREFIX = f"{LATEST_KEY}/final-tags/"  # Apart, because a node that predates a field refuses its record.
+_FOLDED_KEY = f"{LATEST_KEY}/folded-batches"  # For each shard in a log group, a digest of the last one.
 # An append follows a committed head, so normally only a shard's last batch can be uncommitted.
 _MAX_BATCH_COUNT = 4
 _PAGE_LENGTH = 8
@@ -49,6 +54,10 @@ class _ShardTags(Message, frozen=True):
     tags_by_sequence: dict[int, list[bytes]]
 
 
+class _FoldedBatches(Message, frozen=True):
+    digests: dict[int, bytes]
+
+
 def is_batch_replaced(
     batches: FinalBatches, position: LogPosition, device_id: bytes, upload_tag: bytes
 ) -> bool:
@@ -69,6 +78,35 @@ def _list_upload_tags(uploads: UploadTable) -> list[bytes]:
         device_id[:UPLOAD_TAG_SIZE] if kind == ERASED_KIND else compute_upload_tag(device_id, upload_id)
         for device_id, upload_id, _, kind in ROW_STRUCT.iter_unpack(uploads.packed_rows)
     )
+
+
+async def compute_batch_digest(log: ShardLog, sequence: int) -> bytes:
+    """An erasure does not change it, and it identifies no device."""
+    (segment,) = [each async for each in log.read_segments(sequence - 1, sequence)]
+    return compute_digest(b"".join(_list_upload_tags(segment.uploads)))
+
+
+async def _read_folded_digests(store: StoreReader) -> dict[int, bytes]:
+    value = await store.get_value(_FOLDED_KEY)
+    return decode_versioned(value, _FoldedBatches).digests if value else {}
+
+
+async def encode_folded_batches(store: StoreReader, digests: Mapping[int, bytes]) -> dict[str, bytes]:
+    """Return the writes for a version whose log ranges end with the batches of `digests`, by shard."""
+    if not digests:
+        return {}
+    return {_FOLDED_KEY: encode_versioned(_FoldedBatches({**await _read_folded_digests(store), **digests}))}
+
+
+async def has_folded_batches(log: ShardLog, parent: VersionRecord) -> bool:
+    """Return whether a log in its own group has the very batches that `parent` folded."""
+    head, log_end = await log.read_head(), parent.log_ends[log.shard]
+    if not head.deleted_sequence < log_end <= head.sequence:
+        return head.deleted_sequence == log_end
+    expected_digest = (await _read_folded_digests(log.control_store)).get(log.shard)
+    with contextlib.suppress(MissingBatchError, FileLostError):
+        return await compute_batch_digest(log, log_end) == expected_digest
+    return False
 
 
 async def record_final_batches(log: ShardLog, parent: VersionRecord, last_sequence: int) -> None:

@@ -90,6 +90,10 @@ class Rewrites(Message, frozen=True):
         return Rewrites(self.erasure_count + 1, erased_ranges, self.filed_sequence)
 
 
+class _EndedEpochs(Message, frozen=True):
+    last_sequences: dict[int, int]  # By epoch.
+
+
 class ShardLog:
     def __init__(self, stores: Stores, shard: int) -> None:
         self.shard = shard
@@ -98,6 +102,7 @@ class ShardLog:
         self._prefix = f"shards/{shard:04}/"
         self._head_key = f"{self._prefix}head"
         self._rewrites_key = f"{self._prefix}erasures"
+        self._epochs_key = f"{self._prefix}ended-epochs"
         self._barrier_key = f"{self._prefix}barrier"
 
     @property
@@ -333,15 +338,19 @@ class ShardLog:
         next_head = replace(head, sealed_sequence=last)
         return await self._commit(head, next_head, puts, replaced_ranges, {})
 
-    async def delete_lost_files(self) -> None:
-        """Delete the files that no holder has, so that the log lacks their batches. Only an epoch may."""
+    async def delete_lost_files(self, *, requires_answers: bool = False) -> None:
+        """Delete the files that no holder has, so that the log lacks their batches. Only an epoch may.
+
+        With `requires_answers`, raise FileUnavailableError while a silent holder may have the only copy.
+        """
         for file in await self.files.list_files(0):
             try:
                 await self.files.open_file(file).read_range(0, 1)
             except FileLostError:
                 await self.files.delete_file(file)
             except FileUnavailableError:
-                pass
+                if requires_answers:
+                    raise
 
     async def _cut_files(self, end: int) -> None:
         """Delete the files that end after batch `end`, and store their batches through `end` as segments.
@@ -362,18 +371,40 @@ class ShardLog:
                 puts, deleted_ranges = {self._rewrites_key: rewrites.encode(), marker_key: _FILED_MARKER}, []
             await self.store.commit(expected={}, puts=puts, deleted_ranges=deleted_ranges)
 
-    async def start_epoch(self, epoch: int, parent: VersionRecord) -> Head:
+    async def _has_every_file(self, after: int) -> bool:
+        """Return whether the listed files have every filed batch after `after`."""
+        for file in await self.files.list_files(0):
+            if file.layout.first_sequence <= after + 1:
+                after = max(after, file.layout.last_sequence)
+        return after >= (await self.read_rewrites()).filed_sequence
+
+    async def read_ended_epochs(self) -> dict[int, int]:
+        """Return the last sequence of each. Releases before 0.5.0 recorded none."""
+        value = await self.store.get_value(self._epochs_key)
+        return {} if value is None else decode_versioned(value, _EndedEpochs).last_sequences
+
+    async def start_epoch(self, epoch: int, parent: VersionRecord, *, keeps_uploads: bool = False) -> Head:
         """Cut a restored log after the last batch that continues `parent`. Every aggregator must be fenced.
 
         The log and the versions may be from different moments. So the head may be behind `parent`, and a
-        batch may have a base version that was lost.
+        batch may have a base version that was lost, or belong to a lost epoch. With `keeps_uploads`, the
+        floors stay as they are, provided that the log has every batch that a retry could repeat.
         """
+        head, ended_epochs = await self.read_head(), await self.read_ended_epochs()
         end, upload_count = parent.log_ends[self.shard], parent.upload_counts[self.shard]
-        await self.delete_lost_files()
+        await self.delete_lost_files(requires_answers=keeps_uploads)
+        keeps_uploads &= head.deleted_sequence <= end <= head.sequence
+        keeps_uploads = keeps_uploads and await self._has_every_file(head.deleted_sequence)
+        max_end = SEQUENCE_END
+        if head.epoch < parent.epoch or (head.epoch > parent.epoch and ended_epochs):
+            max_end = ended_epochs.get(parent.epoch, end)
+            keeps_uploads &= parent.epoch in ended_epochs
         with contextlib.suppress(MissingBatchError, FileLostError):
-            async for segment in self.read_segments(end, SEQUENCE_END):
+            async for segment in self.read_segments(end, max_end):
                 base_versions = segment.uploads.rows["base_version"]
-                is_lost = (base_versions < parent.epoch) | (base_versions > parent.version)
+                is_lost = (base_versions < min(parent.epoch, parent.expiry_floor)) | (
+                    base_versions > parent.version
+                )
                 row_count = is_lost.argmax() if is_lost.any() else len(is_lost)
                 batch_count = bisect_right(list(accumulate(segment.batch_sizes)), row_count)
                 end, upload_count = end + batch_count, upload_count + sum(segment.batch_sizes[:batch_count])
@@ -381,10 +412,16 @@ class ShardLog:
                     break
         await self._cut_files(end)
         next_head = Head(epoch, end, end, end, upload_count, epoch, epoch)
+        if keeps_uploads:
+            next_head = replace(
+                head, epoch=epoch, sequence=end, sealed_sequence=end, upload_count=upload_count
+            )
+        ended_epochs = {key: value for key, value in ended_epochs.items() if key < parent.epoch}
         if (last := await self.read_next_segment(end)) and last.first_sequence <= end:
             puts = {self._get_segment_key(end): encode_versioned(last.slice_batches(0, end))}
         else:
             puts = {}
+        puts[self._epochs_key] = encode_versioned(_EndedEpochs({**ended_epochs, parent.epoch: end}))
         await self.store.commit(
             expected={},
             puts={self._head_key: encode_versioned(next_head), **puts},

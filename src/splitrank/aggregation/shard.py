@@ -85,6 +85,7 @@ class ShardAggregator:
 
     def _reset_state(self, epoch: int) -> None:
         self._head = Head(epoch)
+        self._ended_epochs: tuple[tuple[int, int], ...] = ()  # Those whose uploads a retry can repeat.
         if self._maintenance:
             self._maintenance.cancel()
         self._index = ShardIndex(self._log, self._run_directory)
@@ -216,6 +217,9 @@ class ShardAggregator:
             )
         # An erasure rewrites a sealed segment without competing with appends for the head.
         self._is_seal_requested |= await self._revoked_devices.follow_barrier()
+        if head.epoch and not self.is_loaded:
+            ends = sorted((await self._log.read_ended_epochs()).items())
+            self._ended_epochs = tuple(each for each in ends if each[1] > head.deleted_sequence)
         if self._erasure_count is None:
             self._erasure_count = (await self._log.read_rewrites()).erasure_count
         if not self.is_loaded:
@@ -316,18 +320,20 @@ class ShardAggregator:
                 await fence_store(self._log.control_store)  # Raises while a recovery may have lost it.
         record = self._get_latest_record()
         head = self._plan_head(record)
-        record_by_version = {
-            version: await self._versions.records.require_record(version)
-            for version in base_versions
-            # No number is skipped above the staleness floor, because a restore raises it.
-            if head.staleness_floor <= version <= record.version
-        }
+        record_by_version, lost_versions = {}, []
+        for version in base_versions:
+            if head.staleness_floor <= version <= record.version:
+                base = await self._versions.records.fetch_successor(version)
+                if base and base.version == base.epoch > version:  # The epoch of a resume skipped it.
+                    lost_versions.append(version)
+                else:
+                    record_by_version[version] = await self._versions.records.require_record(version)
         quotas = (
             Quota(record.log_ends[self._log.shard], self._settings.max_pending_uploads_per_device),
             Quota(record.aged_log_ends[self._log.shard], self._settings.max_daily_uploads_per_device),
         )
         revoked_rows = await self._revoked_devices.find_rows(uploads)
-        return Policy(head, record_by_version, quotas, self._is_store_full, revoked_rows)
+        return Policy(head, record_by_version, quotas, self._is_store_full, revoked_rows, lost_versions)
 
     async def _serve_requests(self, requests: list[QueuedRequest]) -> None:
         """Judge and append until a commit succeeds. Requests past their deadline are dropped unprocessed."""
@@ -364,7 +370,11 @@ class ShardAggregator:
     def _send_replies(self, requests: list[QueuedRequest], classification: Classification) -> None:
         verdicts, sequences = classification.verdicts.tobytes(), classification.sequences.tolist()
         versions = self._versions
-        epoch = qualify_epoch(self._head.epoch, versions.history_id, versions.first_tagged_version)
+        min_sequence = min(sequences, default=self._head.sequence + 1)
+        ended_epochs = tuple(each for each in self._ended_epochs if each[1] >= min_sequence)
+        epoch = qualify_epoch(
+            self._head.epoch, versions.history_id, versions.first_tagged_version, ended_epochs
+        )
         distribute_reply(AppendReply("", epoch, verdicts, sequences), requests)
         for verdict in set(verdicts):
             metrics.VERDICTS.labels(UploadStatus(verdict).name.lower()).inc(verdicts.count(verdict))

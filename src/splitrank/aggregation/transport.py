@@ -60,12 +60,24 @@ class QualifiedEpoch(Message, frozen=True):
     number: UInt32
     history_id: bytes
     first_tagged_version: UInt32 = 0
+    ended_epochs: tuple[tuple[UInt32, int], ...] = ()  # Ascending, each with its last sequence.
+
+    def find_number(self, sequence: int) -> int:
+        """Return the epoch of a batch. After a resume, a duplicate's original may be in an ended one."""
+        for number, last_sequence in self.ended_epochs:
+            if sequence <= last_sequence:
+                return number
+        return self.number
 
 
-def qualify_epoch(number: int, history_id: bytes, first_tagged_version: int) -> int | QualifiedEpoch:
+def qualify_epoch(
+    number: int, history_id: bytes, first_tagged_version: int, ended_epochs: tuple[tuple[int, int], ...] = ()
+) -> int | QualifiedEpoch:
     """Omit the trailing fields that are unused, because a node that predates a field refuses it."""
+    if ended_epochs:
+        return QualifiedEpoch(number, history_id, first_tagged_version, ended_epochs)
     if first_tagged_version:
-        return QualifiedEpoch(number, history_id, first_tagged_version)
+        return cast(QualifiedEpoch, (number, history_id, first_tagged_version))
     return cast(QualifiedEpoch, (number, history_id)) if history_id else number
 
 

@@ -66,6 +66,7 @@ class Policy(NamedTuple):
     quotas: tuple[Quota, ...]
     is_store_full: bool
     revoked_rows: Sequence[int] = ()  # Their devices have no quota.
+    lost_versions: Sequence[int] = ()  # Base versions of the table above the floors that an epoch skipped.
 
 
 class Classification(NamedTuple):
@@ -104,6 +105,8 @@ def _classify_contents(uploads: UploadTable, policy: Policy) -> NDArray[np.uint8
     if ungated_versions := [record.version for record in records if record and not record.has_gate]:
         is_training_delta = rows["kind"] == UploadKind.TRAINING_DELTA
         verdicts[is_training_delta & np.isin(rows["base_version"], ungated_versions)] = UploadStatus.MALFORMED
+    if policy.lost_versions:
+        verdicts[np.isin(rows["base_version"], policy.lost_versions)] = UploadStatus.STALE
     # Version numbers start at 1, so base version 0 is unknown whatever the floors are.
     is_positive = rows["base_version"] > 0
     verdicts[is_positive & (rows["base_version"] < policy.head.staleness_floor)] = UploadStatus.STALE

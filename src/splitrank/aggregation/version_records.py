@@ -74,7 +74,7 @@ class RecordCache:
     """A bounded cache. Page n holds the first PAGE_LENGTH records from version n * PAGE_LENGTH on."""
 
     def __init__(self, store: StoreReader) -> None:
-        self._store = store
+        self.store = store
         self._pages: OrderedDict[int, list[VersionRecord]] = OrderedDict()
 
     def get_cached_page(self, version: int) -> list[VersionRecord] | None:
@@ -91,7 +91,7 @@ class RecordCache:
         page = self._pages.get(page_index, [])
         if len(page) < PAGE_LENGTH:
             start_key = get_record_key(page[-1].version + 1 if page else page_index * PAGE_LENGTH)
-            entries = await self._store.get_range(
+            entries = await self.store.get_range(
                 start_key, get_record_key(MAX_VERSION + 1), PAGE_LENGTH - len(page)
             )
             page = page + [decode_versioned(value, VersionRecord) for _, value in entries]

@@ -1,4 +1,4 @@
-"""Commands that show, resize, back up, restore and recover the store."""
+"""Commands that show, resize, back up, restore, resume and recover the store."""
 
 import signal
 from pathlib import Path
@@ -31,7 +31,7 @@ OutputOption = Annotated[Path, typer.Option("--output", help="Receives a directo
 
 app = typer.Typer()
 store_app = typer.Typer(
-    help="Show, resize, back up, restore and recover the store.\n\nExample: splitrank store status",
+    help="Show, resize, back up, restore, resume and recover the store.\n\nExample: splitrank store status",
     no_args_is_help=True,
 )
 app.add_typer(store_app, name="store")
@@ -198,6 +198,44 @@ def restore_store(
     if as_json:
         return print_json(summarize_version(manifest))
     return console.print(f"Restored version {manifest.parent_version} as version {manifest.model.version}.")
+
+
+@store_app.command("resume")
+def resume_store(
+    names: Annotated[list[str], typer.Argument(metavar="NODE...", help="The nodes that will never return.")],
+    is_lost: Annotated[
+        bool, typer.Option("--lost", help="Required: the nodes are removed for good.")
+    ] = False,
+    config: ConfigOption = DEFAULT_CONFIG_PATH,
+) -> None:
+    """Restart a store that waits for a lost minority of its nodes.
+
+    Every other node must run, with its disk intact. No upload expires, and no library is reset.
+
+    Example: splitrank store resume --lost node-3
+    """
+    from splitrank.cluster.etcd.resumption import resume_groups
+    from splitrank.config.node import load_node_config
+    from splitrank.runtime.processes import get_process_age
+
+    if not is_lost:
+        raise SplitRankError(f"{', '.join(names)} can never return after a resume; pass --lost")
+    with show_progress() as report_progress:
+        report_progress("Waiting for a leader", 0)
+        is_resumed = run_coroutine(
+            resume_groups(load_node_config(config), names, _RECOVERY_TIMEOUT_SECONDS, get_process_age())
+        )
+    if not is_resumed:
+        console.print("The store has a leader, so nothing was changed.")
+    elif suspended_credentials := _list_suspended_credentials(config):
+        typer.echo(
+            f"An old disk could lack a revocation, so credentials are suspended: {suspended_credentials}. "
+            "Pass those that are still valid to `splitrank credential confirm`.",
+            err=True,
+        )
+    console.print(
+        "The store accepts writes. Now replace each lost machine with `splitrank store replace-node`."
+    )
 
 
 @store_app.command("recover")

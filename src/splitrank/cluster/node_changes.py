@@ -144,6 +144,13 @@ async def remove_store_node(config: NodeConfig, name: str) -> None:
     await _commit_change(config, lambda topology: change_nodes(topology, config.store, None, name), name)
 
 
+async def remove_lost_node(config: NodeConfig, name: str) -> None:
+    """Unlike an ordinary removal, this may leave two nodes."""
+    await _commit_change(
+        config, lambda each: change_nodes(each, config.store, None, name, is_lost=True), name
+    )
+
+
 async def wait_for_departure(config: NodeConfig, name: str, timeout: float = 600.0) -> None:
     """Wait until the removed node `name` has left its groups, so that its machine is no longer needed."""
     deadline = get_monotonic_time() + timeout

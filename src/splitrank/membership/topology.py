@@ -117,7 +117,12 @@ async def read_topology(config: NodeConfig, store: Store) -> tuple[bytes | None,
 
 
 def change_nodes(
-    topology: Topology, settings: StoreConfig, added_node: NodeAddress | None, removed_name: str | None
+    topology: Topology,
+    settings: StoreConfig,
+    added_node: NodeAddress | None,
+    removed_name: str | None,
+    *,
+    is_lost: bool = False,
 ) -> Topology:
     """Add and remove a node, and fill each group up with the nodes that are in the fewest groups."""
     names = [node.name for node in topology.active_nodes]
@@ -126,7 +131,7 @@ def change_nodes(
     if removed_name and removed_name not in topology.removed_names:
         if removed_name not in names:
             raise ConfigError(f"{removed_name!r} is not a store node; those are {', '.join(names)}")
-        if len(names) <= _MIN_NODE_COUNT and not added_node:
+        if len(names) <= _MIN_NODE_COUNT and not (added_node or is_lost):
             raise ConfigError(
                 f"a cluster keeps at least {_MIN_NODE_COUNT} store nodes; use `splitrank store replace-node`"
             )

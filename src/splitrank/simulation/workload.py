@@ -69,10 +69,15 @@ ServerFaultKind = Literal[
     # Adds a store node, and removes the target after `duration_s`. The first node is never the target.
     "store_node_addition",
     "store_node_replacement",  # Replaces the target, and starts the new node after `duration_s`.
-    # In the next three, the harness follows docs/operator/recovery.md.
+    # In the next five, the harness follows docs/operator/recovery.md.
     "machine_replacement",  # Loses the target for good, and replaces it after `duration_s`.
     # Cuts a minority off for `duration_s`, then loses the others. Runs `store recover`, and replaces them.
     "majority_loss",
+    # Cuts a minority off, and crashes the others. Runs `store resume`, and replaces the minority after
+    # `duration_s`. In half of the cases, it keeps running until then, and is reconnected after the resume.
+    "declared_loss",
+    # Likewise, but the minority is lost at once, and the others restart from disks that are `duration_s` old.
+    "declared_loss_with_old_disks",
     # Makes a backup, and restores it after `duration_s` on erased disks. In half of the cases, the nodes also
     # lose every change to their secrets.
     "cluster_loss",

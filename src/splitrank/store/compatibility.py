@@ -3,6 +3,7 @@
 A store node stays registered while it is stopped, because it can return with its earlier release.
 """
 
+from collections.abc import Collection
 from enum import IntEnum
 
 import msgspec
@@ -49,9 +50,10 @@ async def _read_node_formats(store: StoreReader) -> dict[str, int]:
     }
 
 
-async def read_cluster_format(store: StoreReader) -> ClusterFormat:
+async def read_cluster_format(store: StoreReader, ignored_names: Collection[str] = ()) -> ClusterFormat:
     """For a writer that can fall back to an earlier format."""
-    min_version = min((await _read_node_formats(store)).values(), default=OWN_FORMAT)
+    formats = await _read_node_formats(store)
+    min_version = min((formats[name] for name in formats if name not in ignored_names), default=OWN_FORMAT)
     return max(each for each in ClusterFormat if each <= max(min_version, 0))
 
 

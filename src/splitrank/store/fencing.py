@@ -21,6 +21,7 @@ FENCE_PREFIX = "fence/"
 INCARNATION_KEY = f"{FENCE_PREFIX}incarnation"
 RESTORING_KEY = f"{FENCE_PREFIX}restoring"  # In the control group, until a restore publishes its version.
 _RECOVERY_REQUIRED = b"recovery"  # The value of RESTORING_KEY in any group that may have lost writes.
+_RESUME_REQUIRED = b"resume"  # Replaces it if the group has lost writes only if a survivor's disk is old.
 # In the control group, from the start of a recovery's incarnation. It is deleted with RESTORING_KEY's prefix.
 RECOVERY_PLAN_KEY = f"{RESTORING_KEY}/plan"
 _STAGED_PREFIX = f"{RESTORING_KEY}/staged/"
@@ -143,14 +144,23 @@ async def read_staged_writes(control: Store) -> dict[str, bytes]:
     return {key.removeprefix(_STAGED_PREFIX): value for key, value in entries}
 
 
-async def require_recovery(store: Store) -> None:
+async def require_recovery(store: Store, *, is_resume: bool = False) -> None:
     """Fence the writers of one group, and admit no others until a new epoch starts."""
-    puts = {INCARNATION_KEY: get_random().randbytes(INCARNATION_BYTES), RESTORING_KEY: _RECOVERY_REQUIRED}
-    await store.commit(expected={}, puts=puts)
+    while True:
+        value = await store.get_value(RESTORING_KEY) if is_resume else None
+        new_value = _RESUME_REQUIRED if is_resume and value != _RECOVERY_REQUIRED else _RECOVERY_REQUIRED
+        puts = {INCARNATION_KEY: get_random().randbytes(INCARNATION_BYTES), RESTORING_KEY: new_value}
+        if await store.commit(expected={RESTORING_KEY: value} if is_resume else {}, puts=puts):
+            return
 
 
 async def is_recovery_required(store: Store) -> bool:
-    return await store.get_value(RESTORING_KEY) == _RECOVERY_REQUIRED
+    return await store.get_value(RESTORING_KEY) in (_RECOVERY_REQUIRED, _RESUME_REQUIRED)
+
+
+async def has_accepted_loss(stores: Stores) -> bool:
+    """Return whether a group awaits the epoch of a recovery that is not a resume."""
+    return _RECOVERY_REQUIRED in [await store.get_value(RESTORING_KEY) for store in stores.groups]
 
 
 async def is_recovery_pending(stores: Stores) -> bool:
@@ -167,7 +177,8 @@ async def fence_log_groups(stores: Stores) -> None:
         with contextlib.suppress(FencedError, StoreUnavailableError):
             fenced_store = await fence_store(store)
             if await is_recovery_required(stores.control):  # So `fenced_store` predates the new epoch.
-                await require_recovery(fenced_store)
+                is_resume = not await has_accepted_loss(Stores((stores.control,)))
+                await require_recovery(fenced_store, is_resume=is_resume)
 
     if stores.groups[1:] and await is_recovery_required(stores.control):
         await asyncio.gather(*map(fence_group, stores.groups[1:]))

@@ -11,6 +11,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from splitrank.aggregation.final_batches import compute_batch_digest, encode_folded_batches
 from splitrank.aggregation.log import BaseSum, Head, ShardLog
 from splitrank.aggregation.sums import Totals, sum_log_range
 from splitrank.aggregation.version_records import RecordCache
@@ -26,7 +27,7 @@ from splitrank.store.interface import Store
 from splitrank.store.stores import Stores
 from splitrank.versions.gated_manifests import apply_fold, cancel_trial, decode_training_weights, renew_cohort
 from splitrank.versions.lineage import Draft, Version, create_manifest
-from splitrank.versions.manifests import read_last_manifests
+from splitrank.versions.manifests import count_versions_after, read_last_manifests
 from splitrank.versions.outages import is_round_interrupted
 from splitrank.versions.quality import encode_alert, list_reports, read_packed_reports, read_stored_alert
 from splitrank.versions.validation_records import ValidationHead, load_validator, read_head_and_condition
@@ -46,7 +47,7 @@ async def fold_totals(totals: Totals, parent: Manifest, rule: UpdateRule, record
         if parent.min_base_version <= total.base_version <= parent.model.version:
             base = await records.require_record(total.base_version)
             integer_sum = convert_delta_sum(np.array(total.integer_sum, np.int64), base.shape, parent.shape)
-            lag = parent.model.version - base.version
+            lag = await count_versions_after(records.store, base.version, parent)
             has_reports = has_item_reports(base.shape, base.privacy)
             scale = compute_delta_scale(base.privacy, has_item_reports=has_reports)
             validated_count = total.delta_count - total.training_delta_count
@@ -97,10 +98,14 @@ async def fold_logs(
     """Return the version that covers each readable log up to its head. A restore validates nothing."""
     records = RecordCache(stores.control)
     log_ends, upload_counts = list(parent.record.log_ends), list(parent.record.upload_counts)
+    batch_digests: dict[int, bytes] = {}
 
     async def sum_shard(shard: int, head: Head) -> list[BaseSum]:
+        log = ShardLog(stores, shard)
         try:
-            base_sums = await sum_log_range(ShardLog(stores, shard), log_ends[shard], head.sequence, records)
+            base_sums = await sum_log_range(log, log_ends[shard], head.sequence, records)
+            if len(stores.groups) > 1 and head.sequence > log_ends[shard]:
+                batch_digests[shard] = await compute_batch_digest(log, head.sequence)
         except SplitRankError as error:
             logger.warning("shard %d is left for a later version: %s", shard, error)
             return []
@@ -137,6 +142,7 @@ async def fold_logs(
         tuple(upload_counts),
         await list_reports(stores, parent.manifest, manifest),
         {} if is_restore else conditions,
+        puts=await encode_folded_batches(stores.control, batch_digests),
     )
     has_reports = any(tally.comparison_count for tally in manifest.tallies)
     if (ends_round or has_reports) and parent.manifest.model.reference_weights:

@@ -70,6 +70,8 @@ class Draft(NamedTuple):
     packed_reports: bytes = b""
     conditions: Mapping[str, bytes | None] = {}  # The stored values that the draft was decided on.
     encoded_alert: bytes | None = None  # None keeps the stored one.
+    puts: Mapping[str, bytes] = {}  # Other records that are published with it.
+    keeps_floors: bool = False  # For the first version of an epoch: no earlier upload expires with it.
 
 
 async def read_parent(settings: AggregationConfig, store: Store) -> Version:
@@ -182,26 +184,24 @@ async def has_aged_uploads(
     ).aged_log_ends != record.aged_log_ends
 
 
-def _create_record(
-    manifest: Manifest, parent: VersionRecord | None, upload_counts: tuple[int, ...], cluster_time: float
-) -> VersionRecord:
+def _create_record(draft: Draft, parent: VersionRecord | None, cluster_time: float) -> VersionRecord:
+    manifest = draft.manifest
     zeros = (0,) * len(manifest.log_ends)
+    # An epoch is its first version's number. Uploads on earlier ones may have been counted and lost.
+    min_floor = manifest.epoch if manifest.kind is VersionKind.RESTORE and not draft.keeps_floors else 0
     return VersionRecord(
         version=manifest.model.version,
         epoch=manifest.epoch,
         range_epoch=parent.epoch if parent else 0,
         min_base_version=manifest.min_base_version,
         log_ends=manifest.log_ends,
-        upload_counts=upload_counts,
+        upload_counts=draft.upload_counts,
         privacy=manifest.model.privacy,
         cluster_time=cluster_time,
         aged_version=parent.aged_version if parent else 0,
         aged_log_ends=parent.aged_log_ends if parent else zeros,
-        # An epoch is its first version's number. Uploads on earlier ones may have been counted and lost.
-        staleness_floor=max(
-            parent.staleness_floor if parent else 0, manifest.min_base_version, manifest.epoch
-        ),
-        expiry_floor=max(parent.expiry_floor if parent else 0, manifest.epoch),
+        staleness_floor=max(parent.staleness_floor if parent else 0, manifest.min_base_version, min_floor),
+        expiry_floor=max(parent.expiry_floor if parent else 0, min_floor),
         expired_log_ends=parent.expired_log_ends if parent else zeros,
         shape=manifest.shape,
         weight_count=get_layout(manifest.shape).weight_count,
@@ -281,14 +281,14 @@ async def commit_version(
         clock_value = await store.get_value(CLOCK_KEY)
         clock_seconds = 0.0 if clock_value is None else decode_versioned(clock_value, ClusterTime).seconds
         cluster_time = max(clock_seconds, parent.cluster_time if parent else 0.0)
-        record = _create_record(manifest, parent, draft.upload_counts, cluster_time)
+        record = _create_record(draft, parent, cluster_time)
         record = await _advance_floors(record, cluster_time - settings.staleness_limit_seconds, records)
         puts = {
             CLOCK_KEY: encode_versioned(ClusterTime(cluster_time, version)),
             get_record_key(version): encode_versioned(record),
             get_manifest_key(version): encode_versioned(manifest),
         }
-        puts |= await _encode_latest_record(store, record)
+        puts |= {**draft.puts, **await _encode_latest_record(store, record)}
         if draft.packed_reports:
             puts[get_reports_key(version)] = draft.packed_reports
         if draft.encoded_alert is not None:

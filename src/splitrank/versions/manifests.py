@@ -36,6 +36,15 @@ async def read_manifests(store: StoreReader, first_version: int, limit: int) -> 
     return [decode_versioned(value, Manifest) for _, value in entries]
 
 
+async def count_versions_after(store: StoreReader, base_version: int, last: Manifest) -> int:
+    """Return the number of versions in (base_version, last]. An epoch skips numbers."""
+    count = 0
+    while last.epoch > base_version:
+        count += last.model.version - last.epoch + 1
+        last = await require_manifest(store, (await require_manifest(store, last.epoch)).parent_version)
+    return count + last.model.version - base_version
+
+
 async def read_last_manifests(store: StoreReader, last_version: int, limit: int) -> list[Manifest]:
     """Return the last `limit` manifests through `last_version`, oldest first and across epochs."""
     manifests: list[Manifest] = []

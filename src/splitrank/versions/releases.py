@@ -188,7 +188,7 @@ async def roll_back(
 
 
 async def publish_restore(
-    config: NodeConfig, stores: Stores, parent: Version, heads: Sequence[Head]
+    config: NodeConfig, stores: Stores, parent: Version, heads: Sequence[Head], *, keeps_floors: bool = False
 ) -> Manifest:
     """Start the epoch of `heads` with the version of that number, which folds the uploads that remain.
 
@@ -198,7 +198,8 @@ async def publish_restore(
     draft = await fold_logs(config.aggregation, stores, parent, heads)
     model = replace(draft.manifest.model, version=epoch)
     draft = draft._replace(
-        manifest=replace(draft.manifest, model=model, kind=VersionKind.RESTORE, epoch=epoch)
+        manifest=replace(draft.manifest, model=model, kind=VersionKind.RESTORE, epoch=epoch),
+        keeps_floors=keeps_floors,
     )
     if draft.manifest.log_ends == tuple(head.sequence for head in heads) and (
         published := await commit_version(config.aggregation, stores.control, draft, parent.record)

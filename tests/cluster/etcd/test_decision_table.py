@@ -21,7 +21,7 @@ from splitrank.cluster.etcd.history import VoterMark
 from splitrank.cluster.etcd.raft_log import RaftLog
 
 EMPTY = MemberReport()
-WAIT, BOOTSTRAP, START, REBUILD, RESEED, RECOVER, STOP = Action
+WAIT, BOOTSTRAP, START, REBUILD, RESEED, RECOVER, RESUME, STOP = Action
 
 
 def create_members(names):

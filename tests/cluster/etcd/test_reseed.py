@@ -125,7 +125,7 @@ async def test_failed_reseeds_leave_the_files_unchanged(cluster, monkeypatch):
             else rename(path, target)
         )
 
-    async def kill_etcd(*_):
+    async def kill_etcd(*_, **__):
         for each in cluster.list_processes(0):
             each.kill()
         await process.wait_for_exit()

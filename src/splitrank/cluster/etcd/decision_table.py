@@ -15,6 +15,9 @@ majority of the group's nodes has joined, so that nothing is acknowledged on one
 
 The operator's override always reseeds, even if a quorum could start. A reseed runs without clients, so it
 can fence every writer before the group accepts a write on a log that may lack acknowledged ones.
+
+Nodes that the operator has declared lost count as silent for good. If the others hold every acknowledged
+write, they all stop, and one reseeds with its whole log. See journal/resuming.md.
 """
 
 from collections import Counter
@@ -29,6 +32,7 @@ from splitrank.cluster.etcd.history import VoterMark
 from splitrank.cluster.etcd.raft_log import RaftLog, get_generation
 
 OVERRIDE_COMMAND = "splitrank store recover --accept-data-loss"
+RESUME_COMMAND = "splitrank store resume --lost"
 _OVERRIDE_SECONDS = 15.0
 _BOOTSTRAP_TERM = 1  # The term of the entries that create a group. Its first leader has a higher one.
 
@@ -62,6 +66,8 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     applied_index: int | None = None  # Of the database. Read with `log`, and None before release 0.5.0.
     has_retained_copy: bool = False  # The files from before its unfinished rebuild from a single voter.
     file_problem: str = ""  # Empty if the node has all of the group's files, by `topology_revision`.
+    lost_names: tuple[str, ...] | None = None  # Its declaration. None before release 0.5.0.
+    is_idle: bool = False  # Its supervisor has decided to wait, and has seen no leader since.
 
 
 class Override(msgspec.Struct, frozen=True):
@@ -70,13 +76,16 @@ class Override(msgspec.Struct, frozen=True):
     outage_id: str  # These two are from a report of the node that receives the override.
     monotonic_time: float
     absent_names: frozenset[str]
+    lost_names: tuple[str, ...] = ()  # If there are any, it declares them lost and consents to no loss.
+
+    def is_current(self, outage_id: str, monotonic_time: float) -> bool:
+        return outage_id == self.outage_id and monotonic_time < self.monotonic_time + _OVERRIDE_SECONDS
 
     def is_valid(self, name: str, reports: Mapping[str, MemberReport | None]) -> bool:
         report = reports[name]
         return (
             report is not None
-            and report.outage_id == self.outage_id
-            and report.monotonic_time < self.monotonic_time + _OVERRIDE_SECONDS
+            and self.is_current(report.outage_id, report.monotonic_time)
             and all(reports[key] or key in self.absent_names for key in reports)
         )
 
@@ -88,6 +97,7 @@ class Action(StrEnum):
     REBUILD = "rebuild"  # Leave the group, erase the disk and join as a new member.
     RESEED = "reseed"  # Become the group's only member. The others then rebuild from this one.
     RECOVER = "recover"  # A reseed that may lose writes, and therefore requires a new epoch.
+    RESUME = "resume"  # A reseed that loses writes only if a disk is old. Its epoch resets nothing.
     STOP = "stop"  # Only for a running member.
 
 
@@ -213,8 +223,11 @@ def decide_without_quorum(
     reports = {**reports, **answers}
     if any(report.topology_revision > answers[name].topology_revision for report in answers.values()):
         return _OUTDATED_TOPOLOGY  # `reports` may lack nodes that hold acknowledged writes.
-    decision = _decide_restart(name, reports, removed_names, has_timed_out)
+    # The nodes' timeouts end at different times, so one could start while another resumes.
+    decision = _decide_restart(name, reports, removed_names, has_timed_out and not answers[name].lost_names)
     if not accept_data_loss:
+        if answers[name].lost_names and OVERRIDE_COMMAND in decision.reason:
+            return _decide_resume(name, reports) or decision
         return decision
     usable = [key for key in _rank_logs(answers) if can_reseed(answers, key)]
     retaining = [key for key, report in answers.items() if report.has_retained_copy and _can_start(report)]
@@ -232,6 +245,48 @@ def decide_without_quorum(
     source = _select_reseed_source(answers, usable)
     reason = "the operator accepts the loss of writes, and this log is the most recent"
     return Decision(Action.RECOVER, reason) if name == source else _wait_for_reseed(source)
+
+
+def find_resume_obstacle(answers: Mapping[str, MemberReport]) -> str:
+    """Return why the most recent usable log of `answers` may lack acknowledged writes, or else ""."""
+    logs = {name: report.log for name, report in answers.items() if report.log}
+    usable = [name for name in _rank_logs(answers) if can_reseed(answers, name)]
+    if not usable or not answers[usable[0]].members:
+        return "no remaining disk is that of a voter"
+    if len({log.cluster_id for log in logs.values()}) > 1:
+        return "the remaining disks are of different clusters"
+    position = logs[usable[0]].position
+    if later_names := sorted(name for name, log in logs.items() if log.position > position):
+        return f"{later_names[0]} has the most recent log but cannot start"
+    for name in usable:
+        # A reseed has ended the group of an earlier generation.
+        if get_generation(logs[name].position[0]) == get_generation(position[0]):
+            members = answers[name].members
+            absent_names = [each.name for each in members if each.is_voter and each.name not in usable]
+            if len(absent_names) >= _get_voter_quorum(members):
+                return f"{', '.join(sorted(absent_names))} can have committed writes without the others"
+    return ""
+
+
+def _decide_resume(name: str, reports: Mapping[str, MemberReport | None]) -> Decision | None:
+    """Return None unless exactly the declared nodes are silent.
+
+    A declared node may still run. So no log is chosen while a survivor's etcd could commit a write with it.
+    """
+    answers = {key: report for key, report in reports.items() if report}
+    silent_names = reports.keys() - answers.keys()
+    if not silent_names or not silent_names <= set(answers[name].lost_names or ()):
+        return None
+    if obstacle := find_resume_obstacle(answers):
+        return _wait_for_override(obstacle)
+    if answers[name].is_running:
+        return Decision(Action.STOP, "the group resumes without the nodes that were declared lost")
+    for key, report in answers.items():
+        if not (report.is_idle and silent_names <= set(report.lost_names or ())):
+            return Decision(Action.WAIT, f"{key} must stop its member before the group resumes")
+    source = _select_reseed_source(answers, [key for key in _rank_logs(answers) if can_reseed(answers, key)])
+    reason = "the other nodes were declared lost, and this log is the most recent"
+    return Decision(Action.RESUME, reason) if name == source else _wait_for_reseed(source)
 
 
 def _select_reseed_source(answers: Mapping[str, MemberReport], ranking: Sequence[str]) -> str:
@@ -400,6 +455,9 @@ def _decide_restart(
     tolerated_count = _count_tolerated_silences(answers) if is_recorded and has_timed_out else 0
     if len(silent_names) > tolerated_count:
         cause = f"no answer from {', '.join(silent_names)}, which may hold acknowledged writes"
+        if logs and len(silent_names) <= _get_minority_size(len(reports.keys() - removed_names)):
+            cause += f"; if it is lost for good, run `{RESUME_COMMAND} {' '.join(silent_names)}`"
+            return Decision(Action.WAIT, f"{cause}, and if that refuses, `{OVERRIDE_COMMAND}`")
         return _wait_for_override(cause) if logs else Decision(Action.WAIT, f"{cause}; start every node")
     if not logs:
         return Decision(

@@ -282,6 +282,7 @@ class EtcdProcess:
         self,
         *,
         may_lose_writes: bool,
+        is_resume: bool = False,
         discards_uncommitted: bool = False,
         verifies_records: bool = False,
         uses_retained_copy: bool = False,
@@ -317,7 +318,7 @@ class EtcdProcess:
             if min_snapshot_index:
                 flags["snapshot-count"] = 1
             async with self._run_privately(staging_directory, flags) as client:
-                member_id = await self._commit_write_barrier(client, may_lose_writes)
+                member_id = await self._commit_write_barrier(client, may_lose_writes, is_resume)
                 if verifies_records and await has_corrupt_record(client.members[0]):
                     raise UnusableCopyError(f"{source_directory} has a corrupt record")
                 while min_snapshot_index and min_snapshot_index > await asyncio.to_thread(
@@ -359,13 +360,14 @@ class EtcdProcess:
                 await client.close()
                 await self.stop()
 
-    async def _commit_write_barrier(self, client: EtcdClient, may_lose_writes: bool) -> int:
+    async def _commit_write_barrier(self, client: EtcdClient, may_lose_writes: bool, is_resume: bool) -> int:
         """Return the member's identifier."""
         while True:
             try:
                 _, response = await client.call_any_member(_set_write_barrier)
-                if may_lose_writes:
-                    await require_recovery(EtcdStore(client, obeys_barrier=False))
+                if may_lose_writes or is_resume:
+                    store = EtcdStore(client, obeys_barrier=False)
+                    await require_recovery(store, is_resume=not may_lose_writes)
                 return int(response.header.member_id)
             except StoreUnavailableError:
                 if not self.is_running:

@@ -1,7 +1,7 @@
 """How supervisors and the operator's commands ask a node about its members."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 
 import msgspec
 from aiohttp import web
@@ -11,6 +11,7 @@ from splitrank.cluster.etcd.decision_table import MemberReport, Override
 from splitrank.cluster.peers import PeerClient
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.files.maintenance import FileHolder
+from splitrank.membership.lost_nodes import get_lost_names
 from splitrank.membership.placement import get_group_nodes
 
 _REPORT_PATH = "/v1/store-groups/{}"
@@ -43,21 +44,30 @@ class ReportClient(PeerClient):
         self._config = config
 
     async def fetch_reports(
-        self, group_index: int, *, overrides: Mapping[str, Override] = {}, includes_log: bool = True
+        self,
+        group_index: int,
+        *,
+        overrides: Mapping[str, Override] = {},
+        includes_log: bool = True,
+        skipped_names: Collection[str] = (),
     ) -> dict[str, MemberReport | None]:
         """Return the report of each node of the group, or None where there is no answer.
 
         A member that is catching up may need longer than the timeout to read its log. Only the decision table
-        needs `includes_log`.
+        needs `includes_log`. Neither `skipped_names` nor the nodes that were declared lost are asked.
         """
         nodes = get_group_nodes(self._config, group_index)
+        skipped_names = {*skipped_names, *get_lost_names(self._config)}
+        asked_nodes = [node for node in nodes if node.name not in skipped_names]
         reports = await asyncio.gather(
             *(
                 self.fetch_report(node, group_index, overrides.get(node.name), includes_log=includes_log)
-                for node in nodes
+                for node in asked_nodes
             )
         )
-        return {node.name: report for node, report in zip(nodes, reports, strict=True)}
+        return dict.fromkeys(node.name for node in nodes) | {
+            node.name: report for node, report in zip(asked_nodes, reports, strict=True)
+        }
 
     async def fetch_report(
         self, node: NodeAddress, group_index: int, override: Override | None = None, *, includes_log: bool

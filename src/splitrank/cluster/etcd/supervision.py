@@ -46,12 +46,14 @@ from splitrank.cluster.etcd.recovery import has_lost_log
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.etcd.slow_disks import SLOW_COMMIT_SECONDS, move_leader_off_slow_disk
 from splitrank.cluster.etcd.status import VOTING_STATES
+from splitrank.cluster.node_changes import remove_lost_node
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, get_random, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.files.keeper import delete_foreign_copies
 from splitrank.membership.connections import open_stores, open_topology_store
 from splitrank.membership.file_holders import get_files_directory
+from splitrank.membership.lost_nodes import add_lost_names, get_lost_names
 from splitrank.membership.placement import get_client_url
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.events import discard_future
@@ -137,12 +139,16 @@ class MemberSupervisor:
     def _end_outage(self) -> None:
         self._outage_id = get_random().randbytes(16).hex()
         self._override: Override | None = None
+        self._is_idle = False
         self._silent_since: dict[str, float] = {}  # By node name.
 
     async def create_report(
         self, override: Override | None = None, includes_log: bool = True
     ) -> MemberReport:
-        self._override = override or self._override
+        if override and not override.lost_names:
+            self._override = override
+        elif override and override.is_current(self._outage_id, get_monotonic_time()):
+            add_lost_names(self._config, override.lost_names)
         has_leader, free_bytes = self._has_leader, self._process.get_free_bytes()
         reads_log = includes_log and not has_leader
         return MemberReport(
@@ -165,6 +171,8 @@ class MemberSupervisor:
             is_copy_verified=self._process.is_database_verified(),
             applied_index=read_applied_index(self._process.directory) if reads_log else None,
             has_retained_copy=self._process.has_retained_copy,
+            lost_names=get_lost_names(self._config),
+            is_idle=self._is_idle,
         )
 
     async def run(self) -> NoReturn:
@@ -207,6 +215,10 @@ class MemberSupervisor:
 
     async def _fetch_reports(self) -> dict[str, MemberReport | None]:
         reports = await self._report_client.fetch_reports(self._group_index)
+        add_lost_names(
+            self._config, (name for each in reports.values() if each for name in each.lost_names or ())
+        )
+        reports |= dict.fromkeys(get_lost_names(self._config))
         own_report = await self.create_report()
         # The names are listed again, so that they are those of `own_report.topology_revision`.
         reports = {name: reports.get(name) for name in self._group.peer_urls} | {
@@ -283,7 +295,9 @@ class MemberSupervisor:
             self._exit_count = _DAMAGED_EXIT_COUNT - 1  # The cause may have been repaired.
         reports = await self._fetch_reports()
         members: tuple[GroupMember, ...] = ()
-        if _has_leader(reports):
+        if name in get_lost_names(self._config):
+            action, reason = REMOVED
+        elif _has_leader(reports):
             if not await self._commit_probe():
                 return False
             members = await self._group.list_members()
@@ -292,6 +306,9 @@ class MemberSupervisor:
             action, reason = await self._decide_with_quorum(members)
         else:
             action, reason = self._decide_without_quorum(reports)
+            if action is Action.RESUME and not await self._are_survivors_idle(reports):
+                return False
+        self._is_idle = action is Action.WAIT and not _has_leader(reports)
         peer_urls, removed_names = self._group.peer_urls, get_topology(self._config).removed_names
         if action is Action.START and self._process.is_reseed_unfinished:
             # Its log may already make this member the only voter, with no write barrier.
@@ -308,6 +325,8 @@ class MemberSupervisor:
         if action is Action.REBUILD:
             if self._exit_count >= _DAMAGED_EXIT_COUNT and await self._leave_group(members):
                 return False  # It no longer counts as a copy, even if another corrupt one delays the rebuild.
+            if self._group.has_write_barrier and not await self._wait_for_turn(reports, members):
+                return False
             await self._require_equal_copies(members)
             if await self._group.list_members() != members:
                 return False
@@ -330,18 +349,40 @@ class MemberSupervisor:
             self._members, self._exit_count, self._group.voter_mark = other_members, 0, None
         if action is Action.REBUILD:
             peer_urls = await self._group.add_learner(name)
-        elif action in (Action.RESEED, Action.RECOVER):
-            await self._reseed_group(reports, may_lose_writes=action is Action.RECOVER)
+        elif action in (Action.RESEED, Action.RECOVER, Action.RESUME):
+            await self._reseed_group(reports, action)
         await self._process.start(peer_urls, self._bootstrap_token)
         return True
 
-    async def _reseed_group(self, reports: dict[str, MemberReport | None], *, may_lose_writes: bool) -> None:
+    async def _wait_for_turn(
+        self, reports: dict[str, MemberReport | None], members: tuple[GroupMember, ...]
+    ) -> bool:
+        """Return False while another node joins. etcd drops a concurrent change without an answer."""
+        name, member_names = self._config.name, {member.name for member in members}
+        if learner_names := [each.name for each in members if not each.is_voter and each.name != name]:
+            self._set_state(f"waiting: {learner_names[0]} joins the group first")
+            return False
+        earlier_count = sum(key < name and key not in member_names for key in reports if reports[key])
+        await asyncio.sleep(earlier_count * _MONITOR_INTERVAL_SECONDS)
+        return True
+
+    async def _are_survivors_idle(self, reports: dict[str, MemberReport | None]) -> bool:
+        """Two equal rounds of reports show one moment at which no survivor ran or was about to start."""
+
+        def list_states(reports: dict[str, MemberReport | None]) -> list[object]:
+            return [each and (each.outage_id, each.is_idle, each.log) for each in reports.values()]
+
+        return list_states(await self._fetch_reports()) == list_states(reports)
+
+    async def _reseed_group(self, reports: dict[str, MemberReport | None], action: Action) -> None:
+        may_lose_writes = action is Action.RECOVER
         name, answers = self._config.name, {key: report for key, report in reports.items() if report}
         uses_retained_copy = may_lose_writes and not can_reseed(answers, name)
         self._is_reseeding = True
         try:
             await self._process.reseed_group(
                 may_lose_writes=may_lose_writes,
+                is_resume=action is Action.RESUME,
                 discards_uncommitted=uses_retained_copy
                 or (may_lose_writes and may_be_superseded(name, reports)),
                 # The others will erase their copies and take this one.
@@ -400,6 +441,7 @@ class MemberSupervisor:
                 self._run_periodic_task(self._follow_membership, _RETRY_INTERVAL_SECONDS),
                 self._run_periodic_task(self._stop_if_forked, _RETRY_INTERVAL_SECONDS),
                 self._run_periodic_task(self._evict_member, EVICTION_INTERVAL_SECONDS),
+                self._run_periodic_task(self._remove_lost_nodes, _MONITOR_INTERVAL_SECONDS),
                 self._run_periodic_task(self._maintain_space, MAINTENANCE_INTERVAL_SECONDS),
                 self._run_periodic_task(self._check_integrity, min(_INTEGRITY_RETRY_SECONDS, check_interval)),
             )
@@ -625,6 +667,14 @@ class MemberSupervisor:
         else:
             self._evictor.reset_absences()
         return EVICTION_INTERVAL_SECONDS
+
+    async def _remove_lost_nodes(self) -> float:
+        """A removal lowers the quorum, so it waits until a majority of the earlier nodes has joined."""
+        if self._has_leader and not self._is_minority(self._members):
+            active_names = get_topology(self._config).list_active_members(self._group_index)
+            for name in sorted(set(active_names).intersection(get_lost_names(self._config))):
+                await remove_lost_node(self._config, name)
+        return _MONITOR_INTERVAL_SECONDS
 
     async def _fetch_free_bytes(self) -> dict[str, int]:
         reports = await self._report_client.fetch_reports(self._group_index)

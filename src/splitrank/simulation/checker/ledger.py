@@ -32,6 +32,7 @@ class Upload:
     device: DeviceState
     train: Train | None = None
     content: Content | None = None  # The acknowledged content or, until then, the first that was sent.
+    has_open_retry: bool = False  # A repetition got no final answer after `receipt`.
     has_other_content: bool = False
     first_send_time: float = math.inf
     receipt: bytes = b""
@@ -166,13 +167,14 @@ class UploadLedger:
             if not is_new_epoch:
                 return
         upload.content, upload.receipt, upload.open_requests = content, response.receipt, None
-        upload.acknowledgment_time = exchange.end_time
+        upload.acknowledgment_time, upload.has_open_retry = exchange.end_time, False
         upload.is_acknowledged_to_probe = exchange.origin == Origin.PROBE
 
     def _add_failure(self, upload: Upload, content: Content, exchange: Exchange) -> bool:
         """Return whether the refusal is permanent."""
         code = read_refusal_code(exchange) if exchange.status else None
         if code is None or code not in PERMANENT_UPLOAD_REFUSALS:
+            upload.has_open_retry |= bool(upload.receipt) and content == upload.content
             if not upload.receipt and content not in (upload.refusals or ()):
                 upload.open_requests = {**(upload.open_requests or {}), content: exchange.request}
             return False

@@ -138,13 +138,18 @@ class OutcomeResolver:
             if isinstance(levels, np.ndarray) and outcome.status == OutcomeStatus.COUNTED:
                 key = (outcome.version, base_version)
                 self._sums[key] = self._sums.get(key, 0) + levels
-                lag = self._lineage.manifests[outcome.version].parent_version - base_version
+                manifests = self._lineage.manifests
+                lag = reference.count_lag(manifests[outcome.version], base_version, manifests)
                 self._summary.lag_counts[lag] = self._summary.lag_counts.get(lag, 0) + 1
         self._findings.expect(Check.L3, is_valid, "the invalid upload %s was acknowledged", upload_id)
 
     def _check_refusals(self, upload_id: bytes, upload: Upload, outcome: Outcome | None) -> None:
         findings, summary = self._findings, self._summary
-        for content in upload.open_requests or ():
+        open_contents = list(upload.open_requests or ())
+        # After a resume that lost the original, a repetition is saved as a new upload.
+        if upload.has_open_retry and upload.content and outcome and outcome.status == OutcomeStatus.LOST:
+            open_contents.append(upload.content)
+        for content in open_contents:
             base_version = content.base_version
             summary.indeterminate_counts[base_version] = summary.indeterminate_counts.get(base_version, 0) + 1
         for content, (code, time) in (upload.refusals or {}).items():

@@ -122,6 +122,15 @@ def read_step_divisor(manifest: Manifest) -> float:
     return float(struct.unpack("<d", state)[0]) if len(state) == 8 else math.nan if state else 1.0
 
 
+def count_lag(manifest: Manifest, base_version: int, manifests: Mapping[int, Manifest]) -> int:
+    """Return how many versions lie between `base_version` and `manifest`. An epoch skips numbers."""
+    lag, version = 0, manifest.parent_version
+    while manifests[version].epoch > base_version:
+        lag += version - manifests[version].epoch + 1
+        version = manifests[manifests[version].epoch].parent_version
+    return lag + version - base_version
+
+
 def recompute_fold(
     manifest: Manifest, contributions: Mapping[int, Contribution], manifests: Mapping[int, Manifest]
 ) -> tuple[Vector, float]:
@@ -141,7 +150,7 @@ def recompute_fold(
         if contribution.delta_count:
             base = manifests[base_version].model
             lag_weight = compute_lag_weight(
-                manifest.parent_version - base_version, divisor, rule.lag_tolerance
+                count_lag(manifest, base_version, manifests), divisor, rule.lag_tolerance
             )
             integer_sum = convert_values(contribution.integer_sum, base, parent.model, zeros)
             scale = compute_scale(base.privacy)

@@ -11,6 +11,8 @@ from msgspec.structs import replace
 
 from splitrank.admin.backup import restore_backup
 from splitrank.admin.operator import Operator
+from splitrank.aggregation.log import ShardLog
+from splitrank.catalog.head import read_head
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import DEFAULT_BASE_PORT, NodeConfig
 from splitrank.errors import SplitRankError
@@ -22,7 +24,7 @@ from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.protocol.wire import decode_response, encode_message
 from splitrank.simulation.scenarios.commands import DEVICE_NAMES, Commands
 from splitrank.simulation.scenarios.ledger import Ledger, get_true_time
-from splitrank.simulation.server_faults.procedures import ignore_progress
+from splitrank.simulation.server_faults.procedures import ignore_progress, retry_while_unavailable
 from splitrank.versions.audit import audit_version
 from splitrank.versions.manifests import require_manifest
 
@@ -37,11 +39,14 @@ class Invariants:
         self._cluster, self._operator, self._commands, self._ledger = cluster, operator, commands, ledger
         self._tokens = {name: parse_token(operator.issue_token(name)) for name in DEVICE_NAMES}
         self._publication_times: dict[Manifest, float] = {}  # When each was first seen.
+        self._first_catalog_id = b""
 
     async def watch_cluster(self) -> NoReturn:
         store = self._operator.stores.control
         membership = MembershipFollower(self._operator.config, store)
         ready_times: dict[str, float] = {}
+        if head := await retry_while_unavailable(lambda: read_head(store)):
+            self._first_catalog_id = head.catalog_id
         while True:
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
             previous_times, ready_times, now = ready_times, {}, get_true_time()
@@ -90,10 +95,28 @@ class Invariants:
                         if answer.ok:  # A restore may suspend a credential, so a refusal is no evidence.
                             ledger.check_read("revocations last", f"accepted {name}", True, horizon)
 
-    async def check_lineage(self, manifests: Sequence[Manifest]) -> None:
+    async def _list_resumed_versions(self, manifests: Sequence[Manifest]) -> set[int]:
+        """Return the first versions of the epochs that expired no upload of any shard."""
+        stores, shards = self._operator.stores, range(len(manifests[0].log_ends))
+        floors = [(await ShardLog(stores, shard).read_head()).expiry_floor for shard in shards]
+        return {each.epoch for each in manifests if each.epoch > max(floors)}
+
+    async def check_resumes(self, lost_upload_count: int) -> None:
+        """Call this only if every epoch was that of a resume from intact disks."""
+        head = await read_head(self._operator.stores.control)
+        is_kept = head and head.catalog_id == self._first_catalog_id
+        self._ledger.expect("a resume resets no library", is_kept, "the catalog has another identifier")
+        self._ledger.expect(
+            "a resume loses no upload", not lost_upload_count, f"{lost_upload_count} are lost"
+        )
+
+    async def check_lineage(self, manifests: Sequence[Manifest], *, allows_resume: bool) -> None:
         ledger = self._ledger
+        resumed_versions = await self._list_resumed_versions(manifests) if allows_resume else set()
         for manifest, time in list(self._publication_times.items()):
-            is_kept = manifest in manifests and manifest.kind != VersionKind.RESTORE
+            is_kept = manifest in manifests and (
+                manifest.kind != VersionKind.RESTORE or manifest.epoch in resumed_versions
+            )
             times = time, min(time, manifest.published_at)  # A later fault can delay the first read.
             ledger.expect(
                 "only the operator accepts data loss",

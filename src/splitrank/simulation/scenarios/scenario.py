@@ -49,7 +49,7 @@ _LOSS_MARGIN_SECONDS = 8.0  # For the lag of a surviving disk, and that of the h
 # records with their secrets, and a restore without those suspends every credential.
 _KEPT_PREFIXES: dict[str, tuple[str, ...]] = {
     "cluster_loss": ("credential", "revoked", "erased", "accepted"),
-    **dict.fromkeys(("secrets_loss", "majority_loss"), ("accepted",)),
+    **dict.fromkeys(("secrets_loss", "majority_loss", "declared_loss_with_old_disks"), ("accepted",)),
 }
 
 logger = logging.getLogger(__name__)
@@ -89,10 +89,17 @@ class _Scenario:
         self.ledger = Ledger(self._may_be_lost)
         self.counts: Counter[str] = Counter()
 
+    def _has_other_epoch(self) -> bool:
+        return any(
+            each.kind in (*_KEPT_PREFIXES, "store_override") for each in self._simulation.faults.records
+        )
+
     def _may_be_lost(self, key: str, acknowledgment_time: float) -> bool:
         for record in self._simulation.faults.records:
             # An override starts an epoch. It loses no write, because a majority of the disks is intact.
             is_new_epoch = record.kind == "store_override" and key == "version"
+            # A later epoch may hide that the one of a resume expired no upload.
+            is_new_epoch |= record.kind == "declared_loss" and key == "version" and self._has_other_epoch()
             if is_new_epoch or not key.startswith(_KEPT_PREFIXES.get(record.kind, "")):
                 start_time, end_time = record.start_time, record.end_time or math.inf
                 if start_time - _LOSS_MARGIN_SECONDS < acknowledgment_time < end_time + _LOSS_MARGIN_SECONDS:
@@ -179,7 +186,11 @@ class _Scenario:
             )
             await file_checker.check_healed()
             file_watcher.cancel()
-            await invariants.check_lineage(await fetch_lineage(simulation.plan))
+            kinds = {record.kind for record in faults.records}
+            manifests = await fetch_lineage(simulation.plan)
+            await invariants.check_lineage(manifests, allows_resume="declared_loss" in kinds)
+            if "declared_loss" in kinds and not self._has_other_epoch():
+                await invariants.check_resumes(report.details["lost_in_restore_upload_count"])
             for path, start_time in list(commands.backup_times.items())[-1:]:
                 await invariants.check_backup(path, start_time)
         self.counts.update(f"fault {record.kind}" for record in faults.records)

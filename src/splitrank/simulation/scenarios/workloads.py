@@ -5,7 +5,9 @@ from random import Random
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
+from splitrank.simulation.sampling import create_random
 from splitrank.simulation.workload import TimelineEvent, Workload
 
 Fault = tuple[str, str]  # A kind and a target.
@@ -23,6 +25,7 @@ PROCESS_FAULTS = [
 DISK_LOSS_FAULTS = [(kind, "random") for kind in ("empty_disk", "old_disk", "machine_loss")]
 _CHILD_FAULTS = [(kind, "random") for kind in ("child_kill", "child_pause", "packet_loss")]
 _DISASTER_FAULTS = [(kind, "random") for kind in ("machine_replacement", "majority_loss", "cluster_loss")]
+_DECLARED_LOSS_FAULTS = [(kind, "random") for kind in ("declared_loss", "declared_loss_with_old_disks")]
 _FACTORS = {"disk_slow": [20, 200, 1000], "server_clock_step": [-172800, -60, 60, 172800]}
 _TRIGGERS = (None, "after_ack", "during_publication", "after_publication")
 _DURATION_SECONDS = 24.0
@@ -64,8 +67,14 @@ def draw_workload(rng: Random, seed: int) -> Workload:
     timeline += (
         draw_faults(rng, disasters, 1.5 * _DURATION_SECONDS, 10)[: len(disasters)] if disasters else ()
     )
+    # It has its own generator, so that the other draws of a seed do not depend on it.
+    if (resume_rng := create_random("declared loss", seed)).random() < 0.2:
+        fault = resume_rng.choice(_DECLARED_LOSS_FAULTS)
+        event = draw_faults(resume_rng, [fault], _DURATION_SECONDS, 10)[0]
+        timeline.append(replace(event, at_s=resume_rng.uniform(1, _DURATION_SECONDS - 10)))
     # The checker assumes that the timeline makes every change of an item, and that none is lost.
     has_churn = not disasters and rng.random() < 0.3
+    has_churn &= all(event.kind != "declared_loss_with_old_disks" for event in timeline)
     loss_fraction = rng.choice((0, 0.02, 0.1))
     tables = {
         "run": {

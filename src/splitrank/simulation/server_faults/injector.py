@@ -29,11 +29,12 @@ from splitrank.simulation.workload import ServerFaultKind, TimelineEvent
 __all__ = ["SERVER_FAULT_KINDS", "FaultNotExercisedError", "FaultRecord", "ServerFaults"]
 
 SERVER_FAULT_KINDS = frozenset(get_args(ServerFaultKind))
-_NETWORK_KINDS = {"partition", "partition_one_way", "power_loss", "majority_loss"}
+_DECLARED_LOSS_KINDS = {"declared_loss", "declared_loss_with_old_disks"}
+_NETWORK_KINDS = {"partition", "partition_one_way", "power_loss", "majority_loss", *_DECLARED_LOSS_KINDS}
 _DISK_KINDS = {"power_loss", "disk_full", "disk_slow"}
 _DISK_LOSS_KINDS = {"empty_disk", "old_disk"}
 _STORE_CHANGE_KINDS = {"store_node_addition", "store_node_replacement"}
-_DISASTER_KINDS = {"machine_replacement", "majority_loss", "cluster_loss"}
+_DISASTER_KINDS = {"machine_replacement", "majority_loss", "cluster_loss", *_DECLARED_LOSS_KINDS}
 _NODE_CHANGE_KINDS = {"gateway_join", *_STORE_CHANGE_KINDS, *_DISASTER_KINDS}
 _REPLICA_KINDS = {"partition", "partition_one_way", *_DISK_LOSS_KINDS, *_NODE_CHANGE_KINDS}
 _MAX_ADDED_MACHINE_COUNT = 32
@@ -272,8 +273,12 @@ class ServerFaults:
             machines = self._select_machines(replace(event, target=target, fraction=None))
             if event.kind == "majority_loss":
                 machines = self._rng.sample(machines, get_quorum_size(len(machines) + 1))
+            elif event.kind in _DECLARED_LOSS_KINDS:
+                machines = self._rng.sample(machines, self._rng.randint(1, len(machines) // 2))
             record = self._add_record(event.kind, machines)
-            if event.kind == "cluster_loss":
+            if event.kind in _DECLARED_LOSS_KINDS:
+                await self._run_declared_loss(event, machines)
+            elif event.kind == "cluster_loss":
                 restore_backup = await procedures.back_up_store()
                 await self._sleep_until_repair(event.duration_s)
                 record.kind = self._rng.choice(("cluster_loss", "secrets_loss"))
@@ -298,7 +303,34 @@ class ServerFaults:
                 self._is_topology_outdated = True
                 if self._saved_files_rng.random() >= self.outdated_topology_fraction:
                     self._save_topologies()  # Step 6 of "Replace a lost machine" in recovery.md.
+            elif event.kind in _DECLARED_LOSS_KINDS:
+                self._save_topologies()
             record.end_time = get_unix_time()
+
+    async def _run_declared_loss(self, event: TimelineEvent, lost_machines: Sequence[Machine]) -> None:
+        has_old_disks = event.kind == "declared_loss_with_old_disks"
+        keeps_running = not has_old_disks and self._rng.random() < 0.5
+        survivors = [
+            each
+            for each in self.machines
+            if not (each.is_lost or each.node.config.is_gateway_node or each in lost_machines)
+        ]
+        async with contextlib.AsyncExitStack() as blocks:
+            async with contextlib.AsyncExitStack() as stops, contextlib.AsyncExitStack() as rollbacks:
+                if has_old_disks:
+                    for machine in survivors:
+                        await rollbacks.enter_async_context(machine.roll_back_disk())
+                    await self._sleep_until_repair(event.duration_s)
+                await blocks.enter_async_context(self._block_links(lost_machines, is_symmetric=True))
+                for machine in survivors:
+                    await stops.enter_async_context(machine.keep_stopped(is_silent=True))
+                for machine in () if keeps_running else lost_machines:
+                    await machine.destroy()
+            await self.procedures.resume_store([each.node.config.name for each in lost_machines])
+        await self._sleep_until_repair(event.duration_s)
+        for machine in lost_machines:
+            await machine.destroy()
+        await self.procedures.replace_machines(lost_machines)
 
     @contextlib.asynccontextmanager
     async def _block_links(self, sources: Sequence[Machine], *, is_symmetric: bool) -> AsyncIterator[None]:

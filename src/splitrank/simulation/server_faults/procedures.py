@@ -14,6 +14,7 @@ from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND
 from splitrank.cluster.etcd.recovery import check_recovery_finished, recover_groups
+from splitrank.cluster.etcd.resumption import resume_groups
 from splitrank.cluster.etcd.status import fetch_member_statuses
 from splitrank.cluster.launcher import LocalCluster, LocalNode
 from splitrank.cluster.node_changes import remove_store_node
@@ -121,6 +122,11 @@ class Procedures:
 
     async def recover_store(self) -> None:
         await self._run_command(lambda: recover_groups(self._cluster.config, _RECOVERY_TIMEOUT_SECONDS))
+
+    async def resume_store(self, lost_names: Sequence[str]) -> None:
+        await self._run_command(
+            lambda: resume_groups(self._cluster.config, lost_names, _RECOVERY_TIMEOUT_SECONDS)
+        )
 
     async def recover_when_asked(self, records: list[FaultRecord]) -> NoReturn:
         """Run `store recover` if the store keeps asking for it although every remaining machine works."""
