@@ -40,10 +40,10 @@ SPAN = define_record("address", "length")
 class Record:
     """One record of `dtype`, as the interpreter owns it. Kernels see its `fields`."""
 
-    __slots__ = ("_referents", "address", "array", "fields")
+    __slots__ = ("_referents", "address", "array", "dtype", "fields")
 
     def __init__(self, dtype: np.dtype[Any], **values: Any) -> None:
-        self.array = np.zeros(1, dtype)
+        self.array, self.dtype = np.zeros(1, dtype), dtype
         self.fields: Fields = self.array[0]
         self.address: int = self.array.ctypes.data
         self._referents: dict[str, Any] = {}
@@ -53,7 +53,7 @@ class Record:
         """The value of a span is bytes, a Record or a contiguous array."""
         fields = self.fields
         for name, value in values.items():
-            if isinstance(value, bytes | Record | np.ndarray):
+            if isinstance(value, Buffer):
                 self._referents[name], fields[name] = value, locate_buffer(value)
             else:
                 fields[name] = value
@@ -69,6 +69,8 @@ class Record:
 
 
 Buffer: TypeAlias = bytes | Record | np.ndarray
+# From a bytes object's `id` to its content. Asking NumPy each time would take ten times as long.
+_BYTES_OFFSET = np.frombuffer(b"x", UINT8).ctypes.data - id(b"x")
 
 
 def locate_buffer(buffer: Buffer) -> tuple[int, int]:
@@ -76,7 +78,7 @@ def locate_buffer(buffer: Buffer) -> tuple[int, int]:
     if isinstance(buffer, Record):
         return buffer.address, buffer.array.nbytes
     if isinstance(buffer, bytes):
-        buffer = np.frombuffer(buffer, UINT8)
+        return id(buffer) + _BYTES_OFFSET, len(buffer)
     if not (buffer.flags.c_contiguous and buffer.flags.aligned):
         raise ValueError(f"buffer must be contiguous and aligned, got strides {buffer.strides}")
     return buffer.ctypes.data, buffer.nbytes
