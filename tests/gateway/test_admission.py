@@ -102,6 +102,18 @@ def test_reserve_of_a_full_bucket_is_bounded(byte_count, expected_count):
     assert admitted_count == expected_count
 
 
+@pytest.mark.parametrize(
+    ("request_seconds", "expected_count"), [(0.0, 32), (0.001, 32), (0.0001, 64), (0.00005, 128)]
+)
+def test_round_with_a_backlog_has_as_many_datagrams_as_fit_10_ms(request_seconds, expected_count):
+    admission = AdmissionController()
+    admission.record_service_time(1000, 1000 * request_seconds)
+    admission.end_window()
+    assert admission.budget.datagram_count == 3 * expected_count
+    admission.record_datagram_round(0.0, 0, has_backlog=True)
+    assert admission.budget.datagram_count == expected_count
+
+
 @pytest.mark.parametrize("seed", list_seeds(20))
 def test_budget_is_flat_always_serves_syncs_and_returns_to_idle_after_any_load(seed):
     admission, rng = AdmissionController(), Random(seed)

@@ -30,14 +30,14 @@ def test_queue_serves_scrolling_devices_before_new_sessions_and_late_packets_las
     assert take_packets(queue, 3, 0.01) == [(4, 0.0), (4, 0.01), (3, 0.0)]
     queue_packets(queue, 0.1)
     assert take_packets(queue, 4, 0.1) == [(4, 0.1), (3, 0.1), (3, 0.01), (2, 0.1)]
-    assert not queue.update_packets(0.1, RoundBudget())
-    assert queue.update_packets(2.0, RoundBudget()) and not queue
+    assert not queue.drop_packets(0.1, RoundBudget())
+    assert queue.drop_packets(2.0, RoundBudget()) and not queue
 
 
 def test_uploads_are_dropped_unread_while_they_are_shed():
     queue = PacketQueue()
     queue_packets(queue, 0.0)
-    assert not queue.update_packets(0.0, RoundBudget(upload_retry_ms=3000))
+    assert not queue.drop_packets(0.0, RoundBudget(upload_retry_ms=3000))
     assert [kind for kind, _ in take_packets(queue, 9, 0.0)] == [4, 3, 2, 1]
     assert not queue
 
@@ -55,7 +55,7 @@ def test_full_ring_drops_only_its_own_oldest_packets(kind):
     queue = PacketQueue()
     queue_packets(queue, 0.0, [kind, RequestKind.OPENING_SYNC])
     queue_packets(queue, 0.01, [kind] * RING_LENGTH)
-    assert queue.update_packets(0.01, RoundBudget()) == (kind != RequestKind.UPLOAD)
+    assert queue.drop_packets(0.01, RoundBudget()) == (kind != RequestKind.UPLOAD)
     packets = []
     while queue:
         packets += take_packets(queue, 1000, 0.01)

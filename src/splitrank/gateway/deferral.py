@@ -13,19 +13,19 @@ class RetrySchedule:
     """Spaces retries by the worker's measured speed, so a wait is long only if many syncs were refused."""
 
     def __init__(self) -> None:
-        self._request_seconds = 0.0  # A moving average.
+        self.request_seconds = 0.0  # A moving average.
         self._last_retry_time = 0.0
 
     def record_requests(self, request_count: int, elapsed_seconds: float) -> None:
         if request_count:
             weight = min(request_count / _AVERAGING_REQUEST_COUNT, 1)
-            self._request_seconds += weight * (elapsed_seconds / request_count - self._request_seconds)
+            self.request_seconds += weight * (elapsed_seconds / request_count - self.request_seconds)
 
     def has_backlog(self, now: float) -> bool:
         return self._last_retry_time - now > _MIN_BACKLOG_SECONDS
 
     def create_refusal(self, now: float) -> Refusal:
-        wait_seconds = max(self._last_retry_time - now, 0) + self._request_seconds / _RETRY_CAPACITY_FRACTION
+        wait_seconds = max(self._last_retry_time - now, 0) + self.request_seconds / _RETRY_CAPACITY_FRACTION
         if wait_seconds <= _MAX_WAIT_SECONDS:
             self._last_retry_time = now + wait_seconds
         else:

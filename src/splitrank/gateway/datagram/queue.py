@@ -29,19 +29,15 @@ from splitrank.protocol.datagrams import DATAGRAM_VERSION, MAX_DATAGRAM_BYTES, M
 RING_LENGTH = 4096
 _UPLOAD, _DELAYED_SYNC = int(RequestKind.UPLOAD), int(RequestKind.DELAYED_SYNC)
 _KIND_COUNT = len(RequestKind)
-_HELD_UPLOADS = _KIND_COUNT  # A further ring.
-_RING_COUNT = _KIND_COUNT + 1
-_UPLOAD_BATCH_SIZE, _UPLOAD_BATCH_SECONDS = 32, 0.05
 
 PACKET = define_record("length", arrival_time="f8", route=ROUTE)
 QUEUE = define_record(
     "taken_count",
     "invalid_count",
-    "has_dropped_syncs",  # Since the last `_update_rings`.
+    "has_dropped_syncs",  # Since the last `_drop_packets`.
     "first_source",  # Identifies the sender of the first taken packet.
-    upload_due_time="f8",
-    starts=(INT64, _RING_COUNT),
-    lengths=(INT64, _RING_COUNT),
+    starts=(INT64, _KIND_COUNT),
+    lengths=(INT64, _KIND_COUNT),
     shed_counts=(INT64, _KIND_COUNT),
     taken_slots=(INT64, MAX_JOB_COUNT),  # Their packets are valid until the next one is added.
     packets=SPAN,  # A PACKET for each slot.
@@ -53,42 +49,41 @@ _ARRIVAL = define_record(route=SPAN, datagram=SPAN)
 
 
 @kernel
-def _get_slot(queue: Queue, ring: int, index: int) -> int:
+def _get_slot(queue: Queue, kind: int, index: int) -> int:
     """`index` counts from the oldest packet."""
-    return int(ring * RING_LENGTH + (queue.starts[ring] + index) % RING_LENGTH)
+    return int(kind * RING_LENGTH + (queue.starts[kind] + index) % RING_LENGTH)
 
 
 @kernel
-def _get_oldest_delay(queue: Queue, ring: int, now: float) -> float:
-    return float(now - view_array(queue.packets, PACKET)[_get_slot(queue, ring, 0)].arrival_time)
+def _get_oldest_delay(queue: Queue, kind: int, now: float) -> float:
+    return float(now - view_array(queue.packets, PACKET)[_get_slot(queue, kind, 0)].arrival_time)
 
 
 @kernel
-def _pop_slot(queue: Queue, ring: int, is_newest: bool) -> int:
-    slot = _get_slot(queue, ring, queue.lengths[ring] - 1 if is_newest else 0)
-    queue.lengths[ring] -= 1
+def _pop_slot(queue: Queue, kind: int, is_newest: bool) -> int:
+    slot = _get_slot(queue, kind, queue.lengths[kind] - 1 if is_newest else 0)
+    queue.lengths[kind] -= 1
     # An empty ring starts over, so that its packets stay in the processor's cache.
-    queue.starts[ring] = queue.starts[ring] + (not is_newest) if queue.lengths[ring] else 0
+    queue.starts[kind] = queue.starts[kind] + (not is_newest) if queue.lengths[kind] else 0
     return slot
 
 
 @kernel
-def _drop_oldest(queue: Queue, ring: int) -> None:
-    kind = _UPLOAD if ring == _HELD_UPLOADS else ring
-    _pop_slot(queue, ring, False)
+def _drop_oldest(queue: Queue, kind: int) -> None:
+    _pop_slot(queue, kind, False)
     queue.shed_counts[kind] += 1
     queue.has_dropped_syncs |= kind != _UPLOAD
 
 
 @kernel
-def _append_packet(queue: Queue, ring: int, route: Fields, datagram: Span, now: float) -> None:
-    if queue.lengths[ring] == RING_LENGTH:
-        _drop_oldest(queue, ring)
-    slot = _get_slot(queue, ring, queue.lengths[ring])
+def _append_packet(queue: Queue, kind: int, route: Fields, datagram: Span, now: float) -> None:
+    if queue.lengths[kind] == RING_LENGTH:
+        _drop_oldest(queue, kind)
+    slot = _get_slot(queue, kind, queue.lengths[kind])
     packet = view_array(queue.packets, PACKET)[slot]
     packet.length, packet.arrival_time, packet.route = datagram.length, now, route
     copy_bytes(queue.datagrams, slot * MAX_DATAGRAM_BYTES, datagram, 0, datagram.length)
-    queue.lengths[ring] += 1
+    queue.lengths[kind] += 1
 
 
 @kernel
@@ -97,7 +92,7 @@ def add_packet(queue: Queue, route: Fields, datagram: Span, now: float) -> None:
         header = view_array(datagram, REQUEST_HEADER)[0]
         kind = int(header.kind)
         if header.version == DATAGRAM_VERSION and kind < _KIND_COUNT:
-            _append_packet(queue, _HELD_UPLOADS if kind == _UPLOAD else kind, route, datagram, now)
+            _append_packet(queue, kind, route, datagram, now)
             return
     queue.invalid_count += 1
 
@@ -116,13 +111,7 @@ def _add_arrival(queue: Queue, arrival: Annotated[Fields, _ARRIVAL], now: float)
 
 
 @entry_point
-def _update_rings(queue: Queue, now: float, holds_uploads: bool, sheds_uploads: bool) -> bool:
-    is_due = queue.lengths[_HELD_UPLOADS] >= _UPLOAD_BATCH_SIZE or now >= queue.upload_due_time
-    if is_due or not holds_uploads:
-        queue.upload_due_time = now + _UPLOAD_BATCH_SECONDS
-        while queue.lengths[_HELD_UPLOADS]:
-            packet = select_packet(queue, _pop_slot(queue, _HELD_UPLOADS, False))
-            _append_packet(queue, _UPLOAD, packet.route, queue.datagram, now)
+def _drop_packets(queue: Queue, now: float, sheds_uploads: bool) -> bool:
     for kind in range(_KIND_COUNT):
         is_shed = sheds_uploads and kind == _UPLOAD
         while queue.lengths[kind] and (
@@ -176,7 +165,7 @@ class PacketQueue:
     """
 
     def __init__(self) -> None:
-        slot_count = _RING_COUNT * RING_LENGTH
+        slot_count = _KIND_COUNT * RING_LENGTH
         self.record = Record(
             QUEUE,
             packets=np.zeros(slot_count, PACKET),
@@ -206,12 +195,9 @@ class PacketQueue:
         """For a network without Linux's sockets."""
         _add_arrival(self.record, Record(_ARRIVAL, route=encode_route(address), datagram=datagram), now)
 
-    def update_packets(self, now: float, budget: RoundBudget, *, holds_uploads: bool = False) -> bool:
-        """Drop the expired packets and the uploads that are shed. Return whether any sync was dropped.
-
-        No shopper waits for an upload, so with `holds_uploads` several form one batch.
-        """
-        return _update_rings(self.record, now, holds_uploads, budget.upload_retry_ms > 0)
+    def drop_packets(self, now: float, budget: RoundBudget) -> bool:
+        """Drop the expired packets and the uploads that are shed. Return whether any sync was dropped."""
+        return _drop_packets(self.record, now, budget.upload_retry_ms > 0)
 
     def take_packets(self, now: float, budget: RoundBudget) -> float:
         """Select the packets to serve, and return the longest time that one of them has waited."""
