@@ -49,6 +49,11 @@ def discard_rows(rows: RowCache, slots: NDArray[np.uint16]) -> None:
             rows.pop(kind << 16 | slot, None)
 
 
+def omit_whole_items(rows: RowCache) -> RowCache:
+    """Return the rows that are valid in every feature space."""
+    return {index: row for index, row in rows.items() if index >> 16}
+
+
 def _encode_scheduled_rows(table: ItemTable) -> list[tuple[bytes, bytes]]:
     fields = [b""] * table.row_count
     if table.price_schedules and table.attributes is not None:

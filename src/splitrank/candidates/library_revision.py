@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.candidates.details import RowCache, discard_rows, encode_details
+from splitrank.candidates.details import RowCache, discard_rows, encode_details, omit_whole_items
 from splitrank.candidates.frames import Change
 from splitrank.candidates.item_groups import ItemSource
 from splitrank.candidates.moved_offers import MovedOffers
@@ -97,7 +97,7 @@ class LibraryRevision:
         if previous and previous.returned_items.inputs == self.returned_items.inputs:
             self.returned_items = previous.returned_items
         has_same_space = previous and previous.step.encoder.feature_space == encoder.feature_space
-        self.rows: RowCache = caches.rows if has_same_space else {}
+        self.rows: RowCache = caches.rows if has_same_space else omit_whole_items(caches.rows)
         discard_rows(self.rows, step.changed_slots)
         self.detail_logs = {
             block_count: encode_details(step, self.rows, max(revision, encoder.first_revision), block_count)
