@@ -150,6 +150,18 @@ def test_new_feature_space_replaces_only_the_vectors_of_promoted_items(
     assert tiles == new_tiles and tiles["item-1500"][0] == "1.00"
 
 
+def test_promoted_items_that_outlast_a_feature_space_get_its_vectors(shop):
+    shop.set_campaign("a", "boost", range(1400, 1450), interval=1)
+    phone = shop.open_phone()
+    for version in (2, 3):
+        shop.model = replace(shop.model, version=version, feature_space=shop.catalog.reencode())
+        shop.apply_settings()
+        phone.sync_again()
+        inline_items = [each.device.client.cache.slate.inline_items for each in (phone, shop.open_phone())]
+        expected = shop.catalog.get_records(f"item-{index}" for index in range(1400, 1450))["vector"]
+        assert all((each.columns["vector"][:50] == expected).all() for each in inline_items)
+
+
 def test_only_changes_are_sent_and_an_outdated_gateway_refuses(shop):
     outdated_selector = shop.selector
     shop.set_campaign("a", "boost", range(1088, 1600))

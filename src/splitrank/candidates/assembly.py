@@ -56,7 +56,7 @@ from splitrank.protocol.tokens import MAX_REGION_BYTES
 MAX_COMPACT_BYTES = 64_000  # Over HTTPS. A slow link completes a response in seconds.
 REGION_HALF_SIZE = 6  # In bytes, of each integer in the key of a REGION.
 _MIN_SLATE_BYTES = 1100  # Any page fits, and usually the other groups too.
-_PROMOTED_PRECISION_BITS = 1  # Of a cursor, as for offers. Few promoted items change.
+_PROMOTED_PRECISION_BITS = 0  # Of a cursor, as for offers. Few promoted items change.
 _PACK_REFERENCE_BYTES = 100  # A response without room to list a pack causes an early sync.
 _KEEPING_LEVEL = 2  # From this `protocol_level` on, a device follows `keeps_promoted_items`.
 _FALLBACK_BLOCK_COUNT = 2  # These fit a response beside the promoted items, even at the largest size.

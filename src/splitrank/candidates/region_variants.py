@@ -21,12 +21,10 @@ class RegionVariants:
             return
         variant, promoted = self._variants[second]
         if kind == Fragment.RULES:
-            self._source.campaigns.rules.add_fragment(
-                (kind, first, 0, 0), variant.encode_rules(self.campaigns)
-            )
+            self._source.rules.add_fragment((kind, first, 0, 0), variant.encode_rules(self.campaigns))
         else:
             fields = promoted.encode_updates(encoder, first, refills_vectors=kind == Fragment.PROMOTED_REFILL)
-            promoted.updates.add_fragment((kind, first, 0, 0), fields)
+            promoted.get_updates(encoder.feature_space).add_fragment((kind, first, 0, 0), fields)
 
     def _create_variant(self, encoder: FrameEncoder, segment: int, arm_digits: int, arm_code: int) -> Record:
         segment_code = self._source.segment_codes[segment - 1] if segment else None
@@ -46,5 +44,5 @@ class RegionVariants:
             switch_fields=variant.switch_fields,
             rules_digest=variant.get_digest(self.campaigns),
             promoted_counts=promoted.counts.record,
-            promoted_updates=promoted.updates.record,
+            promoted_updates=promoted.get_updates(encoder.feature_space).record,
         )

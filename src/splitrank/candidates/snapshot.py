@@ -38,7 +38,7 @@ class ServingSnapshot:
         self.regions: list[Region] = []  # This and the next are by the index of a token's region.
         self.region_variants: list[RegionVariants] = []
         self._earlier_variants: dict[str, RegionVariants] = {}  # By the token's region.
-        if previous and previous.variants is variants:
+        if previous and previous.variants is variants and previous.index.feature_space == index.feature_space:
             self._earlier_variants = {
                 each.name: each for each in previous.region_variants
             } or previous._earlier_variants
@@ -63,7 +63,7 @@ class ServingSnapshot:
             experiments=np.array(experiments, EXPERIMENT),
             segment_codes=np.array(variants.segment_codes, np.int64),
             lost_revisions=np.array(state.lost_revisions, np.int64),
-            rules=variants.campaigns.rules.record,
+            rules=variants.rules.record,
             samples=create_sample_cache(),
             fragments=self.fragments.record,
         )

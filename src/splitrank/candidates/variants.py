@@ -10,7 +10,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.candidates.change_counts import ChangeCounts, tally_changes
-from splitrank.candidates.frames import Change, FrameEncoder, Plan, deflate_vectors, find_changed_slots
+from splitrank.candidates.frames import (
+    Change,
+    FrameEncoder,
+    Frames,
+    Plan,
+    deflate_vectors,
+    find_changed_slots,
+)
 from splitrank.candidates.index import CatalogState
 from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.catalog.segments import TableChain
@@ -26,7 +33,6 @@ from splitrank.protocol.versions import Model
 from splitrank.protocol.wire import encode_fields
 
 _MAX_PROMOTED_TEXT_BYTES = 750_000  # With SKU codes. A response also has room for the first blocks.
-_MAX_RULE_BYTES = 16 << 20
 _MAX_UPDATE_BYTES = 1 << 17  # For each of the next number of libraries.
 _MAX_LIBRARY_COUNT = 512
 _MAX_COMPARED_COUNT = 4096  # After more changes, reading the items of the campaigns is faster.
@@ -52,22 +58,39 @@ class PromotedItems:
         self._revisions = replace(encoder, plan=plan).read_slot_revisions(plan.sorted_slots, None, changes)
         self.counts = ChangeCounts(0)
         self.counts.add_changes(tally_changes(np.concatenate(self._revisions[: Change.RELATED]), 0))
-        self.updates = FragmentTable(_MAX_UPDATE_BYTES)
+        self._frames: dict[int, Frames] = {}  # By starting revision. They outlast the feature space.
+        self._feature_space, self._updates = encoder.feature_space, FragmentTable(_MAX_UPDATE_BYTES)
+        self._vectors: bytes | None = None
+
+    def get_updates(self, feature_space: bytes) -> FragmentTable:
+        """A snapshot of another feature space must no longer be used."""
+        if feature_space != self._feature_space:
+            self._feature_space, self._vectors = feature_space, None
+            self._updates.clear_fragments()
+        return self._updates
 
     def encode_updates(self, encoder: FrameEncoder, since_revision: int, *, refills_vectors: bool) -> bytes:
         """Return the fields with what changed after `since_revision`; for 0, with every item."""
-        encoder, changed_slots = (
-            replace(encoder, plan=self._plan),
-            find_changed_slots(self._revisions, since_revision),
-        )
-        frames = encoder.encode_overlay(changed_slots, MAX_RESPONSE_BYTES, _MAX_PROMOTED_TEXT_BYTES).content
-        if refills_vectors and (vectors := encoder.encode_vectors(0, self._plan.block_count).content):
-            frames += deflate_vectors(vectors)
-        return encode_fields(SyncResponse, promoted_updates=frames, keeps_promoted_items=refills_vectors)
+        encoder = replace(encoder, plan=self._plan)
+        if (frames := self._frames.get(since_revision)) is None:
+            changed_slots = find_changed_slots(self._revisions, since_revision)
+            frames = encoder.encode_overlay(changed_slots, MAX_RESPONSE_BYTES, _MAX_PROMOTED_TEXT_BYTES)
+            if (
+                len(frames.content) + sum(len(each.content) for each in self._frames.values())
+                <= _MAX_UPDATE_BYTES
+            ):
+                self._frames[since_revision] = frames
+        elif frames.feature_space != encoder.feature_space:
+            frames = encoder.replace_vectors(frames)
+        if refills_vectors and self._vectors is None:
+            vectors = encoder.encode_vectors(0, self._plan.block_count).content
+            self._vectors = vectors and deflate_vectors(vectors)
+        content = frames.content + (self._vectors or b"") * refills_vectors
+        return encode_fields(SyncResponse, promoted_updates=content, keeps_promoted_items=refills_vectors)
 
 
 class CampaignTracker:
-    """All campaigns in one feature space. It follows the catalog once for each region, whatever the arms."""
+    """All campaigns. It follows the catalog once for each region, whatever the arms and the feature space."""
 
     def __init__(self, campaigns: Mapping[str, Campaign]) -> None:
         self._campaigns = list(campaigns.items())
@@ -78,7 +101,6 @@ class CampaignTracker:
         self._item_set: set[int] = set()
         self._regions: dict[str, tuple[int, RegionCampaigns]] = {}  # With the revision that it was read at.
         self._libraries: dict[tuple[str, bytes], PromotedItems] = {}  # By region and item numbers.
-        self.rules = FragmentTable(_MAX_RULE_BYTES)
 
     def follow_catalog(self, encoder: FrameEncoder, catalog: CatalogState) -> RegionCampaigns:
         """Return the same object until an item of a campaign changes."""
@@ -214,6 +236,7 @@ class FeedVariant:
 
 class VariantSource(Protocol):
     campaigns: CampaignTracker
+    rules: FragmentTable
 
     @property
     def experiments(self) -> Sequence[Experiment]:
@@ -236,7 +259,7 @@ class SingleVariant:
     segment_codes: Sequence[int] = ()
 
     def __init__(self) -> None:
-        self.campaigns = CampaignTracker({})
+        self.campaigns, self.rules = CampaignTracker({}), FragmentTable()
         self._variant = FeedVariant(NO_RULES, 0, self.campaigns, (), (), b"")
 
     def get_variant(

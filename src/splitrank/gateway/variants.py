@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.candidates.variants import CampaignTracker, FeedVariant
+from splitrank.compilation.fragments import FragmentTable
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.experiments import MAX_ARM_COUNT, Arm
 from splitrank.feed_settings.records import (
@@ -34,6 +35,7 @@ from splitrank.versions.manifests import require_manifest
 
 _RETRY_DELAY_SECONDS = 30.0
 _MAX_VARIANT_COUNT = 8192
+_MAX_RULE_BYTES = 16 << 20
 
 
 class ServedSettings(NamedTuple):
@@ -127,8 +129,14 @@ class VariantSelector:
     """The VariantSource of one state of the settings, the switches and the feature space."""
 
     def __init__(
-        self, served: ServedSettings, controls: Controls, feature_space: bytes, switch_revision: int = 0
+        self,
+        served: ServedSettings,
+        controls: Controls,
+        feature_space: bytes,
+        switch_revision: int = 0,
+        previous: "VariantSelector | None" = None,
     ) -> None:
+        """`previous` must no longer be used."""
         self.inputs = served, controls, feature_space, switch_revision
         self.experiments = served.settings.list_running_experiments()
         self._segments = {
@@ -139,7 +147,13 @@ class VariantSelector:
         self.segment_codes = sorted(self._segments)
         self._variants: dict[tuple[int, int, str | None, str], FeedVariant] = {}
         self._regions = {name for each in served.settings.campaigns.values() for name in each.regions}
-        self.campaigns = CampaignTracker(served.settings.campaigns)
+        campaigns = served.settings.campaigns
+        is_same = previous and list(previous.inputs[0].settings.campaigns.items()) == list(campaigns.items())
+        self.campaigns: CampaignTracker = (
+            previous.campaigns if previous and is_same else CampaignTracker(campaigns)
+        )
+        self.rules = FragmentTable(_MAX_RULE_BYTES)
+        self._frozen_models: dict[int, Model] = {}  # By version.
 
     def get_variant(
         self, arm_digits: int, arm_code: int, segment_code: int | None, region: str
@@ -184,9 +198,11 @@ class VariantSelector:
             and (not each.arms or arm_paths.intersection(each.arms))
         )
         frozen = next((manifests[arm.frozen_version] for arm in arms.values() if arm.frozen_version), None)
+        if frozen and frozen.model.version not in self._frozen_models:
+            self._frozen_models[frozen.model.version] = _create_frozen_model(frozen, feature_space)
         rules = FeedRules(
             arms=tuple(ArmAssignment(name, arm.name) for name, arm in arms.items()),
-            frozen_model=_create_frozen_model(frozen, feature_space) if frozen else None,
+            frozen_model=self._frozen_models[frozen.model.version] if frozen else None,
             preview_index_url=settings.preview_index_url,
         )
         is_arm_reranked = all(arm.is_reranking_enabled for arm in arms.values())
