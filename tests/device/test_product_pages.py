@@ -275,6 +275,7 @@ def test_model_ranks_the_items_of_the_last_four_pages_once(phone):
     for first_number in (0, 100, 200, 300, 400, 400):
         phone.device.set_related_items(create_page(first_number))
     phone.device.hide_item("lamp-305x")
+    phone.device.set_related_items([])  # The page of an item without related items.
     numbers = list_page_numbers(phone, 400)
     assert numbers[:6] == [*range(400, 405), 300]
     assert sorted(numbers) == [each for each in range(100, 416) if each % 100 < 16 and each != 305]
@@ -296,12 +297,11 @@ def test_item_of_several_pages_and_of_an_interest_ranks_higher(phone):
     "withdraw",
     [
         lambda phone: phone.run_for(301),
-        lambda phone: phone.device.set_related_items([]),
         lambda phone: phone.device.reset(),
         lambda phone: (phone.gateway.response_overrides.update(library_id=b"DE"), phone.sync_again()),
     ],
 )
-def test_earlier_pages_are_dropped_with_the_latest(phone, withdraw):
+def test_ranked_pages_are_dropped_after_a_timeout_a_reset_or_a_change_of_region(phone, withdraw):
     phone.device.set_related_items(create_page(0))
     phone.device.set_related_items(create_page(100))
     phone.device.get_next_tiles(6)

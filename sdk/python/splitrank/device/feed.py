@@ -125,7 +125,7 @@ class Feed:
     def reset_behaviour(self) -> None:
         with self._lock:
             self._reset_count += 1
-            self._set_page(ProductPage(PageState()))
+            self._page, self._page_candidates = ProductPage(PageState()), PageCandidates()
             self._adopted.pool.library.clear_caches()
             self._restart_examples(Behaviour(feature_space=self.behaviour.feature_space))
             self._clear_displayed()
@@ -426,8 +426,9 @@ class Feed:
         library, anchors = self._adopted.pool.library, self.behaviour.history.anchors
         for item in self._page.take_items(self._clock.get_unix_time()):
             if (row := self._adopted.find_named_row(item.item_id)) is not None:
-                if any(row in library.find_relatives(*anchor[1:3]).slots for anchor in anchors[:1]):
-                    continue  # The model ranks it.
+                is_related = any(row in library.find_relatives(*anchor[1:3]).slots for anchor in anchors[:1])
+                if is_related and not item.popularity:
+                    continue  # The model ranks it. In a ranked list, a worse item would lead instead.
                 tile = self._complete_tile(self._read_row(row), position)
                 is_allowed = has_true_element(
                     placement.is_available[self._adopted.find_rows([tile.item_number])]

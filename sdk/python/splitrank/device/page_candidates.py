@@ -58,15 +58,15 @@ class PageCandidates:
         self._displayed_keys: set[bytes] = set()  # A later session does not repeat these.
 
     def add_page(self, page: ProductPage) -> None:
-        """A list without such items removes the earlier ones."""
-        items = [item for item in page.list_untaken_items() if item.popularity]
+        if not (items := [item for item in page.list_untaken_items() if item.popularity]):
+            return
         entries = [
             PageEntry(item, page, compute_item_key(item.item_id), create_record(item).tobytes())
             for item in items
         ]
         keys = [each.key for each in entries]
-        others = [each for each in self._lists if keys and [entry.key for entry in each.entries] != keys]
-        self._lists = [_PageList(page, entries), *others][: len(ANCHOR_SCALES) if keys else 0]
+        others = [each for each in self._lists if [entry.key for entry in each.entries] != keys]
+        self._lists = [_PageList(page, entries), *others][: len(ANCHOR_SCALES)]
         self._displayed_keys &= {entry.key for each in self._lists for entry in each.entries} - {*keys}
 
     def set_library(self, library_id: bytes) -> None:

@@ -27,14 +27,14 @@ export class PageCandidates {
   private lists: { page: ProductPage; entries: PageEntry[]; pool?: Pool }[] = []; // Newest first.
   private merged?: PageEntries & { pool: Pool };
 
-  /** A list without such items removes the earlier ones. */
   addPage(page: ProductPage): void {
     const entries: PageEntry[] = page.items
       .filter((item) => item.popularity)
       .map((item) => ({ item, page, hash: hashText(item.item_id), relatedness: 0 }));
+    if (entries.length === 0) return;
     const formatHashes = (list: PageEntry[]) => list.map(({ hash }) => hash).join();
     const others = this.lists.filter((each) => formatHashes(each.entries) !== formatHashes(entries));
-    this.lists = [{ page, entries }, ...others].slice(0, entries.length && MAX_ANCHOR_COUNT);
+    this.lists = [{ page, entries }, ...others].slice(0, MAX_ANCHOR_COUNT);
     this.merged = undefined;
   }
 
