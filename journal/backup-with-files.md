@@ -19,3 +19,7 @@ A backup without files has the earlier format. One with files has its summary un
 | File an earlier release's rows while they are restored, as first designed | They fitted in etcd when they were backed up, and the quota is checked first. The filer then moves them, as after an upgrade |
 
 **Measured** with `python -m benchmarks.backup --node-count 1`, for 2 GiB in files of 8 MiB on three cores of a shared machine: a copy took 2.8 s, the backup 2.8 s and the restore 5.8 s.
+
+With three etcd nodes and the command on the same three cores, 1 GiB took 1.4 s to copy, 1.6 and 2.2 s to back up, and 15.2 and 17.6 s to restore. That is 3.6 and 4.2 copies for each node, **which misses the target of 3**.
+The cores were the limit: the command used 6.9 s of CPU time, each receiving supervisor 5.8 s, etcd 8.9 s and the other processes 10 s. Nodes with their own cores were not measured.
+Untried: writing this node's copy without TLS, running the command on uvloop, and having holders read only the changed part of their list.

@@ -202,6 +202,24 @@ async def test_unreachable_file_stops_an_epoch_and_a_lost_one_ends_the_log(start
         await writer.read_batches(0)
 
 
+@pytest.mark.parametrize("lost_index", [None, 0, 1, 2])
+async def test_resume_keeps_the_uploads_only_if_no_file_is_lost(start_log, lost_index):
+    writer = await start_log()
+    await writer.file_all_segments(TWO_BATCH_BYTES)
+    parent = replace(await read_latest_record(writer.log.store), log_ends=(6,), upload_counts=(12,))
+    if lost_index is not None:
+        writer.harness.list_file_copies()[lost_index].unlink()
+        await writer.log.delete_lost_files()  # As by an attempt that was then interrupted.
+    for epoch in (100, 101):
+        head = await writer.log.start_epoch(epoch, parent, keeps_uploads=True)
+        is_kept = lost_index is None
+        assert (head.sequence, head.deleted_sequence, head.expiry_floor < 100) == (
+            6,
+            0 if is_kept else 6,
+            is_kept,
+        )
+
+
 async def test_erasure_fails_on_a_lost_file_until_its_uploads_have_expired(start_log):
     writer = await start_log()
     await writer.file_all_segments(TWO_BATCH_BYTES)
