@@ -161,16 +161,23 @@ class Operator:
         async with self.run_command(action, _join_names(item_ids)) as (_, catalog, _):
             return await catalog.set_recalls(item_ids, is_recalled=is_recalled)
 
-    async def import_orders(self, orders: Sequences) -> RelationCounts:
-        return await self._import_sequences("orders", orders)
+    async def import_orders(self, orders: Sequences, *, is_append: bool = False) -> RelationCounts:
+        return await self._import_sequences("orders", orders, is_append)
 
-    async def import_views(self, views: Sequences) -> RelationCounts:
-        return await self._import_sequences("views", views)
+    async def import_views(self, views: Sequences, *, is_append: bool = False) -> RelationCounts:
+        return await self._import_sequences("views", views, is_append)
 
-    async def _import_sequences(self, source: Source, rows: Sequences) -> RelationCounts:
+    async def _import_sequences(self, source: Source, rows: Sequences, is_append: bool) -> RelationCounts:
         """While `accepts_fitted_weights` holds, the import also publishes weights that are fitted to it."""
-        async with self.run_command(f"catalog import-{source}") as (stores, catalog, _):
-            counts = await catalog.import_sequences(source, rows)
+        async with self.run_command(f"catalog import-{source}", "--append" * is_append) as (
+            stores,
+            catalog,
+            _,
+        ):
+            revision = (await catalog.load_view())[1].get_max_revision(HELD_OUT)
+            counts = await catalog.import_sequences(source, rows, is_append=is_append)
+            if (await catalog.load_view())[1].get_max_revision(HELD_OUT) == revision:  # Most appends.
+                return counts
             latest, view = await self._refresh_validation_set(stores, catalog)
             if not await releases.accepts_fitted_weights(stores.control, latest):
                 return counts

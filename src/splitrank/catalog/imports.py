@@ -156,10 +156,18 @@ class Importer:
             head = await self._committer.update_head(partial(self._builder.append_revision, segment=marker))
         return differences.create_result(head.revision)
 
-    async def import_sequences(self, source: Source, rows: Sequences) -> RelationCounts:
+    async def import_sequences(
+        self, source: Source, rows: Sequences, *, is_append: bool = False
+    ) -> RelationCounts:
         """Commit the sequences together with the libraries and the related items that follow from them."""
+        if is_append:  # The stored pairs of an item that has returned must have its number.
+            await self._planner.renumber_relations()
         async with self._rebuilder.start_rebuild() as base:
-            segment, counts = await asyncio.to_thread(index_sequences, source, rows, base.view, base.entries)
+            segment, counts = await asyncio.to_thread(
+                index_sequences, source, rows, base.view, base.entries, is_append
+            )
+            if counts.is_repeated:
+                return counts
             delta = await asyncio.to_thread(SequenceDelta, base.view, source, segment)
 
             async def append_delta(head: CatalogHead, later: Mapping[str, SourceEntry]) -> CatalogHead:

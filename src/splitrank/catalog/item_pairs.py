@@ -28,7 +28,7 @@ class Pairs(NamedTuple):
     targets: IndexArray
     weights: NDArray[np.floating]
 
-    def select_pairs(self, selection: IndexArray | MaskArray) -> "Pairs":
+    def select_pairs(self, selection: IndexArray | MaskArray | slice) -> "Pairs":
         return Pairs(self.sources[selection], self.targets[selection], self.weights[selection])
 
     def select_best(self, scores: NDArray[np.floating], count: int) -> "Pairs":
@@ -69,23 +69,33 @@ def score_pairs(pairs: Pairs, sequence_counts: NDArray[np.number]) -> NDArray[np
     return np.asarray(pairs.weights / (source_counts**0.5 * target_counts**_TARGET_EXPONENT))
 
 
-def count_pairs(sequences: IndexArray, items: IndexArray, is_held: MaskArray, max_count: int) -> Pairs:
+def count_pairs(
+    sequences: IndexArray,
+    items: IndexArray,
+    is_held: MaskArray,
+    max_count: int,
+    earlier: tuple[Pairs, IndexArray] | None = None,
+) -> Pairs:
     """Return each item's best pairs. Two items at distance `d` in a sequence add 1 / `d` to their weight.
 
     The rows are in time order, without repetitions. A device can use only pairs of items that it holds,
-    so such pairs are preferred.
+    so such pairs are preferred. `earlier` has the pairs to add to, by source, and their numbers of sequences.
     """
     order = sequences.argsort(kind="stable")
     sequences, items = np.pad(sequences[order], (0, MAX_DISTANCE), constant_values=-1), items[order]
     sequence_counts = np.bincount(items, minlength=len(is_held))
     rows_by_item, row_starts = items.argsort(kind="stable"), np.append(0, sequence_counts.cumsum())
     offsets = np.delete(np.arange(-MAX_DISTANCE, MAX_DISTANCE + 1), MAX_DISTANCE)
+    earlier_pairs, earlier_counts = earlier or (join_pairs([]), np.zeros_like(sequence_counts))
+    sequence_counts += earlier_counts
     parts = []
     for batch in _split_rows(row_starts):
         rows = rows_by_item[row_starts[batch.start] : row_starts[batch.stop]]
         indexes, columns = np.nonzero(sequences[rows[:, None] + offsets] == sequences[rows, None])
         rows, distances = rows[indexes], offsets[columns]
-        pairs = sum_pairs(Pairs(items[rows], items[rows + distances], 1 / np.abs(distances)), len(is_held))
+        added = Pairs(items[rows], items[rows + distances], 1 / np.abs(distances))
+        selection = slice(*earlier_pairs.sources.searchsorted([batch.start, batch.stop]))
+        pairs = sum_pairs(join_pairs([earlier_pairs.select_pairs(selection), added]), len(is_held))
         scores = score_pairs(pairs, sequence_counts) * (1 + (is_held[pairs.sources] & is_held[pairs.targets]))
         parts.append(pairs.select_best(scores, max_count))
     return join_pairs(parts)

@@ -2,11 +2,12 @@
 
 import re
 from collections.abc import Hashable, Iterable, Mapping, Sequence
-from typing import get_args
+from typing import NamedTuple, get_args
 
 import msgspec
 import numpy as np
 
+from splitrank.catalog.appends import compute_rows_digest, index_digests, read_digests
 from splitrank.catalog.demand import compute_popularities, estimate_demand
 from splitrank.catalog.held_out import Source, hold_out_sequences
 from splitrank.catalog.identifiers import find_item_indexes
@@ -16,11 +17,22 @@ from splitrank.catalog.related_items import (
     find_library_items,
     get_sequence_counts,
     index_pairs,
+    read_pairs,
     replace_rows,
 )
 from splitrank.catalog.segments import Segment, create_table
 from splitrank.catalog.source import SourceEntry
-from splitrank.catalog.view import MAX_PAIR_COUNT, PRIORS, RELATED, RELATED_DTYPE, SUPPLIED, CatalogView
+from splitrank.catalog.view import (
+    HELD_OUT,
+    MAX_PAIR_COUNT,
+    PAIRS,
+    PRIORS,
+    RELATED,
+    RELATED_DTYPE,
+    SINGLE_KEY,
+    SUPPLIED,
+    CatalogView,
+)
 from splitrank.model.arrays import IndexArray
 from splitrank.protocol.tables import MAX_RELATED_COUNT
 from splitrank.tables.related_items import RelatedTable
@@ -37,6 +49,7 @@ class RelationCounts(msgspec.Struct, frozen=True):
     unknown_count: int  # Distinct identifiers that are not in the catalog, and were skipped.
     unknown_item_ids: list[str]  # The first of them.
     fitted_version: int | None = None  # If the import has published weights.
+    is_repeated: bool = False  # The rows of an append were already counted, so nothing changed.
 
 
 def _find_numbers(stored: Mapping[str, SourceEntry], item_ids: Iterable[str]) -> dict[str, int | None]:
@@ -59,10 +72,14 @@ def _count_relations(item_count: int, numbers_by_id: Mapping[str, int | None]) -
     return RelationCounts(item_count, len(unknown_ids), unknown_ids[:_MAX_REPORTED_ID_COUNT])
 
 
-def _number_rows(
-    source: Source, rows: Sequences, stored: Mapping[str, SourceEntry]
-) -> tuple[IndexArray, IndexArray, dict[str, int | None]]:
-    """Return the sequence index and the item number of each distinct known row, and the items' numbers."""
+class _NumberedRows(NamedTuple):
+    sequences: IndexArray  # Of each distinct row of a known item.
+    numbers: IndexArray
+    numbers_by_id: dict[str, int | None]
+    digest: bytes
+
+
+def _number_rows(source: Source, rows: Sequences, stored: Mapping[str, SourceEntry]) -> _NumberedRows:
     sequence_indexes: dict[Hashable, int] = {}
     id_indexes: dict[str, int] = {}
     keys = np.fromiter(
@@ -79,18 +96,30 @@ def _number_rows(
     numbers = np.array([-1 if each is None else each for each in numbers_by_id.values()])[keys & 0xFFFFFFFF]
     sequences, numbers = keys[numbers >= 0] >> 32, numbers[numbers >= 0]
     first_rows = np.sort(np.unique(sequences << 32 | numbers, return_index=True)[1])
-    return sequences[first_rows], numbers[first_rows], numbers_by_id
+    digest = compute_rows_digest(sequence_indexes, id_indexes, keys)
+    return _NumberedRows(sequences[first_rows], numbers[first_rows], numbers_by_id, digest)
 
 
 def index_sequences(
-    source: Source, rows: Sequences, view: CatalogView, stored: Mapping[str, SourceEntry]
+    source: Source,
+    rows: Sequences,
+    view: CatalogView,
+    stored: Mapping[str, SourceEntry],
+    is_append: bool = False,
 ) -> tuple[Segment, RelationCounts]:
-    """Replace the pairs of `source`, and the popularity of items without a sales rank."""
-    sequences, numbers, numbers_by_id = _number_rows(source, rows, stored)
+    """Replace or add to the pairs of `source`, and set the popularity of items without a sales rank."""
+    sequences, numbers, numbers_by_id, digest = _number_rows(source, rows, stored)
+    if digest in (digests := read_digests(view, source) if is_append else []):
+        return {}, RelationCounts(0, 0, [], is_repeated=True)
     segment, is_kept = hold_out_sequences(source, sequences, numbers)
+    if is_append and (is_kept.all() or view.get_chain(HELD_OUT + source).get_contents(SINGLE_KEY)[0]):
+        segment, is_kept = {}, np.ones_like(is_kept)
+    segment |= index_digests(source, [*digests, digest])
     item_numbers = np.sort(np.array([entry.item_number for entry in stored.values()], np.uint32))
     items = item_numbers.searchsorted(numbers[is_kept].astype(np.uint32))
     counts = np.bincount(items, minlength=len(item_numbers))
+    earlier_pairs, earlier_counts = read_pairs(view, item_numbers, [source] * is_append)
+    counts += earlier_counts
     other_counts = (
         get_sequence_counts(view, each, item_numbers) for each in get_args(Source) if each != source
     )
@@ -106,8 +135,11 @@ def index_sequences(
     # The libraries will be planned again, and will then hold about these items.
     held_count = np.count_nonzero(find_library_items(view, item_numbers))
     is_held = records["popularity"] >= np.sort(records["popularity"])[-held_count]
-    pairs = count_pairs(sequences[is_kept], items, is_held, MAX_PAIR_COUNT)
+    pairs = count_pairs(sequences[is_kept], items, is_held, MAX_PAIR_COUNT, (earlier_pairs, earlier_counts))
     segment |= index_pairs(view, source, item_numbers, counts, pairs)
+    if is_append:  # The rows of removed items wait for their return.
+        table = segment[PAIRS + source]
+        segment[PAIRS + source] = table.select_rows(np.isin(table.keys, item_numbers))
     return segment, _count_relations(len(np.unique(pairs.sources)), numbers_by_id)
 
 

@@ -57,7 +57,7 @@ class Planner:
 
     async def relate_items(self, *, is_exact: bool = False) -> CatalogHead:
         """See `related_items.relate_items`."""
-        await self._renumber_relations()
+        await self.renumber_relations()
         base_head, base_view = await self._rebuilder.load_view()
         segment = await asyncio.to_thread(relate_items, base_view, PENDING_REVISION, is_exact=is_exact)
         if segment:
@@ -65,7 +65,7 @@ class Planner:
         head = await self._append_segment(base_head, base_view, segment, (PAIRS,))
         return head or (await self._committer.require_head())[1]
 
-    async def _renumber_relations(self) -> None:
+    async def renumber_relations(self) -> None:
         """It is a rebuild, because an import of relations writes only the rows that differ from its base."""
 
         async def append_rows(head: CatalogHead, _: object) -> CatalogHead:

@@ -4,6 +4,7 @@ An import stores its own pairs, so that it can be replaced without the other. Ti
 the libraries, because a device cannot show another item; that cost does not grow with the catalog.
 """
 
+from collections.abc import Iterable
 from typing import get_args
 
 import numpy as np
@@ -85,7 +86,7 @@ def estimate_related_counts(view: CatalogView, item_numbers: ItemNumbers) -> Ind
     sample = view.get_chain(ITEMS).get_contents(item_numbers[:: 1 + len(item_numbers) // _TITLE_SAMPLE_SIZE])
     if any(decode_display(content, view.display_dictionary).title for content in sample):
         return np.full(len(item_numbers), MAX_RELATED_COUNT)
-    sources = _read_pairs(view, item_numbers)[0].sources
+    sources = read_pairs(view, item_numbers)[0].sources
     return np.minimum(np.bincount(sources, minlength=len(item_numbers)), MAX_RELATED_COUNT)
 
 
@@ -132,7 +133,7 @@ def relate_items(view: CatalogView, revision: int, *, is_exact: bool = False) ->
     view = CatalogView([*view.segments, segment])
     item_numbers = view.list_item_numbers()
     is_held = find_library_items(view, item_numbers)
-    stored_pairs, sequence_counts = _read_pairs(view, item_numbers)
+    stored_pairs, sequence_counts = read_pairs(view, item_numbers)
     title_pairs = _score_titles(view, item_numbers, is_held)
     parts = [stored_pairs._replace(weights=score_pairs(stored_pairs, sequence_counts))]
     if (
@@ -170,7 +171,7 @@ def _find_complements(view: CatalogView, item_numbers: ItemNumbers, is_held: Mas
 
     They keep their entries in a row, because complementary tiles need them, and views would displace them.
     """
-    pairs, sequence_counts = _read_pairs(view, item_numbers, ("orders",))
+    pairs, sequence_counts = read_pairs(view, item_numbers, ("orders",))
     pairs = pairs.select_pairs(
         is_held[pairs.sources] & is_held[pairs.targets] & (pairs.weights >= _MIN_COMPLEMENT_WEIGHT)
     )
@@ -207,10 +208,10 @@ def _locate_cells(indexes: IndexArray, pairs: Pairs) -> tuple[IndexArray, IndexA
     return indexes.searchsorted(sources), np.arange(len(sources)) - sources.searchsorted(sources)
 
 
-def _read_pairs(
-    view: CatalogView, item_numbers: ItemNumbers, sources: tuple[Source, ...] = get_args(Source)
+def read_pairs(
+    view: CatalogView, item_numbers: ItemNumbers, sources: Iterable[Source] = get_args(Source)
 ) -> tuple[Pairs, IndexArray]:
-    """Return the pairs of `sources`, and each item's number of sequences."""
+    """Return the pairs of `sources`, each sorted by its source item, and each item's number of sequences."""
     parts, sequence_counts = [], np.zeros(len(item_numbers), np.intp)
     for source in sources:
         chain = view.get_chain(PAIRS + source)

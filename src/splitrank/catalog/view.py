@@ -44,6 +44,7 @@ DICTIONARY = "dictionary"  # One row, whose content is the display dictionary.
 HELD_OUT = "held_out/"  # One row for each source, whose content is its held-out sequences.
 # One row, which `compact_segments` writes. Its key is no item's, so a compaction of release 0.4.0 deletes it.
 COMPACTION = "compaction"
+APPENDS = "appends/"  # Likewise, with the digests of appends.py.
 SINGLE_KEY = np.zeros(1, np.uint32)
 
 
@@ -307,7 +308,9 @@ def compact_segments(segments: Sequence[Segment], feature_spaces: Collection[byt
             is_kept[others[order[-MAX_EARLIER_WITHDRAWAL_COUNT:]]] = True
             dropped_revision = max(dropped_revision, int(revisions[~is_kept].max(initial=0)))
             merged[name] = table.select_rows(is_kept)
-        elif name != PAIRS and not name.startswith((PLANS, RETIREMENTS, PAGES, DICTIONARY, HELD_OUT)):
+        elif name != PAIRS and not name.startswith(
+            (PLANS, RETIREMENTS, PAGES, DICTIONARY, HELD_OUT, APPENDS)
+        ):
             merged[name] = table.select_rows(np.isin(table.keys, stored_numbers))
     row = np.array([(view.get_max_revision(""), dropped_revision)], COMPACTION_DTYPE)
     return merged | {COMPACTION: create_table(np.array([NO_ITEM_NUMBER], np.uint32), row)}

@@ -66,6 +66,10 @@ SimilarIdsOption = Annotated[
     bool,
     typer.Option("--allow-similar-ids", help="Accept a new identifier such as 123 beside a stored 00123."),
 ]
+AppendOption = Annotated[
+    bool,
+    typer.Option("--append", help="Add to the earlier files, which must lack these rows. Safe to repeat."),
+]
 
 _SAMPLE_SIZE = 10
 _SAMPLE_COLUMNS = ("item_id", "title", "category", "brand", "price")
@@ -315,7 +319,7 @@ def remove_items(
 ) -> None:
     """Remove items until a file or a change adds them again. For a lasting removal, see `catalog recall`.
 
-    A variant's SKU removes that variant, and its product only with the last one.
+    A variant's SKU removes that variant, and hides its product only with the last one.
 
     Example: splitrank catalog remove sku-1 sku-2
     """
@@ -402,8 +406,12 @@ def show_items(item_ids: list[str], config: ConfigOption = DEFAULT_CONFIG_PATH) 
         error_console.print(f"warning: the catalog lacks {_describe_ids(unknown_item_ids)}")
 
 
-def _print_relation_counts(counts: "RelationCounts") -> None:
-    console.print(f"{counts.item_count} items have related items from this file.")
+def _print_relation_counts(counts: "RelationCounts", *, is_append: bool = False) -> None:
+    if counts.is_repeated:
+        console.print("Nothing changed: these rows have already been counted.")
+        return
+    source = "this file and the earlier ones" if is_append else "this file"
+    console.print(f"{counts.item_count} items have related items from {source}.")
     if counts.fitted_version:
         console.print(f"Published version {counts.fitted_version}, whose weights are fitted to this shop.")
     if counts.unknown_count:
@@ -418,6 +426,7 @@ def import_orders(
     path: Annotated[
         Path, typer.Argument(help="One row for each purchase: item_id, and user_id or order_id.")
     ],
+    is_append: AppendOption = False,
     columns: ColumnsOption = None,
     valid_statuses: ValidStatusesOption = None,
     void_statuses: VoidStatusesOption = None,
@@ -438,7 +447,8 @@ def import_orders(
         report_warning=print_warning,
     )
     orders = read_purchases(path, options)
-    _print_relation_counts(run_operator(config, lambda operator: operator.import_orders(orders)))
+    counts = run_operator(config, lambda operator: operator.import_orders(orders, is_append=is_append))
+    _print_relation_counts(counts, is_append=is_append)
 
 
 @app.command("import-views")
@@ -446,6 +456,7 @@ def import_views(
     path: Annotated[
         Path, typer.Argument(help="One row for each product view: item_id, and session_id or visitor_id.")
     ],
+    is_append: AppendOption = False,
     columns: ColumnsOption = None,
     view_events: Annotated[
         list[str] | None, typer.Option("--view-event", help="An event value that means a view. Repeatable.")
@@ -473,8 +484,8 @@ def import_views(
         report_progress("Reading", 0)
         views = read_views(path, options)
         report_progress("Relating the items", 0)
-        counts = run_operator(config, lambda operator: operator.import_views(views))
-    _print_relation_counts(counts)
+        counts = run_operator(config, lambda operator: operator.import_views(views, is_append=is_append))
+    _print_relation_counts(counts, is_append=is_append)
 
 
 @app.command("import-related")
