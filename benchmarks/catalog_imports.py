@@ -9,9 +9,10 @@ import csv
 import gzip
 import os
 import tempfile
+import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from operator import attrgetter
 from pathlib import Path
 
@@ -20,8 +21,10 @@ import psutil
 
 from benchmarks.serving.cluster import FIRST_ITEM_ID, ITEM_FIELDS, create_catalog
 from splitrank.catalog.patches import ItemPatch
-from splitrank.catalog.readers.files import read_catalog
+from splitrank.catalog.readers.file_imports import ImportChecks, read_import
+from splitrank.catalog.readers.options import CatalogOptions
 from splitrank.catalog.writer import CatalogWriter
+from splitrank.runtime.workers import start_processes
 from splitrank.store.sqlite import SqliteStore
 
 
@@ -40,13 +43,35 @@ def write_catalog(path: Path, item_count: int, region_count: int, has_distinct_p
                 writer.writerow([*get_fields(item), *(f"{each:.2f}" for each in float(item.price) * factors)])
 
 
+def measure_memory() -> int:
+    """Return the bytes of all processes, without mapped files, which the kernel can evict."""
+    sizes = []
+    for process in (psutil.Process(), *psutil.Process().children()):
+        with suppress(psutil.NoSuchProcess):
+            memory = process.memory_info()
+            sizes.append(memory.rss - memory.shared)
+    return sum(sizes)
+
+
+def report_progress(stage: str, _fraction: float) -> None:
+    print(f"  {time.strftime('%X')} {stage}: {measure_memory() >> 20} MiB", flush=True)
+
+
 @contextmanager
 def measure_stage(name: str) -> Iterator[None]:
     start_time, start_cpu_time = time.monotonic(), sum(os.times()[:4])
+    sizes, has_ended = [measure_memory()], threading.Event()
+
+    def sample_memory() -> None:
+        while not has_ended.wait(0.1):
+            sizes.append(measure_memory())
+
+    threading.Thread(target=sample_memory, daemon=True).start()
     yield
+    has_ended.set()
     print(
         f"{name}: {time.monotonic() - start_time:.2f} s, {sum(os.times()[:4]) - start_cpu_time:.2f} CPU s,"
-        f" {psutil.Process().memory_info().rss >> 20} MiB resident",
+        f" at most {max(sizes) >> 20} MiB",
         flush=True,
     )
 
@@ -55,11 +80,11 @@ async def measure_catalog(directory: Path, path: Path, item_count: int, has_regi
     store = SqliteStore(directory / "store.sqlite3")
     writer = CatalogWriter(store, directory / "cache")
     for name in ("first import", "unchanged import"):
-        with measure_stage(f"{name}, reading"):
-            file = read_catalog(path)
-        with measure_stage(f"{name}, storing"):
-            await writer.import_items(file.items, create_patch=file.create_import_patch)
-        del file
+        with measure_stage(name), start_processes(directory) as workers:
+            source = read_import(path, CatalogOptions(), ImportChecks(), workers, print)
+            report_progress("Read", 0)
+            await writer.import_items(source, report_progress)
+            del source
 
     def create_sale(index: int) -> ItemPatch:
         sale = {"sale_price": "0.50"}

@@ -17,6 +17,7 @@ from fixtures.waiting import wait_until
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.changes import ChangeWriter
 from splitrank.catalog.head import HEAD_KEY, encode_head, read_head
+from splitrank.catalog.import_sources import ItemList
 from splitrank.catalog.item import Offer, Variant
 from splitrank.catalog.maintenance import GarbageCollector
 from splitrank.catalog.patches import ItemPatch
@@ -170,7 +171,7 @@ async def test_items_variants_and_offers_of_a_file_expire_at_their_dates(tmp_pat
     first_date = 3_786_998_400  # The end of 2090-01-01.
     async with open_catalog(tmp_path, create_items(1)) as catalog:
         file, client = read_catalog(path), IndexClient(region="DE")
-        await catalog.writer.import_items(file.items, create_patch=file.create_import_patch)
+        await catalog.writer.import_items(ItemList(file.items, file.create_import_patch))
         for unix_time, expected_ids in [
             (first_date - 1, {"ticket", "lasting", "shirt"}),
             (first_date, {"shirt"}),
@@ -214,7 +215,7 @@ async def test_device_gets_the_cheapest_variant_after_a_sale_ends(tmp_path):
     path.write_text(f"id,sku,title,price,sale_price,sale_end\na,S,A,100,40,{sale_end}\na,M,A,60,,\n")
     async with open_catalog(tmp_path, create_items(1)) as catalog:
         file = read_catalog(path)
-        await catalog.writer.import_items(file.items, create_patch=file.create_import_patch)
+        await catalog.writer.import_items(ItemList(file.items, file.create_import_patch))
         for unix_time, expected in [(sale_end - 1, "40"), (sale_end, "60"), (sale_end - 1, "40")]:
             with override_clock(get_unix_time=partial(float, unix_time)):
                 await catalog.writer.expire_items()
@@ -240,11 +241,11 @@ async def test_import_replays_an_update_of_one_variant(tmp_path):
 
     file = read_file("id,sku,title,price,stock\na,S,A,40 EUR,1\na,M,A,60 EUR,1\n")
     async with open_catalog(tmp_path, create_items(1)) as catalog:
-        await catalog.writer.import_items(file.items, create_patch=file.create_import_patch)
+        await catalog.writer.import_items(ItemList(file.items, file.create_import_patch))
         async with catalog.writer.start_import():
             await catalog.writer.apply_changes(read_file("id,sku,stock\na,S,0\n").create_patches(), [])
             file = read_file("id,sku,title,price,stock\na,S,A,41 EUR,1\na,M,A,61 EUR,1\n")
-            await catalog.writer.import_items(file.items, create_patch=file.create_import_patch)
+            await catalog.writer.import_items(ItemList(file.items, file.create_import_patch))
         assert (await catalog.get_served_items())["a"].offer.price == "61"
 
 

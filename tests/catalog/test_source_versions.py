@@ -14,6 +14,7 @@ from fixtures.seeds import list_seeds
 from splitrank.admin.catalog_api import CatalogChangesBody
 from splitrank.catalog.differences import StoredItems, create_change, list_operations, resolve_batch
 from splitrank.catalog.head import EPOCH_SHIFT, HEAD_KEY, encode_head, read_head
+from splitrank.catalog.import_sources import ItemList
 from splitrank.catalog.item import CatalogError, CatalogItem, get_current_price
 from splitrank.catalog.maintenance import GarbageCollector
 from splitrank.catalog.patches import ItemPatch, VariantMode
@@ -182,7 +183,7 @@ def import_shop(writer, shop, report_progress=None, **options):
     patches = shop.export_patches()
     items = [CatalogItem(key, "Listed") for key, each in shop.products.items() if each["title"]]
     return writer.import_items(
-        items, report_progress, create_patch=lambda item, _: patches[item.item_id], **options
+        ItemList(items, lambda item, _: patches[item.item_id]), report_progress, **options
     )
 
 

@@ -19,11 +19,9 @@ from splitrank.admin.status import ClusterStatus, StatusReader
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.blobs import get_cache_directory
 from splitrank.catalog.differences import Change, ChangeResult, RecallResult, create_change, list_operations
-from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.head import read_served_space, read_space_condition
 from splitrank.catalog.held_out import Source, build_validation_set, refresh_validation_set
-from splitrank.catalog.imported_files import CreatePatch
-from splitrank.catalog.imports import CheckDifferences
+from splitrank.catalog.import_sources import ImportSource, ItemList
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.orders import RelatedItems, RelationCounts, Sequences
 from splitrank.catalog.patches import Upsert
@@ -99,29 +97,22 @@ class Operator:
 
     async def import_catalog(
         self,
-        items: list[CatalogItem],
+        items: list[CatalogItem] | ImportSource,
         report_progress: ProgressCallback | None = None,
         *,
-        create_patch: CreatePatch | None = None,
         check_replacement: Callable[[int], None] | None = None,
-        check_differences: CheckDifferences | None = None,
         may_start_cluster: bool = True,
-        file_layout: FileLayout | None = None,
         source_version: int | None = None,
     ) -> ChangeResult:
         """See `Importer.import_items`. With `may_start_cluster`, a first import publishes version 1."""
-        async with self.run_command("catalog import", f"{len(items)} items") as (stores, catalog, _):
+        source = items if isinstance(items, ImportSource) else ItemList(items)
+        async with self.run_command("catalog import", source.size_text) as (stores, catalog, _):
             await require_restored_store(self.config, stores.control, may_start_cluster=may_start_cluster)
             result = await catalog.import_items(
-                items,
-                report_progress,
-                create_patch=create_patch,
-                check_replacement=check_replacement,
-                check_differences=check_differences,
-                source_version=source_version,
+                source, report_progress, check_replacement=check_replacement, source_version=source_version
             )
-            if file_layout:
-                await catalog.set_file_layout(file_layout)
+            if source.file_layout:
+                await catalog.set_file_layout(source.file_layout)
             feature_space = (await _require_summary(catalog)).feature_spaces[0]
             if not await self.get_latest_version():  # Devices may hold an erased cluster's switch revision.
                 await update_controls(stores.control)

@@ -34,7 +34,7 @@ from splitrank.catalog.identifiers import normalize_sku
 from splitrank.catalog.item import CatalogBusyError, CatalogError, CatalogItem
 from splitrank.catalog.journal import Journal, keep_imports
 from splitrank.catalog.patches import Upsert
-from splitrank.catalog.prepared import prepare_delta
+from splitrank.catalog.prepared import encode_delta, upload_delta
 from splitrank.catalog.products.upserts import may_unlist_variants
 from splitrank.catalog.rebuilds import RebuildBase, Rebuilder, is_rebuilt
 from splitrank.catalog.recalls import ItemFinder
@@ -330,8 +330,9 @@ class ChangeWriter:
         names = await asyncio.to_thread(_list_names, changes, stored.entries)
         unknown_skus = frozenset(map(normalize_sku, item_ids - stored.entries.keys()))
         recalled = await asyncio.to_thread(_list_recalled_entries, outcomes)
-        base = RebuildBase(base_head, view, dict(stored.entries))
-        delta = await prepare_delta(self._store, builder, base, entries)
+        encoders = await builder.load_encoders(base_head)
+        encoded = await asyncio.to_thread(encode_delta, base_head, view, encoders, stored.entries, entries)
+        delta = await upload_delta(builder, view, encoded)
 
         async def append_delta(head: CatalogHead) -> CatalogHead:
             if is_rebuilt(base_head, head):
@@ -369,7 +370,9 @@ class ChangeWriter:
             conflicts = {key: final[key].item if key in final else None for key in sorted(conflict_ids)}
             if entries or changed:
                 head = await builder.bind_recalls(head, recalled)
-                head = _mark_refreshes(await delta.append_revision(head, current, conflicts), accepted)
+                head = _mark_refreshes(
+                    await delta.append_revision(head, stored.entries, current, conflicts), accepted
+                )
             head = await builder.append_histories(head, (histories | changed_histories).values())
             return await self._journal.append_changes(head, accepted, base_rules.unix_time)
 

@@ -180,9 +180,13 @@ class Differences:
         )
 
 
-def number_items(items: Sequence[CatalogItem], first_number: int) -> list[SourceEntry]:
-    if first_number + len(items) > _MAX_ITEM_NUMBER:
+def check_item_numbers(next_number: int) -> None:
+    if next_number > _MAX_ITEM_NUMBER:
         raise CatalogError(f"a cluster numbers at most {_MAX_ITEM_NUMBER} items in its lifetime")
+
+
+def number_items(items: Sequence[CatalogItem], first_number: int) -> list[SourceEntry]:
+    check_item_numbers(first_number + len(items))
     ordered = sorted(items, key=compute_numbering_key)
     return [SourceEntry(item.item_id, number, item) for number, item in enumerate(ordered, first_number)]
 

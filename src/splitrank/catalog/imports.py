@@ -1,7 +1,6 @@
 """Imports: replacing the whole catalog, its order history, its view log or its related items."""
 
 import asyncio
-import dataclasses
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager
 from contextvars import ContextVar
@@ -12,13 +11,20 @@ from msgspec.structs import replace
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.differences import (
     ChangeResult,
-    Differences,
-    StoredItems,
-    count_listing_changes,
 )
 from splitrank.catalog.head import FORMAT_VERSION, CatalogHead, commit_head, raise_format, read_head
 from splitrank.catalog.held_out import Source, invalidate_validation_set
-from splitrank.catalog.imported_files import CreatePatch, ImportedFile, LaterChanges, PreparedImport
+from splitrank.catalog.histories import Histories
+from splitrank.catalog.import_parts import (
+    ComparedPart,
+    ImportBase,
+    encode_parts,
+    join_results,
+    sample_added_items,
+)
+from splitrank.catalog.import_sources import ImportSource, ItemList
+from splitrank.catalog.imported_files import LaterChanges, PreparedImport
+from splitrank.catalog.indexing import create_empty_index, index_dictionary
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.journal import Journal, cancel_earlier_imports, get_import_number
 from splitrank.catalog.orders import (
@@ -29,9 +35,8 @@ from splitrank.catalog.orders import (
     index_sequences,
 )
 from splitrank.catalog.planner import Planner
-from splitrank.catalog.prepared import prepare_delta
+from splitrank.catalog.prepared import EncodedDelta, upload_delta
 from splitrank.catalog.rebuilds import (
-    RebuildBase,
     Rebuilder,
     ReportProgress,
     exclude_priors,
@@ -39,22 +44,19 @@ from splitrank.catalog.rebuilds import (
     ignore_progress,
 )
 from splitrank.catalog.revisions import RevisionBuilder
-from splitrank.catalog.rules import ChangeRules, has_description
+from splitrank.catalog.rules import ChangeRules
 from splitrank.catalog.segments import (
     Segment,
 )
 from splitrank.catalog.sequence_delta import SequenceDelta
-from splitrank.catalog.source import SourceEntry
+from splitrank.catalog.source import SourceEntry, SourceTable
 from splitrank.catalog.source_versions import check_source_version
-from splitrank.catalog.validation import check_unique_ids
 from splitrank.catalog.view import CatalogView
 from splitrank.store.interface import Store
 
 _MAX_NEW_FRACTION = 1 / 3  # An import that adds more is a new catalog, whose items do not count as new.
 _MAX_UNVALIDATED_FRACTION = 0.1  # An import that changes more of the items replaces the validation set.
 _LATE_FIRST_IMPORT = "another import finished first; repeat this one to replace its items"
-
-CheckDifferences = Callable[[Mapping[str, SourceEntry], Differences], None]  # With the stored entries.
 
 _is_first_import: ContextVar[bool] = ContextVar("is_first_import", default=False)
 
@@ -94,67 +96,58 @@ class Importer:
 
     async def import_items(
         self,
-        items: Sequence[CatalogItem],
+        items: Sequence[CatalogItem] | ImportSource,
         report_progress: ReportProgress | None = None,
         *,
-        create_patch: CreatePatch | None = None,
         check_replacement: Callable[[int], None] | None = None,
-        check_differences: CheckDifferences | None = None,
         source_version: int | None = None,
     ) -> ChangeResult:
         """Make `items` the whole catalog. Only the first import builds a feature space.
 
-        With `create_patch`, a stored item keeps the fields that its patch lacks. `check_replacement` gets the
-        item count of the catalog that would be replaced, and may raise. So may `check_differences`, which is
-        also called for the first import. Changes that are committed during the import take precedence over
-        it, and it fails if an import that began later finishes first. With `source_version`, `items` hold
-        all changes up to that version, and those with a higher one take precedence.
+        `check_replacement` gets the item count of the catalog that would be replaced, and may raise. Changes
+        that are committed during the import take precedence over it, and it fails if an import that began
+        later finishes first. With `source_version`, `items` hold all changes up to that version, and those
+        with a higher one take precedence.
         """
         check_source_version(source_version)
-        file = ImportedFile(items=items, create_patch=create_patch, source_version=source_version)
+        source = items if isinstance(items, ImportSource) else ItemList(items)
         report_progress = report_progress or ignore_progress
-        if not any(item.is_listed for item in items):
-            raise CatalogError("a catalog must have at least 1 item that is available, got 0")
         report_progress("Checking items", 0.0)
-        await asyncio.to_thread(check_unique_ids, (item.item_id for item in items))
+        await asyncio.to_thread(source.check_items)
         if await read_head(self._store) is None:
             async with self._rebuilder.hold_rebuild_lease():
                 if await read_head(self._store) is None:
-                    return await self._import_first_items(file, check_differences, report_progress)
+                    return await self._import_first_items(source, source_version, report_progress)
         if _is_first_import.get():
             raise CatalogError(_LATE_FIRST_IMPORT)
         report_progress("Comparing with the live catalog", 0.0)
         await self._rebuilder.migrate()
-        async with self._journal.register_import(), self._rebuilder.start_rebuild() as base:
+        tables: list[SourceTable] = []
+        async with self._journal.register_import(), self._rebuilder.read_catalog(tables.extend) as state:
+            base_head, base_view = state
             if check_replacement:
-                check_replacement(base.head.item_count)
-            rules = await self._builder.load_rules(base.head, may_raise_format=True)
-            if source_version is not None and file.min_source_version < base.head.min_source_version:
-                raise CatalogError(
-                    f"source_version {source_version} is below {base.head.min_source_version - 1}, that of an"
-                    " earlier import; import a current file, or run `splitrank catalog reset-source-versions`"
-                )
-            file = dataclasses.replace(file, number=get_import_number(base.head))
-            stored = StoredItems(base.entries, await self._builder.load_histories(base.head))
-            differences = await asyncio.to_thread(file.resolve_items, stored, rules)
-            if (unknown_ids := differences.unknown_item_ids) and not any(map(has_description, items)):
+                check_replacement(base_head.item_count)
+            base = await self._load_base(base_head, tables, source_version)
+            parts = await asyncio.to_thread(source.compare_parts, base.compare_part)
+            unknown_ids = join_results(parts, 0).unknown_item_ids
+            if unknown_ids and not any(part.has_description for part in parts):
                 raise CatalogError(
                     f"{len(unknown_ids)} new items, such as {unknown_ids[0]!r}, would be blank tiles: the "
                     "file has no title, category or image column; `splitrank catalog update` skips such items"
                 )
-            if check_differences:
-                await asyncio.to_thread(check_differences, base.entries, differences)
-            if not differences.change_count and file.min_source_version <= base.head.min_source_version:
+            await asyncio.to_thread(source.check_comparison)
+            change_count = sum(part.change_count for part in parts)
+            if not change_count and base.min_source_version <= base_head.min_source_version:
                 await self._journal.confirm_unchanged_import()
-                return differences.create_result(base.head.revision)
-            await self._import_differences(file, base, stored, rules, differences, report_progress)
+                return join_results(parts, base_head.revision)
+            await self._import_parts(source, base, parts, base_head, base_view, report_progress)
         report_progress("Planning the libraries", 0.0)
         await self._planner.plan_libraries()
         head = await self._planner.relate_items()
-        marker = invalidate_validation_set(base.view)
-        if marker and differences.change_count > _MAX_UNVALIDATED_FRACTION * base.head.item_count:
+        marker = invalidate_validation_set(base_view)
+        if marker and change_count > _MAX_UNVALIDATED_FRACTION * base_head.item_count:
             head = await self._committer.update_head(partial(self._builder.append_revision, segment=marker))
-        return differences.create_result(head.revision)
+        return join_results(parts, head.revision)
 
     async def import_sequences(
         self, source: Source, rows: Sequences, *, is_append: bool = False
@@ -195,65 +188,112 @@ class Importer:
 
         return await self._import_relations(index_table)
 
+    async def _load_base(
+        self, head: CatalogHead, tables: Sequence[SourceTable], source_version: int | None
+    ) -> ImportBase:
+        if source_version is not None and source_version + 1 < head.min_source_version:
+            raise CatalogError(
+                f"source_version {source_version} is below {head.min_source_version - 1}, that of an"
+                " earlier import; import a current file, or run `splitrank catalog reset-source-versions`"
+            )
+        return ImportBase(
+            rules=await self._builder.load_rules(head, may_raise_format=True),
+            source_version=source_version,
+            number=get_import_number(head),
+            tables=tables,
+            history_tables=await self._builder.load_history_tables(head),
+            histories=Histories({}, head.min_source_version, head.import_count),
+        )
+
     async def _import_first_items(
-        self,
-        file: ImportedFile,
-        check_differences: CheckDifferences | None,
-        report_progress: ReportProgress,
+        self, source: ImportSource, source_version: int | None, report_progress: ReportProgress
     ) -> ChangeResult:
-        rules = ChangeRules(requires_description=any(map(has_description, file.items)))
-        differences = await asyncio.to_thread(file.resolve_items, StoredItems({}), rules)
-        if check_differences:
-            await asyncio.to_thread(check_differences, {}, differences)
-        entries = await asyncio.to_thread(differences.list_entries, 0)
+        for requires_description in (True, False):  # Some shops send identifiers alone.
+            rules = ChangeRules(requires_description=requires_description)
+            base = ImportBase(rules=rules, source_version=source_version)
+            parts = await asyncio.to_thread(source.compare_parts, base.compare_part)
+            if any(part.has_description for part in parts):
+                break
+        await asyncio.to_thread(source.check_comparison)
+        sample = await asyncio.to_thread(sample_added_items, parts)
+        space, _ = await self._rebuilder.fit_space(sample, report_progress)
+        view = CatalogView([await asyncio.to_thread(create_empty_index, sample)])
+        del sample
         head = CatalogHead(
             format_version=FORMAT_VERSION,
             revision=1,
-            item_count=count_listing_changes({}, entries),
-            next_item_number=len(entries),
+            item_count=0,
+            next_item_number=sum(len(part.added_keys) for part in parts),
             source=(),
-            min_source_version=file.min_source_version,
-            spaces=((await self._rebuilder.create_space(entries, report_progress))[0],),
+            min_source_version=base.min_source_version,
+            spaces=(space,),
         )
-        if not await commit_head(
-            self._store, None, await self._rebuilder.create_snapshots(head, entries, report_progress)
-        ):
+        encoded = await self._encode_parts(source, parts, 0, head, view, report_progress)
+        head = await self._rebuilder.save_snapshots(
+            replace(head, item_count=encoded.listing_change),
+            encoded.source,
+            index_dictionary(view.display_dictionary) | encoded.segment,
+            report_progress,
+        )
+        if not await commit_head(self._store, None, head):
             raise CatalogError(_LATE_FIRST_IMPORT)
-        return differences.create_result(head.revision)
+        return join_results(parts, head.revision)
 
-    async def _import_differences(
+    async def _encode_parts(
         self,
-        file: ImportedFile,
-        base: RebuildBase,
-        stored: StoredItems,
-        base_rules: ChangeRules,
-        differences: Differences,
+        source: ImportSource,
+        parts: Sequence[ComparedPart],
+        first_number: int,
+        head: CatalogHead,
+        view: CatalogView,
+        report_progress: ReportProgress,
+    ) -> EncodedDelta:
+        encoders = await self._builder.load_encoders(head)
+
+        def encode_items() -> EncodedDelta:
+            report_progress("Encoding items", 0.0)
+            return encode_parts(source.workers, parts, first_number, head, view, encoders)
+
+        return await asyncio.to_thread(encode_items)
+
+    async def _import_parts(
+        self,
+        source: ImportSource,
+        base: ImportBase,
+        parts: Sequence[ComparedPart],
+        base_head: CatalogHead,
+        base_view: CatalogView,
         report_progress: ReportProgress,
     ) -> None:
-        added_count = len(differences.added_items)
+        builder, added_count = self._builder, sum(len(part.added_keys) for part in parts)
         first_number = await self._committer.reserve_item_numbers(added_count)
-        entries = await asyncio.to_thread(differences.list_entries, first_number)
-        delta = await prepare_delta(self._store, self._builder, base, entries, report_progress)
+        encoded = await self._encode_parts(source, parts, first_number, base_head, base_view, report_progress)
+        report_progress("Saving the catalog", 0.0)
+        delta = await upload_delta(builder, base_view, encoded)
+        histories = await asyncio.to_thread(
+            lambda: {each.item_id: each for part in parts for each in part.read_histories()}
+        )
         prepared = PreparedImport(
-            file=file, base=stored, entries=delta.entries, histories=differences.histories
+            source=source, base=base, parts=parts, table=encoded.source, histories=histories
         )
 
-        async def append_entries(head: CatalogHead, later: Mapping[str, SourceEntry]) -> CatalogHead:
-            rules = await self._builder.load_rules(head, may_raise_format=True)
+        async def append_entries(head: CatalogHead) -> CatalogHead:
+            rules = await builder.load_rules(head, may_raise_format=True)
             changes = LaterChanges(
-                later,
-                await self._builder.load_later_histories(base.head, stored.histories, head),
-                rules.recalled_item_ids ^ base_rules.recalled_item_ids,
+                await builder.load_new_entries(base_head, head),
+                await builder.load_later_histories(base_head, Histories(), head),
+                rules.recalled_item_ids ^ base.rules.recalled_item_ids,
                 await self._journal.read_entries(head),
             )
-            current, conflicts, histories = await asyncio.to_thread(prepared.replay_changes, changes, rules)
-            head = await delta.append_revision(cancel_earlier_imports(head), current, conflicts)
-            head = await self._builder.append_histories(head, histories.values())
-            if file.min_source_version > head.min_source_version:
-                head = replace(raise_format(head, FORMAT_VERSION), min_source_version=file.min_source_version)
+            replay = await asyncio.to_thread(prepared.replay_changes, changes, rules)
+            head = cancel_earlier_imports(head)
+            head = await delta.append_revision(head, replay.base, replay.current, replay.items)
+            head = await builder.append_histories(head, replay.histories.values())
+            if base.min_source_version > head.min_source_version:
+                head = replace(raise_format(head, FORMAT_VERSION), min_source_version=base.min_source_version)
             return forget_new_items(head) if added_count > _MAX_NEW_FRACTION * head.item_count else head
 
-        await self._rebuilder.commit_rebuild(base, append_entries)
+        await self._rebuilder.commit_head(base_head, append_entries)
 
     async def _import_relations(
         self,

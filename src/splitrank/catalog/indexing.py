@@ -33,10 +33,12 @@ from splitrank.catalog.view import (
     KEY_DTYPE,
     KEYS,
     OVERRIDE_DTYPE,
+    PAIRS,
     PASSED_DATES,
     PRICE_DTYPE,
     PRICES,
     PRIORS,
+    REMOVALS,
     REVISION_DTYPE,
     SCHEDULES,
     SINGLE_KEY,
@@ -53,7 +55,7 @@ from splitrank.protocol.items import (
     compute_identifier_code,
     compute_price_bucket,
 )
-from splitrank.protocol.sku_lists import FILTER_PREFIX, encode_sku_list
+from splitrank.protocol.sku_lists import encode_sku_list
 from splitrank.protocol.tables import PRIOR_DTYPE
 
 # A prior is rewritten, and so sent to devices, only once it is off by this much: a factor of 2.
@@ -117,19 +119,15 @@ def _split_entries(entries: Iterable[SourceEntry]) -> tuple[ItemNumbers, list[Ca
     return np.fromiter(items, np.uint32, len(items)), list(items.values())
 
 
-def _sample_displays(entries: Sequence[SourceEntry]) -> list[DisplayFields]:
-    items = _split_entries(entries[:: len(entries) // _DICTIONARY_SAMPLE_SIZE + 1])[1]
-    displays = map(get_display_fields, items)
-    return [
-        each._replace(sku_list="") if each.sku_list.startswith(FILTER_PREFIX) else each for each in displays
-    ]
+def _sample_displays(items: Sequence[CatalogItem]) -> list[DisplayFields]:
+    return list(map(get_display_fields, items[:: len(items) // _DICTIONARY_SAMPLE_SIZE + 1]))
 
 
 def find_better_dictionary(
     dictionary: bytes, entries: Sequence[SourceEntry], item_count: int
 ) -> bytes | None:
     """Return a dictionary for the sample `entries` if it saves enough to repay a refill of every library."""
-    sample = _sample_displays(entries)
+    sample = _sample_displays(_split_entries(entries)[1])
     held_out = sample[::8]
     del sample[::8]
     new_dictionary = create_dictionary(sample)
@@ -400,10 +398,22 @@ def _index_batch(
     return segment | index_removals([entry for _, entry in changes if entry.item is None])
 
 
+def select_input_tables(segment: Segment) -> Segment:
+    """Return the tables that `index_changes` reads."""
+    prefixes = (DICTIONARY, KEYS, PRIORS, REMOVALS, PAIRS)
+    return {name: table for name, table in segment.items() if name.startswith(prefixes)}
+
+
+def create_empty_index(sample: Sequence[CatalogItem]) -> Segment:
+    """Return the index to which a first import adds items such as `sample`."""
+    return assign_revision(index_dictionary(create_dictionary(_sample_displays(sample))), 1)
+
+
 def index_catalog(encoders: Mapping[bytes, ItemEncoder], entries: Sequence[SourceEntry]) -> Segment:
-    segment = index_dictionary(create_dictionary(_sample_displays(entries)))
-    view = CatalogView([assign_revision(segment, 1)])
-    return segment | index_changes(view, encoders, list_changes({}, entries))
+    view = CatalogView([create_empty_index(_split_entries(entries)[1])])
+    return index_dictionary(view.display_dictionary) | index_changes(
+        view, encoders, list_changes({}, entries)
+    )
 
 
 def finish_segment(view: CatalogView, segment: Segment, revision: int) -> Segment:

@@ -10,12 +10,13 @@ from contextlib import asynccontextmanager
 from functools import partial
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
 from splitrank.catalog import indexing
 from splitrank.catalog.announcements import announce_blob
-from splitrank.catalog.committer import Committer
+from splitrank.catalog.committer import BuildHead, Committer
 from splitrank.catalog.compaction import merge_chains
 from splitrank.catalog.encoder import ItemEncoder, compute_feature_space, fit_encoder, serialize_encoder
 from splitrank.catalog.head import COMMIT_LEASE_KEY, REBUILD_LEASE_KEY, CatalogHead, Space, commit_head
@@ -32,7 +33,7 @@ from splitrank.catalog.source import (
     SourceEntry,
     SourceTable,
     apply_entries,
-    encode_source,
+    create_source_table,
     merge_sources,
     sample_entries,
 )
@@ -111,7 +112,10 @@ class Rebuilder:
                 encoded, head = await self._committer.require_head()
                 if not head.index:
                     entries = apply_entries({}, (await self._builder.load_entries(head.source)).values())
-                    new_head = await self.create_snapshots(head, list(entries.values()), ignore_progress)
+                    encoders = await self._builder.load_encoders(head)
+                    source = await asyncio.to_thread(create_source_table, entries.values())
+                    segment = await asyncio.to_thread(indexing.index_catalog, encoders, [*entries.values()])
+                    new_head = await self.save_snapshots(head, source, segment, ignore_progress)
                     await commit_head(self._store, encoded, new_head)
         return head
 
@@ -149,12 +153,15 @@ class Rebuilder:
         """`build_head` also gets the entries that have changed since `base`."""
 
         async def add_later_entries(head: CatalogHead) -> CatalogHead:
-            head = _count_rebuild(base.head, head)
             return await build_head(
                 head, await self._builder.load_later_entries(base.head, base.entries, head)
             )
 
-        await self._committer.update_head(add_later_entries)
+        await self.commit_head(base.head, add_later_entries)
+
+    async def commit_head(self, base_head: CatalogHead, build_head: BuildHead) -> None:
+        """Fail if another rebuild has been committed since `base_head`."""
+        await self._committer.update_head(lambda head: build_head(_count_rebuild(base_head, head)))
 
     async def create_space(
         self, entries: Iterable[SourceEntry], report_progress: ReportProgress
@@ -171,16 +178,15 @@ class Rebuilder:
         blob = await self._blobs.put_blob(serialized)
         return Space(feature_space=compute_feature_space(serialized), encoder=blob), encoder
 
-    async def create_snapshots(
-        self, head: CatalogHead, entries: Sequence[SourceEntry], report_progress: ReportProgress
+    async def save_snapshots(
+        self, head: CatalogHead, table: SourceTable, segment: Segment, report_progress: ReportProgress
     ) -> CatalogHead:
-        encoders = await self._builder.load_encoders(head)
+        """`table` and `segment` have all items."""
 
         def encode_snapshots() -> tuple[bytes, bytes]:
-            report_progress("Encoding items", 0.0)
-            segment = indexing.index_catalog(encoders, entries)
             report_progress("Planning the libraries", 0.0)
-            return encode_source(entries), encode_segment(create_snapshot(segment, head.revision))
+            index = encode_segment(create_snapshot(segment, head.revision))
+            return msgspec.msgpack.encode(table), index
 
         source, index = await asyncio.to_thread(encode_snapshots)
         report_progress("Saving the catalog", 0.0)

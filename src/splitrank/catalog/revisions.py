@@ -30,7 +30,14 @@ from splitrank.catalog.recalls import (
 )
 from splitrank.catalog.rules import ChangeRules, has_descriptions
 from splitrank.catalog.segments import Segment, decode_segment, encode_segment, merge_segments
-from splitrank.catalog.source import SourceEntry, SourceTable, decode_source, encode_source, merge_sources
+from splitrank.catalog.source import (
+    SourceEntry,
+    SourceTable,
+    decode_source,
+    drop_equal_entries,
+    encode_source,
+    merge_sources,
+)
 from splitrank.catalog.view import RETIREMENTS, CatalogView
 from splitrank.store.interface import Store
 
@@ -67,11 +74,14 @@ def upgrade_format(head: CatalogHead, entries: Iterable[SourceEntry]) -> Catalog
     return raise_format(head, RELEASE_0_3_FORMAT_VERSION) if needs_format_5 else head
 
 
-def mark_withdrawals(head: CatalogHead, entries: Iterable[SourceEntry]) -> CatalogHead:
-    """`entries` belong to the revision after `head`."""
+def has_withdrawal(entries: Iterable[SourceEntry]) -> bool:
     items = (entry.item for entry in entries)
-    has_withdrawal = any(item is None or item.is_recalled or not item.has_listed_variant for item in items)
-    return replace(head, withdrawal_revision=head.revision + 1) if has_withdrawal else head
+    return any(item is None or item.is_recalled or not item.has_listed_variant for item in items)
+
+
+def mark_withdrawal(head: CatalogHead, is_withdrawal: bool) -> CatalogHead:
+    """`is_withdrawal` describes the revision after `head`."""
+    return replace(head, withdrawal_revision=head.revision + 1) if is_withdrawal else head
 
 
 def find_merge_start(sizes: Sequence[int], max_size: float = float("inf")) -> int:
@@ -172,17 +182,19 @@ class RevisionBuilder:
         self, base_head: CatalogHead, base_entries: Mapping[str, SourceEntry], head: CatalogHead
     ) -> dict[str, SourceEntry]:
         """Return the entries that were written since `base_head` and differ from `base_entries`."""
-        entries = await self.load_entries([blob for blob in head.source if blob not in base_head.source])
-        return {
-            item_id: entry
-            for item_id, entry in entries.items()
-            if (entry if entry.item else None) != base_entries.get(item_id)
-        }
+        return drop_equal_entries(await self.load_new_entries(base_head, head), base_entries)
+
+    async def load_new_entries(self, base_head: CatalogHead, head: CatalogHead) -> dict[str, SourceEntry]:
+        """Return those of the blobs that were written since `base_head`."""
+        return await self.load_entries([blob for blob in head.source if blob not in base_head.source])
+
+    async def load_history_tables(self, head: CatalogHead) -> list[SourceTable]:
+        """The newest blobs are loaded first, because they are soon replaced."""
+        return (await self.load_tables(head.histories[::-1]))[::-1]
 
     async def load_histories(self, head: CatalogHead, item_ids: Collection[str] | None = None) -> Histories:
         """Return those of `item_ids`, or all."""
-        # The newest blobs are loaded first, because they are soon replaced.
-        tables = (await self.load_tables(head.histories[::-1]))[::-1]
+        tables = await self.load_history_tables(head)
         entries = await asyncio.to_thread(find_histories, tables, item_ids) if tables else {}
         return Histories(entries, head.min_source_version, head.import_count)
 
@@ -215,7 +227,7 @@ class RevisionBuilder:
             complete_delta, view, segment, revision, head.item_count, allows_retirement
         )
         if entries:
-            head = await self.bind_recalls(mark_withdrawals(head, entries), entries)
+            head = await self.bind_recalls(mark_withdrawal(head, has_withdrawal(entries)), entries)
             content = await asyncio.to_thread(encode_source, entries)
             head = replace(
                 upgrade_format(head, entries),

@@ -4,8 +4,8 @@ import math
 import zlib
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
-from itertools import chain, islice
-from typing import Protocol
+from itertools import accumulate, chain, compress, islice
+from typing import NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -31,6 +31,20 @@ class SourceEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.item is not None and self.item.is_listed
 
 
+class KeyRange(NamedTuple):
+    first: int
+    last: int  # Inclusive.
+
+    def locate_keys(self, keys: NDArray[np.uint64]) -> slice:
+        """`keys` are ascending."""
+        return slice(
+            keys.searchsorted(np.uint64(self.first)), keys.searchsorted(np.uint64(self.last), "right")
+        )
+
+
+ALL_KEYS = KeyRange(0, 2**64 - 1)
+
+
 class _Entry(Protocol):
     """A struct that is encoded as an EncodedEntry."""
 
@@ -54,6 +68,12 @@ class SourceTable(msgspec.Struct, frozen=True):
     item_keys: memoryview  # Ascending u64.
     batch_indexes: memoryview  # u32, for each key.
 
+    def get_keys(self) -> NDArray[np.uint64]:
+        return np.frombuffer(self.item_keys, "<u8")
+
+    def get_batch_indexes(self) -> NDArray[np.uint32]:
+        return np.frombuffer(self.batch_indexes, "<u4")
+
     def read_entries(self, batch_indexes: Iterable[int] | None = None) -> Iterator[SourceEntry]:
         for index in range(len(self.batches)) if batch_indexes is None else batch_indexes:
             yield from _BATCH_DECODER.decode(zlib.decompress(self.batches[index]))
@@ -64,6 +84,10 @@ def compute_item_keys(item_ids: Iterable[str]) -> NDArray[np.uint64]:
 
 
 def encode_source(entries: Iterable[_Entry]) -> bytes:
+    return msgspec.msgpack.encode(create_source_table(entries))
+
+
+def create_source_table(entries: Iterable[_Entry]) -> SourceTable:
     batches, batch_sizes, encoded_keys, remaining = [], [], bytearray(), iter(entries)
     while group := list(islice(remaining, _BATCH_SIZE)):
         encoded = msgspec.msgpack.encode(group)
@@ -73,10 +97,23 @@ def encode_source(entries: Iterable[_Entry]) -> bytes:
             batches.append(memoryview(zlib.compress(content, 1)))
             batch_sizes.append(len(batch))
         encoded_keys += compute_item_keys(entry.item_id for entry in group).data
-    keys = np.frombuffer(encoded_keys, "<u8")
-    order = np.argsort(keys)
-    batch_indexes = np.arange(len(batches), dtype="<u4").repeat(batch_sizes)[order]
-    return msgspec.msgpack.encode(SourceTable(batches, keys[order].data, batch_indexes.data))
+    batch_indexes = np.arange(len(batches), dtype="<u4").repeat(batch_sizes)
+    return _sort_table(batches, np.frombuffer(encoded_keys, "<u8"), batch_indexes)
+
+
+def _sort_table(
+    batches: list[memoryview], keys: NDArray[np.uint64], indexes: NDArray[np.uint32]
+) -> SourceTable:
+    order = np.argsort(keys, kind="stable")
+    return SourceTable(batches, keys[order].view(np.uint8).data, indexes[order].view(np.uint8).data)
+
+
+def join_source_tables(tables: Sequence[SourceTable]) -> SourceTable:
+    """`tables` have different items."""
+    starts = accumulate((len(table.batches) for table in tables), initial=0)
+    indexes = [table.get_batch_indexes() + start for table, start in zip(tables, starts, strict=False)]
+    keys = np.concatenate([table.get_keys() for table in tables])
+    return _sort_table([batch for table in tables for batch in table.batches], keys, np.concatenate(indexes))
 
 
 def decode_source(blob: bytes | memoryview) -> SourceTable:
@@ -140,10 +177,40 @@ def find_encoded_entries(tables: Sequence[SourceTable], item_ids: Collection[str
 
 def find_entries(tables: Sequence[SourceTable], item_ids: Collection[str]) -> dict[str, SourceEntry]:
     """Return the last entry of each of `item_ids` that `tables` hold and that is not removed."""
+    return {key: entry for key, entry in find_last_entries(tables, item_ids).items() if entry.item}
+
+
+def find_last_entries(tables: Sequence[SourceTable], item_ids: Collection[str]) -> dict[str, SourceEntry]:
+    """Like `find_entries`, but with the removed ones."""
+    rows = find_encoded_entries(tables, item_ids)
+    return {key: SourceEntry(key, number, _ITEM_DECODER.decode(encoded)) for key, number, encoded in rows}
+
+
+def list_item_keys(tables: Sequence[SourceTable], key_range: KeyRange) -> NDArray[np.uint64]:
+    """Return those of `tables` in `key_range`, also of removed items. A key may repeat."""
+    return np.concatenate([keys[key_range.locate_keys(keys)] for keys in map(SourceTable.get_keys, tables)])
+
+
+def find_entries_by_keys(tables: Sequence[SourceTable], keys: NDArray[np.uint64]) -> dict[str, SourceEntry]:
+    """Like `find_entries`. It is slower, because it computes every key in the batches of `keys`."""
+    item_ids: dict[str, None] = {}
+    for table in tables:
+        table_keys = table.get_keys()
+        indexes = table_keys.searchsorted(keys)
+        is_found = table_keys.searchsorted(keys, "right") > indexes
+        for index in np.unique(table.get_batch_indexes()[indexes[is_found]]).tolist():
+            item_ids |= dict.fromkeys(
+                row[0] for row in _LAZY_BATCH_DECODER.decode(zlib.decompress(table.batches[index]))
+            )
+    return find_entries(tables, [*compress(item_ids, np.isin(compute_item_keys(item_ids), keys))])
+
+
+def drop_equal_entries(
+    entries: Mapping[str, SourceEntry], base_entries: Mapping[str, SourceEntry]
+) -> dict[str, SourceEntry]:
+    """`base_entries` holds no removed item."""
     return {
-        item_id: SourceEntry(item_id, number, item)
-        for item_id, number, encoded in find_encoded_entries(tables, item_ids)
-        if (item := _ITEM_DECODER.decode(encoded))
+        key: each for key, each in entries.items() if (each if each.item else None) != base_entries.get(key)
     }
 
 

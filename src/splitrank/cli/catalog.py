@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -47,6 +47,7 @@ if TYPE_CHECKING:
     from splitrank.catalog.differences import ChangeResult
     from splitrank.catalog.orders import RelationCounts
     from splitrank.catalog.readers.files import CatalogFile
+    from splitrank.catalog.readers.import_review import ImportSummary
 
 app = typer.Typer(
     name="catalog",
@@ -75,13 +76,6 @@ _SAMPLE_SIZE = 10
 _SAMPLE_COLUMNS = ("item_id", "title", "category", "brand", "price")
 
 
-def _read_file(
-    path: Path, options: CatalogOptions, report_progress: Callable[[str, float], None]
-) -> "CatalogFile":
-    report_progress(f"Reading {path}", 0)
-    return read_catalog_file(path, options)
-
-
 def _read_partial_file(path: Path, options: CatalogOptions, config: Path) -> "CatalogFile":
     from splitrank.catalog.readers.partial_files import read_partial_catalog
 
@@ -94,9 +88,9 @@ def _read_partial_file(path: Path, options: CatalogOptions, config: Path) -> "Ca
     return catalog
 
 
-def _print_ignored_columns(catalog: "CatalogFile") -> None:
-    if catalog.ignored_columns:
-        console.print(f"Ignored the columns {', '.join(map(repr, catalog.ignored_columns))}; see --column.")
+def _print_ignored_columns(names: list[str]) -> None:
+    if names:
+        console.print(f"Ignored the columns {', '.join(map(repr, names))}; see --column.")
 
 
 def _print_result(result: "ChangeResult") -> None:
@@ -151,7 +145,8 @@ def check_catalog(
     from splitrank.catalog.readers.import_review import ImportReview
 
     with show_progress() as report_progress:
-        catalog = _read_file(path, catalog_options, report_progress)
+        report_progress(f"Reading {path}", 0)
+        catalog = read_catalog_file(path, catalog_options)
         review = ImportReview(catalog)
         review.check_first_import()
     items = [item for item in catalog.items if item.item_id not in review.exclusions]
@@ -185,7 +180,7 @@ def check_catalog(
     console.print(f"Empty fields: {describe_counts(missing_counts)}")
     if catalog.columns:
         console.print("Columns: " + ", ".join(f"{field}={name!r}" for field, name in catalog.columns.items()))
-    _print_ignored_columns(catalog)
+    _print_ignored_columns(catalog.ignored_columns)
     print_table(_SAMPLE_COLUMNS, ([item[name] for name in _SAMPLE_COLUMNS] for item in sample))
 
 
@@ -213,46 +208,50 @@ def import_catalog(
 
     Example: splitrank catalog import products.csv
     """
+    from splitrank.catalog.blobs import get_cache_directory
     from splitrank.catalog.file_layout import FileLayout
-    from splitrank.catalog.readers.import_review import ImportReview
+    from splitrank.catalog.readers.file_imports import ImportChecks, read_import
     from splitrank.catalog.readers.listings import Exclusion
+    from splitrank.runtime.workers import start_processes
 
     lower_priority(config)
 
-    async def import_file(operator: "Operator") -> tuple[ImportReview, "ChangeResult"]:
+    async def import_file(operator: "Operator") -> tuple["ImportSummary", "ChangeResult"]:
         if is_new_cluster and await operator.get_latest_version():
             raise CatalogError("--new-cluster is only for a cluster's first import; repeat this without it")
         writer = (await operator.start_command()).catalog
         async with writer.start_import():
-            catalog = await asyncio.to_thread(_read_file, path, catalog_options, report_progress)
-            layout = await writer.get_file_layout() if await writer.get_summary() else FileLayout()
-            review = ImportReview(catalog, layout, allow_shrink, allow_similar_ids)
-            result = await operator.import_catalog(
-                catalog.items + catalog.unavailable_items,
-                report_progress,
-                create_patch=catalog.create_import_patch,
-                check_differences=review.check_differences,
-                may_start_cluster=is_new_cluster,
-                file_layout=catalog.create_layout(layout),
-                source_version=source_version,
+            report_progress(f"Reading {path}", 0)
+            checks = ImportChecks(
+                layout=await writer.get_file_layout() if await writer.get_summary() else FileLayout(),
+                allows_shrink=allow_shrink,
+                allows_similar_ids=allow_similar_ids,
             )
-        return review, result
+            with start_processes(get_cache_directory(operator.config)) as workers:
+                source = await asyncio.to_thread(
+                    read_import, path, catalog_options, checks, workers, print_warning
+                )
+                result = await operator.import_catalog(
+                    source, report_progress, may_start_cluster=is_new_cluster, source_version=source_version
+                )
+        return source.summary, result
 
     with show_progress() as report_progress:
-        review, result = run_operator(config, import_file)
+        summary, result = run_operator(config, import_file)
+    counts = summary.exclusion_counts
     console.print(
-        f"Imported {review.item_count} items (revision {result.revision}); left out {len(review.exclusions)}"
+        f"Imported {summary.item_count} items (revision {result.revision}); left out {counts.total()}"
     )
-    if review.exclusions:
-        console.print(f"Left out: {describe_counts(review.count_exclusions())}")
+    if counts:
+        console.print(f"Left out: {describe_counts(counts)}")
     _print_result(result)
     _print_skipped_ids(result.unknown_item_ids)
-    if unavailable_count := review.count_exclusions()[Exclusion.OUT_OF_STOCK]:
+    if unavailable_count := counts[Exclusion.OUT_OF_STOCK]:
         console.print(f"The revision includes {unavailable_count} out of stock, stored but not shown.")
-    _print_ignored_columns(review.catalog)
-    if 0 < 2 * review.previous_count < review.item_count:
+    _print_ignored_columns(summary.file.ignored_columns)
+    if 0 < 2 * summary.previous_count < summary.item_count:
         console.print(
-            f"The catalog grew from {review.previous_count} items, and its feature space predates the new"
+            f"The catalog grew from {summary.previous_count} items, and its feature space predates the new"
             " ones: run `splitrank catalog reencode`."
         )
 
@@ -308,7 +307,7 @@ def update_items(
     _print_skipped_ids([item_id for item_id in unknown_ids if item_id not in unlisted_ids])
     if absent_ids := [item_id for item_id in unknown_ids if item_id in unlisted_ids]:
         console.print(f"Left out, and not in the catalog: {_describe_ids(absent_ids)}")
-    _print_ignored_columns(catalog)
+    _print_ignored_columns(catalog.ignored_columns)
 
 
 @app.command("remove")

@@ -54,7 +54,7 @@ SettingsOption = Annotated[
 async def _import_first_catalog(
     operator: "Operator", catalog: "CatalogFile", report_progress: "ProgressCallback"
 ) -> None:
-    from splitrank.catalog.readers.import_review import ImportReview
+    from splitrank.catalog.readers.file_imports import ImportChecks, WholeFileImport
 
     if await operator.get_latest_version():
         console.print(
@@ -69,18 +69,13 @@ async def _import_first_catalog(
             "and run `splitrank catalog import FILE` to replace them"
         )
 
-    items, review = catalog.items + catalog.unavailable_items, ImportReview(catalog)
+    source = WholeFileImport(catalog, ImportChecks())
     await operator.import_catalog(
-        items,
-        report_progress,
-        create_patch=catalog.create_import_patch,
-        check_replacement=refuse_replacement,
-        may_start_cluster=True,
-        check_differences=review.check_differences,
-        file_layout=catalog.create_layout(review.layout),
+        source, report_progress, check_replacement=refuse_replacement, may_start_cluster=True
     )
+    summary = source.summary
     console.print(
-        f"Imported {review.item_count} items; left out {describe_counts(review.count_exclusions())}."
+        f"Imported {summary.item_count} items; left out {describe_counts(summary.exclusion_counts)}."
     )
 
 

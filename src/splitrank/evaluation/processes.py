@@ -1,19 +1,16 @@
 """A parallel `map` over forked processes, which inherit the catalog and the devices without a copy."""
 
 import multiprocessing
-import os
-import signal
 import sys
-import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from typing import Any, TypeVar
 
 from splitrank.runtime.resources import get_core_count
+from splitrank.runtime.workers import MAX_PROCESS_COUNT, bind_to_parent
 
 _CHUNK_LENGTH = 32
 _MIN_ELEMENTS_PER_PROCESS = 120
-_MAX_PROCESS_COUNT = 8
 
 ElementT = TypeVar("ElementT")
 ResultT = TypeVar("ResultT")
@@ -21,17 +18,10 @@ ResultT = TypeVar("ResultT")
 _job: tuple[Callable[[Any], Any], Sequence[Any]]  # Set only in a worker.
 
 
-def _exit_with_parent() -> None:
-    if parent := multiprocessing.parent_process():
-        parent.join()
-        os._exit(1)
-
-
 def _start_worker(function: Callable[[ElementT], object], elements: Sequence[ElementT]) -> None:
     global _job
     _job = function, elements
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    bind_to_parent()
 
 
 def _compute_result(index: int) -> Any:
@@ -43,7 +33,7 @@ def map_in_processes(
     function: Callable[[ElementT], ResultT], elements: Sequence[ElementT]
 ) -> Iterator[ResultT]:
     """Yield the results in order. The side effects of `function` may be lost."""
-    count = min(get_core_count(), len(elements) // _MIN_ELEMENTS_PER_PROCESS, _MAX_PROCESS_COUNT)
+    count = min(get_core_count(), len(elements) // _MIN_ELEMENTS_PER_PROCESS, MAX_PROCESS_COUNT)
     if count < 2 or sys.platform != "linux":  # The system libraries of macOS do not support a fork.
         yield from map(function, elements)
         return

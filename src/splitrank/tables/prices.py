@@ -2,7 +2,7 @@
 
 import re
 import unicodedata
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from decimal import Decimal
 from typing import NamedTuple
 
@@ -40,16 +40,18 @@ def parse_currency_prices(
     first_lines: Mapping[PriceText, int],
     decimal_separator: str | None,
     optional_lines: Mapping[PriceText, int] = {},
+    observed_separators: dict[Currencies, set[str]] | None = None,
 ) -> dict[PriceText, Price]:
     """Return the price of each text in `first_lines`, which gives its line number.
 
     `1.299` and `1,299` are read as `_choose_separator` says, or refused. A text of `optional_lines` is read
-    in the same way, but gives an unknown price instead of an error.
+    in the same way, but gives an unknown price instead of an error. `observed_separators` has the decimal
+    separators of the file's other prices, and gets those of these.
     """
     if decimal_separator not in (None, ".", ","):
         raise TableError(f"decimal_separator must be '.' or ',', got {decimal_separator!r}")
     prices, ambiguous_numbers = dict.fromkeys(optional_lines, Price()), {}
-    observed_separators: dict[Currencies, set[str]] = {}
+    observed_separators = {} if observed_separators is None else observed_separators
     for key, line_number in [*first_lines.items(), *optional_lines.items()]:
         text, implied_currencies = key
         if is_unknown_price(text):
@@ -89,6 +91,11 @@ def is_ambiguous_price(text: str) -> bool:
         return bool(_AMBIGUOUS_NUMBER.fullmatch(_split_currency(text)[0]))
     except TableError:
         return False
+
+
+def may_have_ambiguous_price(texts: Iterable[str]) -> bool:
+    """A quick test, which is true whenever `is_ambiguous_price` is for one of `texts`."""
+    return bool(re.search(r"[.,]\d{3}", unicodedata.normalize("NFKC", "\n".join(texts))))
 
 
 def _choose_separator(

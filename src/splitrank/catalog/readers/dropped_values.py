@@ -38,8 +38,8 @@ class DroppedValues:
     def _add_value(self, listing: Listing, field: str, value: object) -> None:
         self._count_value((_REGIONAL if listing.region else _VARIANT, field), listing.line_number, value)
 
-    def _count_value(self, key: tuple[str, str], line_number: int, value: object) -> None:
-        self._counts[key] += 1
+    def _count_value(self, key: tuple[str, str], line_number: int, value: object, count: int = 1) -> None:
+        self._counts[key] += count
         if key not in self._examples or line_number < self._examples[key][0]:
             self._examples[key] = line_number, value
 
@@ -50,3 +50,11 @@ class DroppedValues:
             example = "" if isinstance(value, bytes) else f"{str(value)[:60]!r} "
             descriptions[cause].append(f"{field} in {count} rows, such as {example}on line {line_number}")
         return [f"{cause}: {'; '.join(each)}." for cause, each in descriptions.items() if each]
+
+
+def join_dropped_values(parts: Iterable[DroppedValues]) -> DroppedValues:
+    joined = DroppedValues()
+    for part in parts:
+        for key, (line_number, value) in part._examples.items():
+            joined._count_value(key, line_number, value, part._counts[key])
+    return joined

@@ -1,8 +1,9 @@
 """Recognizing a file that is cut exactly after a row, by the last rows of the previously imported file."""
 
+import copy
 import zlib
 from array import array
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,8 +17,8 @@ _MIN_DELETION_PROBABILITY = 1e-4  # Missing last rows that are less likely count
 _IDENTIFYING_FIELDS = ("item_id", "variant_id", "sku", "item_group_id", "region", "option_value")
 
 
-def _hash_item_ids(item_ids: Iterable[str]) -> NDArray[np.uint64]:
-    return np.fromiter((zlib.crc32(item_id.encode()) for item_id in item_ids), np.uint64)
+def hash_item_ids(item_ids: Iterable[str]) -> NDArray[np.uint32]:
+    return np.fromiter((zlib.crc32(item_id.encode()) for item_id in item_ids), np.uint32)
 
 
 class RowOrder:
@@ -29,6 +30,7 @@ class RowOrder:
         self._keys = array("Q")
         self._line_numbers = array("I")  # 0 for a row that is left out.
         self._stored_keys = np.zeros(0, np.uint64)  # The last ones of the other rows, in file order.
+        self._stored_lines = np.zeros(0, np.uint32)
 
     def record_listings(self, listings: Iterable[Listing]) -> Iterator[Listing]:
         for listing in listings:
@@ -43,16 +45,20 @@ class RowOrder:
     def finish(self, unlisted_ids: Iterable[str]) -> None:
         """Call this after the last listing, with the products that are left out whole."""
         keys, line_numbers = np.asarray(self._keys), np.asarray(self._line_numbers)
-        is_stored = (line_numbers > 0) & ~np.isin(keys >> np.uint64(32), _hash_item_ids(unlisted_ids))
-        keys = keys[is_stored][line_numbers[is_stored].argsort(kind="stable")]
-        first_indexes = np.sort(np.unique(keys, return_index=True)[1])  # Further images repeat a key.
-        self._stored_keys = keys[first_indexes[-_TAIL_ROW_COUNT:]]
+        is_stored = (line_numbers > 0) & ~np.isin(keys >> np.uint64(32), hash_item_ids(unlisted_ids))
+        self._keep_last_rows(keys[is_stored], line_numbers[is_stored])
         self._line_numbers = array("I")
+
+    def _keep_last_rows(self, keys: NDArray[np.uint64], line_numbers: NDArray[np.uint32]) -> None:
+        order = line_numbers.argsort(kind="stable")
+        first_indexes = np.sort(np.unique(keys[order], return_index=True)[1])  # Further images repeat a key.
+        indexes = order[first_indexes[-_TAIL_ROW_COUNT:]]
+        self._stored_keys, self._stored_lines = keys[indexes], line_numbers[indexes]
 
     def create_tail(self) -> FileTail:
         return FileTail(self._columns_hash, self._stored_keys.astype("<u8").tobytes())
 
-    def lacks_tail(self, previous: FileTail, stored_ids: Collection[str], reduced_count: int) -> bool:
+    def lacks_tail(self, previous: FileTail, stored_hashes: NDArray[np.uint32], reduced_count: int) -> bool:
         """Whether the file ends at a row of the previous one, and lacks that file's later, stored rows.
 
         It lacks a row of `reduced_count` stored products, which shows how often the shop omits one.
@@ -72,14 +78,25 @@ class RowOrder:
             other_count = reduced_count - missing_count
             if (
                 other_count > 1
-                and (other_count / len(stored_ids)) ** missing_count >= _MIN_DELETION_PROBABILITY
+                and (other_count / len(stored_hashes)) ** missing_count >= _MIN_DELETION_PROBABILITY
             ):
                 return False
         elif len(tail) == _TAIL_ROW_COUNT and not is_present.any():
             missing_keys = tail
         else:
             return False
-        missing_hashes, stored_hashes = missing_keys >> np.uint64(32), _hash_item_ids(stored_ids)
+        missing_hashes = missing_keys >> np.uint64(32)
         return last_key >> np.uint64(32) in stored_hashes and bool(
             np.isin(missing_hashes, stored_hashes).any()
         )
+
+
+def join_row_orders(parts: Sequence[RowOrder]) -> RowOrder:
+    """`parts` are finished, and have different products of one file."""
+    joined = copy.copy(parts[0])
+    joined._keys = array("Q", b"".join(each._keys for each in parts))
+    joined._keep_last_rows(
+        np.concatenate([each._stored_keys for each in parts]),
+        np.concatenate([each._stored_lines for each in parts]),
+    )
+    return joined

@@ -1,17 +1,14 @@
 """Reading a catalog file of any supported format."""
 
 import dataclasses
-import re
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from msgspec.structs import replace
-
-from splitrank.catalog.file_layout import FileLayout, FileTail
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
 from splitrank.catalog.patches import ItemPatch
-from splitrank.catalog.products.descriptions import PARENT_FIELDS
 from splitrank.catalog.readers import flat, merchant_xml
 from splitrank.catalog.readers.context import ReadContext, list_path_columns, normalize_path
 from splitrank.catalog.readers.dropped_values import DroppedValues
@@ -26,17 +23,13 @@ from splitrank.catalog.readers.formats import (
 )
 from splitrank.catalog.readers.listings import Exclusion, Listing
 from splitrank.catalog.readers.options import SHOP_FORMATS, CatalogFormat, CatalogOptions
-from splitrank.catalog.readers.pricing import PriceTable
+from splitrank.catalog.readers.pricing import PriceEvidence, PriceTable
+from splitrank.catalog.readers.summaries import FileSummary, count_parents, join_names
 from splitrank.catalog.readers.synonym_columns import SynonymColumns
 from splitrank.catalog.readers.woocommerce_columns import check_unknown_columns
 from splitrank.tables.columns import Row, select_columns
 from splitrank.tables.delimited import ABSENT_CELL, ColumnType, Table, TableError, normalize_name
 from splitrank.tables.files import open_table
-
-_MAX_UNRANKED_ITEM_COUNT = 20_000  # A device holds all of a smaller catalog within a day.
-_MAX_NAME_COUNT = 10
-_STATUS_FIELDS = ("published", "status", "visible", "visibility")
-_MARKET_COLUMN = re.compile(r"\s*(price|included) / ", re.IGNORECASE)
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -81,50 +74,38 @@ class CatalogFile:
         removals = map(self.patch_builder.create_removal_patch, self.list_unlisted_ids())
         return [*patches, *filter(None, removals)]
 
-    def get_group_column(self) -> str:
-        """Return the normalized name of a table's `item_group_id`, which a subset of its columns keeps."""
-        is_table = self.format != CatalogFormat.MERCHANT_XML
-        return normalize_name(self.columns.get("item_group_id", "")) if is_table else ""
-
-    def lacks_tail(self, previous: FileLayout, stored_ids: Collection[str], reduced_count: int) -> bool:
-        """Whether the file looks like the last imported one, cut after a row."""
-        rows = None if self.has_checked_end else self.row_order
-        return rows is not None and rows.lacks_tail(previous.tail, stored_ids, reduced_count)
-
-    def create_layout(self, previous: FileLayout) -> FileLayout:
-        """A file without prices and groups, such as a stock feed, replaces only the tail of `previous`."""
-        tail = self.row_order.create_tail() if self.row_order else FileTail()
-        if self.columns.keys().isdisjoint(("price", "item_group_id")):
-            return replace(previous, tail=tail)
-        names = self.ignored_columns + ["regular_price"] * ("compare_at_price" in self.columns)
-        synonyms = set(map(normalize_name, ("price", *flat.COLUMN_NAMES["price"])))
-        synonyms.discard(normalize_name(self.columns.get("price", "")))
-        items = self.items + self.unavailable_items if "item_group_id" in self.columns else []
-        parents = [  # Of each group; None if it has no row of its own.
+    def summarize(self) -> FileSummary:
+        all_items = self.items + self.unavailable_items
+        has_groups = "item_group_id" in self.columns
+        parents = (  # Of each group; None if it has no row of its own.
             next((each.item for each in rows.parents if not each.region), None)
-            for rows in map(self.patch_builder.get_rows, items)
+            for rows in map(self.patch_builder.get_rows, all_items if has_groups else ())
             if any(each.listing.has_parent for each in rows.variants)
-        ]
-        if not parents and "item_group_id" in self.columns:
-            parents += self.excluded_parents
-        return FileLayout(
-            other_price_columns=tuple(sorted(synonyms.intersection(map(normalize_name, names)))),
-            format=str(self.format),
-            group_column=self.get_group_column() or None,
-            has_parent_rows=2 * parents.count(None) < len(parents),
-            has_parent_prices=any(each and (each.price.strip() or each.sale_price) for each in parents),
-            parent_fields=tuple(
-                name
-                for name in PARENT_FIELDS
-                if parents and all(each and getattr(each, name) for each in parents)
+        )
+        blank_ids = [item.item_id for item in self.items if not (item.title or item.category or item.image)]
+        return FileSummary(
+            path=self.path,
+            format=self.format,
+            columns=self.columns,
+            ignored_columns=self.ignored_columns,
+            has_checked_end=self.has_checked_end,
+            counts=Counter(
+                all=len(self.items),
+                ranked=sum(bool(item.sales_rank) for item in self.items),
+                priced=sum(bool(item.price or item.offers) for item in self.items),
+                blank=len(blank_ids),
+                regional=self.regional_count,
             ),
-            status_columns=tuple(
-                (field, name)
-                for field, name in self.columns.items()
-                if self.format in SHOP_FORMATS and field in _STATUS_FIELDS
-            ),
-            lacks_prices=2 * sum(bool(each.price or each.offers) for each in self.items) < len(self.items),
-            tail=tail,
+            blank_id=min(blank_ids, default=""),
+            orphan_names=[name for name, each in self.exclusions.items() if each is Exclusion.PARENT_MISSING],
+            parent_counts=count_parents(parents),
+            excluded_parent_counts=count_parents(self.excluded_parents if has_groups else ()),
+            vector_sizes={len(item.vector) for item in all_items if item.vector},
+            invalid_price_lines=dict(self.patch_builder.get_invalid_price_lines()),
+            has_assumed_utc=self.has_assumed_utc,
+            stock_warning=self.stock_warning,
+            dropped_values=self.dropped_values,
+            row_order=self.row_order,
         )
 
     def list_unlisted_ids(self) -> list[str]:
@@ -139,60 +120,22 @@ class CatalogFile:
         ]
 
     def list_warnings(self, *, is_partial: bool) -> list[str]:
-        warnings = [self.stock_warning] if self.stock_warning else []
-        if lines := self.patch_builder.get_invalid_price_lines():
-            texts = [f"{text[:60]!r} on line {line}" for text, line in lines.items()][:_MAX_NAME_COUNT]
-            effect = "keep their stored prices" if is_partial else "have no price"
-            warnings.append(f"Sold-out rows with an invalid price {effect}: {', '.join(texts)}.")
-        if self.has_assumed_utc:
-            warnings.append("Dates without a time zone were read as UTC; pass the shop's --time-zone.")
-        if names := [name for name in self.ignored_columns if _MARKET_COLUMN.match(name)]:
-            warnings.append(f"Ignored market columns such as {names[0]!r}; see --column offers.REGION.FIELD.")
-        if orphans := [name for name, each in self.exclusions.items() if each is Exclusion.PARENT_MISSING]:
-            source = "the file or the catalog" if is_partial else "the file"
-            warnings.append(
-                f"Skipped the {_join_names(orphans)}: Parent names no variable product of {source}."
-            )
+        warnings = self.summarize().list_warnings(is_partial=is_partial)
         if self.orphan_ids:
             warnings.append(
-                f"Skipped the variants of {_join_names(self.orphan_ids)}: a new product needs its own row."
+                f"Skipped the variants of {join_names(self.orphan_ids)}: a new product needs its own row."
             )
         if self.draft_ids:
             warnings.append(
-                f"Skipped {_join_names(self.draft_ids)}, which may be unpublished: a new product needs the"
+                f"Skipped {join_names(self.draft_ids)}, which may be unpublished: a new product needs the"
                 f" column {self.missing_status_column!r}."
             )
         if self.unpriced_ids:
             warnings.append(
-                f"Skipped {_join_names(self.unpriced_ids)}: drafts are not stored, so a new product needs its"
+                f"Skipped {join_names(self.unpriced_ids)}: drafts are not stored, so a new product needs its"
                 " price, or its variants' rows with theirs, in the same file."
             )
-        warnings += self.dropped_values.list_warnings()
-        if "region" not in self.columns and "region" in map(normalize_name, self.ignored_columns):
-            warnings.append(
-                "Ignored the region column, which has no country codes; see --column region=NAME."
-            )
-        if is_partial:
-            return warnings
-        if count := self.regional_count:
-            warnings.append(f"{count} products have regional rows only, so other regions do not see them.")
-        blank_ids = [item.item_id for item in self.items if not (item.title or item.category or item.image)]
-        if blank_ids and (self.ignored_columns or "title" in self.columns):
-            warnings.append(
-                f"{len(blank_ids)} products, such as {blank_ids[0]!r}, have no title, category or image."
-            )
-        if len(self.items) > _MAX_UNRANKED_ITEM_COUNT and not any(item.sales_rank for item in self.items):
-            source = "review counts" if "attributes.review_count" in self.columns else "brand sizes"
-            warnings.append(
-                f"None of the {len(self.items)} products has a sales_rank or units_sold. Add either column,"
-                " or run `splitrank catalog import-orders` if you have not: otherwise the best sellers, which"
-                f" devices download first, are guessed from {source}."
-            )
         return warnings
-
-
-def _join_names(names: Sequence[str]) -> str:
-    return ", ".join(names[:_MAX_NAME_COUNT]) + " and others" * (len(names) > _MAX_NAME_COUNT)
 
 
 def _check_last_price(text: str, stored: CatalogItem) -> None:
@@ -210,29 +153,45 @@ def _check_last_price(text: str, stored: CatalogItem) -> None:
         )
 
 
+@contextmanager
+def name_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except (CatalogError, TableError) as error:
+        raise CatalogError(f"{path}: {error}") from error
+
+
 def read_catalog(path: Path, options: CatalogOptions | None = None) -> CatalogFile:
     """Return the products of `path`, or raise a CatalogError that names the line and the cause."""
     options = options or CatalogOptions()
-    try:
-        overrides = {normalize_path(field) or field: name for field, name in options.columns.items()}
-        is_xml = options.format == CatalogFormat.MERCHANT_XML or (
-            options.format is None and merchant_xml.is_xml_file(path)
-        )
-        catalog = (_read_feed if is_xml else _read_table)(path, options, overrides)
-    except (CatalogError, TableError) as error:
-        raise CatalogError(f"{path}: {error}") from error
+    with open_catalog_table(path, options) as opened:
+        catalog = opened[1].read_rows(opened[0], PriceEvidence()) if opened else _read_feed(path, options)
     if not catalog.items and not catalog.exclusions:
         raise CatalogError(f"{path}: the file has no products")
-    is_blank = catalog.columns.keys() <= {"item_id", "variant_id"} and catalog.ignored_columns
-    if is_blank and not options.format:
-        raise CatalogError(
-            f"{path}: only the identifier is recognized, not {catalog.ignored_columns[0][:80]!r}; name the"
-            f" columns, as in --column title=NAME, or pass --format {catalog.format} to ignore them"
-        )
+    check_columns(path, options, catalog.format, catalog.columns, catalog.ignored_columns)
     return catalog
 
 
-def _read_feed(path: Path, options: CatalogOptions, overrides: dict[str, str]) -> CatalogFile:
+def check_columns(
+    path: Path,
+    options: CatalogOptions,
+    catalog_format: CatalogFormat,
+    columns: Mapping[str, str],
+    ignored_columns: Sequence[str],
+) -> None:
+    if columns.keys() <= {"item_id", "variant_id"} and ignored_columns and not options.format:
+        raise CatalogError(
+            f"{path}: only the identifier is recognized, not {ignored_columns[0][:80]!r}; name the"
+            f" columns, as in --column title=NAME, or pass --format {catalog_format} to ignore them"
+        )
+
+
+def _list_overrides(options: CatalogOptions) -> dict[str, str]:
+    return {normalize_path(field) or field: name for field, name in options.columns.items()}
+
+
+def _read_feed(path: Path, options: CatalogOptions) -> CatalogFile:
+    overrides = _list_overrides(options)
     path_columns = list_path_columns(overrides)
     feed = merchant_xml.Feed({**flat.COLUMN_NAMES, **path_columns}, overrides)
     context = ReadContext(
@@ -244,41 +203,49 @@ def _read_feed(path: Path, options: CatalogOptions, overrides: dict[str, str]) -
             yield line_number, row
 
     listings = flat.read_listings(read_rows(), context)
-    return _create_catalog(path, listings, context, options, feed.ignored_names)
+    return _create_catalog(path, listings, context, options, feed.ignored_names, PriceEvidence())
 
 
-def _read_table(path: Path, options: CatalogOptions, overrides: dict[str, str]) -> CatalogFile:
-    id_column = overrides.get("item_id")
-    id_names = {normalize_name(id_column)} if id_column else ITEM_ID_NAMES
-    with open_table(
-        path,
-        lambda names: not id_names.isdisjoint(names),
-        header_description=f"the column {id_column!r}"
-        if id_column
-        else "an item_id column (name it with --column item_id=NAME)",
-        encoding=options.encoding,
-    ) as table:
-        catalog_format = options.format or detect_format(table)
-        column_names, read_listings, defaults = TABLE_READERS[catalog_format]
-        path_columns = list_path_columns([*table.header, *overrides])
-        indexes = find_catalog_columns(table, catalog_format, {**column_names, **path_columns}, overrides)
-        paths = [field for field in path_columns if field in indexes]
-        columns = {field: table.header[index].strip() for field, index in indexes.items()}
+@dataclass(frozen=True, slots=True, kw_only=True)
+class TablePlan:
+    """How to read the rows of a table. It follows from the header and the first rows."""
+
+    path: Path
+    options: CatalogOptions
+    format: CatalogFormat
+    header: list[str]
+    indexes: dict[str, int]  # The column of each field.
+    paths: list[str]  # The fields of attributes and offers.
+    has_checked_end: bool
+
+    @property
+    def columns(self) -> dict[str, str]:
+        return {field: self.header[index].strip() for field, index in self.indexes.items()}
+
+    def _find_synonyms(self) -> SynonymColumns:
+        indexes = {} if self.format in SHOP_FORMATS else self.indexes
+        return SynonymColumns(Table(self.header, iter(())), indexes, _list_overrides(self.options))
+
+    def list_ignored_columns(self) -> list[str]:
+        used_indexes = {*self.indexes.values(), *self._find_synonyms().fields_by_index}
+        return [name for index, name in enumerate(self.header) if index not in used_indexes and name.strip()]
+
+    def read_rows(self, table: Table, evidence: PriceEvidence) -> CatalogFile:
+        """`table` has all rows of its products, and `evidence` is that of the file's other products."""
+        options, indexes = self.options, self.indexes
+        column_names, read_listings, defaults = TABLE_READERS[self.format]
         has_row_fields = table.has_absent_cells and options.stored_parent_ids is not None  # In an update.
-        context = ReadContext(catalog_format, options, columns, paths, has_row_fields=has_row_fields)
-        if options.decimal_separator is None and _has_numeric_prices(table, indexes):
-            options = dataclasses.replace(options, decimal_separator=".")
-        is_woocommerce = catalog_format == CatalogFormat.WOOCOMMERCE
-        rows = check_unknown_columns(table, indexes, overrides) if is_woocommerce else iter(table)
-        synonyms = SynonymColumns(table, indexes if column_names is flat.COLUMN_NAMES else {}, overrides)
-        if synonyms.fields_by_index:
+        context = ReadContext(self.format, options, self.columns, self.paths, has_row_fields=has_row_fields)
+        rows = iter(table)
+        if self.format == CatalogFormat.WOOCOMMERCE:
+            rows = check_unknown_columns(table, indexes, _list_overrides(options))
+        if (synonyms := self._find_synonyms()).fields_by_index:
             rows = synonyms.merge_cells(rows)
         if has_row_fields:
             rows = _record_row_fields(rows, indexes, context)
-        fields = [*column_names, *paths]
-        listings = read_listings(select_columns(rows, fields, indexes, defaults), context)
-        used_indexes = {*indexes.values(), *synonyms.fields_by_index}
-        ignored_names = [name for index, name in enumerate(table.header) if index not in used_indexes]
+        listings = read_listings(
+            select_columns(rows, [*column_names, *self.paths], indexes, defaults), context
+        )
         last_line, last_item_id = 0, ""
 
         def record_last_item() -> Iterator[Listing]:
@@ -288,23 +255,64 @@ def _read_table(path: Path, options: CatalogOptions, overrides: dict[str, str]) 
                     last_line, last_item_id = listing.line_number, listing.item.item_id
                 yield listing
 
-        row_order = RowOrder(columns)
+        row_order = RowOrder(self.columns)
+        recorded = row_order.record_listings(record_last_item())
         catalog = _create_catalog(
-            path, row_order.record_listings(record_last_item()), context, options, ignored_names
+            self.path, recorded, context, options, self.list_ignored_columns(), evidence
         )
         row_order.finish(catalog.list_unlisted_ids())
-        catalog = dataclasses.replace(
+        ends_in_price = any(
+            name.endswith("price") and indexes[name] == len(self.header) - 1 for name in indexes
+        )
+        last_cell = table.unterminated_cell if ends_in_price else None
+        return dataclasses.replace(
             catalog,
             stock_warning=synonyms.warning,
             row_order=row_order,
-            has_checked_end=table.has_checked_end,
+            has_checked_end=self.has_checked_end,
+            unterminated_price=(last_item_id, last_cell) if last_cell else None,
         )
-        ends_in_price = any(
-            name.endswith("price") and indexes[name] == len(table.header) - 1 for name in indexes
-        )
-        if ends_in_price and table.unterminated_cell:
-            return dataclasses.replace(catalog, unterminated_price=(last_item_id, table.unterminated_cell))
-        return catalog
+
+
+@contextmanager
+def open_catalog_table(path: Path, options: CatalogOptions) -> Iterator[tuple[Table, TablePlan] | None]:
+    """Yield None for an XML feed. Each error, also of the body, names `path`."""
+    with name_errors(path):
+        overrides = _list_overrides(options)
+        if options.format == CatalogFormat.MERCHANT_XML or (
+            options.format is None and merchant_xml.is_xml_file(path)
+        ):
+            yield None
+            return
+        id_column = overrides.get("item_id")
+        id_names = {normalize_name(id_column)} if id_column else ITEM_ID_NAMES
+        with open_table(
+            path,
+            lambda names: not id_names.isdisjoint(names),
+            header_description=f"the column {id_column!r}"
+            if id_column
+            else "an item_id column (name it with --column item_id=NAME)",
+            encoding=options.encoding,
+        ) as table:
+            yield table, _plan_table(path, options, table)
+
+
+def _plan_table(path: Path, options: CatalogOptions, table: Table) -> TablePlan:
+    catalog_format, overrides = options.format or detect_format(table), _list_overrides(options)
+    path_columns = list_path_columns([*table.header, *overrides])
+    column_names = {**TABLE_READERS[catalog_format][0], **path_columns}
+    indexes = find_catalog_columns(table, catalog_format, column_names, overrides)
+    if options.decimal_separator is None and _has_numeric_prices(table, indexes):
+        options = dataclasses.replace(options, decimal_separator=".")
+    return TablePlan(
+        path=path,
+        options=options,
+        format=catalog_format,
+        header=table.header,
+        indexes=indexes,
+        paths=[field for field in path_columns if field in indexes],
+        has_checked_end=table.has_checked_end,
+    )
 
 
 def _has_numeric_prices(table: Table, indexes: Mapping[str, int]) -> bool:
@@ -333,10 +341,11 @@ def _create_catalog(
     context: ReadContext,
     options: CatalogOptions,
     ignored_names: Iterable[str],
+    evidence: PriceEvidence,
 ) -> CatalogFile:
     header_code = context.find_header_currency()
     currencies = ({"": header_code} if header_code else {}) | dict(options.currencies)
-    price_table = PriceTable(options.decimal_separator, currencies)
+    price_table = PriceTable(options.decimal_separator, currencies, evidence)
     products = fold_listings(listings, price_table, context.times.current_time, context.dropped_values)
     return CatalogFile(
         path=path,

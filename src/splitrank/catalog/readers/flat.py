@@ -2,14 +2,14 @@
 
 import csv
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import lru_cache
 
 from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
-from splitrank.catalog.readers.context import ReadContext
+from splitrank.catalog.readers.context import DATABASE_NULLS, ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing, RegionalListing
 from splitrank.catalog.readers.options import MERCHANT_FORMATS, CatalogFormat
 from splitrank.catalog.readers.values import (
@@ -257,6 +257,18 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         return [listing]
 
     return context.convert_rows(rows, convert_row)
+
+
+def find_product_id(cells: Row, indexes: Mapping[str, int]) -> str:
+    """Return a text with the item key of a row's listings in an import."""
+    item_id = cells[indexes["item_id"]]
+    group_id = cells[indexes["item_group_id"]] if "item_group_id" in indexes else ""
+    if not group_id or group_id in DATABASE_NULLS:
+        return item_id
+    try:
+        return _parse_group_id(group_id, parse_item_id(item_id)) or item_id
+    except (CatalogError, TableError):
+        return ""
 
 
 def _split_period(text: str) -> tuple[str, str]:

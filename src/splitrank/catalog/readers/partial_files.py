@@ -15,6 +15,7 @@ from splitrank.catalog.products.descriptions import PARENT_PRICE_MARK
 from splitrank.catalog.readers.file_patches import omits_parent_row
 from splitrank.catalog.readers.files import CatalogFile, read_catalog
 from splitrank.catalog.readers.options import MERCHANT_FORMATS, CatalogFormat, CatalogOptions
+from splitrank.catalog.readers.summaries import get_group_column
 from splitrank.catalog.rules import has_description
 from splitrank.catalog.spreadsheet_ids import check_similar_ids, check_similar_skus, list_spreadsheet_keys
 from splitrank.tables.delimited import normalize_name
@@ -119,7 +120,8 @@ def _read_rows(path: Path, options: CatalogOptions, find_items: FindItems, layou
         }
         _check_groups(path, catalog, stored_items, find_items)
         if layout.has_parent_rows and (
-            layout.format == catalog.format or layout.group_column == catalog.get_group_column()
+            layout.format == catalog.format
+            or layout.group_column == get_group_column(catalog.format, catalog.columns)
         ):
             _check_omitted_rows(path, catalog, stored_items, layout)
             return _skip_orphans(catalog, stored_items)

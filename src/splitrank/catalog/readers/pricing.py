@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Mapping
+from dataclasses import dataclass, field
 from decimal import ROUND_HALF_UP, Decimal
 from functools import cache
 from operator import attrgetter
@@ -23,6 +24,7 @@ from splitrank.tables.prices import (
     PriceText,
     is_ambiguous_price,
     is_unknown_price,
+    may_have_ambiguous_price,
     parse_currency_prices,
 )
 
@@ -31,13 +33,44 @@ _Priced = TypeVar("_Priced", CatalogItem, Offer)
 _get_region = attrgetter("region")
 
 
+@dataclass(slots=True)
+class PriceEvidence:
+    """What some prices of a file tell about its other prices, and what they depend on themselves."""
+
+    separators: dict[Currencies, set[str]] = field(default_factory=dict)
+    currencies: dict[str, Currencies] = field(
+        default_factory=dict
+    )  # By region; empty if its prices disagree.
+    regions: set[str] = field(default_factory=set)  # Of the prices that were read by this evidence.
+    has_ambiguous_price: bool = False  # Likewise.
+
+    def add_currencies(self, region: str, currencies: Currencies) -> None:
+        self.currencies[region] = self.currencies.get(region, currencies) & currencies
+
+    def add_evidence(self, other: "PriceEvidence") -> None:
+        for currencies, separators in other.separators.items():
+            self.separators.setdefault(currencies, set()).update(separators)
+        for region, currencies in other.currencies.items():
+            self.add_currencies(region, currencies)
+
+    def is_outdated(self, whole: "PriceEvidence") -> bool:
+        """Whether its prices may read differently by `whole`, which includes it."""
+        return (self.has_ambiguous_price and self.separators != whole.separators) or any(
+            self.currencies.get(region) != whole.currencies.get(region) for region in self.regions
+        )
+
+
 class PriceTable:
     """A file's prices, which decide together on the decimal separator.
 
     Call `add_listing` for each listing, then `parse_texts`, and then `create_item`.
     """
 
-    def __init__(self, decimal_separator: str | None, default_currencies: Mapping[str, str]) -> None:
+    def __init__(
+        self, decimal_separator: str | None, default_currencies: Mapping[str, str], evidence: PriceEvidence
+    ) -> None:
+        """`evidence` is that of the file's other parts, and gets that of this one."""
+        self._evidence = evidence
         self._decimal_separator = decimal_separator
         self._default_currencies = default_currencies
         # The first line of each text, by region, currency cell and whether an invalid text is an error.
@@ -48,7 +81,7 @@ class PriceTable:
         self._prices: dict[tuple[str, str], dict[str, Price]] = defaultdict(
             dict
         )  # By region and currency cell.
-        self._shared_currencies: dict[str, Currencies] = {}  # By region; empty if its prices disagree.
+        self._shared_currencies = evidence.currencies
         self._find_candidates = cache(self._intersect_currencies)
         self._choose_plain_currency = cache(self._find_plain_currency)
         self.invalid_lines: dict[
@@ -100,7 +133,14 @@ class PriceTable:
             for text in texts
         }
         optional_lines = unlisted_lines | merged_lines[False]
-        prices = parse_currency_prices(merged_lines[True], self._decimal_separator, optional_lines)
+        evidence, texts_of_part = self._evidence, {text for text, _ in (*merged_lines[True], *optional_lines)}
+        evidence.regions.update(
+            [key[0] for key in self._first_lines], [key[0] for key in self._unlisted_texts]
+        )
+        evidence.has_ambiguous_price = may_have_ambiguous_price(texts_of_part)
+        prices = parse_currency_prices(
+            merged_lines[True], self._decimal_separator, optional_lines, evidence.separators
+        )
         for key, line in merged_lines[False].items():
             if not (prices[key].number or is_unknown_price(key[0])):
                 self.invalid_lines.setdefault(key[0], line)
@@ -111,7 +151,7 @@ class PriceTable:
             for currencies in filter(
                 None, {find_currencies(cell), *(each.currencies for each in texts.values())}
             ):
-                self._shared_currencies[region] = self._shared_currencies.get(region, currencies) & currencies
+                evidence.add_currencies(region, currencies)
         for region, code in self._default_currencies.items():
             self._shared_currencies[region] = frozenset([code])
         if self._shared_currencies or any(price.number != text for (text, _), price in prices.items()):
