@@ -50,6 +50,7 @@ _BACKGROUND_FILTER = (  # Classic BPF: opcode, jump if true, jump if false, oper
 # The interface lacks checksum offload, or the socket or the route does not permit segmentation.
 _SEGMENTATION_ERRORS = errno.EIO, errno.EINVAL, errno.EMSGSIZE
 
+# The last `ready_count` messages of the vector are set, because no call has filled them since.
 _RECEIVER = define_record("ready_count", vector=SPAN, routes=SPAN, datagrams=SPAN, datagram=SPAN)
 _SENDER = define_record("has_segmentation", "sent_byte_count", "failure_count", vector=SPAN)
 _Sender: TypeAlias = Annotated[Fields, _SENDER]
@@ -62,11 +63,11 @@ def _receive_packets(
     receiver: Annotated[Fields, _RECEIVER], queue: Queue, max_count: int, now: float
 ) -> None:
     vector, routes = view_array(receiver.vector, MESSAGE_VECTOR)[0], view_array(receiver.routes, ROUTE)
-    for _ in range(0, max_count, len(routes)):
+    for start in range(0, max_count, len(routes)):
         for index in range(len(routes) - receiver.ready_count):
             offset = index * _RECEIVE_BYTES
             set_message(vector, index, receiver.routes, index, receiver.datagrams, offset, _RECEIVE_BYTES)
-        count = receive_messages(vector, len(routes))
+        count = receive_messages(vector, min(len(routes), max_count - start))
         receiver.ready_count = len(routes) - count
         for index in range(count):
             size = get_transferred_size(vector, index)
