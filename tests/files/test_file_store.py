@@ -1,17 +1,20 @@
 """The contract of FileStore, on SQLite and a real directory."""
 
+import asyncio
 import random
+import threading
 
 import pytest
 import pytest_asyncio
 
-from splitrank.files import keeper
+from fixtures.waiting import wait_until
+from splitrank.files import directory, keeper
 from splitrank.files.client import FileStore
 from splitrank.files.entries import PENDING_PREFIX, STORE_ID_KEY, get_entry_range, get_pending_range
 from splitrank.files.holders import PART_BYTES, FileLostError, SpacePriority
 from splitrank.files.local import attach_local_holder
 from splitrank.store.fencing import FencedError, fence_store, require_recovery
-from splitrank.store.interface import get_prefix_range
+from splitrank.store.interface import StoreUnavailableError, get_prefix_range
 from splitrank.store.quota import StoreFullError
 from splitrank.store.sqlite import SqliteStore
 
@@ -126,6 +129,22 @@ async def test_low_priority_stops_first_on_a_full_disk(store, monkeypatch):
     with pytest.raises(StoreFullError, match="free bytes"):
         await FileStore(store).put_file("a", b"content", priority=SpacePriority.LOW)
     assert await FileStore(store).put_file("a", b"content")
+
+
+async def test_hung_disk_gets_no_further_reads(store, monkeypatch):
+    entry, disk = await FileStore(store).put_file("a", b"content"), store.file_holders.keeper.directory
+    is_released, now = threading.Event(), 0.0
+    with monkeypatch.context() as context:
+        context.setattr(directory, "get_monotonic_time", lambda: now)
+        context.setattr(directory, "read_local_range", lambda *_: is_released.wait(60))
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(disk.read_range(entry, 0, 1), 0.01)
+        now = 11.0
+        with pytest.raises(StoreUnavailableError, match="hung"):
+            await disk.read_range(entry, 0, 1)
+        is_released.set()
+        await wait_until(lambda: not disk._start_times)
+    assert await disk.read_range(entry, 0, 1) == b"c"
 
 
 async def test_store_without_holders_is_not_writable(tmp_path):

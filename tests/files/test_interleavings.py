@@ -122,6 +122,7 @@ async def test_store_that_started_without_its_volumes_deletes_no_file(faults, st
         assert await FileStore(stores.control).put_file("b", b"of the empty store")
         shutil.copy(tmp_path / "copy", path)
         assert await FileStore(stores.control).purge_files()
+    await faults.procedures.wait_for_store()
     assert path.exists()
 
 

@@ -17,12 +17,14 @@ from splitrank.files.format import (
     read_local_range,
 )
 from splitrank.files.holders import PART_BYTES, CopySource
+from splitrank.runtime.events import discard_future
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.quota import StoreFullError
 
 _SYNC_INTERVAL_BYTES = 4 * PART_BYTES  # A longer flush would delay the fsync of etcd's log.
 _SLOW_SYNC_SECONDS = 0.1
 _MAX_YIELD_SECONDS = 1.0
+_HUNG_READ_SECONDS = 10.0
 _LOSS_ERROR_NUMBERS = (errno.ENOENT, errno.EIO, errno.EBADMSG)
 
 
@@ -31,14 +33,27 @@ class FileDirectory(CopySource):
 
     def __init__(self, path: Path) -> None:
         self.path = path
+        self._start_times: dict[asyncio.Future[bytes], float] = {}  # Of the unfinished reads, oldest first.
 
     async def read_range(self, entry: FileEntry, offset: int, length: int) -> bytes:
+        """A cancelled read keeps its thread, so a hung disk gets no more, or it would take them all."""
+        if (now := get_monotonic_time()) > next(iter(self._start_times.values()), now) + _HUNG_READ_SECONDS:
+            raise StoreUnavailableError(f"a read in {self.path} has hung for over {_HUNG_READ_SECONDS:g} s")
+        read = asyncio.create_task(
+            asyncio.to_thread(read_local_range, self.path / entry.name, offset, length)
+        )
+        self._start_times[read] = now
+        read.add_done_callback(self._forget_read)
         try:
-            return await asyncio.to_thread(read_local_range, self.path / entry.name, offset, length)
+            return await asyncio.shield(read)
         except DamagedFileError as error:
             if isinstance(cause := error.__cause__, OSError) and cause.errno not in _LOSS_ERROR_NUMBERS:
                 raise StoreUnavailableError(str(error)) from cause  # Such as a lack of descriptors.
             raise
+
+    def _forget_read(self, read: asyncio.Future[bytes]) -> None:
+        del self._start_times[read]
+        discard_future(read)
 
     def list_copies(self) -> tuple[set[str], dict[str, FileEntry]]:
         """Return the names of the durable copies, and the file of each copy and temporary file by name."""

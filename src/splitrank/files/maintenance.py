@@ -10,8 +10,6 @@ from collections.abc import AsyncIterable, Callable, Hashable, Iterator, Sequenc
 from pathlib import Path
 from typing import ClassVar
 
-from prometheus_client import Counter as MetricCounter
-
 from splitrank.environment import get_monotonic_time, get_random
 from splitrank.errors import SplitRankError
 from splitrank.files.client import HOLD_TIMEOUT_SECONDS, get_transfer_timeout
@@ -43,8 +41,6 @@ _RETRY_SECONDS_PER_ENTRY = 0.001  # Each attempt may read the whole list.
 _CONCURRENT_FETCH_COUNT = 3
 _CHECK_INTERVALS_PER_SCRUB_CYCLE = 3  # A new file waits for at most two cycles.
 _ERRORS = (SplitRankError, OSError, *DECODING_ERRORS)
-
-_DAMAGED_COPIES = MetricCounter("splitrank_store_damaged_files", "Copies of files that were found damaged.")
 
 logger = logging.getLogger(__name__)
 
@@ -144,7 +140,6 @@ class FileHolder(CopyKeeper):
     def _record_damage(self, entry: FileEntry, error: Exception) -> None:
         if entry.name in self._entries and entry.name not in self._absent_names | self._damaged_names:
             logger.error("the copy of the file %s is damaged: %s", entry.key, error)
-            _DAMAGED_COPIES.inc()
             self._damaged_names.add(entry.name)
             self._is_fetch_due.set()
             self._is_refresh_due.set()  # The whole directory may be gone.
@@ -238,7 +233,8 @@ class FileHolder(CopyKeeper):
         # A recovery from this node alone needs the catalog, which its cache would otherwise hold anyway.
         is_urgent = entry.name in self._damaged_names or entry.key.startswith(CATALOG_KEY_PREFIX)
         priority = SpacePriority.URGENT if is_urgent else SpacePriority.NORMAL
-        await self.receive_copy(entry, CopyReader(sources, sources).read_parts(entry), priority)
+        parts = CopyReader(sources, sources).read_parts(entry, checks_digest=False)  # The writer does.
+        await self.receive_copy(entry, parts, priority)
 
     async def _fetch_copies(self, list_peers: Callable[[], Sequence[CopySource]]) -> None:
         async def fetch_in_order(names: Iterator[str]) -> None:

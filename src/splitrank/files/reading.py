@@ -82,12 +82,13 @@ class CopyReader:
             ]
         )
 
-    async def read_parts(self, entry: FileEntry) -> AsyncIterator[bytes]:
+    async def read_parts(self, entry: FileEntry, *, checks_digest: bool = True) -> AsyncIterator[bytes]:
         """Each part has passed its pages' checksums. The digest is checked before the last is yielded."""
         content_hash = ContentHash()
         for offset in range(0, entry.size, PART_BYTES):
             part = await self.read_range(entry, offset, min(PART_BYTES, entry.size - offset))
-            await asyncio.to_thread(content_hash.add_part, part)
-            if offset + len(part) == entry.size and content_hash.get_digest() != entry.digest:
-                raise FileUnavailableError(f"a copy of the file {entry.key} does not match its digest")
+            if checks_digest:
+                await asyncio.to_thread(content_hash.add_part, part)
+                if offset + len(part) == entry.size and content_hash.get_digest() != entry.digest:
+                    raise FileUnavailableError(f"a copy of the file {entry.key} does not match its digest")
             yield part

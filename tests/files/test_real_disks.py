@@ -1,0 +1,68 @@
+"""Files of whole nodes, whose disks are ext4 images that lose power and fill up."""
+
+import asyncio
+import contextlib
+import random
+
+import pytest
+
+from fixtures.waiting import wait_until
+from splitrank.cluster.etcd.status import fetch_member_statuses
+from splitrank.files.client import FileStore
+from splitrank.files.format import read_local_file
+from splitrank.files.holders import PART_BYTES
+from splitrank.membership.connections import open_stores
+from splitrank.membership.placement import get_files_directory
+from splitrank.simulation.server_faults.injector import FaultNotExercisedError, ServerFaults
+from splitrank.simulation.server_faults.procedures import retry_while_unavailable
+from splitrank.simulation.workload import TimelineEvent
+
+pytestmark = pytest.mark.slow
+
+
+async def test_listed_files_survive_the_power_loss_of_every_node_and_a_full_disk(tmp_path):
+    rng, contents = random.Random(0), {}
+    settings = {"gateway": {"worker_count": 1}}
+    async with (
+        ServerFaults(tmp_path, node_count=3, kinds={"power_loss", "disk_full"}, settings=settings) as faults,
+        await open_stores(faults.cluster.config) as stores,
+    ):
+        files = FileStore(stores.control)
+
+        async def put_file():
+            content = rng.randbytes(rng.randrange(2 * PART_BYTES))
+            contents[await files.put_file(f"test/{rng.randrange(1 << 60)}", content)] = content
+
+        async def put_files():
+            while True:
+                await retry_while_unavailable(put_file)
+
+        await faults.procedures.wait_for_store()
+        writer = asyncio.create_task(put_files())
+        try:
+            await wait_until(lambda: len(contents) >= 3)
+            await faults.inject(TimelineEvent(0, "power_loss", target="all", duration_s=0))
+        except FaultNotExercisedError as error:
+            pytest.skip(str(error))
+        finally:
+            writer.cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await writer
+        await faults.procedures.wait_for_store()
+
+        async def is_lack_reported():
+            await retry_while_unavailable(put_file)
+            return not all(each.is_voting for each in await fetch_member_statuses(faults.cluster.config))
+
+        async with faults.machines[2].keep_disks_full():
+            await wait_until(is_lack_reported)
+            await retry_while_unavailable(put_file)
+        await wait_until(lambda: list_paths(faults.machines[2], [*contents][-1:])[0].exists())
+        await faults.procedures.wait_for_store()
+        for machine in faults.machines:
+            assert list(map(read_local_file, list_paths(machine, contents))) == list(contents.values())
+
+
+def list_paths(machine, entries):
+    directory = machine.disks.namespace.resolve_path(get_files_directory(machine.node.config, 0))
+    return [directory / entry.name for entry in entries]
