@@ -103,3 +103,26 @@ A further model-run review, made while those parts were built, broke three of th
 | Simplification 1 | More than three things are new: the lag across the gap, a device's tiles, a gateway's caches, a log group that lacks a folded batch, and a log that is ahead of an old control group. Kept floors counted a retry twice in the fourth case, and a lost upload read `counted` in the fifth | [The epoch](resuming.md#the-epoch) |
 
 Corrections 4, 5 and 21 held for backups. Release 0.4.0 would have restored such a backup without its files, so [it now refuses one](backup-with-files.md).
+
+## Attacks on the files
+
+Another model-run review, of invariants 2 to 9 and 14 with the corrections above, made before [the files](store-files.md) were built. The corrections lost no data on paper, but these cases were wrong or open:
+
+| Breaks | Interleaving | Correction |
+|---|---|---|
+| 14, and every write | Transfers in the control process need a port. Only 7419 is free, and an upgraded cluster's firewall keeps it closed | The supervisor's listener |
+| 13 | A holder checks the entry just before its rename. An erasure deletes the entry and purges between the two, and the file appears afterwards | The temporary file is created before the check, and a purge deletes both names. A listing can miss both during a rename, so it is made twice |
+| 13 | A holder is only paused during a purge, so it stays complete, and keeps the file until its next reading of the list | A purge that a holder missed rewrites the key that holders watch |
+| 9 | "No write barrier" cannot be compared by a transaction that only reads: the client checks the barrier for writes alone | The confirming commit deletes a record that is absent |
+| 9 | A volume is mounted while the empty store's member still runs. That member and the group then agree on a `store_id`, and the volume's files look foreign | Only the supervisor's decision to erase that volume's member deletes foreign files |
+| 13 | No deletion during an unfinished recovery would also stop the erasures that its epoch repeats | That condition is dropped. Once the barrier is lifted, a majority has the surviving history |
+| 5 | A listed file that no holder has keeps every node incomplete, and a process out of descriptors would call a good copy damaged | Only an absent file, an I/O error or a checksum counts as damage. A file is lost when every active holder says so |
+| Imports | A disk with less than the reserve refuses every large blob, although 0.4.0 stored it | Such a blob is written as chunks |
+
+| Designed | Built |
+|---|---|
+| A `start_id` for each holder, compared by each listing (attack 2) | A starting holder rewrites the pending records, which the listing compares anyway. A delayed rewrite can only cause a repetition |
+| `files/holders`, copied from the topology by each leader (attack 3) | The writer reads the topology after its pending commit, and a holder rewrites the pending records when it learns of a change. So either the writer has the new holders, or its record was rewritten before a node departed |
+| Entries by name, and a reference in each user's records, which a restore rewrites | A map from keys to files. The entry is the only reference, so any commit deletes files by a range, and a restore puts the same keys |
+| A `retired` state, with timers | None. Holders delete nothing while a backup's hold exists, and a reader whose file is gone reads the entry again |
+| A directory for each `store_id`, and a checksum of the page table | The name has the `store_id`, so a reader needs no record for the path. A damaged page table fails its pages |

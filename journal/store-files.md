@@ -15,6 +15,22 @@
 With a majority, one case needs a restore where 0.4.0 did not: a node misses a blob, its member catches up, and the other two machines are lost in the seconds before it has fetched the blob. `store status` fails during those seconds.
 To keep a nearly full disk from prolonging them, a holder fetches blobs into its reserve. Collecting blobs from caches was dropped: a worker downloads from the same holders, and never the catalog's source.
 
+## Measurements
+
+`python -m benchmarks.store_files`: three nodes and the writer on 4 cores and one disk of a shared host, at a load average of about 20. Files and chunks alternate, three runs each. CPU time is that of all processes.
+
+| | File | Chunks |
+|---|--:|--:|
+| Writing a blob of 16 MiB | 0.18 to 0.21 s | 0.43 to 0.52 s |
+| Of 64 MiB | 0.45 to 0.50 s | 1.4 to 2.1 s |
+| CPU time for 64 MiB | 1.3 to 1.5 s | 2.9 to 4.6 s |
+| Slowest other commit meanwhile | 17 to 35 ms | 16 to 116 ms |
+
+So on this disk, chunks did not reliably delay other commits either. The gains are the time, the quota, and that no store node downloads the blob.
+
+An empty disk fetched 1.25 GiB in 6.2 to 6.8 s, which is about 200 MB/s. A local `cp` and `sync` took 1.0 to 1.2 s, so the target of three copies is missed against that, and met only where a plain copy between machines is below 600 MB/s.
+The receiver's profile is flat: 29% kernel, 26% Python and 24% TLS and SHA-256. Three files are fetched at once, and each alternates between a read and a write, so reading ahead is the next thing to try.
+
 ## What the seeds find
 
 `tests/files/test_seeded_faults.py` runs writers under dense faults for 30 s. The first seed that found each planted defect:

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -182,6 +183,57 @@ async def test_holder_uses_its_reserve_only_for_the_catalog(faults, store):
     entries = [await FileStore(store).put_file(key, b"content") for key in ("catalog/a", "test/a")]
     await asyncio.sleep(3)
     assert list_copies(faults.machines[2]) == [entries[0].name]
+
+
+async def test_idle_holders_do_not_read_the_list(faults, store, monkeypatch):
+    await FileStore(store).put_file("a", b"content")
+    await asyncio.sleep(2)
+    monkeypatch.setattr(maintenance, "read_file_list", read_list := Mock(wraps=maintenance.read_file_list))
+    await asyncio.sleep(20)
+    assert not read_list.called
+
+
+async def test_recovery_from_one_node_copies_its_files_and_names_those_that_it_lacks(faults, store):
+    async with open_operator(faults.cluster.config) as operator:
+        await operator.import_catalog([CatalogItem("item")])
+    entry = await FileStore(store).put_file("a", b"content")
+    get_disk(faults.machines[0]).free_bytes = 0
+    await FileStore(store).put_file("b", b"content")
+    for machine in faults.machines[1:]:
+        await machine.destroy()
+    get_disk(faults.machines[0]).end_faults()
+    await faults.procedures.recover_store()
+    for machine in faults.machines[1:3]:
+        await (await faults.procedures.add_store_machine(machine, is_replacement=True)).start_if_due()
+
+    async def is_loss_reported():
+        statuses = await fetch_member_statuses(faults.cluster.config)
+        return (
+            sum("1 of 2 files: no node has a valid copy of the file b" in each.state for each in statuses)
+            == 3
+        )
+
+    await wait_until(is_loss_reported)
+    assert list(map(list_copies, faults.machines[3:])) == [[entry.name]] * 2
+
+
+async def test_single_node_deletes_garbage_and_reports_a_damaged_copy(tmp_path, monkeypatch):
+    monkeypatch.setattr(maintenance, "REFRESH_INTERVAL_SECONDS", 1)
+    settings = {"gateway": {"worker_count": 1}, "store": {"integrity_check_interval_seconds": 1}}
+    async with (
+        VirtualFaults(tmp_path, node_count=1, kinds=(), settings=settings) as faults,
+        open_operator(faults.cluster.config) as operator,
+    ):
+        await operator.import_catalog([CatalogItem("item")])
+        files = FileStore(operator.stores.control)
+        entry = await files.put_file("a", b"later", replaces=await files.put_file("a", b"earlier"))
+        await wait_until(lambda: list_copies(faults.machines[0]) == [entry.name])
+        get_copy_path(faults.machines[0], 0, entry).write_bytes(b"damaged")
+
+        async def is_damage_reported():
+            return "Restore a backup" in str(await operator.get_status())
+
+        await wait_until(is_damage_reported)
 
 
 async def test_silent_holder_delays_one_write_and_one_read(faults, store):

@@ -18,7 +18,8 @@ from splitrank.files.entries import get_entry_range
 from splitrank.files.holders import FileUnavailableError
 from splitrank.files.maintenance import FileHolder
 from splitrank.membership.connections import open_stores
-from splitrank.simulation.scenarios.file_faults import FileFaults, shorten_scrub_cycle
+from splitrank.simulation.scenarios import file_invariants
+from splitrank.simulation.scenarios.file_faults import FileFaults, override_attribute, shorten_scrub_cycle
 from splitrank.simulation.scenarios.file_invariants import FileChecker
 from splitrank.simulation.scenarios.ledger import Ledger, get_true_time
 from splitrank.simulation.server_faults.injector import FaultNotExercisedError
@@ -131,7 +132,8 @@ async def simulate_files(directory, seed):
 
 
 def run_seed(directory, seed):
-    with shorten_scrub_cycle():
+    # No backup holds files here, so healing needs only the scrubber.
+    with shorten_scrub_cycle(), override_attribute(file_invariants, "_HEALING_TIMEOUT_SECONDS", 30):
         return run_in_virtual_time(simulate_files(directory / str(seed), seed), seed)
 
 

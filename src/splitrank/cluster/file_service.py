@@ -13,7 +13,7 @@ from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.files.client import get_transfer_timeout
 from splitrank.files.entries import FileEntry, parse_name
-from splitrank.files.holders import PART_BYTES, Holder, HolderSet, SpacePriority
+from splitrank.files.holders import PART_BYTES, HolderSet, SpacePriority
 from splitrank.files.maintenance import FileHolder
 from splitrank.membership.connections import open_group_store
 from splitrank.membership.file_holders import (
@@ -33,21 +33,17 @@ async def run_file_holder(
 ) -> None:
     """Keep this node's holder of a group in `holders` until cancelled."""
 
-    def list_peers() -> list[Holder]:
-        assert isinstance(store.file_holders, HolderSet)
-        known_holders = store.file_holders.list_known_holders(includes_leaving=True)
-        return [each for each in known_holders if each.name != config.name]
-
     async with contextlib.AsyncExitStack() as stack:
         store = control  # Its periodic read of watched keys then serves the holder too.
         if group_index:
             store = await stack.enter_async_context(open_group_store(config, group_index, control))
+        assert isinstance(store.file_holders, HolderSet)
         holders[group_index] = FileHolder(
             config.name,
             store,
             get_files_directory(config, group_index),
             config.store.integrity_check_interval_seconds,
-            list_peers,
+            store.file_holders,
             lambda: get_topology(config).revision,
         )
         stack.callback(holders.pop, group_index)

@@ -6,7 +6,7 @@ import logging
 import math
 import zlib
 from collections import Counter
-from collections.abc import AsyncIterable, Callable, Hashable, Iterator, Sequence
+from collections.abc import AsyncIterable, Callable, Hashable, Iterator
 from pathlib import Path
 from typing import ClassVar
 
@@ -25,7 +25,7 @@ from splitrank.files.entries import (
     scan_prefix,
 )
 from splitrank.files.format import Content, DamagedFileError
-from splitrank.files.holders import CopySource, FileUnavailableError, SpacePriority
+from splitrank.files.holders import FileUnavailableError, HolderSet, SpacePriority
 from splitrank.files.keeper import CopyKeeper, FileList, read_file_list
 from splitrank.files.reading import CopyReader
 from splitrank.runtime.events import discard_future, wait_for_event
@@ -64,15 +64,15 @@ class FileHolder(CopyKeeper):
         store: Store,
         path: Path,
         check_interval_seconds: float,
-        list_peers: Callable[[], Sequence[CopySource]] | None = None,
+        holders: HolderSet | None = None,
         get_topology_revision: Callable[[], int] = int,
     ) -> None:
-        """`list_peers` returns the other holders, leaving ones too. It is None for a store on SQLite."""
+        """`holders` is None for a store on SQLite, which has no other copies."""
         super().__init__(name, store, FileDirectory(path))
         self._scrub_cycle_seconds = min(
             check_interval_seconds * _CHECK_INTERVALS_PER_SCRUB_CYCLE, self.max_scrub_cycle_seconds
         )
-        self._list_peers = list_peers
+        self._holders = holders
         self._get_topology_revision = get_topology_revision
         self._entries: dict[str, FileEntry] = {}  # By name.
         self._absent_names: set[str] = set()
@@ -108,8 +108,8 @@ class FileHolder(CopyKeeper):
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow_list())
             tasks.create_task(self._scrub_copies())
-            if self._list_peers:
-                tasks.create_task(self._fetch_copies(self._list_peers))
+            if self._holders:
+                tasks.create_task(self._fetch_copies(self._holders))
 
     async def read_range(self, entry: FileEntry, offset: int, length: int) -> bytes:
         try:
@@ -205,7 +205,7 @@ class FileHolder(CopyKeeper):
         waits: list[asyncio.Task[object]] = [
             asyncio.create_task(wait_for_event(self._is_refresh_due, timeout))
         ]
-        if self._list_peers:
+        if self._holders:
             waits.append(asyncio.create_task(self.store.wait_for_change(CHANGE_KEY, known_value, timeout)))
         try:
             await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
@@ -227,21 +227,25 @@ class FileHolder(CopyKeeper):
                 self._refresh_error = str(error)
                 await asyncio.sleep(_MIN_RETRY_SECONDS + len(self._entries) * _RETRY_SECONDS_PER_ENTRY)
 
-    async def _fetch_copy(self, entry: FileEntry, peers: Sequence[CopySource]) -> None:
+    async def _fetch_copy(self, entry: FileEntry, holders: HolderSet) -> None:
+        peers, active_peers = (
+            [each for each in holders.list_known_holders(includes_leaving=flag) if each.name != self.name]
+            for flag in (True, False)
+        )
         offset = zlib.crc32(entry.name.encode()) % max(len(peers), 1)
         sources = [*peers[offset:], *peers[:offset], self.directory]  # A damaged copy has valid pages too.
         # A recovery from this node alone needs the catalog, which its cache would otherwise hold anyway.
         is_urgent = entry.name in self._damaged_names or entry.key.startswith(CATALOG_KEY_PREFIX)
         priority = SpacePriority.URGENT if is_urgent else SpacePriority.NORMAL
-        parts = CopyReader(sources, sources).read_parts(entry, checks_digest=False)  # The writer does.
+        parts = CopyReader(sources, active_peers).read_parts(entry, checks_digest=False)  # The writer does.
         await self.receive_copy(entry, parts, priority)
 
-    async def _fetch_copies(self, list_peers: Callable[[], Sequence[CopySource]]) -> None:
+    async def _fetch_copies(self, holders: HolderSet) -> None:
         async def fetch_in_order(names: Iterator[str]) -> None:
             for name in names:
                 try:
                     if name in self._absent_names or name in self._damaged_names:
-                        await self._fetch_copy(self._entries[name], list_peers())
+                        await self._fetch_copy(self._entries[name], holders)
                 except _ERRORS as error:
                     if not self._fetch_error:
                         logger.warning("cannot fetch a file yet: %s", error)

@@ -13,7 +13,7 @@ from splitrank.files.directory import FileDirectory
 from splitrank.files.entries import FileEntry
 from splitrank.files.format import Content, DamagedFileError
 from splitrank.files.holders import Holder, HolderSet, HolderStoppedError, SpacePriority
-from splitrank.membership.placement import get_files_directory as get_files_directory
+from splitrank.membership.placement import get_files_directory
 from splitrank.membership.topology import Topology, get_topology, read_topology
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context

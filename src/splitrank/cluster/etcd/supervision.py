@@ -52,9 +52,8 @@ from splitrank.environment import get_monotonic_time, get_random, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.files.keeper import delete_foreign_copies
 from splitrank.membership.connections import open_stores, open_topology_store
-from splitrank.membership.file_holders import get_files_directory
 from splitrank.membership.lost_nodes import add_lost_names, get_lost_names
-from splitrank.membership.placement import get_client_url
+from splitrank.membership.placement import get_client_url, get_files_directory
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.events import discard_future
 from splitrank.store.etcd_client import (
