@@ -38,7 +38,7 @@ The receiver's profile is flat: 29% kernel, 26% Python and 24% TLS and SHA-256. 
 | Defect | Seed |
 |---|--:|
 | No `fsync` of the directory; listing with one copy; deletion of pending files; no deletion | 0 |
-| No scrubbing | 4 |
+| No scrubbing | 4. Writers replaced most damaged files, so each run now ends with further damage |
 | No `fsync` of the content | Among the first 50 |
 | No rewrite of pending records; completeness reported at once | None of 50 |
 

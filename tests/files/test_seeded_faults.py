@@ -110,10 +110,11 @@ async def simulate_files(directory, seed):
         await faults.procedures.wait_for_store()
         checker = FileChecker(faults, stores, ledger)
         commands = FileCommands(checker, ledger, rng)
+        file_faults = FileFaults(faults, stores, checker, rng, Counter())
         await checker.record_rebuilt_disks()
         watcher = tasks.create_task(checker.watch_files())
         injectors = [
-            tasks.create_task(FileFaults(faults, stores, checker, rng, Counter()).inject_faults(2)),
+            tasks.create_task(file_faults.inject_faults(2)),
             tasks.create_task(inject_machine_faults(faults, rng)),
         ]
         processes = await run_commands(faults, commands, rng)
@@ -125,6 +126,7 @@ async def simulate_files(directory, seed):
                 await process.wait_for_exit()
                 assert not process.main_task.done() or process.main_task.result() is None
             await faults.procedures.wait_for_store()
+            await file_faults._damage_copies()  # No later write replaces these files.
             await checker.check_healed()
             await commands.check_files(stores)
         watcher.cancel()
