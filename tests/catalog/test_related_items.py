@@ -101,3 +101,18 @@ def test_a_product_page_gets_the_offers_of_its_region():
     assert (item.title, item.regular_price, item.sale_price, item.currency) == (TITLES[1], "9", "7", "EUR")
     assert (item.sale_end, item.catalog_revision) == (4_000_000_000, 1)
     assert list_related_ids(view, "0", "FR") == list_related_ids(view, "unknown") == []
+
+
+@pytest.mark.parametrize(("view_offset", "expected_count"), [(1, 16), (700, 0)])
+def test_page_of_an_unviewed_item_has_its_neighbours_only_if_shoppers_browse_neighbours(
+    view_offset, expected_count
+):
+    items = [CatalogItem(f"{1000 + index}", category=f"c{index % 2}") for index in range(2000)]
+    views = [
+        (index, f"{1000 + index + offset}") for index in range(0, 1200, 5) for offset in (0, view_offset)
+    ]
+    item_ids = [
+        each.item_id for each in describe_related_items(LocalCatalog(items, views=views).view, "1102")
+    ]
+    assert len(item_ids) == expected_count
+    assert all(0 < abs(int(each) - 1102) <= 32 and int(each) % 2 == 0 for each in item_ids)

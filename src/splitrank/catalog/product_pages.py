@@ -1,31 +1,93 @@
-"""The related items that a backend sends with a product page."""
+"""The related items that a backend sends with a product page. See journal/ranked-product-pages.md."""
 
-from typing import Any
+from typing import Any, get_args
 
 import numpy as np
 
-from splitrank.catalog.related_items import list_page_items
+from splitrank.catalog.held_out import Source
+from splitrank.catalog.item_pairs import Pairs, score_pairs
+from splitrank.catalog.related_items import get_sequence_counts
 from splitrank.catalog.sku_codes import read_displays
 from splitrank.catalog.sku_index import find_item_number
 from splitrank.catalog.view import (
     AVAILABILITIES,
+    ITEMS,
+    PAIR_DTYPE,
+    PAIRS,
     PRICE_DTYPE,
     PRICES,
+    RELATED,
+    RELATED_DTYPE,
+    SUPPLIED,
     Availability,
     CatalogView,
+    ItemNumbers,
 )
 from splitrank.environment import get_unix_time
+from splitrank.model.library_index import IDENTIFIER_CLOSENESS, PRICE_AFFINITIES, compute_affinities
 from splitrank.protocol.displays import decode_display
+from splitrank.protocol.items import NO_ITEM_NUMBER
 from splitrank.protocol.related_item import RelatedItem
 
 MAX_PAGE_ITEM_COUNT = 16
+_NUMBER_RADIUS = 32
+_MIN_EXCESS_PAIR_SHARE = 0.05
+
+
+def _list_paired_items(view: CatalogView, key: ItemNumbers) -> ItemNumbers:
+    sources = get_args(Source)
+    rows = np.concatenate([view.get_chain(PAIRS + source).get_rows(key, PAIR_DTYPE) for source in sources])
+    is_used = rows["references"] > 0
+    targets, indexes = np.unique(rows["references"][is_used] - 1, return_inverse=True)
+    counts = np.sum([get_sequence_counts(view, source, targets) for source in sources], axis=0)
+    weights = np.bincount(indexes, rows["weights"][is_used]).astype(np.float64)
+    scores = score_pairs(Pairs(np.zeros_like(counts), np.arange(len(counts)), weights), counts)
+    return np.asarray(targets[np.argsort(-scores, kind="stable")])
+
+
+def _list_adjacent_items(view: CatalogView, item_number: int) -> ItemNumbers:
+    """Return the items of its category with close identifiers, if the views show that shoppers browse those.
+
+    An import numbers its items in the order of their identifiers.
+    """
+    numbers = np.arange(
+        max(item_number - _NUMBER_RADIUS, 0), item_number + _NUMBER_RADIUS + 1, dtype=np.uint32
+    )
+    references = view.get_chain(PAIRS + "views").get_rows(numbers, PAIR_DTYPE)["references"].astype(np.intp)
+    distances = np.abs(references - 1 - numbers[:, None])[references > 0]
+    chance = 2 * _NUMBER_RADIUS / (1 + max(int(each.keys[-1]) for each in view.get_chain(ITEMS).tables))
+    if np.count_nonzero(distances <= _NUMBER_RADIUS) <= (_MIN_EXCESS_PAIR_SHARE + 2 * chance) * len(
+        distances
+    ):
+        return numbers[:0]
+    records = view.get_records(numbers)
+    item = records[item_number - int(numbers[0])]
+    offsets = records["identifier_code"].astype(np.intp) - int(item["identifier_code"])
+    records = records[
+        (records["category"] == item["category"])
+        & (IDENTIFIER_CLOSENESS.take(np.abs(offsets), mode="clip") > 0)
+    ]
+    affinities = (
+        compute_affinities(item, records) + PRICE_AFFINITIES[item["price_bucket"], records["price_bucket"]]
+    )
+    return np.asarray(records["item_number"][np.argsort(-affinities, kind="stable")])
+
+
+def _list_page_items(view: CatalogView, item_number: int) -> ItemNumbers:
+    """Return the related items of the whole catalog, best first. The row of RELATED prefers the library's."""
+    key = np.array([item_number], np.uint32)
+    parts: list[ItemNumbers] = [view.get_related_items(key).ravel()]
+    if not view.get_chain(RELATED + SUPPLIED).get_rows(key, RELATED_DTYPE)["is_set"].any():
+        parts = [_list_paired_items(view, key), *parts, _list_adjacent_items(view, item_number)]
+    numbers = dict.fromkeys(np.concatenate(parts).tolist())
+    return np.array([each for each in numbers if each not in (NO_ITEM_NUMBER, item_number)], np.uint32)
 
 
 def describe_related_items(view: CatalogView, item_id: str, region: str = "") -> list[RelatedItem]:
     """Return those that are available in `region`, best first. `item_id` may be a SKU, or unknown."""
     if (number := find_item_number(view, item_id)) is None:
         return []
-    item_numbers = list_page_items(view, number)
+    item_numbers = _list_page_items(view, number)
     item_numbers = item_numbers[view.get_availabilities(region, item_numbers) == Availability.AVAILABLE]
     item_numbers = item_numbers[:MAX_PAGE_ITEM_COUNT]
     popularities = view.get_priors(item_numbers)["popularity"].tolist()

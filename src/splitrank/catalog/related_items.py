@@ -23,13 +23,12 @@ from splitrank.catalog.view import (
     RELATED,
     RELATED_DTYPE,
     SINGLE_KEY,
-    SUPPLIED,
     CatalogView,
     ItemNumbers,
 )
 from splitrank.model.arrays import IndexArray, MaskArray, count_earlier_occurrences, create_triangular_kernel
 from splitrank.protocol.displays import decode_display
-from splitrank.protocol.items import NO_ITEM_NUMBER, POPULARITY_PER_DOUBLING, PRICE_BUCKETS_PER_DOUBLING
+from splitrank.protocol.items import POPULARITY_PER_DOUBLING, PRICE_BUCKETS_PER_DOUBLING
 from splitrank.protocol.tables import MAX_RELATED_COUNT
 
 _MAX_STORED_ITEM_COUNT = 1 << 18  # For each source: those in the most sequences.
@@ -102,26 +101,6 @@ def index_pairs(
     rows["references"][cells] = item_numbers[pairs.targets] + 1
     rows["weights"][cells] = np.rint(pairs.weights / _WEIGHT_UNIT)
     return {PAIRS + source: replace_rows(view, PAIRS + source, item_numbers[indexes], rows)}
-
-
-def list_page_items(view: CatalogView, item_number: int) -> ItemNumbers:
-    """Return the related items of the whole catalog, best first. The row of RELATED prefers the library's."""
-    key = np.array([item_number], np.uint32)
-    related = view.get_related_items(key).ravel()
-    if not view.get_chain(RELATED + SUPPLIED).get_rows(key, RELATED_DTYPE)["is_set"].any():
-        rows = np.concatenate(
-            [view.get_chain(PAIRS + source).get_rows(key, PAIR_DTYPE) for source in get_args(Source)]
-        )
-        is_used = rows["references"] > 0
-        targets, indexes = np.unique(rows["references"][is_used] - 1, return_inverse=True)
-        counts = np.sum([get_sequence_counts(view, source, targets) for source in get_args(Source)], axis=0)
-        pairs = Pairs(
-            np.zeros_like(counts),
-            np.arange(len(counts)),
-            np.bincount(indexes, rows["weights"][is_used]) * _WEIGHT_UNIT,
-        )
-        related = np.append(targets[np.argsort(-score_pairs(pairs, counts), kind="stable")], related)
-    return np.array([each for each in dict.fromkeys(related.tolist()) if each != NO_ITEM_NUMBER], np.uint32)
 
 
 def relate_items(view: CatalogView, revision: int, *, is_exact: bool = False) -> Segment:

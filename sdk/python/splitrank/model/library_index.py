@@ -46,7 +46,7 @@ _SORTED_FIELDS = ("popularity", "category", "brand")
 # By the distance between two codes: MAX_CLOSENESS minus its bit length. The last entry is 0.
 IDENTIFIER_CLOSENESS = MAX_CLOSENESS - np.frexp(np.arange(2 ** (MAX_CLOSENESS - 1) + 1))[1].astype(np.uint8)
 _IDENTIFIER_AFFINITIES = _CLOSENESS_AFFINITY * IDENTIFIER_CLOSENESS.astype(np.int32)
-_PRICE_AFFINITIES = (_CLOSENESS_AFFINITY * MAX_CLOSENESS * create_triangular_kernel(MAX_CLOSENESS)).astype(
+PRICE_AFFINITIES = (_CLOSENESS_AFFINITY * MAX_CLOSENESS * create_triangular_kernel(MAX_CLOSENESS)).astype(
     np.int32
 )
 
@@ -65,6 +65,17 @@ def _call_cached(cache: dict[KeyT, ValueT], function: Callable[[KeyT], ValueT], 
     if len(cache) > _CACHED_ITEM_COUNT:
         cache.pop(next(iter(cache.copy())), None)
     return value
+
+
+def compute_affinities(item: np.void, others: ItemArray) -> NDArray[np.int32]:
+    """Return them without the price's term, which is in PRICE_AFFINITIES."""
+    distances = np.abs(others["identifier_code"].astype(np.intp) - int(item["identifier_code"]))
+    affinities = _IDENTIFIER_AFFINITIES.take(distances, mode="clip")
+    affinities += others["popularity"]
+    for name, affinity in (("category", _CATEGORY_AFFINITY), ("brand", _BRAND_AFFINITY)):
+        if value := item[name]:
+            affinities += (others[name] == value) * affinity
+    return affinities
 
 
 class _Scan(NamedTuple):
@@ -183,18 +194,11 @@ class LibraryIndex:
         if brand:
             scans.append(self.brands.get_slots(brand)[:BRAND_SCAN_COUNT])
         slots = np.concatenate(scans, dtype=np.int32)
-        others = self.items.take(slots)
-        distances = np.abs(others["identifier_code"].astype(np.intp) - code)
-        affinities = _IDENTIFIER_AFFINITIES.take(distances, mode="clip")
-        affinities += others["popularity"]
-        if category:
-            affinities += (others["category"] == category) * _CATEGORY_AFFINITY
-        if brand:
-            affinities += (others["brand"] == brand) * _BRAND_AFFINITY
+        affinities = compute_affinities(item[0], self.items.take(slots))
         keys = slots - (affinities << 16)
         keys.sort()
         keys = np.concatenate([keys[:1], keys[1:][keys[1:] != keys[:-1]]])
-        return _Scan(keys.astype(np.uint16).astype(np.intp), keys, _PRICE_AFFINITIES[price] << 16)
+        return _Scan(keys.astype(np.uint16).astype(np.intp), keys, PRICE_AFFINITIES[price] << 16)
 
 
 EMPTY_LIBRARY = LibraryIndex(np.zeros(0, ITEM_DTYPE), np.zeros((0, MAX_RELATED_COUNT), np.uint16))
