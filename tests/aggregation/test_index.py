@@ -24,6 +24,7 @@ from splitrank.aggregation.verdicts import Policy, Quota, UploadStatus, classify
 from splitrank.environment.disk import Disk
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.messages import UploadKind, UploadRequest
+from splitrank.store.interface import StoreUnavailableError
 
 pytestmark = pytest.mark.virtual_time
 
@@ -70,7 +71,8 @@ class IndexedLog(LogWriter):
 
     async def load_index(self):
         self.index = ShardIndex(self.log, RunDirectory(self.data_directory))
-        head = await self.update_runs()
+        head = await self.log.read_head()
+        await self.index.extend_runs(head.deleted_sequence, head.sequence)
         async for segment in self.log.read_segments(self.index.covered_sequence, head.sequence):
             self.index.tail.add_segment(segment)
 
@@ -224,6 +226,26 @@ async def test_retry_whose_original_is_unreadable_is_not_accepted(indexed_log, m
         monkeypatch.setattr(SegmentFileReader, "read_upload", lambda *_: asyncio.Event().wait())
     verdicts, _ = await indexed_log.classify_table(create_table([*uploads, uploads[0]]))
     assert verdicts.tolist() == [UploadStatus.UNREADABLE, UploadStatus.ACCEPTED, UploadStatus.UNREADABLE]
+
+
+async def test_load_that_an_erasure_interrupts_keeps_its_progress(indexed_log, row_reads, monkeypatch):
+    table = await fill_log(indexed_log, 6, 10)
+    shutil.rmtree(indexed_log.data_directory / "index")
+    index = indexed_log.index = ShardIndex(indexed_log.log, RunDirectory(indexed_log.data_directory))
+    build_run = RunDirectory.build_run
+
+    async def erase_and_build_run(directory, shard, files, log_files):
+        if files[0].layout.first_sequence == 4:
+            await indexed_log.erase_devices([row.tobytes() for row in table.rows["device_id"][::10]])
+        return await build_run(directory, shard, files, log_files)
+
+    with monkeypatch.context() as patch, pytest.raises(StoreUnavailableError):
+        patch.setattr(RunDirectory, "build_run", erase_and_build_run)
+        await index.extend_runs(0, 6)
+    row_reads.clear()
+    await index.extend_runs(0, 6)
+    assert [layout.first_sequence for layout in row_reads] == [4, 5, 6]
+    assert set((await indexed_log.classify_table(table)).verdicts) == {UploadStatus.DUPLICATE}
 
 
 async def test_run_stays_in_memory_on_a_full_disk(indexed_log, monkeypatch):

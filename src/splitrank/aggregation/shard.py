@@ -223,7 +223,7 @@ class ShardAggregator:
         if self._erasure_count is None:
             self._erasure_count = (await self._log.read_rewrites()).erasure_count
         if not self.is_loaded:
-            await self._index.update_runs(head.deleted_sequence, head.sequence)
+            await self._index.extend_runs(head.deleted_sequence, head.sequence)
         after = max(self.indexed_sequence, head.deleted_sequence)
         async for segment in self._log.read_segments(after, head.sequence):
             self._apply_segment(segment, head)
@@ -264,11 +264,14 @@ class ShardAggregator:
                 await self._index.update_runs(head.deleted_sequence, head.sequence)
                 if rewrites.filed_sequence <= head.sequence:
                     self._indexed_files = rewrites, head.deleted_sequence
+        except SplitRankError as error:
+            logger.info("shard %d will update its runs later: %s", shard, error)
+        try:
             is_appending = get_monotonic_time() - self._appended_at < _REWRITES_INTERVAL_SECONDS
             folded_sequence = self._get_latest_record().log_ends[shard]
             await self._filer.file_due_segments(head, rewrites.filed_sequence, folded_sequence, is_appending)
         except SplitRankError as error:
-            logger.info("shard %d will file or index its log later: %s", shard, error)
+            logger.info("shard %d will file its segments later: %s", shard, error)
 
     async def _delete_expired_segments(self) -> None:
         """After a restore, `deleted_sequence` is ahead of the batches that have expired."""

@@ -50,6 +50,7 @@ class ShardIndex:
             end = file.layout.last_sequence
         if end < max([self.covered_sequence, *(file.layout.last_sequence for file in files[-1:])]):
             raise MissingBatchError(f"batch {end + 1} of shard {self._log.shard} is no longer in the log")
+        self._files = {file.entry.key: file for file in files}
         return files
 
     def _install_runs(self, runs: list[Run], through: int) -> None:
@@ -63,27 +64,37 @@ class ShardIndex:
         run = await self._directory.load_run(shard, group.files) if group.is_saved else None
         return run or await self._directory.build_run(shard, group.files, self._log.files)
 
-    async def update_runs(self, after: int, through: int) -> None:
-        """Cover the files with batches in (after, through]. At most one call may be in progress.
+    async def _group_later_files(self, files: list[SegmentFile]) -> list[FileGroup]:
+        """A run is not merged in the call that loads it, because the aggregator may wait for that call."""
+        later_files = [file for file in files if file.layout.last_sequence > self.covered_sequence]
+        return group_by_saved_runs(later_files, await self._directory.list_names(self._log.shard))
 
-        `after` is the `deleted_sequence` of a head, and `through` at most its `sequence`. A run is not
-        merged in the call that loads it, because the aggregator waits for that call.
-        """
-        files = await self._list_files(after, through)
-        self._files = {file.entry.key: file for file in files}
-        covered_count = sum(file.layout.last_sequence <= self.covered_sequence for file in files)
-        groups = group_by_ends(files[:covered_count], [run.last_sequence for run in self._run_set.runs])
-        groups += group_by_saved_runs(
-            files[covered_count:], await self._directory.list_names(self._log.shard)
-        )
-        if files:
+    async def _cover_groups(self, runs: list[Run], groups: list[FileGroup], after: int) -> None:
+        """Make the index consist of `runs` and one run for each group. Each step leaves it valid."""
+        if groups:
             await asyncio.to_thread(load_kernels)
-        runs: list[Run] = []
-        for group in merge_groups(groups, count_rows(files)):
+        for group in groups:
             name = compute_run_name(group.files)
             run = next((run for run in self._run_set.runs if run.path.name == name), None)
             runs.append(run if run and not run.is_damaged else await self._obtain_run(group))
             if runs[-1] is not run:
                 self._install_runs(runs, runs[-1].last_sequence)
-        self._install_runs(runs, runs[-1].last_sequence if runs else after)
+        self._install_runs(runs, max(runs[-1].last_sequence, after) if runs else after)
         await self._directory.delete_runs(self._log.shard, runs)
+
+    async def extend_runs(self, after: int, through: int) -> None:
+        """Like `update_runs`, but keep the present runs, so that a long erasure cannot undo the progress."""
+        files = await self._list_files(after, through)
+        groups = merge_groups(await self._group_later_files(files), count_rows(files))
+        await self._cover_groups(list(self._run_set.runs), groups, after)
+
+    async def update_runs(self, after: int, through: int) -> None:
+        """Cover the files with batches in (after, through]. At most one call may be in progress.
+
+        `after` is the `deleted_sequence` of a head, and `through` at most its `sequence`.
+        """
+        files = await self._list_files(after, through)
+        covered_files = [file for file in files if file.layout.last_sequence <= self.covered_sequence]
+        groups = group_by_ends(covered_files, [run.last_sequence for run in self._run_set.runs])
+        groups += await self._group_later_files(files)
+        await self._cover_groups([], merge_groups(groups, count_rows(files)), after)
