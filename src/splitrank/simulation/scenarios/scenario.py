@@ -34,6 +34,7 @@ from splitrank.simulation.scenarios.file_invariants import FileChecker
 from splitrank.simulation.scenarios.invariants import Invariants
 from splitrank.simulation.scenarios.ledger import Ledger, get_true_time
 from splitrank.simulation.scenarios.overrides import is_override_justified
+from splitrank.simulation.scenarios.upload_files import UploadRepeater, draw_file_bytes, draw_index_limits
 from splitrank.simulation.scenarios.workloads import draw_workload
 from splitrank.simulation.server_faults.procedures import ignore_progress
 from splitrank.simulation.virtual.machines import start_operator_process
@@ -85,6 +86,7 @@ class _Scenario:
     def __init__(self, seed: int) -> None:
         self._rng = create_random("scenario", seed)
         self._file_rng = create_random("files", seed)
+        self.upload_rng = create_random("uploads", seed)
         self._workload = draw_workload(self._rng, seed)
         self.ledger = Ledger(self._may_be_lost)
         self.counts: Counter[str] = Counter()
@@ -155,6 +157,11 @@ class _Scenario:
             file_checker = FileChecker(faults, operator.stores, ledger)
             file_watcher = tasks.create_task(file_checker.watch_files())
             tasks.create_task(self._inject_file_faults(operator.stores, file_checker))
+            repeater = UploadRepeater(cluster, operator.stores, ledger, self.upload_rng, self.counts)
+            may_lose_uploads = any(
+                each.kind == "declared_loss_with_old_disks" for each in self._workload.timeline
+            )
+            repetitions = tasks.create_task(repeater.run(repeats_uploads=not may_lose_uploads))
             operators = tasks.create_task(self._run_operators(commands))
             report = await simulation.run(ignore_progress)
             for name, check in report.checks.items():
@@ -177,6 +184,8 @@ class _Scenario:
             await cluster.wait_until_ready()
             await asyncio.sleep(_SETTLING_SECONDS)
             watcher.cancel()
+            repetitions.cancel()
+            await repeater.check_uploads()
             await commands.check_values(operator)
             for node in cluster.nodes:
                 await invariants.probe_node(node.config, 0.0)
@@ -206,7 +215,10 @@ class _Scenario:
         process.network.mean_delay_seconds = rng.choice((0.0002, 0.002, 0.02))
         process.network.duplicate_fraction = rng.choice((0, 0.1))
         settings = {
-            "aggregation": {"shard_count": rng.choice((1, 1, 2))},
+            "aggregation": {
+                "shard_count": rng.choice((1, 1, 2)),
+                "segment_file_bytes": draw_file_bytes(self.upload_rng),
+            },
             "gateway": {"worker_count": 1 + (rng.random() < 0.1)},
             "store": {"log_group_count": int(rng.random() < 0.2)},
         }
@@ -239,7 +251,11 @@ class _Scenario:
 def run_seed(seed: int, log_file: TextIO | None = None) -> SeedResult:
     scenario, start_cpu_seconds = _Scenario(seed), time.process_time()
     result = SeedResult(seed=seed, violations=scenario.ledger.violations)
-    with shorten_scrub_cycle(), file_every_blob() if seed % 4 else contextlib.nullcontext():
+    with (
+        draw_index_limits(scenario.upload_rng),
+        shorten_scrub_cycle(),
+        file_every_blob() if seed % 4 else contextlib.nullcontext(),
+    ):
         run_in_virtual_time(scenario.run(result, log_file), seed)
     result.cpu_seconds = time.process_time() - start_cpu_seconds
     return result
