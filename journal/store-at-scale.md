@@ -47,7 +47,7 @@ One cause is common: etcd holds gigabytes of immutable rows and blobs, and each 
 A file's **holders** are the active nodes of its group. A copy is **durable** once its content, its name and its directory are synchronized. A holder synchronizes the directory before each answer and before it is complete, even if it already had the file.
 
 1. **Acknowledgment.** An upload is acknowledged only by a commit of its batch in etcd. No file takes part.
-2. **Coverage.** Each retained batch is in etcd or in exactly one listed file. One commit lists a file and deletes its segments. The rewrite of a segment compares `filed`, and an epoch's cut lowers it.
+2. **Coverage.** Each retained batch is in etcd or in exactly one listed file. One commit lists a file and deletes its segments. It and the rewrite of a segment each compare and change one record, and an epoch's cut lowers `filed` in it.
 3. **Majority.** That commit needs durable copies on a majority of the holders. It compares the file's pending record, whose value was obtained before the topology was read and the holders were asked.
 4. **Start.** A holder rewrites every pending record at each start, and whenever its directory or the topology changes. Only then does it read the list. So a file that
    counted a copy which a lost or old disk has forgotten, or one on a departed node, is either in the list that this node reads, or its writer asks again.
@@ -60,9 +60,9 @@ A file's **holders** are the active nodes of its group. A copy is **durable** on
    A pending record is written before any holder gets the file, so the absence of both records is final.
 10. **The index has no false negative.** An aggregator appends only if verified runs and its tail cover every batch after `deleted_sequence` without a gap. It recomputes what is missing, damaged or of another history.
 11. **The index decides no refusal and no receipt.** A duplicate, a conflict and a rate limit each rest on rows read from the log. If such a row is unreadable, that upload gets `unavailable`, and the others of its batch go on.
-12. **History.** A run covers only filed rows, and is used only for the files and ranges that its header names and the log still lists.
-13. **Erasure.** When an erasure returns, no file of its shard that has an entry names the device, nor does any file or run on a node that answers. A node that was absent deletes those before it is complete.
-14. **Formats.** No file is listed while a registered node cannot read it. The first filing raises the format of the shard's head, so that an earlier release stops instead of skipping rows. An epoch keeps that format.
+12. **History.** A run covers only filed rows, and is loaded only if the log lists the very files whose digests give its name.
+13. **Erasure.** When an erasure returns, no file of its shard that has an entry names the device, nor does any file on a node that answers. A node that was absent deletes those before it is complete. Each aggregator replaces its runs, with 32 bits of the device's key, from its next look at the log on.
+14. **Formats.** No file is listed while a registered node cannot read it. Filing leaves records that an earlier release cannot decode, so that it stops instead of skipping rows.
 15. **Declared loss.** `store resume` loses nothing if the survivors' disks are intact. If one is old, no version, revision or batch number is used twice, and no lost upload reads `counted`.
 
 No invariant depends on a clock, except that 15 assumes of the clocks what an epoch does.
@@ -334,3 +334,4 @@ Property tests compare the runs with the shipped index, verdict for verdict. Rea
 - [Backups with files](backup-with-files.md), package I.
 - [`store resume` and its epoch](resuming.md), packages C and H.
 - [Files, their holders and blobs as files](store-files.md), with virtual disks and the checker: packages A, B, F and K.
+- [Segment files, the runs and the migration](segment-files.md): packages J, G and L. They differ from the text above as [the second review](store-at-scale-review.md#attacks-on-the-corrections) lists.
