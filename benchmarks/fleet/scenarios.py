@@ -140,9 +140,18 @@ def _get_recovery_seconds(result: LoadResult, seconds: range, kind: str = "sync"
 
 def _estimate_refill_minutes(result: LoadResult, seconds: range) -> float:
     """Return the scrolling time in which a device gets all new vectors, at the measured rate of refills."""
-    sync_count = result.get_rate("slate_lacking_vectors", seconds) / (
-        result.get_rate("refill", seconds) or 1e-9
-    )
+
+    def get_share_per_sync(*names: str) -> float:
+        share, sync_rate = (
+            sum(result.get_rate(f"{name}_refill_{unit}", seconds) for name in names)
+            for unit in ("ppm", "sync")
+        )
+        return share / 1e6 / (sync_rate or 1e-9) or 1e-9
+
+    sync_count = 1 / get_share_per_sync("first", "later")
+    # Most syncs of a run are a device's first in the new space, which has no room for further blocks.
+    if (first_share := get_share_per_sync("first")) < (later_share := get_share_per_sync("later")) / 2:
+        sync_count = 1 + (1 - first_share) / later_share
     return round(sync_count / _SYNCS_PER_DEVICE_SECOND / 60, 1)
 
 

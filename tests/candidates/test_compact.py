@@ -221,8 +221,34 @@ def test_prices_precede_a_backlog_of_images(catalog, client, image_count, pack_c
     check_equals_new_library(catalog, client)
 
 
-def test_release_spreads_one_pack_of_vectors_over_18_syncs(catalog, client):
+def test_each_sync_after_a_release_refills_blocks_while_their_items_change(catalog, client):
     catalog.pack_lister.early_requests_per_second = 0
+    catalog.reencode()
+    other, responses = CompactClient(device="other"), []
+    other.cache = client.cache
+    other.catch_up(catalog)  # The gateway now has the frames of the items that are replaced below.
+    catalog.apply_changes(
+        [create_item(index, title="Other words", category="Other") for index in range(0, 7000, 500)],
+        [f"item-{index}" for index in range(1, 7000, 700)],
+    )
+    catalog.apply_changes(create_items(7010)[7000:])
+    for _ in range(6):
+        responses.append(client.sync_catalog(catalog))
+        assert client.response_size <= DATAGRAM_LIMIT
+    assert not any(each.packs for each in responses) and client.is_current()
+    check_equals_new_library(catalog, client)
+
+
+@pytest.mark.parametrize("cause", ["overload", "no budget"])
+def test_refill_in_syncs_waits_like_a_pack(catalog, client, cause):
+    catalog.pack_lister.early_requests_per_second, catalog.pack_lister.is_overloaded = 0, cause == "overload"
+    client.max_pack_bytes = 20_000 if cause == "no budget" else client.max_pack_bytes
+    catalog.reencode()
+    assert max(client.sync_catalog(catalog).vector_block_count for _ in range(4)) == 4
+
+
+def test_release_spreads_one_pack_of_vectors_over_18_syncs(catalog, client):
+    catalog.pack_lister.early_requests_per_second = catalog.pack_lister.refill_block_count = 0
     catalog.reencode()
     sync_counts = []
     for index in range(24):
@@ -240,7 +266,7 @@ def test_release_spreads_one_pack_of_vectors_over_18_syncs(catalog, client):
 
 
 def test_device_keeps_its_turn_for_a_pack_while_blocks_are_hidden(catalog, client):
-    catalog.pack_lister.early_requests_per_second = 0
+    catalog.pack_lister.early_requests_per_second = catalog.pack_lister.refill_block_count = 0
     catalog.reencode()
     change_items(catalog, 7000, draw_price)
     cache, listing_count = client.cache, 0
@@ -255,6 +281,7 @@ def test_device_keeps_its_turn_for_a_pack_while_blocks_are_hidden(catalog, clien
 
 def test_busy_gateway_postpones_a_refill_until_the_next_sync(catalog, client):
     catalog.pack_lister.early_requests_per_second, catalog.pack_lister.is_busy = 0, True
+    catalog.pack_lister.refill_block_count = 0
     catalog.reencode()
     assert not any(client.sync_catalog(catalog).packs for _ in range(20))
     catalog.pack_lister.is_busy = False
@@ -264,7 +291,7 @@ def test_busy_gateway_postpones_a_refill_until_the_next_sync(catalog, client):
 def test_release_that_enlarges_the_library_still_spreads_its_packs():
     catalog, client = LocalCatalog(create_items(3000)), CompactClient()
     block_count = client.catch_up(catalog)[-1].block_count
-    catalog.pack_lister.early_requests_per_second = 0
+    catalog.pack_lister.early_requests_per_second = catalog.pack_lister.refill_block_count = 0
     catalog.apply_changes(create_items(4500)[3000:])
     catalog.plan_libraries()
     catalog.reencode()

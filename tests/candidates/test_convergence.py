@@ -186,8 +186,12 @@ def disturb_client(rng, client, backups):
 
 @pytest.mark.slow
 @pytest.mark.virtual_time
-@pytest.mark.parametrize("seed", list_seeds(4))
-async def test_offers_are_always_current_and_the_library_converges(seed, tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("seed", "is_busy"),
+    [*((seed, False) for seed in list_seeds(4)), *((seed, True) for seed in list_seeds(2))],
+)
+async def test_offers_are_always_current_and_the_library_converges(seed, is_busy, tmp_path, monkeypatch):
+    """A gateway that `is_busy` lists no pack out of turn, so vectors arrive in syncs."""
     rng, budget_rng = random.Random(seed), random.Random(-seed - 1)  # Only the gateway uses the second.
     monkeypatch.setattr(EncodingBudget, "is_exhausted", property(lambda _: budget_rng.random() < 0.2))
     monkeypatch.setattr("splitrank.candidates.library._OFFER_PRECISION_BITS", (rng.randrange(1, 4), 0))
@@ -202,6 +206,8 @@ async def test_offers_are_always_current_and_the_library_converges(seed, tmp_pat
     await shop.import_views()
     await shop.create_backup()
     gateways = [Gateway(shop.store, tmp_path / f"gateway-{index}") for index in range(2)]
+    for gateway in gateways if is_busy else ():
+        gateway.assembler.lister.early_requests_per_second = 0
     clients = [CompactClient(region=region) for region in ("", "DE") * 8]
     for step in range(20):
         for _ in range(3):
@@ -217,7 +223,7 @@ async def test_offers_are_always_current_and_the_library_converges(seed, tmp_pat
                         break
     assert all(counts.values()), counts
     for client in clients:
-        for _ in range(30):
+        for _ in range(60 if is_busy else 30):
             await sync_client(rng, client, gateways, is_disturbed=False)
             if client.is_current():
                 break

@@ -15,6 +15,7 @@ from splitrank.candidates.pack_listing import (
     write_packs,
 )
 from splitrank.candidates.packs import PackKind
+from splitrank.candidates.refill import add_refill_frames
 from splitrank.candidates.withdrawals import get_sync_minute
 from splitrank.compilation import kernel
 from splitrank.compilation.buffers import write_field_prefix, write_integer_field, write_slice
@@ -152,7 +153,7 @@ def write_rest(
     max_end: int,
     slate_position: tuple[int, int],
 ) -> None:
-    """Write the packs, the details that fit before the offset `max_end`, and the cursor.
+    """Write the packs, the vectors and details that fit before the offset `max_end`, and the cursor.
 
     The rows before `slate_position` may exceed `max_end`, and wait for neither a pack nor an overload.
     """
@@ -167,6 +168,8 @@ def write_rest(
         update.successor[Cursor.PACK_KIND] = pack_kind if is_pack_due(work, pack_kind, step) else 0
     else:
         awaits_pack = write_packs(work, library, request, pack_kind, step, max_end - output.end)
+        if update.successor[Cursor.PACK_KIND] != PackKind.VECTORS and has_rows_before(update, slate_position):
+            max_end -= add_refill_frames(work, library, request, max_end - output.end)
         if update.row_revision > get_last_change(library.detail_counts):
             update.row_revision, update.row_index = library.revision + 1, 0
         elif not (pack_kind == PackKind.DETAILS and awaits_pack and has_rows_before(update, slate_position)):

@@ -33,6 +33,7 @@ class Fragment(IntEnum):
     PROMOTED_UPDATES = auto()  # The starting revision: that field.
     OFFER_OVERLAY = auto()  # The starting revision: OFFER_OVERLAY.
     RETURNED_VECTORS = auto()  # The first index in the library's `return_revisions`: a frame.
+    REFILL = auto()  # The block's index: a frame of its vectors.
     PAGE_SELECTION = auto()  # The block count: PAGE_SELECTION.
     PAGE = auto()  # The held block count, the page's index: a group.
     PAGE_ASSIGNMENTS = auto()  # Likewise: its available slots' revisions.
@@ -146,7 +147,8 @@ LIBRARY = define_record(
     withdrawals=SPAN,  # See withdrawals.py.
     moved_offers=SPAN,  # MOVED_OFFERS.
     return_revisions=SPAN,  # Integers: when items returned to the region, ascending.
-    returned_vectors=SPAN,  # This and the next two are tables.
+    returned_vectors=SPAN,  # This and the next three are tables.
+    refill_frames=SPAN,
     offer_overlays=SPAN,
     fragments=SPAN,
 )
@@ -164,6 +166,7 @@ POLICY = define_record(
     "early_request_interval_us",  # 0 admits none.
     "max_backlog_bytes",
     "overload_row_bytes",
+    "refill_block_count",  # In a response. With 0, each device gets a pack of vectors in its turn.
     "lists_packs",
     "is_busy",
     "is_overloaded",

@@ -17,6 +17,7 @@ from splitrank.candidates.layout import BLOCK, LIBRARY, Fragment
 from splitrank.candidates.library_revision import LibraryRevision, RevisionCaches
 from splitrank.candidates.offers import prepare_overlay
 from splitrank.candidates.overlays import OverlayCache
+from splitrank.candidates.refill import RefillFrames
 from splitrank.candidates.steps import LibraryStep, summarize_slots
 from splitrank.catalog.pages import SLATE_SIZE
 from splitrank.compilation.fragments import FragmentKey, FragmentTable
@@ -49,6 +50,7 @@ class RegionLibrary:
         self._blocks: dict[int, Frames] = {}
         self._vector_blocks: dict[int, Frames] = {}
         self._offers = OverlayCache(budget)
+        self._refill = RefillFrames(step)
         self.fragments = FragmentTable(_MAX_FRAGMENT_BYTES)  # Of the current revision and feature space.
         self._fill_revision, self._fill_revision_expiry = 0, 0.0
         self.record = Record(
@@ -57,6 +59,7 @@ class RegionLibrary:
             busy_offer_precision_bits=_OFFER_PRECISION_BITS[1],
             vector_precision_bits=_VECTOR_PRECISION_BITS,
             offer_overlays=self._offers.table.record,
+            refill_frames=self._refill.table.record,
             fragments=self.fragments.record,
         )
         self.adopt_revision(LibraryRevision(step, None, RevisionCaches({}, np.zeros(0, np.int64), {})))
@@ -72,6 +75,7 @@ class RegionLibrary:
         self.encoder, self.is_available = step.encoder, current.is_available
         plan, summary = step.encoder.plan, step.summary
         self.fragments.clear_fragments()
+        self._refill.follow_step(step)
         for block_count, log in current.detail_logs.items():
             self.fragments.add_fragment((Fragment.DETAIL_LOG, block_count, 0, 0), log)
         self.first_revision, self.min_block_count = step.encoder.first_revision, current.min_block_count
@@ -112,6 +116,9 @@ class RegionLibrary:
                 while not (overlay := prepare_overlay(self.encoder, current.offer_source, argument)):
                     self.budget.yield_to_event_loop()
                 self._offers.add_overlay(key, *overlay)
+                return
+            case Fragment.REFILL:
+                self._refill.add_frame(argument)
                 return
             case Fragment.BLOCK:
                 key, content = (kind, argument, second, 0), self._create_block(*key[1:])

@@ -28,6 +28,7 @@ _EARLY_REQUESTS_PER_SECOND = 1.0
 _EARLY_BURST_US = 100_000_000
 # Otherwise a device gets each kind of pack at one of this many syncs.
 _SPREAD_SYNC_COUNT, _DETAILS_SPREAD_SYNC_COUNT = 18, 4
+_REFILL_BLOCK_COUNT = 6  # As many as fit an exchange of datagrams.
 KIND_BITS = 2  # In the key of a PACK_LIST, they follow the region's index.
 
 _LISTED_PACK = define_record("content_length", "is_usable", "block_count", "field_end")
@@ -37,10 +38,18 @@ _PACK_LIST = define_record("is_pending", packs=SPAN, reference_fields=SPAN)
 class PackLister:
     """A worker's policy for the packs that its responses list."""
 
-    def __init__(self, packs: PackStore, pack_url: str = "", sync_interval_ms: int = 60_000) -> None:
+    def __init__(
+        self,
+        packs: PackStore,
+        pack_url: str = "",
+        sync_interval_ms: int = 60_000,
+        refill_block_count: int | None = None,
+    ) -> None:
         self.packs = packs
         self.url_field = encode_value("pack_url", pack_url)
         self.sync_interval_ms = sync_interval_ms
+        default_count = 0 if pack_url else _REFILL_BLOCK_COUNT
+        self.refill_block_count = default_count if refill_block_count is None else refill_block_count
         self.early_requests_per_second = _EARLY_REQUESTS_PER_SECOND
         self.lists_packs = True
         self.is_busy = False  # A refill of vectors that is due then waits for the device's next sync.
@@ -54,6 +63,7 @@ class PackLister:
             "early_request_interval_us": max(int(1e6 / rate), 1) if rate > 0 else 0,
             "max_backlog_bytes": _MAX_BACKLOG_BYTES,
             "overload_row_bytes": _OVERLOAD_ROW_BYTES,
+            "refill_block_count": self.refill_block_count,
             "lists_packs": self.lists_packs,
             "is_busy": self.is_busy,
             "is_overloaded": self.is_overloaded,
@@ -127,7 +137,8 @@ def select_pack_kind(work: Workspace, library: Library) -> int:
 def is_pack_due(work: Workspace, kind: int, step: int) -> bool:
     """`step` grows by 1 with each sync."""
     sync_count = _DETAILS_SPREAD_SYNC_COUNT if kind == PackKind.DETAILS else _SPREAD_SYNC_COUNT
-    return bool(kind != 0 and (kind == work.update.sent[Cursor.PACK_KIND] or step % sync_count == 0))
+    has_turn = step % sync_count == 0 and not (kind == PackKind.VECTORS and work.policy.refill_block_count)
+    return bool(kind != 0 and (kind == work.update.sent[Cursor.PACK_KIND] or has_turn))
 
 
 @kernel

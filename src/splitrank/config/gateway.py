@@ -43,6 +43,11 @@ class GatewayConfig(Section, frozen=True):
     download_bytes_per_second: PositiveFloat = 100e6  # For each worker, of files that need no token.
     # A CDN or caching proxy whose origin is the gateways. Devices download packs from it.
     pack_url: Annotated[str, msgspec.Meta(pattern=r"^(https?://[!-~]+)?$", max_length=200)] = ""
+    # Blocks of vectors in each response after a change of the feature space; by default 6. With 0, which is
+    # the default with `pack_url`, devices download a pack over TLS instead. That saves each 110 datagrams,
+    # but takes a worker a quarter more CPU time meanwhile. Use it where each packet is expensive, as in a
+    # tunnel in user space. See journal/connection-cpu.md.
+    refill_block_count: Annotated[int, msgspec.Meta(ge=0, le=32)] | None = None
     # Sent to devices; see RetryParameters in splitrank.proto for the bounds. 0 selects the SDK's default.
     initial_backoff_ms: UInt32 = 0
     max_backoff_ms: UInt32 = 0
