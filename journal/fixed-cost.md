@@ -27,6 +27,18 @@ Percent of a core in 30 s. Before: one node with 100,000 devices. After: one nod
 
 In all, about 14% became 2%.
 
+## The change of the feature space
+
+All workers change at once, and every device then needs the same new fragments. Three nodes with 60,000 devices each spent 100 to 150 ms on misses in the first 0.3 s.
+Late syncs are repeated at other gateways, which are as late, so this can start an overload.
+
+| Change | Misses of the first 100 syncs in one process, in ms |
+|---|--:|
+| The campaigns' state and the rows without vectors outlast the space. Before, three nodes took about 400 ms in the first second, and now about 200 | 33 to 61 |
+| A worker also prepares the variants, rules, promoted vectors, pages and rows in slices of 2 ms, in the 2.5 s between loading a space and its release | 19 to 22 |
+
+Changing one region at a time was rejected on paper, because a worker would serve two versions. Replaying recent requests against a copy would cover every fragment, but needs a second copy of all regions.
+
 ## Other findings
 
 - **A re-encoding missed the release.** It runs at the lowest priority, and took 19 s of CPU time and 4.1 GiB. With 200,000 devices a core it did not finish in 130 s.

@@ -9,8 +9,8 @@ from splitrank.candidates.assembly import SINGLE_SYNC, answer_single_sync
 from splitrank.candidates.index import CandidateIndex
 from splitrank.candidates.layout import CLAIMS, POLICY, WORKSPACE, Fragment, Status
 from splitrank.candidates.pack_listing import KIND_BITS, PackLister
+from splitrank.candidates.region_variants import SingleVariant, VariantSource
 from splitrank.candidates.snapshot import ServingSnapshot
-from splitrank.candidates.variants import SingleVariant, VariantSource
 from splitrank.compilation.buffers import BufferFullError
 from splitrank.compilation.crypto import create_shake
 from splitrank.compilation.fragments import FragmentKey, FragmentTable, MissingFragmentError
@@ -77,8 +77,7 @@ class SyncAssembler:
         # The snapshot keeps these objects alive, so their identities are unique.
         inputs = id(index), index.generation, id(model), id(variants), checkpoint_revision
         if inputs != self._inputs:
-            previous = self.snapshot if self._inputs else None
-            self.snapshot, self._inputs = ServingSnapshot(index, model, variants, previous), inputs
+            self.snapshot, self._inputs = ServingSnapshot(index, model, variants), inputs
             self.work.set_fields(snapshot=self.snapshot.record, checkpoint_revision=checkpoint_revision)
         policy = self.lister.get_policy()
         policy["is_encoding_limited"] = index.budget.is_exhausted
@@ -113,7 +112,9 @@ class SyncAssembler:
         region_index = self.work.fields["region_index"]
         library, slates = self.snapshot.regions[region_index]
         if key[0] in _VARIANT_KINDS:
-            self.snapshot.region_variants[region_index].add_fragment(key, library.encoder)
+            self.snapshot.region_variants[region_index].add_fragment(
+                key, self.snapshot.variants, library.encoder
+            )
         else:
             (slates if key[0] in _SLATE_KINDS else library).add_fragment(key)
 

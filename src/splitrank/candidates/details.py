@@ -43,10 +43,15 @@ DETAIL_LOG = define_record(
 )
 
 
-def discard_rows(rows: RowCache, slots: NDArray[np.uint16]) -> None:
+def discard_rows(rows: RowCache, slots: NDArray[np.integer]) -> None:
     for kind in range(len(_ROW_KINDS)) if rows else ():
         for slot in slots.tolist():
             rows.pop(kind << 16 | slot, None)
+
+
+def list_whole_items(rows: RowCache) -> list[int]:
+    """Return their slots."""
+    return [index for index in rows if not index >> 16]
 
 
 def omit_whole_items(rows: RowCache) -> RowCache:
@@ -69,22 +74,31 @@ def _encode_scheduled_rows(table: ItemTable) -> list[tuple[bytes, bytes]]:
     return list(zip(encode_rows(table), fields, strict=True))
 
 
+def _encode_kind(encoder: FrameEncoder, kind: int, indexes: list[int]) -> RowCache:
+    """A hidden item has an empty row."""
+    encoder, rows = replace(encoder, omits_buckets=True), dict.fromkeys(indexes, (b"", b""))
+    if len(slots := encoder.select_visible(np.array(indexes) & 0xFFFF)):
+        encoded_rows = _encode_scheduled_rows(_ROW_KINDS[kind][1](encoder, slots))
+        rows.update(zip((slots | kind << 16).tolist(), encoded_rows, strict=True))
+    return rows
+
+
+def encode_whole_items(encoder: FrameEncoder, slots: list[int]) -> RowCache:
+    return _encode_kind(encoder, 0, slots)
+
+
 def encode_details(step: LibraryStep, rows: RowCache, since_revision: int, block_count: int) -> Record:
     """Add the missing ones to `rows`."""
-    encoder = replace(step.encoder, omits_buckets=True)
     changed_slots = step.find_slots(DETAIL_CHANGES, since_revision)
     changed_slots = changed_slots[changed_slots < block_count * BLOCK_SIZE]
     revisions, parts = step.select_revisions(changed_slots), []
-    for kind, (change, read_table) in enumerate(_ROW_KINDS):
+    for kind, (change, _) in enumerate(_ROW_KINDS):
         is_changed = revisions[change] > since_revision
         if kind:
             is_changed &= revisions[change] > revisions[Change.WHOLE_ITEM]
         indexes = changed_slots[is_changed] | kind << 16
         if missing := [index for index in indexes.tolist() if index not in rows]:
-            rows.update(dict.fromkeys(missing, (b"", b"")))
-            if len(slots := encoder.select_visible(np.array(missing) & 0xFFFF)):
-                encoded_rows = _encode_scheduled_rows(read_table(encoder, slots))
-                rows.update(zip((slots | kind << 16).tolist(), encoded_rows, strict=True))
+            rows.update(_encode_kind(step.encoder, kind, missing))
         parts.append([revisions[change][is_changed].astype(np.int64), indexes])
     positions = np.concatenate(parts, axis=1)
     row_revisions, indexes = positions.take(positions[0].argsort(kind="stable"), axis=1)

@@ -62,6 +62,7 @@ class CatalogReplica(KeyFollower):
         """`report_progress` is called after each change of `revision` or `last_read`."""
         super().__init__(store, HEAD_KEY)
         self.revision = 0  # Of every index.
+        self.newest_space = b""  # It may await its release.
         self.last_read: HeadRead | None = None
         self._report_progress = report_progress
         self._has_head = False
@@ -166,7 +167,7 @@ class CatalogReplica(KeyFollower):
         for feature_space, index in self._indexes.items():
             index.adopt_state(state, revisions[feature_space])
         self._indexes.update(new_indexes)
-        self.revision = head.revision
+        self.revision, self.newest_space = head.revision, head.feature_spaces[0]
         self._update_urgency()
         for feature_space in new_indexes:
             _LOADED_REPLICAS.labels(feature_space.hex()).set(1)

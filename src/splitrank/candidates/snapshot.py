@@ -9,9 +9,8 @@ from splitrank.candidates.assembly import REGION_HALF_SIZE
 from splitrank.candidates.fields import encode_value
 from splitrank.candidates.index import CandidateIndex, Region
 from splitrank.candidates.layout import EXPERIMENT, REGION, SNAPSHOT
-from splitrank.candidates.region_variants import RegionVariants
+from splitrank.candidates.region_variants import RegionVariants, VariantSource, get_region_variants
 from splitrank.candidates.samples import create_sample_cache
-from splitrank.candidates.variants import VariantSource
 from splitrank.compilation.fragments import FragmentKey, FragmentTable
 from splitrank.compilation.memory import Record, locate_buffer
 from splitrank.protocol.messages import SyncResponse
@@ -25,23 +24,12 @@ class ServingSnapshot:
     It must not be used once the `generation` of its index has changed.
     """
 
-    def __init__(
-        self,
-        index: CandidateIndex,
-        model: Model,
-        variants: VariantSource,
-        previous: "ServingSnapshot | None" = None,
-    ) -> None:
+    def __init__(self, index: CandidateIndex, model: Model, variants: VariantSource) -> None:
         self.index, self.model, self.variants = index, model, variants
         self.generation = index.generation
         self.fragments = FragmentTable()
         self.regions: list[Region] = []  # This and the next are by the index of a token's region.
         self.region_variants: list[RegionVariants] = []
-        self._earlier_variants: dict[str, RegionVariants] = {}  # By the token's region.
-        if previous and previous.variants is variants and previous.index.feature_space == index.feature_space:
-            self._earlier_variants = {
-                each.name: each for each in previous.region_variants
-            } or previous._earlier_variants
         model_fields, versions_with_weights = index.encode_model(model)
         state = index.state
         # `variants` keeps the experiments' buckets alive.
@@ -74,10 +62,7 @@ class ServingSnapshot:
 
     def _create_region(self, token_region: str) -> Record:
         region, state = self.index.get_region(token_region), self.index.state
-        campaigns = self.variants.campaigns.follow_catalog(region.library.encoder, state)
-        variants = self._earlier_variants.pop(token_region, None)
-        if variants is None or variants.campaigns is not campaigns:
-            variants = RegionVariants(token_region, self.variants, campaigns)
+        variants = get_region_variants(self.variants, token_region, region.library.encoder, state)
         self.regions.append(region)
         self.region_variants.append(variants)
         library_id, encoder = state.catalog_id + token_region.encode(), region.library.encoder

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
 from itertools import accumulate, chain, pairwise, starmap
-from typing import NamedTuple, Protocol
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -24,7 +24,6 @@ from splitrank.catalog.segments import TableChain
 from splitrank.catalog.view import AVAILABILITIES, ITEMS, PRICES, PRIORS, REVISION_DTYPE, Availability
 from splitrank.compilation.fragments import FragmentTable
 from splitrank.feed_settings.campaigns import Campaign
-from splitrank.feed_settings.experiments import Experiment
 from splitrank.protocol.digests import compute_digest, compute_item_key, compute_name_code
 from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import MAX_RESPONSE_BYTES, SyncResponse
@@ -59,15 +58,17 @@ class PromotedItems:
         self.counts = ChangeCounts(0)
         self.counts.add_changes(tally_changes(np.concatenate(self._revisions[: Change.RELATED]), 0))
         self._frames: dict[int, Frames] = {}  # By starting revision. They outlast the feature space.
-        self._feature_space, self._updates = encoder.feature_space, FragmentTable(_MAX_UPDATE_BYTES)
-        self._vectors: bytes | None = None
+        self._updates: dict[bytes, FragmentTable] = {}  # This and the next are by feature space.
+        self._vectors: dict[bytes, bytes] = {}
 
     def get_updates(self, feature_space: bytes) -> FragmentTable:
-        """A snapshot of another feature space must no longer be used."""
-        if feature_space != self._feature_space:
-            self._feature_space, self._vectors = feature_space, None
-            self._updates.clear_fragments()
-        return self._updates
+        """The caller must keep the table, because only those of the latest spaces stay here."""
+        if feature_space not in self._updates:
+            self._updates = dict(list(self._updates.items())[-1:]) | {
+                feature_space: FragmentTable(_MAX_UPDATE_BYTES)
+            }
+            self._vectors = {key: value for key, value in self._vectors.items() if key in self._updates}
+        return self._updates[feature_space]
 
     def encode_updates(self, encoder: FrameEncoder, since_revision: int, *, refills_vectors: bool) -> bytes:
         """Return the fields with what changed after `since_revision`; for 0, with every item."""
@@ -82,10 +83,10 @@ class PromotedItems:
                 self._frames[since_revision] = frames
         elif frames.feature_space != encoder.feature_space:
             frames = encoder.replace_vectors(frames)
-        if refills_vectors and self._vectors is None:
+        if refills_vectors and encoder.feature_space not in self._vectors:
             vectors = encoder.encode_vectors(0, self._plan.block_count).content
-            self._vectors = vectors and deflate_vectors(vectors)
-        content = frames.content + (self._vectors or b"") * refills_vectors
+            self._vectors[encoder.feature_space] = vectors and deflate_vectors(vectors)
+        content = frames.content + (self._vectors[encoder.feature_space] if refills_vectors else b"")
         return encode_fields(SyncResponse, promoted_updates=content, keeps_promoted_items=refills_vectors)
 
 
@@ -232,37 +233,3 @@ class FeedVariant:
             promoted_item_count=len(_list_distinct_items(promoted_items)),
         )
         return encode_fields(SyncResponse, rules=rules)
-
-
-class VariantSource(Protocol):
-    campaigns: CampaignTracker
-    rules: FragmentTable
-
-    @property
-    def experiments(self) -> Sequence[Experiment]:
-        """The running ones."""
-
-    @property
-    def segment_codes(self) -> Sequence[int]:
-        """Those of the segments that campaigns name, ascending."""
-
-    def get_variant(
-        self, arm_digits: int, arm_code: int, segment_code: int | None, region: str
-    ) -> FeedVariant:
-        """`arm_digits` are as in ArmAssigner, and `arm_code` is -1 for a token without an arm."""
-
-
-class SingleVariant:
-    """A source without experiments, campaigns and switches."""
-
-    experiments: Sequence[Experiment] = ()
-    segment_codes: Sequence[int] = ()
-
-    def __init__(self) -> None:
-        self.campaigns, self.rules = CampaignTracker({}), FragmentTable()
-        self._variant = FeedVariant(NO_RULES, 0, self.campaigns, (), (), b"")
-
-    def get_variant(
-        self, arm_digits: int, arm_code: int, segment_code: int | None, region: str
-    ) -> FeedVariant:
-        return self._variant

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from splitrank.aggregation.version_records import LATEST_KEY
+from splitrank.candidates.region_variants import RegionVariants
 from splitrank.candidates.variants import CampaignTracker, FeedVariant
 from splitrank.compilation.fragments import FragmentTable
 from splitrank.errors import SplitRankError
@@ -136,7 +137,6 @@ class VariantSelector:
         switch_revision: int = 0,
         previous: "VariantSelector | None" = None,
     ) -> None:
-        """`previous` must no longer be used."""
         self.inputs = served, controls, feature_space, switch_revision
         self.experiments = served.settings.list_running_experiments()
         self._segments = {
@@ -146,20 +146,23 @@ class VariantSelector:
         }
         self.segment_codes = sorted(self._segments)
         self._variants: dict[tuple[int, int, str | None, str], FeedVariant] = {}
-        self._regions = {name for each in served.settings.campaigns.values() for name in each.regions}
+        self._campaign_regions = {
+            name for each in served.settings.campaigns.values() for name in each.regions
+        }
         campaigns = served.settings.campaigns
         is_same = previous and list(previous.inputs[0].settings.campaigns.items()) == list(campaigns.items())
         self.campaigns: CampaignTracker = (
             previous.campaigns if previous and is_same else CampaignTracker(campaigns)
         )
         self.rules = FragmentTable(_MAX_RULE_BYTES)
+        self.regions: dict[str, RegionVariants] = {}
         self._frozen_models: dict[int, Model] = {}  # By version.
 
     def get_variant(
         self, arm_digits: int, arm_code: int, segment_code: int | None, region: str
     ) -> FeedVariant:
         segment = None if segment_code is None else self._segments[segment_code]
-        key = arm_digits, arm_code, segment, region if region in self._regions else ""
+        key = arm_digits, arm_code, segment, region if region in self._campaign_regions else ""
         variant = self._variants.get(key)
         if variant is None:
             if len(self._variants) >= _MAX_VARIANT_COUNT:
