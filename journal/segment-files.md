@@ -57,3 +57,19 @@ The first run also showed that a load which met a large erasure began again with
 
 A second run with 20M uploads measured a backup at 3.1 s and its restore at 8.9 s, against 0.6 s for a copy. Uploads were acknowledged 7.0 s after the start of `store resume`, and every retry kept its batch.
 No device was listed as erased there. With one, that epoch scans every file first, as an erasure does.
+
+## Migration
+
+`tests/upgrade` upgrades a small store of 0.4.0, a full one too, and kills every node at the first file. One run of it without the crash had 28M uploads, 12,000 more a second and default settings:
+
+| After | Seconds | Longest gap, seconds | etcd's file, MiB | Aggregators' resident memory, MiB |
+|---|--:|--:|--:|--:|
+| The first and the second node | 28, 54 | 1.9, 0.3 | 1,157 | 2,941 |
+| The third node, and the first file | 69 | 0.4 | 1,157 | 2,478 |
+| The last file of the backlog | 118 | 0.4 | 1,162 | 2,040 |
+| The defragmentations | 138 | 0.7 | 72 | 1,349 |
+
+## Tests
+
+Ten planted defects each failed `tests/aggregation/test_index.py` or `test_filing.py`: an omitted comparison in the filer or the eraser, pending files that an erasure keeps, no cut, a bound without the table's own rows,
+equality with the comparison's bit, a run's name without digests, no lookup of erased rows, a tail that overlaps the runs, and an unreadable row that is ignored.

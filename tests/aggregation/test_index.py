@@ -248,6 +248,17 @@ async def test_load_that_an_erasure_interrupts_keeps_its_progress(indexed_log, r
     assert set((await indexed_log.classify_table(table)).verdicts) == {UploadStatus.DUPLICATE}
 
 
+async def test_runs_of_another_history_with_the_same_batch_numbers_are_not_used(indexed_log, start_harness):
+    await fill_log(indexed_log, 4, 10)
+    other_log = IndexedLog(await start_harness("other", shard_count=1, with_aggregator=False))
+    uploads = [create_upload() for _ in range(40)]
+    await other_log.append_batches(uploads[start : start + 10] for start in range(0, 40, 10))
+    await other_log.file_all_segments()
+    shutil.copytree(indexed_log.data_directory / "index", other_log.data_directory / "index")
+    await other_log.load_index()
+    assert set((await other_log.classify_table(create_table(uploads))).verdicts) == {UploadStatus.DUPLICATE}
+
+
 async def test_run_stays_in_memory_on_a_full_disk(indexed_log, monkeypatch):
     table = await fill_log(indexed_log, 4, 10)
     shutil.rmtree(indexed_log.data_directory / "index")
