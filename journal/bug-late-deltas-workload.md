@@ -10,9 +10,7 @@
 - **Why the gate cannot be made steadier on views.** A step that gains in taps and not on the views looks the same to the gate as one that loses in taps and not on the
   views. It is served only if it arrives together with a gain on the views, so the order of the noise decides. Serving every such step would give attackers all weights
   that the views barely observe. Votes could tell them apart, but a round lasts a day and the workload 50 simulated minutes.
-- **Still open.** It was briefly an assumption of the guarantees, because a gate on views alone cannot lose that dependence without forgetting what it served. But a trial of the steps
-  that the views leave undecided has not been tried, so a fix may exist.
-- **Test.** `test_equal_training_weights_are_served_equally` in `tests/versions/test_gate_limits.py` is expected to fail. It shows the dependence on the order.
+- **Later.** [The dependence on the order was removed for the biases, and trials now decide what views leave open](withheld-gains.md#with-views). That also found a larger cause: the weights of skips.
 
 `python -m benchmarks.learning.gate_losses --seed N --late --repetitions 3 --versions 30 --users 150` gave these gains in taps, on two new seeds. Standard errors are
 2.3 to 4.1 points.

@@ -28,7 +28,7 @@ from splitrank.simulation.shop.shoppers import PreferenceModel
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.shop.web_sessions import generate_views
 from splitrank.simulation.workload import BehaviourConfig, CatalogConfig
-from splitrank.versions.gate import advance_gate, open_gate
+from splitrank.versions.gate import Release, advance_gate, open_gate
 from splitrank.versions.validation_set import Validator
 
 _LATE_COHORTS = ((3, 0.3),)
@@ -62,12 +62,10 @@ def open_shop(arguments):
     )
 
 
-def serve_weights(versions, validator, *, is_release_0_3):
+def serve_weights(versions, validator, release):
     gate = open_gate(1, versions[0])
     for version, weights in enumerate(versions[1:], 2):
-        gate = advance_gate(
-            gate, version, weights, (), validator, ends_round=False, is_release_0_3=is_release_0_3
-        )
+        gate = advance_gate(gate, version, weights, (), validator, ends_round=False, release=release)
     return gate.weights
 
 
@@ -97,8 +95,8 @@ def main():
         versions = train_versions(federation, sample, arguments.versions * [1000], is_late * _LATE_COHORTS)
         models = {
             "ungated": versions[-1],
-            "release_0_3": serve_weights(versions, validator, is_release_0_3=True),
-            "served": serve_weights(versions, validator, is_release_0_3=False),
+            "release_0_4": serve_weights(versions, validator, Release.V0_4),
+            "served": serve_weights(versions, validator, Release.V0_5),
         }
         gains = {
             name: (count_taps(weights.tobytes()) - initial_taps) / initial_taps.mean()

@@ -27,14 +27,14 @@ from splitrank.evaluation.evaluation import Evaluator
 from splitrank.evaluation.gating import ROUND_COUNT, Cohorts
 from splitrank.evaluation.replay import Fleet
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, fold_deltas
-from splitrank.versions.gate import advance_gate, open_gate
+from splitrank.versions.gate import Release, advance_gate, open_gate
 from splitrank.versions.validation_set import Validator
 
 _VERSIONS_PER_ROUND = 8
 _VERSION_COUNT = ROUND_COUNT * _VERSIONS_PER_ROUND
 
 
-def serve_weights(seed, estimate_delta, validator, attack, *, is_import_late, is_release_0_3):
+def serve_weights(seed, estimate_delta, validator, attack, *, is_import_late, release):
     """Yield each version's served weights. With `is_import_late`, the first round has no orders."""
     federation = create_federation(seed)
     weights, state, gate = federation.weights, INITIAL_OPTIMIZER_STATE, open_gate(1, federation.weights)
@@ -52,7 +52,7 @@ def serve_weights(seed, estimate_delta, validator, attack, *, is_import_late, is
             (),
             None if is_import_late and index <= _VERSIONS_PER_ROUND else validator,
             ends_round=index % _VERSIONS_PER_ROUND == 0,
-            is_release_0_3=is_release_0_3,
+            release=release,
         )
         yield gate.weights
 
@@ -85,8 +85,8 @@ def main():
     reports = Cohorts(sequences, validator, seed).build_examples(3)
     attacks = list_attacks(source, honest, descent)
     attacks |= list_adaptive_attacks(find_adaptive_direction(descent, honest, reports, validator))
-    for scenario, is_import_late, is_release_0_3 in product(attacks, (False, True), (True, False)):
-        options = {"is_import_late": is_import_late, "is_release_0_3": is_release_0_3}
+    for scenario, is_import_late, release in product(attacks, (False, True), (Release.V0_3, Release.V0_5)):
+        options = {"is_import_late": is_import_late, "release": release}
         versions = serve_weights(seed, estimate_delta, validator, attacks[scenario], **options)
         gains = [measure_gain(weights.tobytes()) for weights in versions]
         print_result(seed=seed, scenario=scenario, **options, final=gains[-1], worst=min(gains))

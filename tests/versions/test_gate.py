@@ -28,13 +28,19 @@ from splitrank.catalog.segments import assign_revision
 from splitrank.catalog.view import CatalogView
 from splitrank.membership.heartbeats import update_controls
 from splitrank.model.shapes import decode_manifest_weights
-from splitrank.model.weights import FEATURE_INDEXES, WEIGHT_COUNT, create_starting_weights, round_weights
+from splitrank.model.weights import (
+    FEATURE_COUNT,
+    FEATURE_INDEXES,
+    WEIGHT_COUNT,
+    create_starting_weights,
+    round_weights,
+)
 from splitrank.protocol.messages import UploadKind
 from splitrank.protocol.receipts import LogPosition
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.versions import BaseTally
 from splitrank.versions.audit import audit_version
-from splitrank.versions.gate import advance_gate, open_gate
+from splitrank.versions.gate import Release, advance_gate, open_gate
 from splitrank.versions.gated_manifests import decode_training_weights
 from splitrank.versions.manifests import get_manifest_key, require_manifest
 from splitrank.versions.releases import publish_feature_space, roll_back
@@ -42,6 +48,7 @@ from splitrank.versions.validation_records import save_validation_set
 from splitrank.versions.validation_set import Validator
 
 FIRST_WEIGHTS = create_starting_weights()
+BIAS_DELTA = np.float32(np.arange(WEIGHT_COUNT) >= FEATURE_COUNT) / 2
 SKIP_INDEX = FEATURE_INDEXES["recent_skipped_brand"]
 
 
@@ -112,6 +119,29 @@ def test_comparisons_overrule_only_orders_and_few_views(source, sequence_count, 
     assert np.array_equal(gate.weights, (FIRST_WEIGHTS + candidate) / 2) == is_overruled
 
 
+@pytest.mark.parametrize(("win_count", "expected_factor"), [(622, 2.25), (623, 3)])
+def test_only_a_clear_win_is_followed_by_a_whole_step(win_count, expected_factor):
+    gate = finish_round(open_gate(1, FIRST_WEIGHTS), 2 * FIRST_WEIGHTS)
+    gate = finish_round(gate, 3 * FIRST_WEIGHTS, None, 1000, win_count)
+    assert np.array_equal(gate.weights, 1.5 * FIRST_WEIGHTS)
+    assert np.array_equal(gate.candidate, expected_factor * FIRST_WEIGHTS)
+
+
+@pytest.mark.parametrize("sequence_count", [500, 5000])
+def test_equal_training_weights_are_served_equally(sequence_count):
+    """The views are indifferent to BIAS_DELTA, so only votes serve it, whenever it arrives."""
+    validator = create_validator("views", sequence_count)
+    final_weights = FIRST_WEIGHTS + BIAS_DELTA + NEXT_ITEM_DELTA
+    for first_delta in (BIAS_DELTA, NEXT_ITEM_DELTA):
+        gate = open_gate(1, FIRST_WEIGHTS)
+        for version, weights in enumerate([FIRST_WEIGHTS + first_delta, final_weights], 2):
+            gate = advance_gate(gate, version, weights, (), validator, ends_round=False)
+        gate = advance_gate(gate, 4, final_weights, (), validator, ends_round=True)
+        assert np.array_equal(gate.weights, FIRST_WEIGHTS + NEXT_ITEM_DELTA)
+        assert np.array_equal(finish_round(gate, final_weights, validator, 1000, 540).weights, gate.weights)
+        assert np.array_equal(finish_round(gate, final_weights, validator, 1000, 600).weights, final_weights)
+
+
 def test_trial_does_not_replace_better_weights_that_were_validated_during_it():
     validator, better_weights = create_validator("views", 500), FIRST_WEIGHTS + NEXT_ITEM_DELTA
     gate = finish_round(open_gate(1, FIRST_WEIGHTS), FIRST_WEIGHTS - NEXT_ITEM_DELTA, validator)
@@ -122,8 +152,8 @@ def test_trial_does_not_replace_better_weights_that_were_validated_during_it():
     )
 
 
-@pytest.mark.parametrize("is_release_0_3", [False, True])
-def test_loss_in_the_weight_of_related_items_does_not_block_the_other_weights(is_release_0_3):
+@pytest.mark.parametrize("release", Release)
+def test_loss_in_the_weight_of_related_items_does_not_block_the_other_weights(release):
     """Half of the visitors view a related item next, and the others the eighth following one."""
     first_indexes = np.random.default_rng(0).integers(len(ITEMS) - 8, size=6000)
     next_indexes = np.where(np.arange(6000) % 2, first_indexes + 8, (first_indexes + 300) % len(ITEMS))
@@ -144,9 +174,9 @@ def test_loss_in_the_weight_of_related_items_does_not_block_the_other_weights(is
         (),
         validator,
         ends_round=False,
-        is_release_0_3=is_release_0_3,
+        release=release,
     )
-    assert np.array_equal(gate.weights, served_weights + NEXT_ITEM_DELTA / 2 * (not is_release_0_3))
+    assert np.array_equal(gate.weights, served_weights + NEXT_ITEM_DELTA / 2 * (release > Release.V0_3))
 
 
 @pytest.mark.parametrize("has_trial", [False, True])

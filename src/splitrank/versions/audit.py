@@ -21,6 +21,7 @@ from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.interface import Store
 from splitrank.store.stores import Stores
 from splitrank.versions.folding import fold_totals
+from splitrank.versions.gate import Release
 from splitrank.versions.gated_manifests import (
     apply_fold,
     cancel_trial,
@@ -77,7 +78,7 @@ async def _recompute_weights(
 
 
 async def _check_gate(
-    store: Store, manifest: Manifest, parent: Manifest, training: FoldResult, *, is_release_0_3: bool
+    store: Store, manifest: Manifest, parent: Manifest, training: FoldResult, release: Release
 ) -> bool:
     """Return whether the model and the recorded decision follow from `training`."""
     if isinstance(manifest.training_state, bytes):  # Earlier releases served every fold.
@@ -95,7 +96,7 @@ async def _check_gate(
     expected = replace(expected, model=model, tallies=manifest.tallies)
     if kind in (VersionKind.FOLD, VersionKind.RESTORE):
         ends_round = validation.round_version == manifest.model.version
-        has_voter_share = ends_round and not is_release_0_3
+        has_voter_share = ends_round and release > Release.V0_3
         expected = await asyncio.to_thread(
             apply_fold,
             expected,
@@ -104,15 +105,15 @@ async def _check_gate(
             validator,
             ends_round=ends_round,
             voter_share=await read_voter_share(store, parent, manifest) if has_voter_share else 1.0,
-            is_release_0_3=is_release_0_3,
+            release=release,
         )
         if expected.model.reference_weights and manifest.model.cohort_seed != parent.model.cohort_seed:
             expected = renew_cohort(expected)
     elif kind is VersionKind.FEATURE_SPACE:
-        if is_release_0_3:  # It dropped the reference.
+        if release is Release.V0_3:  # It dropped the reference.
             parent = replace(parent, model=replace(parent.model, reference_weights=b""))
         expected = carry_over_training(expected, parent)
-    elif kind is VersionKind.ROLLBACK and not is_release_0_3:
+    elif kind is VersionKind.ROLLBACK and release > Release.V0_3:
         expected = resume_monitoring(expected, await require_manifest(store, manifest.source_version))
     elif kind is VersionKind.OVERRIDE and validation.accepted_by in ("views", "orders"):
         expected = name_fit_source(expected, validation.accepted_by)
@@ -130,9 +131,10 @@ async def _check_gate_of_any_release(
     store: Store, manifest: Manifest, parent: Manifest, training: FoldResult
 ) -> bool:
     """A manifest does not name the release that published it."""
-    return await _check_gate(store, manifest, parent, training, is_release_0_3=False) or await _check_gate(
-        store, manifest, parent, training, is_release_0_3=True
-    )
+    for release in reversed(Release):
+        if await _check_gate(store, manifest, parent, training, release):
+            return True
+    return False
 
 
 async def audit_version(

@@ -1,12 +1,13 @@
 """The gate: when training weights become the validated weights that devices rank with. No I/O.
 
 A validation set decides at every fold, on the weights that it observes. A trial decides at the end of a
-round, from the comparisons of devices, on all weights but those of a decisive set. See
-journal/validated-weights.md.
+round, from the comparisons of devices, on every change that a decisive set finds harmless. See
+journal/validated-weights.md and journal/withheld-gains.md.
 """
 
 import math
 from collections.abc import Iterable
+from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 from splitrank.model.weights import (
     FEATURE_COUNT,
     FEATURE_INDEXES,
+    WEIGHT_COUNT,
     Weights,
     create_starting_weights,
     round_weights,
@@ -30,6 +32,16 @@ _RELATED_INDEX = FEATURE_INDEXES["anchor_related"]
 # ranks at the cost of hits reaches about 0.08. A trial that stays above this ends by 10,000 reports.
 _MIN_NET_VOTE = 0.09
 _MIN_VOTER_SHARE = 0.5  # Below it, a trial needs a greater net vote than most honest candidates get.
+_MIN_WHOLE_STEP_LEAD = 0.09  # As a share of the reports, beyond the lead that accepts a candidate.
+_IS_FEATURE = np.arange(WEIGHT_COUNT) < FEATURE_COUNT
+
+
+class Release(IntEnum):
+    """Whose rules decide. An audit may need those of an earlier release."""
+
+    V0_3 = 3
+    V0_4 = 4
+    V0_5 = 5
 
 
 class Gate(NamedTuple):
@@ -51,6 +63,35 @@ def _is_harmless(gain: Gain) -> bool:
     return gain.mean - _Z_SCORE * gain.standard_error > -_MAX_LOSS
 
 
+def _can_serve(proposal: Weights, weights: Weights, validator: Validator) -> bool:
+    others = weights, create_starting_weights()
+    return all(_is_harmless(validator.measure_gain(proposal, each)) for each in others)
+
+
+def _test_proposals(
+    proposals: list[Weights], weights: Weights, validator: Validator, min_z_score: float
+) -> tuple[Weights | None, Gain]:
+    """Return the first acceptable proposal and its gain, or else None and the gain of the first.
+
+    Every change raises the value on one fixed set, so tolerated losses cannot add up. Small steps could still
+    follow the set's noise, so each must exceed it, and be harmless against version 1.
+    """
+    for proposal in proposals:
+        gain = validator.measure_gain(proposal, weights)
+        if gain.mean > min_z_score * gain.standard_error and _can_serve(proposal, weights, validator):
+            return proposal, gain
+    return None, validator.measure_gain(proposals[0], weights)
+
+
+def _limit_candidate(
+    candidate: Weights, weights: Weights, validator: Validator, *, may_differ: bool
+) -> Weights:
+    """Undo the changes of `candidate` that a decisive set observes: none, those of the features, or all."""
+    options = [candidate, np.where(validator.is_observed & _IS_FEATURE, weights, candidate)] * may_differ
+    harmless = (each for each in options if _can_serve(each, weights, validator))
+    return next(harmless, np.where(validator.is_observed, weights, candidate))
+
+
 def _create_candidate(weights: Weights, training_weights: Weights) -> Weights:
     """Half a step wins more comparisons and risks less. The biases learn too slowly to overshoot."""
     candidate = training_weights.copy()
@@ -62,14 +103,14 @@ def _is_superseded(gate: Gate, candidate: Weights, validator: Validator | None) 
     """Return whether the set has accepted better weights than `candidate`, unseen by earlier votes."""
     if gate.validation.validated_version <= gate.validation.trial_version:
         return False
-    # The candidate follows a decisive set in all weights that it observes.
+    # The candidate has followed a decisive set in all weights that it observes.
     return not validator or (
         not validator.is_decisive and validator.measure_gain(candidate, gate.weights).mean < 0
     )
 
 
 def _list_proposals(
-    weights: Weights, training_weights: Weights, validator: Validator, is_release_0_3: bool
+    weights: Weights, training_weights: Weights, validator: Validator, release: Release
 ) -> list[Weights]:
     """The second proposal keeps the weight of related items.
 
@@ -77,7 +118,11 @@ def _list_proposals(
     That one weight would then block all others for good. See journal/bug-related-weight-blocks-training.md.
     """
     proposal = np.where(validator.is_observed, training_weights, weights)
-    if is_release_0_3 or validator.source != "views" or proposal[_RELATED_INDEX] >= weights[_RELATED_INDEX]:
+    if (
+        release is Release.V0_3
+        or validator.source != "views"
+        or proposal[_RELATED_INDEX] >= weights[_RELATED_INDEX]
+    ):
         return [proposal]
     return [proposal, np.where(np.arange(len(weights)) == _RELATED_INDEX, weights, proposal)]
 
@@ -91,9 +136,9 @@ def advance_gate(
     *,
     ends_round: bool,
     voter_share: float = 1.0,
-    is_release_0_3: bool = False,
+    release: Release = Release.V0_5,
 ) -> Gate:
-    """Return the gate of the fold `version`, which covers `tallies`. An audit may need an earlier rule.
+    """Return the gate of the fold `version`, which covers `tallies`.
 
     `voter_share` is the share of the trial's cohorts whose apps take part in trials.
     """
@@ -117,44 +162,46 @@ def advance_gate(
         lead = net_win_count - ATTACKER_FRACTION * cohort_size
         if lead <= 0 or net_win_count <= _MIN_NET_VOTE * validation.report_count:
             candidate = None
-        if candidate is not None and lead > _Z_SCORE * math.sqrt(validation.report_count):
-            if not is_release_0_3 and _is_superseded(parent, candidate, validator):
+        excess_lead = lead - _Z_SCORE * math.sqrt(validation.report_count)
+        if candidate is not None and excess_lead > 0:
+            if release > Release.V0_3 and _is_superseded(parent, candidate, validator):
                 candidate = None
             else:
                 weights = candidate
                 validation = replace(validation, validated_version=version, accepted_by="comparisons")
         if candidate is None or weights is candidate:
-            candidate = _create_candidate(weights, training_weights)
+            # After a clear win, training is far ahead. Half steps would leave a rest that no trial detects.
+            is_clear_win = (
+                weights is candidate and excess_lead > _MIN_WHOLE_STEP_LEAD * validation.report_count
+            )
+            is_whole_step = is_clear_win and release >= Release.V0_5
+            candidate = training_weights if is_whole_step else _create_candidate(weights, training_weights)
             validation = replace(validation, trial_version=version)
 
-    min_z_score = 1.0
+    min_z_score, has_set_accepted = 1.0, False
     if validator and validator.source == "orders" and parent.candidate is not None:
         # Attackers can raise the value of orders while the hit rate on taps falls. So orders only replace
         # missing votes, with one stricter test in a round. See journal/bug-old-apps-stop-improving.md.
         lacks_votes = not validation.report_count or voter_share < _MIN_VOTER_SHARE
-        validator = validator if ends_round and lacks_votes and not is_release_0_3 else None
+        validator = validator if ends_round and lacks_votes and release > Release.V0_3 else None
         min_z_score = _Z_SCORE
     if validator and (validator.is_decisive or validation.accepted_by != "comparisons"):
-        # Every change raises the value on one fixed set, so tolerated losses cannot add up. Small steps
-        # could still follow the set's noise, so each must exceed it, and be harmless against version 1.
-        for index, proposal in enumerate(
-            _list_proposals(weights, training_weights, validator, is_release_0_3)
-        ):
-            gain = validator.measure_gain(proposal, weights)
-            is_accepted = (
-                gain.mean > min_z_score * gain.standard_error
-                and _is_harmless(gain)
-                and _is_harmless(validator.measure_gain(proposal, create_starting_weights()))
+        # Otherwise a gain in the features would carry any category biases with it.
+        parts = [_IS_FEATURE, ~_IS_FEATURE] if release >= Release.V0_5 else [np.ones_like(_IS_FEATURE)]
+        for index, is_changed in enumerate(parts):
+            proposals = _list_proposals(
+                weights, np.where(is_changed, training_weights, weights), validator, release
             )
-            if is_accepted or not index:
+            accepted, gain = _test_proposals(proposals, weights, validator, min_z_score)
+            if not index:
                 validation = replace(validation, gain=gain.mean, standard_error=gain.standard_error)
-            if is_accepted:
-                weights = proposal
+            if accepted is not None:
+                weights, has_set_accepted = accepted, True
                 validation = replace(validation, validated_version=version, accepted_by=validator.source)
-                break
 
     if candidate is not None and validator and validator.is_decisive:
-        candidate = np.where(validator.is_observed, weights, candidate)
+        is_open = release >= Release.V0_5 and not has_set_accepted
+        candidate = _limit_candidate(candidate, weights, validator, may_differ=is_open)
     return Gate(
         weights, None if candidate is None or np.array_equal(candidate, weights) else candidate, validation
     )

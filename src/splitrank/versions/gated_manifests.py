@@ -15,7 +15,7 @@ from splitrank.model.weights import (
 )
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.versions import Manifest, Model, TrainingState
-from splitrank.versions.gate import Gate, advance_gate, get_cohort_fraction
+from splitrank.versions.gate import Gate, Release, advance_gate, get_cohort_fraction
 from splitrank.versions.validation_set import Validator
 
 
@@ -65,7 +65,7 @@ def apply_fold(
     *,
     ends_round: bool,
     voter_share: float = 1.0,
-    is_release_0_3: bool = False,
+    release: Release = Release.V0_5,
 ) -> Manifest:
     """Return `manifest`, which has its tallies, with `training` and the gate's decision on it."""
     version, previous = manifest.model.version, parent.model
@@ -76,12 +76,12 @@ def apply_fold(
         [
             tally
             for tally in manifest.tallies
-            if is_release_0_3 or tally.base_version >= parent.min_base_version
+            if release is Release.V0_3 or tally.base_version >= parent.min_base_version
         ],
         validator,
         ends_round=ends_round,
         voter_share=voter_share,
-        is_release_0_3=is_release_0_3,
+        release=release,
     )
     if ends_round:
         cohort_seed = create_cohort_seed(version, encode_weights(training.weights))

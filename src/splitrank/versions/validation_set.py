@@ -137,7 +137,7 @@ class Validator:
         self.is_observed[:FEATURE_COUNT] = False
         for batch, _ in (*self._retrieved, *self._sampled):
             self.is_observed[:FEATURE_COUNT] |= (abs(batch.features) > _MIN_FEATURE_VALUE).any(axis=(0, 2))
-        self._get_values = lru_cache(4)(self._compute_values)
+        self._get_values = lru_cache(8)(self._compute_values)
 
     def _compute_values(self, encoded_weights: bytes) -> NDArray[np.float64]:
         """Return the total value of each sequence's targets."""
