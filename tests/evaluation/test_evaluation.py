@@ -19,6 +19,8 @@ from splitrank.device.feed import Feed
 from splitrank.device.images import ImagePlanner, ImageSpending
 from splitrank.device.observer import Observer
 from splitrank.device.options import ImagePolicy
+from splitrank.errors import SplitRankError
+from splitrank.evaluation.boosted_trees import rank_by_boosted_trees
 from splitrank.evaluation.dataset import build_dataset
 from splitrank.evaluation.evaluation import Evaluator
 from splitrank.evaluation.event_log import ACTIVITY_DTYPE, EventLog, read_event_log
@@ -294,6 +296,15 @@ def test_product_keeps_three_quarters_of_the_cloud_hit_rate_on_real_validation_s
     targets = dataset.sample_targets(2000, seed=0)
     hit_rate = Evaluator().evaluate_returning_device(dataset, targets)["hit_rate_at_10"]
     assert hit_rate > 0.75 * compute_hit_rate(list(rank_by_item_knn(dataset, targets)))
+
+
+def test_lightgbm_finds_a_next_item_that_follows_from_the_last_tap():
+    first_items = np.random.default_rng(0).integers(300, size=2500)
+    items = np.column_stack([first_items, (131 * first_items + 7) % 300]).ravel()
+    dataset = create_dataset(np.arange(2500).repeat(2), items)
+    assert compute_hit_rate(list(rank_by_boosted_trees(dataset, dataset.sample_targets(100, 0), 0))) > 0.95
+    with pytest.raises(SplitRankError, match="needs a longer log"):
+        next(rank_by_boosted_trees(create_dataset([0, 1, 1], [0, 1, 2]), [], 0))
 
 
 def test_library_share_limits_the_library(tmp_path):
