@@ -275,3 +275,15 @@ preceded the device's first response, whose three round trips last five times as
 Two more pairs ran side by side on an otherwise idle 32-core VM, in Chromium at 4x. The event's p99 was 11.2 and 11.7 ms on c920031, and 12.2 twice on 0045b21.
 The first tile's median was 235 and 293 ms against 320 and 261. A run of 0045b21 alone on nine cores gave 16.5 and 421 ms. Hours earlier, the same VM had given 6.5 to
 8.4 ms, so the target of 10 ms holds only while the machine is fast.
+
+## Scores by upper bounds
+
+Hermes has no JIT, so an event's time is mostly the number of operations. A prototype measured three changes there, and they were merged. The tiles are the same.
+
+| Change | Less time for an event |
+|---|--:|
+| Upper bounds of the slow terms, with exact scores only for candidates that can win | 9% |
+| A cache of the terms that only a tap or a view changes | 4% more |
+| Moving averages of vectors that are updated instead of recomputed | 5% |
+
+After the merge and the [surfaces](surfaces.md), runs on a busy host could not resolve that gain: 1.5 to 2.0 ms against 1.5 to 2.1 ms before.
