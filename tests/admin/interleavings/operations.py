@@ -22,6 +22,8 @@ from splitrank.access.credentials import Scope
 from splitrank.access.records import AccessRecord
 from splitrank.admin.backup import create_backup
 from splitrank.admin.operator import Operator
+from splitrank.aggregation.encoding import decode_versioned, encode_versioned
+from splitrank.aggregation.transport import AppendReply
 from splitrank.aggregation.verdicts import UploadStatus
 from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.catalog.maintenance import GarbageCollector
@@ -170,6 +172,7 @@ class Process:
         try:
             for upload in (*uploads, uploads[0]):
                 reply = await aggregator.submit_uploads(create_table([upload]))
+                reply = decode_versioned(encode_versioned(reply), AppendReply)  # As a gateway gets it.
                 if not reply.error and reply.verdicts[0] in (UploadStatus.ACCEPTED, UploadStatus.DUPLICATE):
                     position = LogPosition(reply.epoch.number, shard, reply.sequences[0], base_version)
                     assert positions.setdefault(upload, position) == position
