@@ -7,7 +7,6 @@ from typing import Any
 import llvmlite.binding as llvm
 import numpy as np
 
-from splitrank.compilation.memory import Record
 from splitrank.compilation.native import NATIVE_FUNCTIONS
 from splitrank.compilation.signatures import Signature
 
@@ -68,12 +67,12 @@ class CompiledFunction:
             raise TypeError(f"{self._signature.symbol} takes {len(self._signature.parameters)} arguments")
         for index, dtype in self._record_dtypes.items():
             record = values[index]
-            if isinstance(record, Record) and (record.dtype is dtype or record.dtype == dtype):
-                values[index] = record.address
-            elif isinstance(record, np.void) and record.dtype == dtype:  # From an interpreted kernel.
-                values[index] = np.frombuffer(record, np.uint8).ctypes.data
-            else:
+            record_dtype = getattr(record, "dtype", None)
+            if (record_dtype is not dtype and record_dtype != dtype) or isinstance(record, np.ndarray):
                 raise TypeError(f"argument {index} of {self._signature.symbol} is not a record of its dtype")
+            # The interpreter passes a Record, and an interpreted kernel its fields.
+            is_fields = isinstance(record, np.void)
+            values[index] = np.frombuffer(record, np.uint8).ctypes.data if is_fields else record.address
         result, exception_address = self._result_type(), ctypes.c_void_p()
         if self._function(result, exception_address, *values) > 0 and exception_address.value:
             raised = _RaisedException.from_address(exception_address.value)
