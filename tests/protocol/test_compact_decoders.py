@@ -5,8 +5,10 @@ from hypothesis import strategies as st
 
 from fixtures.mutations import generate_mutations
 from sdk.conformance.compact import create_compact_syncs, evaluate_compact_syncs
-from splitrank.candidates.offers import _parse_prices
+from splitrank.candidates.offer_encoding import _CURRENCY_BITS, _UNIT_BITS, _parse_price
 from splitrank.candidates.packs import PackKey, parse_pack_name
+from splitrank.candidates.table_records import TABLE
+from splitrank.compilation.memory import Record, locate_buffer
 from splitrank.protocol.integers import (
     MAX_RICE_VALUE,
     decode_rice_list,
@@ -26,7 +28,11 @@ def test_rice_list_round_trips_in_at_most_33_bits_a_value(values):
 
 @given(st.from_regex(r"([0-9]{1,12}(\.[0-9]{1,6})?)?", fullmatch=True))
 def test_price_is_sent_as_an_integer_only_if_that_keeps_its_text(price):
-    ((units,), (digit_count,), (is_exact,)) = _parse_prices(np.array([price], "S19"))
+    table, columns = Record(TABLE), {"price": np.array([price], "S19"), "currency": np.array(["USD"], "S3")}
+    for name, column in columns.items():
+        table.fields[name] = column.itemsize, locate_buffer(column)
+    code = _parse_price(table.fields, 0)
+    units, digit_count, is_exact = code & MAX_RICE_VALUE, (code >> _UNIT_BITS + _CURRENCY_BITS) - 1, code > 0
     assert not is_exact or format_price(int(units), int(digit_count)) == price
     assert is_exact or len(price) > 9 or price[:1] in ("", "0")
 
