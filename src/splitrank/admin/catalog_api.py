@@ -64,6 +64,7 @@ class UpsertBody(OfferBody, kw_only=True):
     url: _Text = UNSET
     sales_rank: int | UnsetType | None = UNSET
     vector: bytes | UnsetType | None = UNSET
+    embedding_version: _Text = UNSET
     regions: tuple[str, ...] | UnsetType | None = UNSET
     skus: tuple[str, ...] | UnsetType | None = UNSET
     attributes: dict[str, str | int | float | None] | UnsetType | None = UNSET

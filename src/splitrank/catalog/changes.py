@@ -40,6 +40,7 @@ from splitrank.catalog.rebuilds import RebuildBase, Rebuilder, is_rebuilt
 from splitrank.catalog.recalls import ItemFinder
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.segments import Segment
+from splitrank.catalog.shop_vectors import check_embedding_versions
 from splitrank.catalog.sku_changes import find_sku_owners
 from splitrank.catalog.source import SourceEntry, compute_item_keys, find_entries, find_skus, select_entries
 from splitrank.catalog.validation import clean_item_id
@@ -79,10 +80,12 @@ def _list_names(changes: Sequence[Change], entries: Mapping[str, SourceEntry]) -
     return {*entries, *names}
 
 
-def _may_unlist_variants(changes: Sequence[Change], stored: StoredItems) -> bool:
-    """A removal by SKU and a product's new `skus` can do so too."""
+def _may_need_format_7(changes: Sequence[Change], stored: StoredItems) -> bool:
+    """Unlisted variants need it, which a removal by SKU and a product's new `skus` can leave too."""
     return any(
-        may_unlist_variants(each.upsert) if each.upsert else each.item_id not in stored.entries
+        each.upsert.needs_format_7 or may_unlist_variants(each.upsert)
+        if each.upsert
+        else each.item_id not in stored.entries
         for change in changes
         for each in change.operations
     )
@@ -274,12 +277,13 @@ class ChangeWriter:
         builder = self._builder
         stored, view = await self._load_items(head, changes), await builder.load_view(head)
         encoders = await builder.load_encoders(head)
-        rules = await builder.load_rules(head, may_raise_format=_may_unlist_variants(changes, stored))
+        rules = await builder.load_rules(head, may_raise_format=_may_need_format_7(changes, stored))
 
         def index_changes() -> tuple[ResolvedBatch, Segment]:
             batch = resolve_batch(stored, changes, head.next_item_number, rules)
             item_changes = indexing.list_changes(stored.entries, batch.entries)
-            return batch, indexing.index_changes(view, encoders, item_changes)
+            check_embedding_versions(view, segment := indexing.index_changes(view, encoders, item_changes))
+            return batch, segment
 
         (outcomes, entries, histories, next_number), segment = await asyncio.to_thread(index_changes)
         item_count = head.item_count + count_listing_changes(stored.entries, entries)
@@ -319,7 +323,7 @@ class ChangeWriter:
         builder = self._builder
         base_head, view = await self._rebuilder.load_view()
         stored = await self._load_items(base_head, changes)
-        may_raise_format = _may_unlist_variants(changes, stored)
+        may_raise_format = _may_need_format_7(changes, stored)
         base_rules = await builder.load_rules(base_head, may_raise_format=may_raise_format)
         batch = await asyncio.to_thread(resolve_batch, stored, changes, 0, base_rules)
         if batch.next_number:
@@ -332,6 +336,7 @@ class ChangeWriter:
         recalled = await asyncio.to_thread(_list_recalled_entries, outcomes)
         encoders = await builder.load_encoders(base_head)
         encoded = await asyncio.to_thread(encode_delta, base_head, view, encoders, stored.entries, entries)
+        await asyncio.to_thread(check_embedding_versions, view, encoded.segment)
         delta = await upload_delta(builder, view, encoded)
 
         async def append_delta(head: CatalogHead) -> CatalogHead:

@@ -17,6 +17,7 @@ from splitrank.catalog.price_schedules import compute_schedules, has_later_perio
 from splitrank.catalog.related_items import find_sequence_items
 from splitrank.catalog.returning_items import find_previous_numbers, index_removals
 from splitrank.catalog.segments import Segment, assign_revision, create_table, merge_segments
+from splitrank.catalog.shop_vectors import index_sketches
 from splitrank.catalog.sku_codes import SKU_CODES, read_displays
 from splitrank.catalog.sku_index import index_sku_changes
 from splitrank.catalog.source import SourceEntry, compute_item_keys
@@ -362,6 +363,10 @@ def index_changes(
     return merge_segments(_index_batch(view, encoders, batch, item_ids) for batch in batches)
 
 
+def _get_embedding(item: CatalogItem | None) -> tuple[bytes, str] | None:
+    return (item.vector, item.embedding_version) if item and item.vector else None
+
+
 def _index_batch(
     view: CatalogView,
     encoders: Mapping[bytes, ItemEncoder],
@@ -392,6 +397,8 @@ def _index_batch(
         for feature_space, encoder in encoders.items():
             segment |= index_vectors(feature_space, encoder, described)
         segment |= index_descriptions(view.display_dictionary, described, item_ids)
+    embedded = [entry for old, entry in changes if _get_embedding(old) != _get_embedding(entry.item)]
+    segment |= index_sketches([entry.item_number for entry in embedded], [entry.item for entry in embedded])
     if ranked := select_changes(_get_prior_inputs):
         segment |= index_priors(view, next(iter(encoders.values())), ranked)
     segment |= index_sku_changes(changes)

@@ -192,6 +192,7 @@ class CatalogItem(_OfferRows, frozen=True, gc=False, omit_defaults=True, forbid_
     request_digest: bytes = b""  # Of the last change, if it restated prices that its own edit then replaced.
     # Added with catalog format 7. Empty if the item's own fields say all about its only variant.
     variant_rows: tuple[Variant, ...] = ()
+    embedding_version: str = ""  # Names the model that computed `vector`.
 
     @property
     def has_variants(self) -> bool:
@@ -232,7 +233,7 @@ class CatalogItem(_OfferRows, frozen=True, gc=False, omit_defaults=True, forbid_
 
     @property
     def needs_format_7(self) -> bool:
-        return bool(self.variant_rows)
+        return bool(self.variant_rows or self.embedding_version)
 
     def is_offer_available(self, offer: Offer = DEFAULT_OFFER) -> bool:
         has_expired = self.passed_expiration_date and any(
@@ -306,6 +307,7 @@ class ItemDescription(msgspec.Struct, frozen=True, gc=False):
     brand: str = ""
     price: str = ""
     vector: bytes = b""
+    embedding_version: str = ""
 
 
 DescribedItem = CatalogItem | ItemDescription

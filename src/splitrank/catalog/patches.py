@@ -81,7 +81,8 @@ class ItemPatch(msgspec.Struct, frozen=True, omit_defaults=True):
     @property
     def needs_format_7(self) -> bool:
         """Whether an import of release 0.4.0 could not replay it."""
-        return False  # That release ignores `statuses` and `requires_price`, and stores no unlisted variants.
+        # That release ignores `statuses` and `requires_price`, and stores no unlisted variants.
+        return "embedding_version" in self.values
 
 
 Upsert = CatalogItem | ItemPatch  # A CatalogItem replaces every field.

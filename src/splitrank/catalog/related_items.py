@@ -1,7 +1,7 @@
-"""The derived related items: for each item, the best of its pairs from orders, views and titles.
+"""The derived related items: for each item, the best of its pairs from orders, views and content.
 
-An import stores its own pairs, so that it can be replaced without the other. Titles are compared only within
-the libraries, because a device cannot show another item; that cost does not grow with the catalog.
+An import stores its own pairs, so that it can be replaced without the other. Content is the shop's vector, or
+else the title. It is compared only within the libraries, so that cost does not grow with the catalog.
 """
 
 from collections.abc import Iterable
@@ -14,6 +14,7 @@ from splitrank.catalog.held_out import Source
 from splitrank.catalog.item_pairs import Pairs, compare_titles, join_pairs, score_pairs, sum_pairs
 from splitrank.catalog.returning_items import list_renumbered_items
 from splitrank.catalog.segments import Segment, Table, assign_revision, create_table, merge_tables
+from splitrank.catalog.shop_vectors import compare_sketches
 from splitrank.catalog.view import (
     COUNT_DTYPE,
     ITEMS,
@@ -23,6 +24,7 @@ from splitrank.catalog.view import (
     RELATED,
     RELATED_DTYPE,
     SINGLE_KEY,
+    SKETCHES,
     CatalogView,
     ItemNumbers,
 )
@@ -83,7 +85,8 @@ def find_sequence_items(view: CatalogView, item_numbers: ItemNumbers) -> MaskArr
 def estimate_related_counts(view: CatalogView, item_numbers: ItemNumbers) -> IndexArray:
     """Return how many related items each item may get. A plan needs that before they are derived from it."""
     sample = view.get_chain(ITEMS).get_contents(item_numbers[:: 1 + len(item_numbers) // _TITLE_SAMPLE_SIZE])
-    if any(decode_display(content, view.display_dictionary).title for content in sample):
+    has_titles = any(decode_display(content, view.display_dictionary).title for content in sample)
+    if has_titles or view.get_chain(SKETCHES).tables:
         return np.full(len(item_numbers), MAX_RELATED_COUNT)
     sources = read_pairs(view, item_numbers)[0].sources
     return np.minimum(np.bincount(sources, minlength=len(item_numbers)), MAX_RELATED_COUNT)
@@ -113,13 +116,13 @@ def relate_items(view: CatalogView, revision: int, *, is_exact: bool = False) ->
     item_numbers = view.list_item_numbers()
     is_held = find_library_items(view, item_numbers)
     stored_pairs, sequence_counts = read_pairs(view, item_numbers)
-    title_pairs = _score_titles(view, item_numbers, is_held)
+    content_pairs = _score_content(view, item_numbers, is_held)
     parts = [stored_pairs._replace(weights=score_pairs(stored_pairs, sequence_counts))]
     if (
-        len(title_pairs.sources)
-        and (gain := _estimate_title_gain(view, item_numbers, is_held, stored_pairs, title_pairs)) > 0
+        len(content_pairs.sources)
+        and (gain := _estimate_content_gain(view, item_numbers, is_held, stored_pairs, content_pairs)) > 0
     ):
-        parts.append(title_pairs._replace(weights=gain * title_pairs.weights))
+        parts.append(content_pairs._replace(weights=gain * content_pairs.weights))
     pairs = sum_pairs(join_pairs(parts), len(item_numbers))
     factors = np.where(is_held[pairs.sources] & ~is_held[pairs.targets], _ABSENT_TARGET_FACTOR, 1)
     pairs = pairs._replace(weights=pairs.weights * factors)
@@ -204,19 +207,23 @@ def read_pairs(
     return join_pairs(parts), sequence_counts
 
 
-def _estimate_title_gain(
-    view: CatalogView, item_numbers: ItemNumbers, is_held: MaskArray, stored_pairs: Pairs, title_pairs: Pairs
+def _estimate_content_gain(
+    view: CatalogView,
+    item_numbers: ItemNumbers,
+    is_held: MaskArray,
+    stored_pairs: Pairs,
+    content_pairs: Pairs,
 ) -> float:
-    """Return the share of the stored pairs that titles predict beyond what a device predicts without them.
+    """Return the share of the stored pairs that content predicts beyond what a device predicts without it.
 
     A device predicts about the most popular items of the same category and brand.
     """
     indexes = np.flatnonzero(is_held)
     pairs = stored_pairs.select_pairs(
-        np.isin(stored_pairs.sources, title_pairs.sources) & is_held[stored_pairs.targets]
+        np.isin(stored_pairs.sources, content_pairs.sources) & is_held[stored_pairs.targets]
     )
-    is_title_pair = np.isin(
-        pairs.sources << 32 | pairs.targets, title_pairs.sources << 32 | title_pairs.targets
+    is_content_pair = np.isin(
+        pairs.sources << 32 | pairs.targets, content_pairs.sources << 32 | content_pairs.targets
     )
     records = view.get_records(item_numbers[indexes])
     groups, order = (
@@ -228,8 +235,18 @@ def _estimate_title_gain(
     sources, targets = indexes.searchsorted(pairs[:2])
     is_group_pair = (groups[sources] == groups[targets]) & is_popular[targets]
     return float(
-        1 - pairs.weights[is_group_pair].sum() / (pairs.weights[is_title_pair].sum() + _PRIOR_TITLE_WEIGHT)
+        1 - pairs.weights[is_group_pair].sum() / (pairs.weights[is_content_pair].sum() + _PRIOR_TITLE_WEIGHT)
     )
+
+
+def _score_content(view: CatalogView, item_numbers: ItemNumbers, is_held: MaskArray) -> Pairs:
+    indexes = np.flatnonzero(is_held)
+    sources, targets, cosines = compare_sketches(view, item_numbers[indexes], MAX_RELATED_COUNT)
+    parts = [Pairs(indexes[sources], indexes[targets], _TITLE_WEIGHT * cosines)]
+    if len(np.unique(sources)) < len(indexes):
+        title_pairs = _score_titles(view, item_numbers, is_held)
+        parts.append(title_pairs.select_pairs(~np.isin(title_pairs.sources, indexes[sources])))
+    return join_pairs(parts)
 
 
 def _score_titles(view: CatalogView, item_numbers: ItemNumbers, is_held: MaskArray) -> Pairs:

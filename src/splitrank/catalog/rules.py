@@ -50,6 +50,8 @@ class ChangeRules:
         """
         if (item := upsert if isinstance(upsert, CatalogItem) else self._apply_patch(stored, upsert)) is None:
             return None
+        if item.embedding_version and not self.has_format_7:
+            item = replace(item, embedding_version="")
         if self.requires_description and not has_description(item):
             if stored is None:
                 return None

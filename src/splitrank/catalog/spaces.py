@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Mapping
 from functools import partial
+from itertools import compress
 
 import numpy as np
 from msgspec.structs import replace
@@ -22,7 +23,9 @@ from splitrank.catalog.segments import (
     Segment,
     merge_segments,
 )
+from splitrank.catalog.shop_vectors import index_sketches
 from splitrank.catalog.source import Descriptions, SourceEntry, apply_descriptions, apply_entries
+from splitrank.catalog.view import SKETCHES
 from splitrank.store.interface import Store
 
 
@@ -51,12 +54,23 @@ class SpaceWriter:
                 report_progress("Encoding items", 0.0)
                 numbers = np.fromiter((number for number, _ in descriptions.values()), np.uint32)
                 vectors = indexing.index_item_vectors(space.feature_space, encoder, numbers, items)
+                # Catalogs of release 0.4.0 have no sketches.
+                missing = [pair for pair in descriptions.values() if pair[1].vector]
+                is_missing = ~np.isin([number for number, _ in missing], view.get_chain(SKETCHES).list_keys())
+                missing = list(compress(missing, is_missing))
+                vectors |= index_sketches([number for number, _ in missing], [item for _, item in missing])
                 return vectors | indexing.index_typical_prices(view, encoder)
 
             base, segment = RebuildBase(head, view, entries), await asyncio.to_thread(index_space)
 
             async def add_space(head: CatalogHead, later: Mapping[str, SourceEntry]) -> CatalogHead:
-                rows = merge_segments([exclude_priors(segment, later), index_vectors(later.values())])
+                changed = [entry for entry in later.values() if SKETCHES in segment]
+                sketches = index_sketches(
+                    [each.item_number for each in changed], [each.item for each in changed]
+                )
+                rows = merge_segments(
+                    [exclude_priors(segment, later), index_vectors(later.values()), sketches]
+                )
                 head = await self._update_served_spaces(await self._builder.append_revision(head, rows))
                 kept_tags = {*head.served_feature_spaces, *head.feature_spaces[:2]}
                 return replace(

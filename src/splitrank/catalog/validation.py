@@ -22,6 +22,7 @@ MAX_TEXT_LENGTHS = {
     "title": 500,
     "category": 750,
     "brand": 255,
+    "embedding_version": 64,
     "image": 2048,
     "url": 2048,
     "attribute name": 40,
@@ -168,7 +169,7 @@ def _clean_offers(offers: Mapping[str, Mapping[str, Any] | None]) -> dict[str, M
 
 
 _CLEANERS: dict[str, Callable[[Any], Any]] = {
-    **{field: partial(clean_text, field) for field in ("title", "brand")},
+    **{field: partial(clean_text, field) for field in ("title", "brand", "embedding_version")},
     **{field: partial(check_time, field) for field in ("sale_start", "sale_end", "expiration_date")},
     "category": clean_category,
     "price": partial(clean_price, "price"),

@@ -27,6 +27,7 @@ AVAILABILITIES = "availabilities/"
 EXPIRATIONS = "expirations"  # The next date at which the item, an offer or a variant changes; 0 for none.
 PASSED_DATES = EXPIRATIONS + "/passed"  # Likewise the last such date before the item's write.
 VECTORS = "vectors/"
+SKETCHES = "sketches"  # The content follows from the shop's own vector; see shop_vectors.py.
 RELATED = "related/"  # From orders, views and titles, unless SUPPLIED overrides it as a region would.
 SUPPLIED = "supplied"
 PAIRS = "pairs/"  # By source: what related_items.py derives RELATED from.

@@ -34,6 +34,7 @@ _OPTIONAL_FEED_FIELDS = (
     "popularity_rank",
     "units_sold",
     "vector",
+    "embedding_version",
     "region",
     "attributes.",
     "offers.",

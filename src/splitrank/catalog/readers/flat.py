@@ -70,6 +70,7 @@ COLUMN_NAMES: ColumnNames = {
     "popularity_rank": ("g:popularity_rank", "beliebtheitsrang"),
     "units_sold": ("total_sales", "quantity_sold", "qty_sold", "sold_count", "sales_count", "order_count"),
     "vector": ("embedding",),
+    "embedding_version": ("vector_version",),
     "regions": (),
     "region": ("region_id", "g:region_id", "region_code", "market"),
     "availability": ("g:availability", "in_stock", "is_in_stock", "stock_status", "available", "is_available",
@@ -138,8 +139,8 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         (
             item_id, variant_id, group_id, title, structured_title, category, subcategory, taxonomy_category,
             brand, price, compare_at_price, currency, sale_price, on_sale, sale_period, sale_start, sale_end,
-            image, url, sales_rank, popularity_rank, units_sold, vector, regions, offer_regions, availability,
-            _, _, _, _, _, expiration_date,
+            image, url, sales_rank, popularity_rank, units_sold, vector, embedding_version, regions,
+            offer_regions, availability, _, _, _, _, _, expiration_date,
         ) = row  # fmt: skip
         item_id = parse_item_id(item_id)
         if is_merchant and not (variant_id or context.has_field("item_group_id")):
@@ -178,6 +179,7 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             url and clean_url(url),
             currency and check_currency(currency),
             skus=clean_skus([variant_id, group_id and item_id]) if variant_id or group_id else (),
+            embedding_version=embedding_version and clean_text("embedding_version", embedding_version),
         )
         if (
             parse_flag("on_sale", on_sale) is not False

@@ -46,7 +46,7 @@ def fold_listings(
 ) -> Products:
     first_listings: dict[str, Listing] = {}
     groups: dict[str, list[Listing]] = {}  # Not of products with one plain row, which saves a list per item.
-    vector_size = 0
+    vector_size, embedding_version = 0, None
     for row_count, listing in enumerate(listings, 1):
         item = listing.item
         if row_count > MAX_ROW_COUNT:
@@ -56,6 +56,13 @@ def fold_listings(
                 f"line {listing.line_number}: vector must have {vector_size // 4} values as in earlier rows,"
                 f" got {len(item.vector) // 4}"
             )
+        if item.vector and item.embedding_version != embedding_version:
+            if embedding_version is not None:
+                raise CatalogError(
+                    f"line {listing.line_number}: embedding_version must be {embedding_version!r} as in"
+                    f" earlier rows, got {item.embedding_version!r}"
+                )
+            embedding_version = item.embedding_version
         price_table.add_listing(listing)
         first_listing = first_listings.setdefault(item.item_id, listing)
         if first_listing is not listing:
@@ -271,7 +278,7 @@ def _fold_product(rows: ProductRows, unix_time: float) -> CatalogItem:
     sources += [parent.item for parent in rows.parents if parent.region]
     values: dict[str, Any] = {
         name: next(filter(None, (getattr(source, name) for source in sources)), getattr(sources[0], name))
-        for name in ("item_id", "title", "category", "brand", "image", "vector", "url")
+        for name in ("item_id", "title", "category", "brand", "image", "vector", "embedding_version", "url")
     }
     unit_counts = [each.listing.units_sold for each in rows.variants if each.listing.units_sold is not None]
     ranks = [
