@@ -157,6 +157,11 @@ def test_truncated_file_is_refused(catalog, write_records):
             catalog.import_file(content[:length])
 
 
+def test_missing_value_of_a_data_frame_is_empty(catalog, write_records):
+    catalog.import_file(write_records([{"id": "a", "title": 'NaN "NaN" NaN', "price": float("nan")}]))
+    assert (catalog["a"].title, catalog["a"].price) == ('NaN "NaN" NaN', "")
+
+
 def test_json_array_is_refused_with_its_remedy(catalog):
     with pytest.raises(CatalogError, match="jq"):
         catalog.import_file(json.dumps([{"id": "a", "title": "A"}], indent=2))

@@ -13,6 +13,7 @@ from splitrank.tables.delimited import ABSENT_CELL, MAX_COLUMN_COUNT, ColumnType
 from splitrank.tables.records import flatten_record, format_cell
 
 _START = re.compile(r'\s*(\[\s*)?\{\s*("|\}|$)')
+_STRING_OR_NAN = re.compile(r'"(?:[^"\\]|\\.)*+"?|NaN')
 _DECODER = msgspec.json.Decoder(dict[str, Any], float_hook=Decimal)
 _TYPES = {int: ColumnType.NUMBER, Decimal: ColumnType.NUMBER, list: ColumnType.LIST}
 
@@ -24,6 +25,8 @@ def is_json(text: str) -> bool:
 
 def _read_records(lines: Iterable[str]) -> Iterator[tuple[int, Iterator[tuple[str, Any]]]]:
     for line_number, line in enumerate(lines, 1):
+        if "NaN" in line:  # Python writes a data frame's missing value so.
+            line = _STRING_OR_NAN.sub(lambda match: "null" if match[0] == "NaN" else match[0], line)
         if not line.isspace():
             try:
                 yield line_number, flatten_record(_DECODER.decode(line))
