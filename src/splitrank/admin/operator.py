@@ -38,6 +38,7 @@ from splitrank.model.weights import decode_weights
 from splitrank.protocol.tokens import DEFAULT_LIFETIME_DAYS
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
+from splitrank.runtime.shared_calls import SharedCall
 from splitrank.runtime.tokens import issue_token
 from splitrank.store.fencing import FencedStore, fence_store
 from splitrank.store.interface import StoreUnavailableError
@@ -79,6 +80,7 @@ class Operator:
         self.change_log = ChangeLog(config.name)
         self.feed = SettingsEditor(stores.control, self.run_command)
         self._context: CommandContext | None = None
+        self._shared_start = SharedCall(lambda: self.start_command())
 
     async def start_command(self) -> CommandContext:
         """Only the control group is fenced: commands write to no other, and must work while one is down."""
@@ -131,7 +133,7 @@ class Operator:
         return await self.submit_catalog_change(create_change(operations, allows_skus=allows_skus))
 
     async def submit_catalog_change(self, change: Change) -> ChangeResult:
-        stores, catalog, _ = await self.start_command()
+        stores, catalog, _ = await self._shared_start.get_result()
         result = await catalog.submit_change(change)
         changes = {
             "upsert": [each.item_id for each in change.operations if each.upsert],

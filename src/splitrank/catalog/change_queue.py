@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 from splitrank.catalog.differences import Change, ChangeResult
 from splitrank.catalog.item import CatalogBusyError, CatalogError
-from splitrank.environment import CURRENT_ENVIRONMENT, get_environment
 from splitrank.runtime.authorization import RevokedCredentialError, check_authorization
+from splitrank.runtime.shared_calls import create_neutral_context
 from splitrank.store.interface import Store
 from splitrank.store.quota import StoreFullError, allow_reserved_space, forbid_waiting, retry_when_full
 
@@ -65,8 +65,7 @@ class ChangeQueue:
     def _enqueue_change(self, change: Change) -> asyncio.Future[ChangeResult]:
         self._requests.append(_Request(change, asyncio.get_running_loop().create_future(), copy_context()))
         if self._task is None or self._task.done():
-            (context := Context()).run(CURRENT_ENVIRONMENT.set, get_environment())
-            self._task = asyncio.create_task(self._drain_queue(), context=context)
+            self._task = asyncio.create_task(self._drain_queue(), context=create_neutral_context())
         return self._requests[-1].result
 
     async def _drain_queue(self) -> None:
