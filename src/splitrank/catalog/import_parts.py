@@ -195,4 +195,6 @@ def encode_parts(
         keys = np.concatenate([part.added_keys for part in parts])
         segments.append(assign_revision({KEYS: create_table(keys, None)}, 1))
     tasks = zip((part.changes for part in parts), _assign_numbers(parts, first_number), strict=True)
-    return join_deltas([*workers.map_tasks(_encode_part, _Context(head, segments, encoders), tasks)])
+    deltas = [*workers.map_tasks(_encode_part, _Context(head, segments, encoders), tasks)]
+    workers.stop_processes()
+    return join_deltas(deltas)

@@ -4,6 +4,7 @@ A row is the state of its key as of its `revision`, and replaces the rows of tha
 Decoding a segment copies nothing: its columns are views of the mapped file.
 """
 
+import io
 import struct
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Sequence
@@ -63,7 +64,11 @@ def _compute_offsets(lengths: NDArray[np.integer]) -> NDArray[np.uint64]:
 
 def create_table(keys: Keys, rows: NDArray[np.void] | None, contents: Sequence[bytes] | None = None) -> Table:
     """Each field of `rows` becomes a column. Of equal keys, the last is kept."""
-    columns = {} if rows is None else {name: _narrow_column(rows[name]) for name in rows.dtype.names or ()}
+    columns = (
+        {}
+        if rows is None
+        else {name: rows[name].astype(_find_narrow_type(rows[name])) for name in rows.dtype.names or ()}
+    )
     if contents is not None:
         lengths = np.fromiter(map(len, contents), np.uint32, len(contents))
         columns |= {"offset": _compute_offsets(lengths), "length": lengths}
@@ -114,29 +119,46 @@ def estimate_size(segment: Segment) -> int:
     )
 
 
-def _narrow_column(column: NDArray[Any]) -> NDArray[Any]:
+def _find_narrow_type(column: NDArray[Any]) -> np.dtype[Any]:
     if column.dtype.kind == "S":
-        return column.astype(f"S{np.strings.str_len(column).max(initial=1)}")
-    return column.astype(np.min_scalar_type(int(column.max(initial=0))))
+        return np.dtype(f"S{np.strings.str_len(column).max(initial=1)}")
+    return np.min_scalar_type(int(column.max(initial=0)))
 
 
 def encode_segment(segment: Segment) -> bytes:
-    """Layout: the header's length, the header in MessagePack, and the arrays, each aligned."""
-    header: dict[str, dict[str, tuple[str, tuple[int, ...]]]] = {}
-    parts = []
+    """Layout: the header's length, the header in MessagePack, and the arrays, each aligned.
+
+    A snapshot has gigabytes, so only one column at a time is copied beside the result.
+    """
+    layouts = {name: _list_layouts(table) for name, table in segment.items()}
+    header = msgspec.msgpack.encode(layouts)
+    output = io.BytesIO()
+    output.write(_HEADER_LENGTH.pack(len(header)) + header)
     for name, table in segment.items():
-        columns, content = dict(table.columns), b""
-        if "offset" in columns:
-            starts = range(0, len(table.keys), _JOIN_BATCH_SIZE)
-            batches = (table.get_contents(slice(start, start + _JOIN_BATCH_SIZE)) for start in starts)
-            content, columns["offset"] = b"".join(map(b"".join, batches)), _compute_offsets(columns["length"])
-        arrays = {column_name: _narrow_column(column) for column_name, column in columns.items()}
-        arrays |= {"keys": table.keys, "content": np.frombuffer(content, np.uint8)}
-        header[name] = {array_name: (array.dtype.str, array.shape) for array_name, array in arrays.items()}
-        parts += [array.tobytes() for array in arrays.values()]
-    encoded_header = msgspec.msgpack.encode(header)
-    parts[:0] = _HEADER_LENGTH.pack(len(encoded_header)), encoded_header
-    return b"".join(piece for part in parts for piece in (part, bytes(-len(part) % _ALIGNMENT)))
+        for array_name, (dtype, shape) in layouts[name].items():
+            output.write(bytes(-output.tell() % _ALIGNMENT))
+            if array_name == "content":
+                for start in range(0, len(table.keys) if shape[0] else 0, _JOIN_BATCH_SIZE):
+                    output.write(b"".join(table.get_contents(slice(start, start + _JOIN_BATCH_SIZE))))
+            else:
+                output.write(np.ascontiguousarray(_get_stored_array(table, array_name), dtype).data)
+    output.write(bytes(-output.tell() % _ALIGNMENT))
+    return output.getvalue()
+
+
+def _get_stored_array(table: Table, name: str) -> NDArray[Any]:
+    """The stored content has no gaps."""
+    if name == "offset":
+        return _compute_offsets(table.columns["length"])
+    return table.keys if name == "keys" else table.columns[name]
+
+
+def _list_layouts(table: Table) -> dict[str, tuple[str, tuple[int, ...]]]:
+    """Return the type and the shape of each stored array."""
+    columns = ((name, _get_stored_array(table, name)) for name in table.columns)
+    layouts = {name: (_find_narrow_type(column).str, column.shape) for name, column in columns}
+    size = int(table.columns["length"].sum(dtype=np.uint64)) if "offset" in table.columns else 0
+    return layouts | {"keys": (table.keys.dtype.str, table.keys.shape), "content": ("|u1", (size,))}
 
 
 _HEADER_DECODER = msgspec.msgpack.Decoder(dict[str, dict[str, tuple[str, tuple[int, ...]]]])

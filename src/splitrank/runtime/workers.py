@@ -52,6 +52,9 @@ class Workers:
         """Yield the results in order. With processes, all values are pickled, and side effects are lost."""
         return (function(shared, argument) for argument in arguments)
 
+    def stop_processes(self) -> None:
+        """Free their memory after the last task. The results stay valid."""
+
 
 class _Pickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
@@ -162,6 +165,10 @@ class _ProcessWorkers(Workers):
         executor = ProcessPoolExecutor(self._count, context, _start_worker, (self._spool,))
         self._resources.callback(executor.shutdown, cancel_futures=True)
         return executor
+
+    def stop_processes(self) -> None:
+        if executor := vars(self).pop("_executor", None):
+            executor.shutdown()
 
     def _append_record(self, parts: list[bytes | memoryview]) -> tuple[_Span, memoryview]:
         try:
