@@ -112,6 +112,9 @@ def test_round_with_a_backlog_has_as_many_datagrams_as_fit_10_ms(request_seconds
     assert admission.budget.datagram_count == 3 * expected_count
     admission.record_datagram_round(0.0, 0, has_backlog=True)
     assert admission.budget.datagram_count == expected_count
+    admission.record_service_time(100, 0.5)  # A stall.
+    admission.end_window()
+    assert admission.budget.datagram_count == expected_count
 
 
 @pytest.mark.parametrize("seed", list_seeds(20))

@@ -14,11 +14,13 @@ class RetrySchedule:
 
     def __init__(self) -> None:
         self.request_seconds = 0.0  # A moving average.
+        self._averaged_count = 0
         self._last_retry_time = 0.0
 
     def record_requests(self, request_count: int, elapsed_seconds: float) -> None:
         if request_count:
-            weight = min(request_count / _AVERAGING_REQUEST_COUNT, 1)
+            self._averaged_count = min(self._averaged_count + request_count, _AVERAGING_REQUEST_COUNT)
+            weight = min(request_count / self._averaged_count, 1)
             self.request_seconds += weight * (elapsed_seconds / request_count - self.request_seconds)
 
     def has_backlog(self, now: float) -> bool:

@@ -19,7 +19,7 @@ from splitrank.compilation.memory import (
 )
 from splitrank.compilation.sockets import ROUTE, encode_route
 from splitrank.gateway import metrics
-from splitrank.gateway.admission import DATAGRAM_EXPIRY_SECONDS, OVERLOAD_DELAYED_COUNT, RoundBudget
+from splitrank.gateway.admission import DATAGRAM_EXPIRY_SECONDS, RoundBudget
 from splitrank.gateway.datagram.wire import REQUEST_HEADER
 from splitrank.gateway.jobs import MAX_JOB_COUNT
 from splitrank.gateway.rounds import select_queue_end
@@ -151,9 +151,9 @@ def _take_packets(
 
 
 @entry_point
-def _take_excess_packets(queue: Queue, max_count: int) -> int:
+def _take_excess_packets(queue: Queue, max_count: int, kept_count: int) -> int:
     queue.taken_count = 0
-    while queue.lengths[_DELAYED_SYNC] > OVERLOAD_DELAYED_COUNT and queue.taken_count < max_count:
+    while queue.lengths[_DELAYED_SYNC] > kept_count and queue.taken_count < max_count:
         _take_packet(queue, _DELAYED_SYNC, True)
     return int(queue.taken_count)
 
@@ -205,9 +205,9 @@ class PacketQueue:
             self.record, now, budget.datagram_count, budget.background_count, budget.delayed_sync_count
         )
 
-    def take_excess_packets(self, max_count: int) -> int:
+    def take_excess_packets(self, max_count: int, budget: RoundBudget) -> int:
         """Select the newest delayed syncs, but leave a few for the next round. Return their number."""
-        return _take_excess_packets(self.record, max_count)
+        return _take_excess_packets(self.record, max_count, budget.kept_delayed_count)
 
     def collect_counts(self) -> None:
         labels = [kind.name.lower() for kind in RequestKind]
