@@ -152,3 +152,19 @@ def test_nodes_of_release_0_4_get_no_unlisted_variants(read_text):
     for has_format_7 in (False, True):
         item = ChangeRules(requires_description=True, has_format_7=has_format_7).apply_upsert(None, patch)
         assert (item.price, item.needs_format_7) == ("30", has_format_7)
+
+
+def test_product_whose_only_variant_was_unpublished_returns_only_with_that_status(catalog):
+    catalog.import_file(ROWS)
+    catalog.update_file("id,sku,published\na,S,0\n")
+    catalog.update_file("id,sku,title,price\na,S,A,5\n")
+    assert catalog.list_prices() == {}
+    catalog.update_file("id,sku,published\na,S,1\n")
+    assert catalog.list_prices() == {"a": "5"}
+
+
+def test_part_of_an_export_without_its_status_restores_no_product_without_variants(catalog):
+    catalog.import_file(WIX)
+    catalog.update_file("handleId,fieldType,sku,visible\na,Product,,true\na,Variant,S,false\n")
+    catalog.update_file("handleId,fieldType,name,price\na,Product,A,30\n")
+    assert catalog.list_prices() == {}

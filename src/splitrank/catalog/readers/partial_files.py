@@ -134,7 +134,7 @@ def _read_rows(path: Path, options: CatalogOptions, find_items: FindItems, layou
 def _skip_drafts(catalog: CatalogFile, find_items: FindItems, column_name: str) -> CatalogFile:
     """Leave out the products that are not stored. A shop's export lists its drafts too."""
     items = {item.item_id: item for item in catalog.items + catalog.unavailable_items}
-    stored_ids = {item.item_id for item in find_items(items)}
+    stored_ids = {item.item_id for item in find_items(items) if item.has_listed_variant}
     draft_ids = {key for key, item in items.items() if key not in stored_ids and has_description(item)}
     return dataclasses.replace(
         _drop_items(catalog, draft_ids), draft_ids=tuple(sorted(draft_ids)), missing_status_column=column_name
