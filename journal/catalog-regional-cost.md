@@ -23,7 +23,9 @@ These are CPU seconds of `python -m benchmarks.catalog_imports --items 10000`, i
 **Rejected: caches of whole offers.** Three caches of 65,536 offers read the converted prices in 1.1 to 1.6 s, with half the memory. But that file has only 405 default prices. With distinct prices, reading took 6.8 to 9.1 s,
 which is slower than before.
 
-**Not changed.** An item whose cheapest variant changes at a later date still rewrites its prices in every region, because its old schedules are not computed.
+**Price schedules.** A product with variants and a dated sale rewrote its prices in every region, so every region's devices downloaded them. It now writes only the regions whose rows differ, unless a date has passed or no date remains.
+With 5 variants in 50 regions, indexing such a change takes 0.3 instead of 3.2 ms, and writes 2 tables instead of 102 (one run). Deriving the product still passes over all regions, and takes 3 to 4.5 ms.
 
 **Single changes.** 64 clients made 355 changes a second through one node, and 89 through three, on three shared cores at a load average of 48. A commit took 90 to 130 ms there, and three nodes take turns by a lease.
-The next steps are to forward changes to one node, and to share the store reads that each request makes before it is queued.
+Each request read the fence from two members before it was queued. Sharing that read raised the rates from 482 and 96 to 601 and 139 (one run each, on tmpfs, at a load average of 22).
+A batch of 32 takes 13 ms of CPU time and 7.5 store calls in sequence. The target of 2,000 needs changes forwarded to one node, and fewer of those calls.

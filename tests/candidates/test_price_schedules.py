@@ -18,7 +18,7 @@ from splitrank.catalog.item import CatalogItem, Variant
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.catalog.variants import resolve_item
-from splitrank.catalog.view import SCHEDULES, CatalogView, compact_segments
+from splitrank.catalog.view import PRICES, SCHEDULES, CatalogView, compact_segments
 from splitrank.device.candidates import build_candidate_set
 from splitrank.device.library import EMPTY_TEXTS
 from splitrank.device.tiles import read_catalog_fields
@@ -73,6 +73,37 @@ def test_offline_prices_are_those_of_the_shop_model(tmp_path, seed):
             for unix_time in range(sync_time, START_TIME + 4 * DAY, DAY):
                 expected = list_tiles(shop, client.claims.region.decode(), unix_time)
                 assert list_offline_tiles(client, unix_time) == expected
+
+
+@pytest.mark.parametrize("seed", list_seeds(12))
+def test_change_in_one_region_writes_only_its_prices_and_equals_a_first_import(tmp_path, seed):
+    random, catalog, regions = Random(seed), LocalCatalog(create_items(3)), ("DE", "FR", "JP")
+    clients = [CompactClient(region=region) for region in ("", *regions)]
+    header, end = (
+        "id,sku,title,price,sale_price,sale_end,offers.DE.price,offers.FR.price\n",
+        START_TIME + 2 * DAY,
+    )
+    rows = f"a,S,A,100,{random.choice([f'40,{end}', ','])},101,102\n" + random.choice(
+        ["", "a,M,A,60,,,61,\n"]
+    )
+    with override_clock(get_unix_time=partial(float, START_TIME)):
+        import_file(catalog, tmp_path / "a.csv", header + rows)
+        for _ in range(6):
+            start = START_TIME + random.randrange(3) * DAY
+            sale = {"sale_price": str(random.randrange(10, 59)), "sale_start": start, "sale_end": start + DAY}
+            region, values = random.choice(regions), random.choice([sale, sale, {"price": "70"}, None])
+            revision = catalog.view.get_max_revision("")
+            catalog.apply_changes([ItemPatch("a", {"offers": {region: values}})])
+            item = catalog.entries["a"].item
+            if item.variant_period and item.variant_period[1]:
+                for other in {"", *regions} - {region}:
+                    assert catalog.view.get_chain(PRICES + other).max_revision <= revision
+            fresh_catalog = LocalCatalog([*create_items(3), item])
+            for client in clients:
+                client.catch_up(catalog)
+                (fresh := CompactClient(region=client.claims.region.decode())).catch_up(fresh_catalog)
+                for unix_time in range(START_TIME, START_TIME + 4 * DAY, DAY):
+                    assert list_offline_tiles(client, unix_time) == list_offline_tiles(fresh, unix_time)
 
 
 def test_item_outside_the_library_has_its_schedule(tmp_path):

@@ -13,7 +13,13 @@ from splitrank.catalog.display_encoder import create_dictionary, encode_displays
 from splitrank.catalog.edits import index_edits
 from splitrank.catalog.encoder import ItemEncoder, compute_popularity
 from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem, DescribedItem, Offer
-from splitrank.catalog.price_schedules import compute_schedules, has_later_period, list_priced_regions
+from splitrank.catalog.price_schedules import (
+    compute_schedules,
+    find_changed_regions,
+    has_later_period,
+    list_priced_regions,
+    select_regions,
+)
 from splitrank.catalog.related_items import find_sequence_items
 from splitrank.catalog.returning_items import find_previous_numbers, index_removals
 from splitrank.catalog.segments import Segment, assign_revision, create_table, merge_segments
@@ -264,26 +270,38 @@ def _list_prices(item: CatalogItem) -> _RegionalRows:
 def _index_scheduled_prices(changes: Iterable[ItemChange]) -> Segment:
     """Write each row of SCHEDULES with that of PRICES, because devices follow only the latter's revision.
 
-    An item's rows are all written if one of their inputs changes, which saves computing its old schedules.
+    A region's rows are written if one of their inputs changes, which saves computing its old schedules.
     """
     unset_row = tuple(np.zeros(1, PRICE_DTYPE).tolist()[0]), None
     tables: dict[str, dict[int, tuple[tuple[object, ...], str | None]]] = defaultdict(dict)
+    default_schedules: dict[int, bytes] = {}
     for old_item, entry in changes:
         item = entry.item
         if old_item and item and _get_price_inputs(old_item) == _get_price_inputs(item):
             continue
-        for region in list_priced_regions(old_item) if old_item else ():
+        if regions := find_changed_regions(old_item, item) if old_item and item else None:
+            item = item and select_regions(item, regions)
+        for region in regions or (list_priced_regions(old_item) if old_item else ()):
             tables[region][entry.item_number] = unset_row
         rows, by_region = (_list_prices(item), compute_schedules(item)) if item else ({}, {})
         for region in (*rows, *by_region):
-            tables[region][entry.item_number] = rows.get(region, rows[DEFAULT_REGION]), by_region.get(region)
+            if not regions or region in regions:
+                tables[region][entry.item_number] = (
+                    rows.get(region, rows[DEFAULT_REGION]),
+                    by_region.get(region),
+                )
+        if (
+            regions and DEFAULT_REGION in by_region
+        ):  # Readers look for regional schedules only beside this table.
+            default_schedules[entry.item_number] = by_region[DEFAULT_REGION].encode()
     segment = {}
     for region, table in tables.items():
         keys, (prices, schedules) = np.fromiter(table, np.uint32), zip(*table.values(), strict=True)
         flags = np.array([(each is not None,) for each in schedules], OVERRIDE_DTYPE)
         segment[PRICES + region] = create_table(keys, np.array(list(prices), PRICE_DTYPE))
         segment[SCHEDULES + region] = create_table(keys, flags, [(each or "").encode() for each in schedules])
-    return segment
+    keys, flags = np.fromiter(default_schedules, np.uint32), np.ones(len(default_schedules), OVERRIDE_DTYPE)
+    return merge_segments([segment, {SCHEDULES: create_table(keys, flags, [*default_schedules.values()])}])
 
 
 def _list_availabilities(item: CatalogItem) -> _RegionalRows:
