@@ -37,6 +37,9 @@ Late syncs are repeated at other gateways, which are as late, so this can start 
 | The campaigns' state and the rows without vectors outlast the space. Before, three nodes took about 400 ms in the first second, and now about 200 | 33 to 61 |
 | A worker also prepares the variants, rules, promoted vectors, pages and rows in slices of 2 ms, in the 2.5 s between loading a space and its release | 19 to 22 |
 
+A release also caused three rounds of packs within 6 s, each of about 1 s: for the re-encoding's checkpoint, for the new space, and for the checkpoint of the compaction that follows.
+A partial compaction now stops at its last large blob, so the third is gone.
+
 Changing one region at a time was rejected on paper, because a worker would serve two versions. Replaying recent requests against a copy would cover every fragment, but needs a second copy of all regions.
 
 ## Other findings

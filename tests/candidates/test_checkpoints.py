@@ -4,7 +4,7 @@ import random
 import numpy as np
 import pytest
 
-from fixtures.catalog import create_items
+from fixtures.catalog import create_items, open_catalog
 from fixtures.seeds import list_seeds
 from splitrank.candidates import packs
 from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
@@ -99,3 +99,18 @@ def test_regions_that_share_encodings_get_the_packs_that_each_would_encode_alone
             key = PackKey(kind, catalog.revision, catalog.feature_space, start, end, region)
             expected = packs._encode_pack(packs._Checkpoint(catalog.view.segments), key)
             assert packs._encode_pack(shared, key) == expected
+
+
+async def test_compaction_after_a_new_feature_space_keeps_the_checkpoint(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.catalog.compaction.SMALL_DELTA_BYTES", 3000)
+    monkeypatch.setattr("splitrank.catalog.revisions.SMALL_DELTA_BYTES", 3000)
+    monkeypatch.setattr("splitrank.catalog.compaction.MAX_DELTA_FRACTION", 10)
+    async with open_catalog(tmp_path, create_items(400)) as catalog:
+        for _ in range(2):
+            await catalog.writer.reencode()
+        await catalog.writer.apply_changes([ItemPatch("item-1", {"price": "1.00"})], [])
+        old_head, old_view = await catalog.writer.load_view()
+        await catalog.writer.compact(is_full=False)
+        head, view = await catalog.writer.load_view()
+    assert len(head.index) < len(old_head.index)
+    assert get_checkpoint_revision(*view.segments) == get_checkpoint_revision(*old_view.segments)

@@ -34,13 +34,17 @@ class MergedChain(NamedTuple):
         return self.merged + tuple(blob for blob in chain if blob not in self.original)
 
 
+def _count_leading_blobs(chain: Chain) -> int:
+    """Return how many precede the small deltas at its end."""
+    return max((count for count, blob in enumerate(chain, 1) if blob.size >= SMALL_DELTA_BYTES), default=0)
+
+
 def find_compaction_start(chain: Chain) -> int | None:
     """Return the index from which on `chain` should be merged, or None if it needs no compaction."""
     sizes = [blob.size for blob in chain]
     if sum(sizes[1:]) > MAX_DELTA_FRACTION * sum(sizes[:1]) + SMALL_DELTA_BYTES:
         return 0
-    while sizes and sizes[-1] < SMALL_DELTA_BYTES:
-        sizes.pop()
+    del sizes[_count_leading_blobs(chain) :]
     return start if (start := find_merge_start(sizes)) < len(sizes) - 1 else None
 
 
@@ -56,6 +60,8 @@ async def merge_chains(blobs: BlobStore, head: CatalogHead, is_full: bool) -> tu
         start = 0 if is_full and chain else find_compaction_start(chain)
         if start is None:
             return MergedChain(chain, chain)
+        if start:  # Without the last deltas, gateways keep their checkpoint and its packs.
+            chain = chain[: _count_leading_blobs(chain)]
         contents = [loaded.get(blob) or await blobs.get_blob(blob) for blob in chain[start:]]
         content = await asyncio.to_thread(merge_deltas if start else merge_all, contents)
         return MergedChain(chain, (*chain[:start], await blobs.put_blob(content)))
