@@ -45,7 +45,7 @@ async def test_response_below_the_stored_revision_is_discarded(revision, is_inst
 async def test_new_item_must_get_its_slot_before_the_deadline(deadline, violation_count):
     history = History(catalog_writes=[CatalogWrite(0, 1, False, 1, {"new": {"is_present": True}})])
     row = {"attributes": (), "display": wire.Display("new")}
-    revisions = enumerate([[], [wire.Table(b"", [0], None, [row])]], 1)
+    revisions = enumerate([[], [wire.Table(b"", [0], [row])]], 1)
 
     async def fill_library():
         revision, updates = next(revisions)
@@ -83,7 +83,7 @@ def test_restock_must_arrive_with_its_revision(field, revision, is_violation):
     row = {"attributes": (), "display": wire.Display("item"), "is_available": False}
     response = wire.SyncResponse(catalog_revision=revision, block_count=1)
     install = Install(
-        "library", "", wire.SyncRequest(), response, [wire.Table(b"", [0], None, [row])], [], []
+        "library", "", wire.SyncRequest(), response, [wire.Table(b"", [0], [row])], [], []
     )
     history = History(catalog_writes=writes, installs=[install])
     violations = check_libraries(SimpleNamespace(history=history, catalog=CatalogModel(history)))

@@ -59,19 +59,19 @@ def _decode_slot_list(field, first_block=0):
 
 def _decode_offers(offers, dictionary):
     slots = range(offers.first_block * wire.BLOCK_SIZE, offers.restocked_end_block * wire.BLOCK_SIZE)
-    yield wire.Table(b"", slots, None, [{"is_available": True}] * len(slots))
+    yield wire.Table(b"", slots, [{"is_available": True}] * len(slots))
     for field, row in (
         (offers.unavailable_slots, {"is_available": False}),
         (offers.available_slots, {"is_available": True}),
         (offers.emptied_slots, {"is_emptied": True}),
     ):
-        yield wire.Table(b"", slots := _decode_slot_list(field, offers.first_block), None, [row] * len(slots))
+        yield wire.Table(b"", slots := _decode_slot_list(field, offers.first_block), [row] * len(slots))
     rows, digit_count = [], offers.decimal_digits
     for units in _decode_rice_list(offers.prices):
         digits = str(units).zfill(digit_count + 1)
         price = f"{digits[:-digit_count]}.{digits[-digit_count:]}" if digit_count else digits
         rows.append({"price": price, "currency": offers.currency, "sale_price": ""})
-    yield wire.Table(b"", _decode_slot_list(offers.priced_slots, offers.first_block), None, rows)
+    yield wire.Table(b"", _decode_slot_list(offers.priced_slots, offers.first_block), rows)
     if offers.table:
         yield wire.decode_table(offers.table, dictionary)
 
@@ -91,7 +91,7 @@ def _decode_rows(field, dictionary, tag):
                 else {"related_slots": _decode_related_slots(_read_string(stream, length))}
             )
         rows_by_kind[max(kind, 1)][slot] = row
-    return [wire.Table(tag, list(rows), None, list(rows.values())) for rows in rows_by_kind.values()]
+    return [wire.Table(tag, list(rows), list(rows.values())) for rows in rows_by_kind.values()]
 
 
 def decode_updates(response, dictionary, tag):
@@ -104,4 +104,4 @@ def decode_groups(response, dictionary, tag):
         stream, rows = io.BytesIO(group.items), []
         while stream.tell() < len(group.items):
             rows.append(_read_item(stream, dictionary))
-        yield wire.Table(tag, _decode_slot_list(group.slots), None, rows)
+        yield wire.Table(tag, _decode_slot_list(group.slots), rows)

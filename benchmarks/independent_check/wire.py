@@ -66,7 +66,7 @@ Validation = namedtuple(
     defaults=[0] * 9,
 )
 # `rows` are dictionaries with the table's columns only, by the field names of Item.
-Table = namedtuple("Table", "feature_space slots scores rows")
+Table = namedtuple("Table", "feature_space slots rows")
 Item = namedtuple(
     "Item",
     "attributes display priors vector is_available price currency sale_price sale_period related_slots "
@@ -271,6 +271,5 @@ def decode_table(message, dictionary):
     return Table(
         table.feature_space,
         gaps and [total + index for index, total in enumerate(accumulate(gaps))],
-        decode_numbers(table.scores, "B"),
         [dict(zip(columns, values, strict=True)) for values in zip(*columns.values(), strict=True)],
     )

@@ -13,6 +13,7 @@ from fixtures.scripted_gateway import (
     create_display,
     create_items,
     create_overlay,
+    create_slate_group,
     create_token,
     create_vectors,
 )
@@ -39,12 +40,12 @@ def create_response(model, updates=(), groups=(), /, **overrides):
         "model_version": model.version,
         "model": model,
         "update_count": len(updates),
-        "group_scores": bytes([255, 3, 3][: len(groups)]),
+        "groups": tuple(map(create_slate_group, groups, (255, 3, 3))),
         "display_dictionary": DICTIONARY,
         "is_reranking_enabled": True,
         "unix_time": START_TIME,
     }
-    tables = map(encode_table, (*updates, *groups))
+    tables = map(encode_table, updates)
     return encode_message(SyncResponse(**fields | overrides)) + b"".join(tables)
 
 
@@ -106,7 +107,7 @@ def create_unusual_slate():
         prices=["10", "20.50", "30", "40", "", "0", "9" * 20],
         sale_prices=["1", "2.05", "3", "4", "", "", ""],
         sale_periods=np.array(periods + periods[:3], SALE_PERIOD_DTYPE),
-        scores=np.array([9, 200, 9, 0, 255, 9, 7]),
+        score_offsets=np.array([9, 100, 9, -128, 127, 9, 7]),
     )
     return create_response(ScriptedGateway(VirtualClock()).model, (), [group])
 
@@ -123,8 +124,8 @@ def create_sync_sequence():
         cursor = {"kept_block_count": 2, "block_count": 2, "vector_block_count": 1, "catalog_revision": 2**40}
         steps[name] = create_response(gateway.model, updates, groups, **cursor | overrides)
 
-    references = create_overlay([1, 3, 9, 256], scores=np.array([5, 9, 9, 9]))
-    inline = replace(create_items(SPACE_A, 3, 3), scores=np.array([1, 2, 255]), prices=["1", "2", "3"])
+    references = create_overlay([1, 3, 9, 256], score_offsets=np.array([5, 9, 9, 9]))
+    inline = replace(create_items(SPACE_A, 3, 3), score_offsets=np.array([1, 2, 127]), prices=["1", "2", "3"])
     add_step(
         "first block",
         [place_items(0, [0, 1, 2, 3, 4, 256])],
@@ -165,7 +166,7 @@ def create_sync_sequence():
     )
     add_step("ordered item", ordered_item_numbers=(10).to_bytes(4, "little"))
     add_step("update without slots", [create_items(SPACE_A, 0, 1)])
-    add_step("group without scores", (), [create_overlay([1])])
+    add_step("group without score offsets", (), [create_overlay([1])])
     add_step("second block discarded", kept_block_count=1)
     gateway.publish()
     add_step("newer version without its model", model=None)
@@ -237,7 +238,7 @@ def create_campaign_steps(is_reranking_enabled):
     def add_step(seconds, tile_count=12, updates=(), **fields):
         defaults = {"kept_block_count": 1, "block_count": 1, "is_training_enabled": True}
         defaults["is_reranking_enabled"] = is_reranking_enabled
-        groups = [create_overlay([1, 3, 9], scores=np.array([5, 9, 7]))]
+        groups = [create_overlay([1, 3, 9], score_offsets=np.array([5, 9, 7]))]
         unix_time = START_TIME + seconds
         body = create_response(gateway.model, updates, groups, unix_time=unix_time, **defaults | fields)
         steps.append({"body": body.hex() if fields else "", "unix_time": unix_time, "tile_count": tile_count})

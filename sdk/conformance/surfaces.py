@@ -105,11 +105,13 @@ def create_surface_case(create_response, is_reranking_enabled):
     gateway.publish(weights=encode_weights(weights + [random.gauss(0, 0.2) for _ in weights]))
     buried_numbers = np.arange(2, _ITEM_COUNT, 9, dtype="<u4").tobytes()
     rule = CampaignRule(campaign_id=1, action=RuleAction.BURY, item_numbers=buried_numbers)
-    inline_items = replace(create_items(gateway.model.feature_space, 900, 3), scores=np.array([1, 200, 90]))
+    inline_items = replace(
+        create_items(gateway.model.feature_space, 900, 3), score_offsets=np.array([1, 120, -90])
+    )
     body = create_response(
         gateway.model,
         [_create_library(gateway.model.feature_space, random)],
-        [create_overlay([1, 9, 30], scores=np.array([5, 9, 7])), inline_items],
+        [create_overlay([1, 9, 30], score_offsets=np.array([5, 9, 7])), inline_items],
         block_count=2,
         rules=FeedRules(digest=b"1", campaigns=(rule,)),
         is_reranking_enabled=is_reranking_enabled,

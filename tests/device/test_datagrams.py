@@ -15,11 +15,13 @@ from splitrank.device.transport import Transport, TransportError
 from splitrank.protocol import datagrams
 from splitrank.protocol.datagrams import REQUEST_HEADER, RequestKind, ResponseStatus
 from splitrank.protocol.refusals import RefusalCode
+from splitrank.protocol.sync_body import MAX_SLATE_GROUP_COUNT
 
 
 def create_phone():
-    """Return a device that has tickets, and has not sent a datagram yet."""
+    """Return a device that has tickets, and has not sent a datagram yet. Its responses have several parts."""
     phone = VirtualPhone(uses_datagrams=True)
+    phone.gateway.group_count = MAX_SLATE_GROUP_COUNT
     phone.open_feed()
     assert phone.sent.pop()[1].query == "?datagrams=1"
     return phone

@@ -43,9 +43,10 @@ def phone():
 def get_server_order(phone):
     body = decode_sync_body(phone.gateway.answer(SYNC_PATH, phone.sent[-1][1].body)[1])
     scores = {}
-    for group, group_score in zip(body.groups, body.response.group_scores, strict=True):
+    for group in body.groups:
         numbers = group.attributes["item_number"] if group.slots is None else group.slots
-        scores.update(zip(numbers.tolist(), group.scores.astype(int) + group_score, strict=True))
+        popularities = create_items(b"A" * 16, int(numbers[0]), len(numbers)).priors["popularity"]
+        scores.update(zip(numbers.tolist(), popularities + group.score_offsets, strict=True))
     return list(
         dict.fromkeys([*sorted(scores, key=lambda number: -scores[number]), *range(LIBRARY_ITEM_COUNT)])
     )
@@ -368,7 +369,8 @@ def test_dwell_brings_its_category_after_many_short_sessions(phone, is_restarted
 
 def replace_slot(phone, slot, *, item_number, identifier_number):
     attributes = create_items(b"A" * 16, item_number, 1).attributes
-    item = create_items(b"A" * 16, identifier_number, 1)
+    priors = create_items(b"A" * 16, slot, 1).priors  # The server score follows the popularity.
+    item = replace(create_items(b"A" * 16, identifier_number, 1), priors=priors)
     phone.gateway.overlays.append(replace(item, slots=np.array([slot], np.uint16), attributes=attributes))
     phone.sync_again()
 

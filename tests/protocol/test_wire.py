@@ -52,7 +52,6 @@ def create_table(seed, row_count):
         sale_prices=generator.choice(["", "0.10"], row_count).tolist(),
         sale_periods=draw_rows(SALE_PERIOD_DTYPE),
         related_slots=related_slots,
-        scores=draw_rows("u1"),
     )
 
 

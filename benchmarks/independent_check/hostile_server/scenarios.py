@@ -99,7 +99,7 @@ def create_body(model, table=None, **fields):
         catalog_revision=10,
         total_block_count=255,
         update_count=1,
-        group_scores=b"\0",
+        groups=[wire.SlateGroup(slots=b"\x80\x4b" + b"\xff" * 37 + b"\xf0")],  # The first 300 slots.
         rules=_create_rules(model.version),
         next_sync_ms=1,
         retry=wire.RetryParameters(1, 1, 1, 2**32 - 1),
@@ -108,8 +108,7 @@ def create_body(model, table=None, **fields):
         server_time=model.version * 10**6,  # Each version claims that days have passed.
         **block_counts,
     )
-    slate = wire.ItemTable(row_count=300, slots=_compress(bytes(600)), scores=_compress(bytes(300)))
-    return b"".join(map(wire.encode_frame, (response._replace(**fields), table, slate)))
+    return b"".join(map(wire.encode_frame, (response._replace(**fields), table)))
 
 
 def create_compact_body(version, **fields):

@@ -10,7 +10,7 @@ import {
   UploadResponse,
 } from "../src/protocol/messages.js";
 import { type Decoded, decodeMessage, encodeMessage } from "../src/protocol/wire.js";
-import { encodeText, readFrame, hashText, joinBytes } from "../src/protocol/framing.js";
+import { NO_BYTES, encodeText, readFrame, hashText, joinBytes } from "../src/protocol/framing.js";
 import { getResponse } from "./support.js";
 
 export type TableFields = Partial<Decoded<typeof ItemTable>>;
@@ -67,6 +67,7 @@ export function createItems(slots: number[], display?: Uint8Array): TableFields 
   };
 }
 
+const FIRST_100_SLOTS = Uint8Array.of(0x80, 0x19, ...Array(12).fill(0xff), 0xf0);
 const BLOCK = createItems(createRange(0, 256));
 
 export interface SlateOptions extends Partial<Omit<SyncResponse, "model">> {
@@ -83,14 +84,13 @@ export function createSlate({ model: modelFields, updates, ...fields }: SlateOpt
     modelVersion: model.version,
     blockCount: 1,
     updateCount: updates.length,
-    groupScores: Uint8Array.of(0),
+    groups: [{ score: 0, slots: FIRST_100_SLOTS, scoreOffsets: NO_BYTES, items: NO_BYTES }],
     nextSyncMs: 60_000,
     isTrainingEnabled: true,
     isRerankingEnabled: true,
     ...fields,
   });
-  const group = { ...selectSlots(createRange(0, 100)), scores: encodePlanes([1, Array(100).fill(0)]) };
-  return joinBytes([response, ...[...updates, group].map((table) => encodeMessage(ItemTable, table))]);
+  return joinBytes([response, ...updates.map((table) => encodeMessage(ItemTable, table))]);
 }
 
 /** Return the body of a successful response, with `slate` for a sync. */

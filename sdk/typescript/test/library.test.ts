@@ -68,6 +68,7 @@ test("the message tables equal splitrank.proto", () => {
       body
         .split(";")
         .map((line) => line.trim())
+        .filter((line) => !line.startsWith("reserved "))
         .sort(),
     );
   }

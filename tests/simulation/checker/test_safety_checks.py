@@ -562,7 +562,7 @@ def test_l3_one_device_exceeds_its_share_of_a_version(run):
 
 
 @pytest.mark.parametrize(
-    "changes", [{"group_scores": b""}, {"model": None}, {"kept_block_count": 1}, {"update_count": 99}]
+    "changes", [{"groups": ()}, {"model": None}, {"kept_block_count": 1}, {"update_count": 99}]
 )
 def test_s4_success_without_a_usable_slate(run, changes):
     replay_sync(run, is_slate, **changes)
@@ -571,6 +571,6 @@ def test_s4_success_without_a_usable_slate(run, changes):
 
 @pytest.mark.parametrize(("empty_revision", "expected_checks"), [(7, set()), (8, {"S4"})])
 def test_s4_empty_slate_is_correct_only_for_an_empty_catalog(run, empty_revision, expected_checks):
-    replay_sync(run, is_slate, group_scores=b"", catalog_revision=7)
+    replay_sync(run, is_slate, groups=(), catalog_revision=7)
     run.records.append(CatalogChange(0.0, empty_revision, (), is_catalog_empty=True))
     assert list_failed_checks(run) == expected_checks

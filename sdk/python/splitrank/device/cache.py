@@ -21,7 +21,7 @@ from splitrank.protocol.tables import ItemTable
 from splitrank.protocol.versions import Model
 
 EMPTY_LIBRARY = create_library()
-EMPTY_SLATE = create_slate((), b"", EMPTY_LIBRARY)
+EMPTY_SLATE = create_slate((), EMPTY_LIBRARY, EMPTY_LIBRARY)
 _MAX_CURRENT_AGE_SECONDS = 10  # A gateway that follows the store confirms its catalog every 5 or 6 s.
 
 _logger = logging.getLogger(__name__)
@@ -127,7 +127,7 @@ class Cache:
         weights = self.weights
         if weights is not None and self.state.rules.frozen_model:
             weights = get_usable_weights(self.model, self.feature_space, FEATURE_SCHEMA)
-        slate = self.slate and create_slate((), b"", create_library(self.library.dictionary))
+        slate = self.slate and create_slate((), create_library(self.library.dictionary), EMPTY_LIBRARY)
         model = self.model
         if model and model.candidate_weights:  # Only a cohort's devices get them.
             model = msgspec.structs.replace(model, candidate_weights=b"")
@@ -231,7 +231,7 @@ def apply_sync_response_in_steps(
             promoted = cache.slate.inline_items
         promoted = promoted.resize_blocks(-(-rules.promoted_item_count // BLOCK_SIZE))
         promoted = yield from promoted.apply_updates(promoted_updates)
-        slate = create_slate(body.groups, response.group_scores, promoted, library)
+        slate = create_slate(body.groups, promoted, library)
     # Older switches apply only with new rules, whose arms they include.
     has_older_switches = 0 < response.switch_revision < cache.state.switch_revision
     switches = cache.state if has_older_switches and not response.rules else response

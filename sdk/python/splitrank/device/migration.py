@@ -69,7 +69,7 @@ def _convert_display(fields: list[bytes]) -> bytes:
 
 def _read_groups(
     body: bytes, record: _SlateRecord, feature_space: bytes, seen_numbers: set[int]
-) -> Iterator[tuple[ItemTable, int]]:
+) -> Iterator[ItemTable]:
     content, offset = read_frame(body)
     group_scores, dictionary = msgspec.msgpack.decode(content, type=list[Any])[5:7]
     changed_prices = {number: price for number, _, price in record.price_changes}
@@ -97,18 +97,18 @@ def _read_groups(
             displays=list(map(_convert_display, rows)),
             availabilities=is_available.astype(np.uint8),
             prices=prices,
-            scores=planes[-count:],
+            score_offsets=planes[-count:].astype(np.int64) + group_score - items["popularity"],
         )
         seen_numbers.update(numbers)
         offset = end
-        yield table, group_score
+        yield table
 
 
 def load_format_1_cache(records: Mapping[str, bytes]) -> tuple[SyncState, Slate | None]:
     record = read_record(records, _CACHE_KEY, _CacheRecord)
     if record is None:
         return SyncState(), None
-    groups: list[tuple[ItemTable, int]] = []
+    groups: list[ItemTable] = []
     seen_numbers: set[int] = set()  # The newest slate has an item's current fields.
     for slate in record.slates:
         body = records.get(_SLATE_KEYS[slate.sequence % len(_SLATE_KEYS)], b"")
@@ -119,5 +119,4 @@ def load_format_1_cache(records: Mapping[str, bytes]) -> tuple[SyncState, Slate 
             _logger.warning("ignoring the rest of the corrupt stored slate %d: %s", slate.sequence, error)
     fields = msgspec.structs.asdict(record)
     del fields["slates"]
-    tables, group_scores = [table for table, _ in groups], bytes(score for _, score in groups)
-    return SyncState(**fields), create_slate(tables, group_scores, EMPTY_LIBRARY) if groups else None
+    return SyncState(**fields), create_slate(groups, EMPTY_LIBRARY, EMPTY_LIBRARY) if groups else None

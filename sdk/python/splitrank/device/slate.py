@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.device.block_records import BLOCK_PARTS, decode_library, encode_part
-from splitrank.device.library import Library, create_library
+from splitrank.device.library import Library
 from splitrank.protocol.framing import Message, decode_frame, encode_frame
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.steps import run_steps
@@ -33,9 +33,7 @@ class _SlateRecord(Message, frozen=True):
     promoted_slot_count: int = 0
 
 
-def _compute_scores(group: ItemTable, group_score: int, library: Library) -> NDArray[np.int32]:
-    if group.scores is not None:
-        return np.asarray(group.scores.astype("<i4") + group_score)
+def _compute_scores(group: ItemTable, library: Library) -> NDArray[np.int32]:
     assert group.score_offsets is not None
     popularities = np.zeros(group.row_count, "<i4")
     if group.slots is not None:
@@ -46,14 +44,11 @@ def _compute_scores(group: ItemTable, group_score: int, library: Library) -> NDA
     return np.asarray((popularities + group.score_offsets).clip(0, _MAX_SERVER_SCORE), "<i4")
 
 
-def create_slate(
-    groups: Sequence[ItemTable], group_scores: bytes, promoted_items: Library, library: Library | None = None
-) -> Slate:
-    """`group_scores` belong to the leading `groups`. The others are compact, and need the `library`."""
+def create_slate(groups: Sequence[ItemTable], promoted_items: Library, library: Library) -> Slate:
     slots, scores, inline_tables = [np.zeros(0, "<u2")], [np.zeros(0, "<i4")], []
     inline_count = promoted_items.slot_count
-    for group, group_score in zip(groups, group_scores.ljust(len(groups), b"\0"), strict=True):
-        scores.append(_compute_scores(group, group_score, library or create_library()))
+    for group in groups:
+        scores.append(_compute_scores(group, library))
         slots.append(np.full(group.row_count, NO_SLOT, "<u2") if group.slots is None else group.slots)
         if group.slots is None:
             inline_tables.append(replace(group, slots=np.arange(group.row_count, dtype="<u2") + inline_count))

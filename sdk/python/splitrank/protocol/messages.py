@@ -128,7 +128,7 @@ class SkuCodes(Message, frozen=True):
 
 
 class SyncResponse(Message, frozen=True, kw_only=True):
-    """The first frame of the answer to a sync. The library's updates and the slate's groups follow it."""
+    """The first frame of the answer to a sync. The library's updates follow it."""
 
     model_version: UInt32
     model: Model | None = None
@@ -139,7 +139,6 @@ class SyncResponse(Message, frozen=True, kw_only=True):
     vector_block_count: BlockCount = 0
     total_block_count: BlockCount = 0
     update_count: UInt32 = 0
-    group_scores: bytes = b""
     display_dictionary: Annotated[bytes, msgspec.Meta(max_length=MAX_DICTIONARY_BYTES)] = b""
     ordered_item_numbers: Annotated[bytes, msgspec.Meta(max_length=256)] = b""
     outcomes: tuple[Outcome, ...] = ()

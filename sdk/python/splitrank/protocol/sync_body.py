@@ -123,14 +123,10 @@ def _split_body(body: bytes) -> tuple[SyncResponse, list[bytes]]:
     """Return the response, with its model's weights restored, and the contents of the frames after it."""
     content, offset = read_frame(body)
     response = decode_content(content, SyncResponse)
-    group_count = len(response.group_scores)
-    if response.update_count > MAX_UPDATE_COUNT or group_count > MAX_SLATE_GROUP_COUNT:
-        raise ProtocolError(
-            f"a response has at most {MAX_UPDATE_COUNT} updates and {MAX_SLATE_GROUP_COUNT} groups, "
-            f"got {response.update_count} and {group_count}"
-        )
+    if response.update_count > MAX_UPDATE_COUNT:
+        raise ProtocolError(f"a response has at most {MAX_UPDATE_COUNT} updates, got {response.update_count}")
     contents = []
-    for _ in range(response.update_count + group_count):
+    for _ in range(response.update_count):
         content, offset = read_frame(body, offset)
         contents.append(content)
     if response.model and (half_weights := response.half_weights):
@@ -147,7 +143,7 @@ def decode_sync_head(body: bytes, packs: Sequence[bytes] = ()) -> SyncBody:
 
 
 def decode_sync_body(body: bytes, packs: Sequence[bytes] = ()) -> SyncBody:
-    """Verify every checksum and limit that needs no device state. Frames after the slate are ignored.
+    """Verify every checksum and limit that needs no device state. Frames after the updates are ignored.
 
     `packs` are the contents of those that the request reported as downloaded.
     """
@@ -165,9 +161,7 @@ def decode_sync_body(body: bytes, packs: Sequence[bytes] = ()) -> SyncBody:
         )
     for content in response.moved_offers:
         decode_table(content, BLOCK_SIZE)
-    frames = chain(
-        *map(_iterate_frames, packs[: response.applied_pack_count]), contents[: response.update_count]
-    )
+    frames = chain(*map(_iterate_frames, packs[: response.applied_pack_count]), contents)
     offers = chain.from_iterable(map(_decode_offers, response.offers))
     schedules = {each.item_number: each.schedule for each in response.price_schedules}
     rows = (_add_schedules(table, schedules) for table in decode_rows(response.rows))
@@ -176,12 +170,6 @@ def decode_sync_body(body: bytes, packs: Sequence[bytes] = ()) -> SyncBody:
     updates = _limit_tables(tables, "updates", MAX_UPDATE_COUNT, MAX_UPDATE_ROW_COUNT)
     if any(update.slots is None for update in updates):
         raise ProtocolError("a library update must have slots")
-    compact_groups = (_add_schedules(_decode_group(group), schedules) for group in response.groups)
-    tables = chain(map(decode_table, contents[response.update_count :]), compact_groups)
-    groups = _limit_tables(tables, "groups", MAX_SLATE_GROUP_COUNT, MAX_SLATE_ITEM_COUNT)
-    if any(
-        group.scores is None or (group.slots is None) == (group.attributes is None)
-        for group in groups[: len(response.group_scores)]
-    ):
-        raise ProtocolError("a slate group must have scores, and either slots or attributes")
+    slate_tables = (_add_schedules(_decode_group(group), schedules) for group in response.groups)
+    groups = _limit_tables(slate_tables, "groups", MAX_SLATE_GROUP_COUNT, MAX_SLATE_ITEM_COUNT)
     return SyncBody(response, updates, groups)

@@ -41,7 +41,6 @@ _ARRAY_COLUMNS: dict[str, DTypeLike] = {
     "priors": PRIOR_DTYPE,
     "availabilities": "u1",
     "sale_periods": SALE_PERIOD_DTYPE,
-    "scores": "u1",
     "item_numbers": "<u4",
 }
 _PRICE_LINES = re.compile(rb"(?:%b\n)*+" % PRICE_PATTERN)
@@ -71,7 +70,6 @@ class ItemTable:
     sale_periods: NDArray[np.void] | None = None
     price_schedules: Sequence[str] | None = None  # Without it, `prices` clears them.
     related_slots: NDArray[np.uint16] | None = None  # MAX_RELATED_COUNT a row, best first, then NO_SLOT.
-    scores: NDArray[np.uint8] | None = None
     item_numbers: NDArray[np.uint32] | None = None
     # Only the other parts of a compact response are decoded to these.
     kept_lengths: Sequence[int] | None = None  # Each of `displays` follows this many bytes of the held one.

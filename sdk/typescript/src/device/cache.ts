@@ -83,7 +83,6 @@ export function removePersonalization(cache: Cache): Cache {
     cursor: {
       ...cache.cursor,
       orderedItemNumbers: NO_BYTES,
-      groupScores: NO_BYTES,
       rules: undefined,
       isRerankingEnabled: cache.cursor.isRerankingEnabled || cache.cursor.isRerankingDisabledByArm,
     },
@@ -105,7 +104,7 @@ const dropVectors = (block: Block) => block.map((record, part) => (part === VECT
 const resizeBlocks = (blocks: Block[], slotCount: number) =>
   Array.from({ length: Math.ceil(slotCount / BLOCK_SIZE) }, (_, index) => blocks[index] ?? EMPTY_BLOCK);
 
-function computeCompactScore(group: Table, row: number, blocks: Block[]): number {
+function computeScore(group: Table, row: number, blocks: Block[]): number {
   const slot = group.slots?.[row] ?? Infinity;
   const popularity =
     slot < blocks.length * BLOCK_SIZE
@@ -114,10 +113,8 @@ function computeCompactScore(group: Table, row: number, blocks: Block[]): number
   return Math.min(Math.max((popularity ?? 0) + group.scoreOffsets![row], 0), MAX_SERVER_SCORE);
 }
 
-/** `groupScores` belong to the leading `groups`. The others are compact, and need the `libraryBlocks`. */
 export function* createSlate(
   groups: Table[],
-  groupScores: ArrayLike<number>,
   dictionary: Uint8Array,
   promotedBlocks: Block[] = [],
   libraryBlocks: Block[] = [],
@@ -125,13 +122,11 @@ export function* createSlate(
   const inlineTables: Table[] = [];
   const referencesByScore: number[][] = [];
   let inlineCount = promotedBlocks.length * BLOCK_SIZE;
-  groups.forEach((group, groupIndex) => {
+  groups.forEach((group) => {
     const slots = group.slots ?? Array.from({ length: group.rowCount }, () => inlineCount++);
     if (!group.slots) inlineTables.push({ ...group, slots });
     for (let row = 0; row < group.rowCount; row++) {
-      const score = group.score
-        ? groupScores[groupIndex] + group.score[row]
-        : computeCompactScore(group, row, libraryBlocks);
+      const score = computeScore(group, row, libraryBlocks);
       (referencesByScore[score] ??= []).push(group.slots ? slots[row] : ~slots[row]);
     }
   });
@@ -235,7 +230,7 @@ export function* applySyncResponse(
     weights: selectWeights(model, rules?.frozenModel),
     dictionary,
     blocks: heldBlocks,
-    slate: yield* createSlate(groups, response.groupScores, dictionary, promotedBlocks, heldBlocks),
+    slate: yield* createSlate(groups, dictionary, promotedBlocks, heldBlocks),
   };
   return limitBlocks(cache, maxBlockCount);
 }

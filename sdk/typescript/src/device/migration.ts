@@ -126,7 +126,7 @@ function readGroup(
     popularity: readField(10),
     typicalPriceBucket: readField(11),
     vector: rows.flatMap((row) => NO_VECTOR.map((_, index) => planes[(12 + index) * rowCount + row])),
-    score: readField(24),
+    scoreOffsets: rows.map((row) => planes[24 * rowCount + row] - planes[10 * rowCount + row]),
     prices: rows.map((row) => prices.get(itemNumber[row]) ?? lines[4 * rowCount + row]),
     displays: rows.map((row) =>
       encodePlainDisplay([0, 1, 2, 3, 5].map((field) => lines[field * rowCount + row])),
@@ -140,7 +140,7 @@ export function loadFormat1Cache(records: Records): Cache {
   const modelVersion = Math.max(readOrSkip(() => uint32.parse(version)) ?? 0, record?.modelVersion ?? 0);
   if (!record) return { ...EMPTY_CACHE, cursor: { ...EMPTY_CACHE.cursor, modelVersion } };
   const { featureSpace, slateCounter, slates, ...cursor } = record;
-  const [groups, groupScores, seenNumbers]: [Table[], number[], Set<number>] = [[], [], new Set()];
+  const [groups, seenNumbers]: [Table[], Set<number>] = [[], new Set()];
   const readSlate = (slate: Parsed<typeof SlateRecord>) => {
     const body = records[`slate/${slate.sequence % 3}`] ?? NO_BYTES;
     check(
@@ -154,8 +154,8 @@ export function loadFormat1Cache(records: Records): Cache {
         GROUP_HEADER_SIZE + createView(rest).getUint16(5, true) + createView(rest).getUint32(7, true);
       const checksum = computeCrc32(rest.subarray(4, end), computeCrc32(featureSpace));
       check(checksum === createView(rest).getUint32(0, true), "a stored group is corrupt");
-      groups.push(readGroup(rest.subarray(0, end), bytes.parse(fields[6]), slate, seenNumbers));
-      groupScores.push(score);
+      const group = readGroup(rest.subarray(0, end), bytes.parse(fields[6]), slate, seenNumbers);
+      groups.push({ ...group, scoreOffsets: group.scoreOffsets!.map((offset) => offset + score) });
       rest = rest.subarray(end);
     }
   };
@@ -172,7 +172,7 @@ export function loadFormat1Cache(records: Records): Cache {
     values.splice(SCHEMA_1_FEATURE_COUNT, 0, ...NEW_FEATURE_WEIGHTS.slice(1));
     return values;
   });
-  const slate = runSteps(createSlate(groups, groupScores, NO_BYTES));
+  const slate = runSteps(createSlate(groups, NO_BYTES));
   return {
     ...EMPTY_CACHE,
     cursor: { ...EMPTY_CACHE.cursor, ...cursor, modelVersion },

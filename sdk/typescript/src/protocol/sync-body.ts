@@ -54,7 +54,6 @@ function checkLimits(response: SyncResponse, downloadedPackCount: number): void 
     ["block_count", response.blockCount, MAX_BLOCK_COUNT],
     ["kept_block_count", response.keptBlockCount, response.blockCount],
     ["vector_block_count", response.vectorBlockCount, response.blockCount],
-    ["the length of group_scores", response.groupScores.length, MAX_GROUP_COUNT],
     ["the length of display_dictionary", response.displayDictionary.length, MAX_DICTIONARY_BYTES],
     ["the length of library_id", response.libraryId.length, 64],
     ["the length of ordered_item_numbers", response.orderedItemNumbers.length, 256],
@@ -163,7 +162,7 @@ export function* decodeSyncBody(body: Uint8Array, packs: Uint8Array[] = []): Ste
   const [content, rest] = readFrame(body);
   yield;
   const response = SyncResponse.decode(content);
-  const { model, halfWeights, updateCount, groupScores } = response;
+  const { model, halfWeights, updateCount } = response;
   checkLimits(response, packs.length);
   if (model && halfWeights.length > 0) model.weights = convertHalfWeights(halfWeights);
   const [updates, groups, promotedUpdates]: Table[][] = [[], [], []];
@@ -171,13 +170,7 @@ export function* decodeSyncBody(body: Uint8Array, packs: Uint8Array[] = []): Ste
   const addGroup = createAppender(groups, "groups", MAX_GROUP_COUNT, MAX_SLATE_ROW_COUNT);
   for (const pack of packs.slice(0, response.appliedPackCount))
     for (const frame of iterateFrames(pack)) yield addUpdate(yield* decodeTable(frame));
-  let frameCount = 0;
-  for (const frame of iterateFrames(rest, updateCount + groupScores.length))
-    yield (frameCount++ < updateCount ? addUpdate : addGroup)(yield* decodeTable(frame));
-  check(
-    groups.every(({ score, slots, displays }) => score && !slots !== !displays),
-    "a slate group must have scores, and either slots or attributes",
-  );
+  for (const frame of iterateFrames(rest, updateCount)) yield addUpdate(yield* decodeTable(frame));
   for (const offers of response.offers) {
     for (const table of decodeOffers(offers)) yield addUpdate(table);
     if (offers.table.length > 0) addUpdate(yield* decodeTable(offers.table));

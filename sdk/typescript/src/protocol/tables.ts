@@ -34,7 +34,6 @@ const PLANE_COLUMNS = {
   priors: { popularity: 1, typicalPriceBucket: 1 },
   availabilities: { availability: 1 },
   salePeriods: { saleStart: 4, saleEnd: 4 },
-  scores: { score: 1 },
   itemNumbers: { movedNumber: 4 },
 };
 type PlaneColumn = keyof typeof PLANE_COLUMNS;

@@ -29,14 +29,12 @@ def measure_response_parts(body: bytes, response: SyncResponse, feature_space: b
     start = read_frame(body)[1]
     sizes["response"] = start - sizes.total()
     new_block_count = response.block_count - response.kept_block_count  # Blocks precede overlays.
-    for index in range(response.update_count + len(response.group_scores)):
+    for _ in range(response.update_count):
         content, end = read_frame(body, start)
         table = parse_message(content, "ItemTable")
         if table.vectors and table.feature_space != feature_space:
             raise ProtocolError(f"it has vectors of the tag {table.feature_space.hex()}, unlike its model")
-        if index >= response.update_count:
-            part = "slate"
-        elif table.attributes and new_block_count:
+        if table.attributes and new_block_count:
             part, new_block_count = "fill", new_block_count - 1
         else:
             part = "changed_items" if table.attributes else "vectors" if table.vectors else "overlay"

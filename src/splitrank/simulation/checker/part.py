@@ -218,7 +218,7 @@ class PartChecker:
             if exchange.status != 200 and not exchange.is_network_fault:
                 counts, code = self.summary.sync_failure_counts, read_refusal_code(exchange) or "no_response"
                 counts[code] = counts.get(code, 0) + 1
-            has_groups = bool(response and (response.group_scores or response.groups))
+            has_groups = bool(response and response.groups)
             self._meter.add_sync(device, exchange, is_usable=response is not None, has_groups=has_groups)
 
     def _observe_version(self, version: int, time: float) -> None:
@@ -248,7 +248,7 @@ class PartChecker:
             )
             return None
         self._findings.add_checked(Check.S4)
-        if not (response.group_scores or response.groups):
+        if not response.groups:
             self._empty_syncs.append((exchange.device, response.catalog_revision))
         device = self.devices[exchange.device]
         if exchange.origin == Origin.DEVICE and not device.registration.is_defective:

@@ -127,8 +127,7 @@ def _decode_tables(frames: bytes, start: int = 0) -> Iterator[ItemTable]:
 
 class _Group(NamedTuple):
     tables: list[ItemTable]
-    scores: Sequence[int]  # One for each row of `tables`.
-    adds_popularity: bool
+    scores: Sequence[int]  # One for each row of `tables`, to add to its item's popularity.
 
 
 @dataclass
@@ -167,12 +166,7 @@ class ReferenceLibrary:
             self._apply_updates(*updates)
         self._apply_updates(*itertools.islice(tables, response.update_count))
         self._apply_compact_changes(response)
-        self.groups = [
-            _Group([table], (np.array(table.scores, int) + score).tolist(), adds_popularity=False)
-            for score, table in zip(response.group_scores, tables, strict=False)
-        ] + [
-            _Group(*reference_compact.decode_group(group), adds_popularity=True) for group in response.groups
-        ]
+        self.groups = [_Group(*reference_compact.decode_group(group)) for group in response.groups]
         self.visible_block_count = response.block_count - response.hidden_block_count
         self.listed_packs, self.ordered_item_numbers = response.packs, response.ordered_item_numbers
 
@@ -206,7 +200,7 @@ class ReferenceLibrary:
 
     def create_pool(self) -> ReferencePool:
         slots = self.slots[: self.visible_block_count * BLOCK_SIZE]
-        parts, references = [slots], list[tuple[int, int, bool]]()
+        parts, references = [slots], list[tuple[int, int]]()
         for group in self.groups:
             indexes: list[int] = []
             for table in group.tables:
@@ -215,14 +209,12 @@ class ReferenceLibrary:
                     parts.append(_apply_table(slots[:0], table, self.dictionary))
                 else:
                     indexes += np.where(table.slots < len(slots), table.slots.astype(int), -1).tolist()
-            references += zip(indexes, group.scores, itertools.repeat(group.adds_popularity))
+            references += zip(indexes, group.scores, strict=False)
         rows, slate_scores = np.concatenate(parts), dict[int, int]()
         rows["related_slots"][rows["item_id"] == 0] = NO_SLOT  # Otherwise an empty slot relates to slot 0.
         popularities = rows["item"]["popularity"].tolist()
         entries = [
-            (row, min(max(score + adds_popularity * popularities[row], 0), 510))
-            for row, score, adds_popularity in references
-            if row >= 0
+            (row, min(max(score + popularities[row], 0), 510)) for row, score in references if row >= 0
         ]
         for row, score in sorted(entries, key=lambda entry: -entry[1]):
             slate_scores.setdefault(row, score)
