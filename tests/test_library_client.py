@@ -82,9 +82,7 @@ def test_restock_must_arrive_with_its_revision(field, revision, is_violation):
     writes = [CatalogWrite(0, 1, False, index, {"item": each}) for index, each in enumerate(values, 1)]
     row = {"attributes": (), "display": wire.Display("item"), "is_available": False}
     response = wire.SyncResponse(catalog_revision=revision, block_count=1)
-    install = Install(
-        "library", "", wire.SyncRequest(), response, [wire.Table(b"", [0], [row])], [], []
-    )
+    install = Install("library", "", wire.SyncRequest(), response, [wire.Table(b"", [0], [row])], [], [])
     history = History(catalog_writes=writes, installs=[install])
     violations = check_libraries(SimpleNamespace(history=history, catalog=CatalogModel(history)))
     assert any("holds item as unavailable" in each for each in violations) == is_violation
