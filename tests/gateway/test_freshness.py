@@ -159,6 +159,19 @@ async def test_node_whose_follower_is_paused_serves_until_another_node_reports_a
         assert results == {revision} and max_latency < 0.05
 
 
+async def test_returning_node_serves_no_recalled_item_from_a_dropped_feature_space(tmp_path):
+    async with open_shop(tmp_path) as shop:
+        served_space = (await read_head(shop.operator.stores.control)).feature_spaces[0]
+        shop.cut_off(shop.nodes[2:])
+        while served_space in (await read_head(shop.operator.stores.control)).feature_spaces:
+            await retry_while_unavailable(shop.operator.reencode_catalog)
+        revision = await shop.recall_item()
+        await asyncio.sleep(LEASE_SECONDS)
+        get_current_process().network.block_counts.clear()
+        revisions = (await shop.sync_repeatedly(shop.nodes[2], 15, 0.1))[0] - {RefusalCode.RETRY_ELSEWHERE}
+        assert revisions and min(revisions) >= revision
+
+
 async def test_node_that_reaches_other_gateways_but_not_the_store_becomes_unready(tmp_path):
     async with open_shop(tmp_path, gateway_node_count=1) as shop:
         node = shop.nodes[3]
