@@ -1,5 +1,6 @@
 """Which weights the gate serves: its rules alone, and then on a store with an aggregator."""
 
+from copy import copy
 from functools import cache
 
 import numpy as np
@@ -45,7 +46,7 @@ from splitrank.versions.gated_manifests import decode_training_weights
 from splitrank.versions.manifests import get_manifest_key, require_manifest
 from splitrank.versions.releases import publish_feature_space, roll_back
 from splitrank.versions.validation_records import save_validation_set
-from splitrank.versions.validation_set import Validator
+from splitrank.versions.validation_set import Gain, Validator
 
 FIRST_WEIGHTS = create_starting_weights()
 BIAS_DELTA = np.float32(np.arange(WEIGHT_COUNT) >= FEATURE_COUNT) / 2
@@ -140,6 +141,18 @@ def test_equal_training_weights_are_served_equally(sequence_count):
         assert np.array_equal(gate.weights, FIRST_WEIGHTS + NEXT_ITEM_DELTA)
         assert np.array_equal(finish_round(gate, final_weights, validator, 1000, 540).weights, gate.weights)
         assert np.array_equal(finish_round(gate, final_weights, validator, 1000, 600).weights, final_weights)
+
+
+def test_version_that_accepts_only_the_biases_records_their_gain():
+    def measure_gain(proposal, weights):
+        return Gain(float((proposal - weights)[FEATURE_COUNT:].any()) / 64, 1 / 1024)
+
+    validator = copy(create_validator("views", 500))
+    validator.measure_gain, validator.is_observed = measure_gain, np.ones(WEIGHT_COUNT, bool)
+    training_weights = FIRST_WEIGHTS + BIAS_DELTA + NEXT_ITEM_DELTA
+    gate = advance_gate(open_gate(1, FIRST_WEIGHTS), 2, training_weights, (), validator, ends_round=False)
+    assert np.array_equal(gate.weights, FIRST_WEIGHTS + BIAS_DELTA)
+    assert (gate.validation.validated_version, gate.validation.gain) == (2, 1 / 64)
 
 
 def test_trial_does_not_replace_better_weights_that_were_validated_during_it():

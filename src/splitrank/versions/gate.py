@@ -193,7 +193,7 @@ def advance_gate(
                 weights, np.where(is_changed, training_weights, weights), validator, release
             )
             accepted, gain = _test_proposals(proposals, weights, validator, min_z_score)
-            if not index:
+            if not index or (accepted is not None and not has_set_accepted):
                 validation = replace(validation, gain=gain.mean, standard_error=gain.standard_error)
             if accepted is not None:
                 weights, has_set_accepted = accepted, True

@@ -101,7 +101,7 @@ class Validation(Message, frozen=True):
     trial_version: UInt32  # The first version with the current candidate. 0 if its trial was cancelled.
     accepted_by: str = ""  # What justified that change: "views", "orders", "comparisons", or none of them.
     set_name: str = ""  # The validation set that this version used, if any.
-    gain: float = 0.0  # Of the training weights over the parent's validated weights, on that set.
+    gain: float = 0.0  # On that set, of the first accepted change, or else of the rejected feature weights.
     standard_error: float = 0.0
     report_count: int = 0  # The comparisons of the parent's trial, up to this version.
     win_count: int = 0
