@@ -58,3 +58,9 @@ Changing one region at a time was rejected on paper, because a worker would serv
 | Let regions adopt a revision at different times | A worker would serve several revisions, and the lease covers one |
 | Adopt less often | Prices would be later, and a removal still causes an adoption |
 | Encode explored and new items in each sync | By calculation 10 µs a sync, which is more than their misses above 70,000 devices a core |
+
+## What remains
+
+- A change of a promoted item still costs about 80 encodings of 1.6 ms, spread over the next seconds. The first 0.3 s of a new space cost about 70 ms, mostly for blocks and the regions' steps.
+- A node took 1,135 to 1,190 MiB in four runs of three nodes at 50,000 to 100,000 devices a core, once large blobs were files. It took 2,010 MiB before. Nodes on one host share their libraries' pages.
+- No run on this host gave a verdict above 15,000 devices a core: its load generator lagged, and its workers had the priority of the background threads.

@@ -67,6 +67,9 @@ Page faults were not counted.
 That needs no new format, and covers imports and large changes too. It delays concurrent changes, so a recall is confirmed up to 12 s later, instead of being confirmed while every feed stalls.
 Workers register themselves, so the writer needs no list of live nodes. In `test_recall_that_follows_a_large_blob_delays_no_sync`, a load of 4 s on a store node and a gateway node now delays no sync by 50 ms.
 
+With the fix, a run of three nodes with 1M items and 15,000 devices a core had no wait for a lease on any node, although a removal followed the 17 MB blob by a second.
+Blobs were still written to etcd then, so that run does not support the other candidate. It is one run, on a busy machine.
+
 | Other option | Assessment |
 |---|---|
 | Upload a large blob before the commit lease is taken, announce it in a key, and commit once the workers have cached it, or after a timeout | Chosen for compactions. A re-encoding assigns its rows' revision inside the commit, so that must move from the blob to its reference: a new format |
