@@ -7,6 +7,7 @@ import argparse
 import asyncio
 import csv
 import gzip
+import multiprocessing
 import os
 import tempfile
 import threading
@@ -46,9 +47,9 @@ def write_catalog(path: Path, item_count: int, region_count: int, has_distinct_p
 def measure_memory() -> int:
     """Return the bytes of all processes, without mapped files, which the kernel can evict."""
     sizes = []
-    for process in (psutil.Process(), *psutil.Process().children()):
+    for pid in (os.getpid(), *(each.pid for each in multiprocessing.active_children())):
         with suppress(psutil.NoSuchProcess):
-            memory = process.memory_info()
+            memory = psutil.Process(pid).memory_info()
             sizes.append(memory.rss - memory.shared)
     return sum(sizes)
 

@@ -120,9 +120,12 @@ class PriceTable:
             first_lines.setdefault(compare_at, line_number)
 
     def parse_texts(self) -> None:
-        merged_lines: dict[bool, dict[PriceText, int]] = {True: {}, False: {}}
+        """Regions whose currency is implied alike share their parsed texts."""
+        grouped_lines: dict[tuple[Currencies, bool], dict[str, int]] = defaultdict(dict)
         for (region, cell, is_available), first_lines in self._first_lines.items():
-            currencies = self._find_implied_currencies(region, cell)
+            grouped_lines[self._find_implied_currencies(region, cell), is_available] |= first_lines
+        merged_lines: dict[bool, dict[PriceText, int]] = {True: {}, False: {}}
+        for (currencies, is_available), first_lines in grouped_lines.items():
             merged_lines[is_available] |= {(text, currencies): line for text, line in first_lines.items()}
         for key, line in merged_lines[False].items():
             if is_ambiguous_price(key[0]):
@@ -144,21 +147,20 @@ class PriceTable:
         for key, line in merged_lines[False].items():
             if not (prices[key].number or is_unknown_price(key[0])):
                 self.invalid_lines.setdefault(key[0], line)
+        by_text: dict[Currencies, dict[str, Price]] = defaultdict(dict)
+        for (text, currencies), price in prices.items():
+            by_text[currencies][text] = price
+        for region, cell in (*(key[:2] for key in self._first_lines), *self._unlisted_texts):
+            self._prices[region, cell] = by_text[self._find_implied_currencies(region, cell)]
+        named_texts = {text for (text, _), price in prices.items() if price.currencies}
         for (region, cell, _), first_lines in self._first_lines.items():
-            currencies = self._find_implied_currencies(region, cell)
-            self._prices[region, cell] |= {text: prices[text, currencies] for text in first_lines}
-        for (region, cell), texts in self._prices.items():
-            for currencies in filter(
-                None, {find_currencies(cell), *(each.currencies for each in texts.values())}
-            ):
+            named = {self._prices[region, cell][text].currencies for text in first_lines.keys() & named_texts}
+            for currencies in filter(None, {find_currencies(cell), *named}):
                 evidence.add_currencies(region, currencies)
         for region, code in self._default_currencies.items():
             self._shared_currencies[region] = frozenset([code])
         if self._shared_currencies or any(price.number != text for (text, _), price in prices.items()):
             self._is_plain = False
-        for (region, cell), unlisted_texts in self._unlisted_texts.items():
-            currencies = self._find_implied_currencies(region, cell)
-            self._prices[region, cell] |= {text: prices[text, currencies] for text in unlisted_texts}
 
     def _find_implied_currencies(self, region: str, cell: str) -> Currencies:
         return find_currencies(cell or self._default_currencies.get(region, ""))
