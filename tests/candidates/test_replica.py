@@ -10,6 +10,7 @@ from splitrank.candidates.encoding_budget import EncodingPendingError
 from splitrank.candidates.replica import ADOPTION_INTERVAL_SECONDS, CatalogReplica
 from splitrank.catalog.head import HEAD_KEY, decode_head
 from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.view import PRICES
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.environment import get_monotonic_time
 
@@ -26,6 +27,22 @@ async def test_replica_skips_the_older_head_that_precedes_a_new_epoch(tmp_path):
         await start_epoch(catalog.store, catalog.writer, 100)
         await replica.refresh()
         assert replica.get_index(feature_space).revision > lost_revision
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mapped blob is verified only at its load")
+async def test_replica_keeps_its_prices_if_the_disk_corrupts_a_loaded_blob(tmp_path):
+    """A write in place has the effect of a disk that returns other bytes for an evicted page."""
+    items = [create_item(index, price="123.45") for index in range(1000)]
+    async with open_catalog(tmp_path, items) as catalog:
+        replica = CatalogReplica(catalog.store, tmp_path / "worker")
+        await replica.refresh()
+        for path in (tmp_path / "worker").glob("*.blob"):
+            content = path.read_bytes()
+            with path.open("r+b") as file:
+                file.write(content.replace(b"123.45", b"023.45"))
+        await replica.refresh()
+        (prices,) = replica.get_index(replica.newest_space).state.view.get_chain(PRICES).tables
+        assert set(prices.columns["price"].tolist()) == {b"123.45"}
 
 
 @pytest.mark.virtual_time
