@@ -40,7 +40,13 @@ from splitrank.simulation.shop import shoppers
 from splitrank.simulation.shop.changes import CatalogEditor
 from splitrank.simulation.virtual.machines import VirtualFaults
 from splitrank.versions.manifests import require_manifest
-from tests.simulation import test_server_faults, test_simulate, test_virtual_faults, test_workload
+from tests.simulation import (
+    test_resume,
+    test_server_faults,
+    test_simulate,
+    test_virtual_faults,
+    test_workload,
+)
 from tests.simulation.virtual_run import VirtualRun
 
 BASE_WORKLOAD = """
@@ -325,7 +331,7 @@ def test_every_parameter_kind_target_and_trigger_has_a_test():
         mark
         for namespace in (
             globals(),
-            *map(vars, (test_server_faults, test_simulate, test_virtual_faults, test_workload)),
+            *map(vars, (test_resume, test_server_faults, test_simulate, test_virtual_faults, test_workload)),
         )
         for name, function in namespace.items()
         if name.startswith("test_") and callable(function)

@@ -35,6 +35,7 @@ _CONTENT_CANDIDATE_COUNTS = (48, 16)  # For the last two taps.
 _SCAN_COUNT = 128
 _NEGATIVE_FRACTION = 0.3
 _TREE_COUNT = 300
+_ROWS_PER_THREAD = 500_000  # Threads spin at each split, so on a busy machine many are slower than one.
 _TREE_OPTIONS = {
     "objective": "lambdarank",
     "learning_rate": 0.06,
@@ -183,10 +184,10 @@ def rank_by_boosted_trees(dataset: Dataset, targets: Sequence[Target], seed: int
         raise SplitRankError("--lightgbm needs a longer log: the training sessions have no target to fit")
     # Processes are forked before LightGBM starts its threads.
     test_lists = list(map_in_processes(_Statistics(dataset).build_list, targets))
-    training_set = lightgbm.Dataset(
-        *map(np.concatenate, zip(*lists, strict=True)), group=[len(each.labels) for each in lists]
-    )
-    options = _TREE_OPTIONS | {"seed": seed, "num_threads": get_core_count()}
+    row_counts = [len(each.labels) for each in lists]
+    training_set = lightgbm.Dataset(*map(np.concatenate, zip(*lists, strict=True)), group=row_counts)
+    thread_count = min(1 + sum(row_counts) // _ROWS_PER_THREAD, get_core_count())
+    options = _TREE_OPTIONS | {"seed": seed, "num_threads": thread_count}
     model = lightgbm.train(options, training_set, _TREE_COUNT)
     for features, labels in test_lists:
         if not labels.any():
