@@ -24,7 +24,7 @@ from splitrank.candidates.local import LocalCatalog
 from splitrank.candidates.packs import PackKind
 from splitrank.catalog.maintenance import STOCKOUT_INTERVAL_COUNT, SWAPS_PER_INTERVAL
 from splitrank.config.aggregation import AggregationConfig
-from splitrank.protocol.datagrams import get_message_limit
+from splitrank.protocol.datagrams import MAX_DATAGRAM_BYTES, get_message_limit
 from splitrank.protocol.framing import read_frame
 from splitrank.protocol.messages import PACKS_PATH, SYNC_PATH
 from splitrank.protocol.rows import decode_rows, encode_rows
@@ -45,6 +45,12 @@ _UDP_HEADER_BYTES, _RETRY_BYTES, _UNVALIDATED_BYTES = 28, 147, 3393
 _TCP_HEADER_BYTES, _SEGMENT_BYTES, _TLS_HEADER_BYTES, _RECORD_BYTES = 52, 1448, 22, 16384
 _HTTP_HEAD_BYTES = 180
 _CONNECTION_BYTES = 2700  # A TLS 1.3 handshake with a public certificate chain, and five TCP headers.
+_PART_BYTES = get_message_limit(2, 0) - get_message_limit(1, 0)
+# Of a payload over TCP, and in datagrams.
+_HEADER_FRACTIONS = (
+    _TCP_HEADER_BYTES / _SEGMENT_BYTES,
+    (MAX_DATAGRAM_BYTES + _UDP_HEADER_BYTES) / _PART_BYTES - 1,
+)
 _PARTS = {
     "offers": "offers",
     "model": "model",
@@ -189,6 +195,9 @@ class MeasuredPhone(CatalogPhone):
         if max_bytes and len(content) > max_bytes[0]:
             return status, content
         self.byte_counts.update(sizes, other_fields=len(content) - sizes.total(), transport=-len(content))
+        # A release's frames take their share of the packets' headers with them, as a pack does.
+        header_bytes = round(sizes["tables"] * _HEADER_FRACTIONS[bool(max_bytes)])
+        self.byte_counts.update(tables=header_bytes, transport=-header_bytes)
         if not max_bytes:
             self._count_https(len(content))
         return status, content
