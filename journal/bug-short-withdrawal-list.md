@@ -16,3 +16,6 @@ Two more limits had the same effect. A device kept 1,024 items, and now keeps up
 It also records the last revision that it dropped, because a gateway would otherwise take the 65 removals that 0.4.0 kept for all, and show a removed item.
 
 **Tests.** `tests/device/test_withdrawals.py`, `test_tile_outside_the_library_stays_while_100_other_prices_change` and `product-page.test.ts`.
+
+**Bytes.** With these lists, `benchmarks.download_bytes` gave 7.60 KiB a minute, against a target of 7.5. A request with `protocol_level` 2 now also gets the latest 64 items
+in the Rice list, at about 16 bits each instead of 32. A kernel writes it from an order that is sorted once a revision, so it needs no fragment.

@@ -17,9 +17,10 @@ from splitrank.catalog.product_pages import describe_related_items
 from splitrank.catalog.view import COMPACTION, CatalogView, compact_segments
 from splitrank.device.withdrawals import Withdrawals
 from splitrank.protocol.framing import ProtocolError, decode_frame, encode_frame
-from splitrank.protocol.integers import encode_rice_list
+from splitrank.protocol.integers import decode_rice_list, encode_rice_list
 from splitrank.protocol.messages import SYNC_PATH, SyncResponse
 from splitrank.protocol.sync_body import decode_sync_body
+from splitrank.protocol.wire import encode_message
 
 PAGE_IDS = [f"item-{index}" for index in range(5000, 5008)]
 
@@ -80,7 +81,22 @@ def test_device_without_a_recent_sync_gets_no_earlier_withdrawals():
         responses.clear()
         phone.device.request_sync()
         phone.run_for(5)
-        assert bool(responses[0].earlier_withdrawals) == expected
+        assert len(decode_rice_list(responses[0].earlier_withdrawals)) == (100 if expected else 0)
+
+
+@pytest.mark.parametrize("change_count", [0, 3, 4, 64, 65, 200])
+def test_both_protocol_levels_get_the_same_items(change_count):
+    phone, _ = open_product_page()
+    for index in random.Random(0).sample(range(1100, 5000), change_count):
+        phone.catalog.apply_changes([ItemPatch(f"item-{index}", {"price": "1.01"})])
+    request, lists, sizes = phone.device.client.cache.create_request(b""), [], []
+    for protocol_level in (1, 2):
+        body = encode_message(msgspec.structs.replace(request, protocol_level=protocol_level))
+        response = decode_sync_body(phone.answer(SYNC_PATH, body)[1]).response
+        lists.append(Withdrawals().add_response(response, request.catalog_revision))
+        sizes.append(len(response.withdrawn_item_numbers))
+    assert lists[0] == lists[1] and len(lists[0].revisions) == change_count
+    assert sizes == [4 * min(change_count, 64), 4 * change_count * (change_count < 4)]
 
 
 @pytest.mark.parametrize("is_release_0_4", [False, True])

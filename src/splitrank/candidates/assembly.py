@@ -267,7 +267,7 @@ def write_answer(work: Workspace, request: Request, claims: Claims, max_bytes: i
         if not _write_head(work, region, variant, request, claims, has_space):
             return Status.RULES_AHEAD.value
         withdrawal_bytes = (max_end - output.end - _MIN_SLATE_BYTES - CURSOR_BYTES) // 2 if has_tiles else 0
-        write_withdrawals(work, library, request.catalog_revision, withdrawal_bytes)
+        write_withdrawals(work, library, request, withdrawal_bytes)
         # All devices change the space within a minute, so that response has only the vectors of a slate.
         block_bytes = max_end - output.end - _MIN_SLATE_BYTES - CURSOR_BYTES if has_space else 0
         add_first_blocks(work, library, block_bytes)

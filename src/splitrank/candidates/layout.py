@@ -23,7 +23,7 @@ class Fragment(IntEnum):
     BLOCK = auto()  # The block's index, whether it is held: BLOCK.
     CHANGED_VECTORS = auto()  # The starting revision: a frame.
     DETAIL_LOG = auto()  # The block count: DETAIL_LOG.
-    EARLIER_WITHDRAWALS = auto()  # The first index in the region's withdrawals: those fields.
+    EARLIER_WITHDRAWALS = auto()  # The first index in the withdrawals, whether all follow: those fields.
     SLATE_REVISION = auto()  # The block count: one integer.
     SLATE_POSITION = auto()  # The block count: the two integers of a position in the details.
     SUPPLEMENT = auto()  # The held block count, the page's index, the slot count: a group.

@@ -136,7 +136,7 @@ class RegionLibrary:
                 )
                 content = _deflate_frames(self.encoder.encode_slot_vectors(slots).content)
             case Fragment.EARLIER_WITHDRAWALS:
-                content = current.withdrawals.encode_earlier_fields(argument)
+                content = current.withdrawals.encode_earlier_fields(argument, includes_latest=bool(second))
             case Fragment.SLATE_REVISION:
                 content = np.array([self._find_slate_revision(argument)], np.int64)
             case Fragment.SLATE_POSITION:

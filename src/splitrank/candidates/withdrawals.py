@@ -6,24 +6,33 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.candidates.fields import ResponseField
-from splitrank.candidates.layout import Fragment, Library, Workspace
+from splitrank.candidates.layout import Fragment, Library, Request, Workspace
+from splitrank.candidates.rice_lists import write_short_slot_field
 from splitrank.catalog.segments import TableChain
 from splitrank.catalog.view import AVAILABILITIES, PRICES, REVISION_DTYPE, Availability, CatalogView
 from splitrank.compilation import kernel
 from splitrank.compilation.buffers import write_bytes, write_field_prefix, write_integer_field, write_slice
 from splitrank.compilation.fragments import require_fragment
 from splitrank.compilation.integers import bisect_right, get_integer
-from splitrank.compilation.memory import SPAN, Record, define_record, view_array
+from splitrank.compilation.memory import INT64, SPAN, UINT32, Fields, Record, define_record, view_array
 from splitrank.protocol.integers import encode_rice_list
 from splitrank.protocol.messages import MAX_EARLIER_WITHDRAWAL_COUNT, MAX_WITHDRAWAL_COUNT, SyncResponse
 from splitrank.protocol.tables import compute_slot_gaps
 from splitrank.protocol.wire import encode_fields
 
 ITEM_NUMBER_SIZE = 4
+_RICE_LIST_LEVEL = 2  # From this `protocol_level` on, a device reads `earlier_withdrawals`.
 _MINUTE_MODULUS = 2**16 - 1
 _MAX_RECENT_MINUTES = 6  # A device that has not synced for longer has only expired tiles.
 # The items from `latest_index` on fit `withdrawn_item_numbers`.
-_WITHDRAWALS = define_record("latest_index", revisions=SPAN, item_numbers=SPAN)
+_WITHDRAWALS = define_record(
+    "latest_index",
+    revisions=SPAN,
+    item_numbers=SPAN,
+    latest_order=SPAN,  # Integers: the indexes of those items, by item number.
+    values=(INT64, MAX_WITHDRAWAL_COUNT),  # The working memory of one call.
+)
+_MIN_RICE_COUNT = 4  # A shorter list would save nothing.
 _NO_REVISIONS, _NO_ITEMS = np.zeros(1, np.int64), np.zeros(0, "<u4")
 
 
@@ -43,7 +52,11 @@ class WithdrawalList:
         latest_start_revision = revisions[max(len(item_numbers) - MAX_WITHDRAWAL_COUNT, 0)]
         self._latest_index = int(revisions.searchsorted(latest_start_revision, "right")) - 1
         self.record = Record(
-            _WITHDRAWALS, latest_index=self._latest_index, revisions=revisions, item_numbers=item_numbers
+            _WITHDRAWALS,
+            latest_index=self._latest_index,
+            revisions=revisions,
+            item_numbers=item_numbers,
+            latest_order=self._latest_index + np.argsort(item_numbers[self._latest_index :]),
         )
 
     def follow_view(self, view: CatalogView) -> "WithdrawalList":
@@ -83,9 +96,9 @@ class WithdrawalList:
         revisions = np.append(start_revision, revisions[order])
         return WithdrawalList(region, last_revision, revisions, numbers[order].astype("<u4"))
 
-    def encode_earlier_fields(self, index: int) -> bytes:
-        """Return the fields for the items from `index` on that `withdrawn_item_numbers` has no room for."""
-        numbers = np.sort(self._item_numbers[index : self._latest_index])
+    def encode_earlier_fields(self, index: int, *, includes_latest: bool) -> bytes:
+        """Return the fields for the items from `index` on. The latest may have a field of their own."""
+        numbers = np.sort(self._item_numbers[index : None if includes_latest else self._latest_index])
         return _encode_earlier_fields(numbers.tobytes(), int(self._revisions[index]))
 
 
@@ -123,16 +136,36 @@ def is_recent_minute(work: Workspace, sync_minute: int) -> bool:
 
 
 @kernel
-def write_withdrawals(work: Workspace, library: Library, since_revision: int, max_earlier_bytes: int) -> None:
-    """Write the response's fields for a device whose `catalog_revision` is `since_revision`."""
+def _write_latest_as_rice_list(writer: Fields, record: Fields, start_index: int) -> None:
+    item_numbers, count = view_array(record.item_numbers, UINT32), 0
+    for index in view_array(record.latest_order, INT64):
+        if index >= start_index:
+            record.values[count] = item_numbers[index]
+            count += 1
+    write_short_slot_field(writer, ResponseField.EARLIER_WITHDRAWALS, record.values, count)
+    start_revision = get_integer(record.revisions, start_index)
+    write_integer_field(writer, ResponseField.EARLIER_WITHDRAWAL_START_REVISION, start_revision)
+
+
+@kernel
+def write_withdrawals(work: Workspace, library: Library, request: Request, max_earlier_bytes: int) -> None:
+    """A current SDK gets all items in `earlier_withdrawals`, which takes half the bytes for each."""
     record, writer = view_array(library.withdrawals, _WITHDRAWALS)[0], work.output
-    index = bisect_right(record.revisions, since_revision) - 1
+    index = bisect_right(record.revisions, request.catalog_revision) - 1
+    reads_rice_list = int(request.protocol_level >= _RICE_LIST_LEVEL)
     if 0 <= index < record.latest_index and max_earlier_bytes > 0:
-        fields = require_fragment(work.miss, library.fragments, Fragment.EARLIER_WITHDRAWALS, index, 0, 0)
+        fields = require_fragment(
+            work.miss, library.fragments, Fragment.EARLIER_WITHDRAWALS, index, reads_rice_list, 0
+        )
         if fields.length <= max_earlier_bytes:
             write_bytes(writer, fields)
+            if reads_rice_list:
+                return
     index = max(index, record.latest_index)
     start, end = ITEM_NUMBER_SIZE * index, record.item_numbers.length
+    if reads_rice_list and end - start >= ITEM_NUMBER_SIZE * _MIN_RICE_COUNT:
+        _write_latest_as_rice_list(writer, record, index)
+        return
     write_field_prefix(writer, ResponseField.WITHDRAWN_ITEM_NUMBERS, end - start)
     write_slice(writer, record.item_numbers, start, end)
     write_integer_field(writer, ResponseField.WITHDRAWAL_START_REVISION, get_integer(record.revisions, index))
