@@ -20,6 +20,7 @@ const EMPTY_BULK = {
   rows: NO_BYTES,
   groups: [],
   priceSchedules: [],
+  skuCodes: [],
 };
 
 /** In server order. */
