@@ -247,6 +247,12 @@ def test_refill_in_syncs_waits_like_a_pack(catalog, client, cause):
     assert max(client.sync_catalog(catalog).vector_block_count for _ in range(4)) == 4
 
 
+def test_nearly_full_gateway_refills_one_block_in_each_sync(catalog, client):
+    catalog.pack_lister.early_requests_per_second, catalog.pack_lister.is_busy = 0, True
+    catalog.reencode()
+    assert [client.sync_catalog(catalog).vector_block_count for _ in range(4)] == [3, 5, 6, 7]
+
+
 def test_release_spreads_one_pack_of_vectors_over_18_syncs(catalog, client):
     catalog.pack_lister.early_requests_per_second = catalog.pack_lister.refill_block_count = 0
     catalog.reencode()

@@ -50,9 +50,10 @@ def add_refill_frames(work: Workspace, library: Library, request: Request, max_b
     # An app that limits its downloads would not get the pack either.
     if work.policy.is_overloaded or request.max_pack_bytes < update.block_count * _BLOCK_BYTES:
         return 0
-    for index in range(
-        update.vector_count, min(update.vector_count + work.policy.refill_block_count, update.block_count)
-    ):
+    block_count = (
+        min(work.policy.refill_block_count, 1) if work.policy.is_busy else work.policy.refill_block_count
+    )
+    for index in range(update.vector_count, min(update.vector_count + block_count, update.block_count)):
         frame = require_fragment(work.miss, library.refill_frames, Fragment.REFILL, index, 0, 0)
         if byte_count + frame.length > max_bytes - _MIN_DETAIL_BYTES:
             break
