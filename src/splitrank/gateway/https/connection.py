@@ -124,6 +124,7 @@ class Connection:
                 return None
             if self._unsent:
                 self._send_queued_bytes()
+                self._wait_for_next_step()
                 return None
             if self.is_awaiting_handler:
                 self._poll_events(0)  # The peer has pipelined a request, or shut down its side.
@@ -134,10 +135,11 @@ class Connection:
                 if isinstance(request, Request):
                     return request
                 self._queue_bytes(request)
-            elif not self._unsent:
-                self._wait_for_transfer(READABLE)
-                return None
-            self._send_queued_bytes()
+                self._send_queued_bytes()
+                self._wait_for_next_step()
+            else:  # A step of the handshake, or a part of a record.
+                self._send_queued_bytes()
+                self._wait_for_transfer(WRITABLE if self._unsent else READABLE)
         except BlockingIOError:
             self._poll_events(READABLE)
         except OSError:
@@ -155,6 +157,7 @@ class Connection:
                 self._context.table.leave_pool(self)
                 response.add_done_callback(partial(self._send_result, head))
             self._send_queued_bytes()
+            self._wait_for_next_step()
         except OSError:
             self.close()
 
@@ -270,7 +273,7 @@ class Connection:
         )
 
     def _send_queued_bytes(self) -> None:
-        """Then wait for the next step. A long body continues in a later round after _SLICES_PER_TURN."""
+        """A long body continues in a later round after _SLICES_PER_TURN."""
         slice_count = _SLICES_PER_TURN
         while self._unsent and slice_count:
             try:
@@ -284,7 +287,6 @@ class Connection:
             self._queue_bytes(bytes(self._take_body_slice()))
             self._context.table.leave_pool(self)
             self.last_response_time = self._context.table.coarse_time
-        self._wait_for_next_step()
 
     def _wait_for_next_step(self) -> None:
         if self._unsent:
@@ -300,7 +302,7 @@ class Connection:
         elif self._codec.has_next_request:
             self._wait_for_transfer(0)
             self.defer()
-        elif self._codec.has_partial_request:
+        elif self._codec.has_partial_request or self._is_handshaking:
             self._wait_for_transfer(READABLE)
         elif self._progress != _AUTHENTICATED:
             self._poll_events(READABLE)
