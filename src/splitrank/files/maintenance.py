@@ -278,5 +278,5 @@ class FileHolder(CopyKeeper):
                         async for _ in reader.read_parts(entry):
                             pass
                         self._damaged_names.discard(entry.name)
-                except FileUnavailableError as error:
-                    self._record_damage(entry, error)
+                except FileUnavailableError:  # Its message would say that no node has a valid copy.
+                    self._record_damage(entry, DamagedFileError("it is unreadable or fails a checksum"))
