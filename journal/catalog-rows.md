@@ -76,4 +76,6 @@ Old and new code ran 6,000 random histories of up to seven files and requests, a
 Five were errors of the new code, and are fixed: a removed variant kept its own `regions`, and a regional price brought back its old default price. Showing a product counted the stock of a variant for another region. New dates missed an unpublished variant's running sale.
 A hidden item that was sent back withdrew its regions.
 
+One more error was found by reading. A whole item with a new price that was applied again, after a late change beyond the last 16, found its own price and counted as sent back. The late price of a variant then stayed. The history now records that its prices were new.
+
 **Tests.** `tests/catalog/test_sku_variants.py` compares shuffled streams of removals and returns with a model, with 0, 2 and 16 recent changes. `test_format_migration.py` has the products of 0.4.0.

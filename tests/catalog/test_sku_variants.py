@@ -222,3 +222,16 @@ def test_removals_and_returns_of_variants_converge_in_any_order(tmp_path, monkey
                 catalog.send_request(upserts=[event])
         tile = catalog["p"].title, catalog.list_prices().get("p")
         assert tile == compute_tile(events), (seed, events, [each["source_version"] for each in deliveries])
+
+
+@pytest.mark.parametrize("recent_count", [0, 16])
+@pytest.mark.parametrize(("whole_price", "expected"), [("27", "27"), ("10", "30")], ids=["new", "sent back"])
+def test_late_price_of_a_variant_precedes_the_price_of_its_whole_item(
+    tmp_path, monkeypatch, recent_count, whole_price, expected
+):
+    monkeypatch.setattr("splitrank.catalog.source_versions.MAX_RECENT_COUNT", recent_count)
+    catalog = StoredCatalog(tmp_path)
+    catalog.import_file(FILES["plain"])
+    change_item(catalog, "p", title="P", price=whole_price, skus=["S", "M"], source_version=2)
+    change_item(catalog, "M", price="30", source_version=1)
+    assert change_item(catalog, "S", available=False, source_version=3) == expected

@@ -70,6 +70,7 @@ class ItemPatch(msgspec.Struct, frozen=True, omit_defaults=True):
     statuses: tuple[tuple[str, bool], ...] = ()
     requires_price: bool = False  # Of a variant that its shop does not sell without a price.
     is_named_by_sku: bool = False  # A request has named the only one of `variants`; see products/skus.py.
+    has_new_prices: bool = False  # In a history: its prices were not those that its item showed.
 
     @property
     def needs_format_6(self) -> bool:

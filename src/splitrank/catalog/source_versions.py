@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from splitrank.catalog.item import SALE_DATES, CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch, Upsert, VariantMode
+from splitrank.catalog.products.repetitions import drop_restated_prices
 from splitrank.catalog.rules import ChangeRules, has_description
 from splitrank.catalog.validation import check_item
 
@@ -30,7 +31,9 @@ _Path = tuple[object, ...]  # Of a field. Setting a path also sets every path th
 _VARIANTS = "variants"  # The variant's identifiers follow it, or None for all variants.
 _EFFECT = "effect"  # Starts a path that is no field, but something that only a like change repeats.
 _EMPTY_PATCH = ItemPatch("", {})
-_PATCH_OPTIONS = [name for name in ItemPatch.__struct_fields__[2:] if name != "variants"]
+_PATCH_OPTIONS = [
+    name for name in ItemPatch.__struct_fields__[2:] if name not in ("variants", "has_new_prices")
+]
 
 
 class Operation(NamedTuple):
@@ -236,7 +239,10 @@ def _shorten_recent_changes(history: History, rules: ChangeRules) -> History:
         or changes[older_count].unix_time < rules.unix_time - RECENT_SECONDS
     ):
         if base and (patch := changes[older_count].patch):
-            changes[older_count] = replace(changes[older_count], patch=_end_relabeled_sales(base, patch))
+            patch = _end_relabeled_sales(base, patch)
+            if "price" in patch.values and drop_restated_prices(base, patch) == patch:
+                patch = replace(patch, has_new_prices=True)  # Applied again, it would find its own prices.
+            changes[older_count] = replace(changes[older_count], patch=patch)
         try:
             base, older_count = (
                 _advance_base(base, changes, older_count, older_count + 1, rules),

@@ -17,7 +17,7 @@ def drop_restated_prices(item: CatalogItem, patch: ItemPatch) -> ItemPatch:
     They are those of the cheapest variant, and must not become those of the others.
     """
     names = (*DESCRIPTIVE_FIELDS, "skus", "price", "currency", *SALE_FIELDS)
-    is_request = not (patch.variants or patch.is_import or patch.needs_format_6)
+    is_request = not (patch.variants or patch.is_import or patch.needs_format_6 or patch.has_new_prices)
     if not is_request or any(getattr(item, name) and name not in patch.values for name in names):
         return patch
 
