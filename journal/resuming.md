@@ -27,6 +27,7 @@ It keeps the floors and the `catalog_id`. A duplicate's receipt names the epoch 
 |---|---|
 | An upload on a version before the epoch has a lag of 1.8 billion, so it is `counted` with no weight | The lag counts versions. No earlier fold changes, because none spanned an epoch |
 | A device in the gap keeps its `library_id`, and so its tiles and product page, whose item numbers are reused | Its response has another identifier once, and the next sync returns to the real one |
+| A device without a continuation names the revision of its details, which can be before the gap while its prices are from the gap. It kept those prices (seeds 6 and 18 of `test_convergence.py`) | Such a request counts as lost if any gap follows its revision |
 | A gateway that outlives the store has caches of a lost revision under the same `catalog_id` | Caches follow the end of the last gap too. The number of gaps was not enough, because two resumes from one old disk have the same |
 | A log group's survivor lacks batches that a version counted, or has an uncommitted batch in place of the last one. A retry would be counted again | Each version records a digest of its last batch in each log group. A shard that fails that check, or lacks a file, expires its uploads as in a recovery |
 | The control group goes back to before a resume, and a log group does not. The later epoch's batches have valid base versions, so they would be folded under the earlier epoch, whose lost receipts have those sequences | A log records the last sequence of each ended epoch, and is cut there |

@@ -1,6 +1,9 @@
 """After a resume, only a device with a lost revision loads its library again."""
 
+import dataclasses
+
 import pytest
+from msgspec.structs import replace
 
 from fixtures.catalog import IndexClient, create_item, create_items, open_catalog, start_epoch
 from splitrank.catalog.writer import CatalogWriter
@@ -53,3 +56,24 @@ async def test_device_with_a_lost_revision_loads_its_library_again(tmp_path, res
             items = each.get_items()
             assert items == expected_items and each.cache.state.library_id == library_id
             assert {"item-2", "item-3000"} <= items.keys() and items["item-1"].offer.price != "0.01"
+
+
+async def test_device_without_a_continuation_loses_the_prices_of_a_lost_revision(tmp_path):
+    async with open_catalog(tmp_path, create_items(1000)) as catalog:
+        await catalog.sync_client(client := IndexClient())
+        image, kept_revision = (
+            await catalog.store.get_range("a", "z", 10_000),
+            client.cache.state.catalog_revision,
+        )
+        await catalog.writer.apply_changes([create_item(1, price="0.01")], [])
+        await catalog.sync_client(client)
+        detail_lag = client.cache.state.catalog_revision - kept_revision
+        state = replace(client.cache.state, continuation=b"", detail_lag=detail_lag)
+        client.cache = dataclasses.replace(client.cache, state=state)
+        assert client.create_request().catalog_revision == kept_revision
+        await roll_back_store(catalog, image, tmp_path / "writer")
+        await start_epoch(catalog.store, catalog.writer, 1_800_000_000, keeps_libraries=True)
+        expected_items = await catalog.get_served_items()
+        await catalog.sync_client(client)
+        await catalog.sync_client(client)
+        assert client.get_items() == expected_items

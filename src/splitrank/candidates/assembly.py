@@ -47,7 +47,13 @@ from splitrank.compilation.buffers import (
 )
 from splitrank.compilation.crypto import compute_checksum, compute_shake
 from splitrank.compilation.fragments import find_fragment, report_miss, require_fragment
-from splitrank.compilation.integers import bisect_right, contains_integer, get_integer, read_little_endian
+from splitrank.compilation.integers import (
+    bisect_right,
+    contains_integer,
+    count_integers,
+    get_integer,
+    read_little_endian,
+)
 from splitrank.compilation.memory import SPAN, Fields, Span, define_record, view_array
 from splitrank.feed_settings.experiments import MAX_ARM_COUNT, compute_bucket
 from splitrank.protocol.messages import MAX_RESPONSE_BYTES
@@ -221,7 +227,10 @@ def _finish_body(work: Workspace, start: int) -> None:
 
 @kernel
 def _has_lost_revision(snapshot: Snapshot, request: Request) -> bool:
-    return bool(bisect_right(snapshot.lost_revisions, request.catalog_revision) % 2)
+    """Without a continuation, a device names the revision of its details, and may have any later one."""
+    index = bisect_right(snapshot.lost_revisions, request.catalog_revision)
+    may_be_later = request.library_id.length > 0 and request.continuation.length == 0
+    return bool(index % 2 == 1 or (may_be_later and index < count_integers(snapshot.lost_revisions)))
 
 
 @kernel
