@@ -22,7 +22,7 @@ export class HostFeed {
   private readonly tracker: ListTracker;
   private hostTiles: readonly ListedTile[] = [];
   private visiblePositions = "";
-  private extendedKey?: string; // Of the tile after which a row was last requested.
+  private extendedTiles?: readonly ListedTile[]; // The list for which a row was last requested.
   private state: "opening" | "open" | "closed" = "opening";
 
   constructor(
@@ -70,9 +70,9 @@ export class HostFeed {
     );
     // Each row is chosen as it approaches the screen, so that it reflects every earlier event.
     const last = listedCells.pop();
-    if (!last || last.index < tiles.length - 1 || last.key === this.extendedKey) return;
+    if (!last || last.index < tiles.length - 1 || tiles === this.extendedTiles) return;
     if (last.top + last.height > (1 + LOOKAHEAD_SCREEN_FRACTION) * viewportHeight) return;
-    this.extendedKey = last.key;
+    this.extendedTiles = tiles;
     this.appendRows(1);
   }
 

@@ -19,7 +19,11 @@
               isInForeground: isInForeground ?? isVisible, networkName: networkName,
               isMetered: AppleSystem.isMetered(path)))
         }
-        let changes = [UIApplication.willEnterForegroundNotification: true, UIApplication.didEnterBackgroundNotification: false]
+        // `applicationState` is still `.background` as the app enters the foreground, so a path's update can undo that.
+        let changes = [
+          UIApplication.willEnterForegroundNotification: true, UIApplication.didBecomeActiveNotification: true,
+          UIApplication.didEnterBackgroundNotification: false,
+        ]
         let observers = changes.map { name, isInForeground in
           NotificationCenter.default.addObserver(forName: name, object: nil, queue: .main) { _ in
             if !isInForeground { AppleSystem.delaySuspension() }
