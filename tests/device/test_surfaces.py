@@ -10,6 +10,8 @@ from fixtures.catalog_phone import CatalogPhone
 from fixtures.scripted_gateway import START_TIME, VirtualPhone
 from fixtures.seeds import list_seeds
 from splitrank.candidates.local import LocalCatalog
+from splitrank.catalog.item import Variant
+from splitrank.catalog.variants import resolve_item
 from splitrank.device import block_records
 
 
@@ -128,6 +130,33 @@ def test_surface_follows_changes_of_the_catalog():
     catalog.apply_changes([create_item(5, attributes=badge), create_item(6, attributes=badge, price="50.01")])
     phone.run_for(200)
     assert list_ids(surface.get_next_tiles(5)) == ["item-5"]
+
+
+@pytest.mark.parametrize("has_schedules", [False, True])
+def test_price_filter_follows_sales_without_a_sync(has_schedules):
+    start, end = START_TIME + 1000, START_TIME + 2000
+    sale = {"price": "100", "sale_price": "10", "sale_start": start, "sale_end": end}
+    items = [create_item(index, **sale) for index in range(200)]
+    if has_schedules:
+        variants = Variant(**sale), Variant(price="90")
+        items = [resolve_item(create_item(index, variant_rows=variants), START_TIME) for index in range(200)]
+    phone = CatalogPhone(LocalCatalog([*items, create_item(200, price="15"), create_item(201, price="70")]))
+    phone.open_feed()
+    phone.answer = lambda *_: (503, b"")
+    surfaces = [phone.device.open_surface("page", {name: 50}) for name in ("max_price", "min_price")]
+    for seconds, expected_counts in [(0, [1, 201]), (1100, [201, 1]), (1100, [1, 201])]:
+        phone.run_for(seconds)
+        phone.device.end_session()
+        phone.device.start_session()
+        assert [len(surface.get_next_tiles(300)) for surface in surfaces] == expected_counts
+
+
+@pytest.mark.parametrize("hidden_name", ["3-S", "3-M", "item-3"])
+def test_sku_of_a_hidden_product_is_ranked_last(hidden_name):
+    items = [create_item(index, skus=(f"{index}-M", f"{index}-S")) for index in range(50)]
+    device = open_offline_device(LocalCatalog(items))
+    device.hide_item(hidden_name)
+    assert device.rank_items(["3-S", "4-S", "unknown"], order_weight=100) == ["4-S", "unknown", "3-S"]
 
 
 def test_library_of_an_earlier_sdk_has_surfaces_before_its_first_sync(catalog, monkeypatch):

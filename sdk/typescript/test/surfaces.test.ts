@@ -7,7 +7,7 @@ import { SKUS } from "../src/device/library.js";
 import { computeTermCode, findTermRows, replaceTerms } from "../src/device/terms.js";
 import { type Device, type SurfaceFilter, TileList } from "../src/index.js";
 import { NO_BYTES, encodeText } from "../src/protocol/framing.js";
-import { createItems, createRange, createSlate } from "./gateway.js";
+import { createItems, createRange, createSlate, encodeLines, encodePlanes } from "./gateway.js";
 import { failNetwork, phone, runFor } from "./phone.js";
 import { createRandom } from "./random-library.js";
 import { listSeeds } from "./seeds.js";
@@ -56,6 +56,40 @@ test("a surface follows a changed item, offline and after a restart", async () =
   expect(listIds({ category: "C3" })).toEqual(
     createRange(0, 256).filter((each) => each % 10 === 3 && each !== 13),
   );
+});
+
+test.each([false, true])(
+  "a price filter follows sales without a sync, schedules: %s",
+  async (hasSchedules) => {
+    const now = Math.floor(Date.now() / 1000);
+    const [slots, start, end] = [createRange(0, 200), now + 1000, now + 2000];
+    const sale = hasSchedules
+      ? { priceSchedules: encodeLines(slots.map(() => `${start} 20.00 EUR 1.00 ${start} ${end};`)) }
+      : {
+          salePrices: encodeLines(slots.map(() => "1.00")),
+          salePeriods: encodePlanes([4, slots.map(() => start)], [4, slots.map(() => end)]),
+        };
+    const updates = [createItems(createRange(0, 256)), { ...createItems(slots), ...sale }];
+    await syncSlate(createSlate({ unixTime: now, updates }));
+    phone.answer = failNetwork;
+    const surfaces = [{ maxPrice: 5 }, { minPrice: 5 }].map((each) => phone.device.openSurface("page", each));
+    for (const [seconds, ...expectedCounts] of [
+      [0, 0, 256],
+      [1100, 200, 56],
+      [1100, 0, 256],
+    ]) {
+      await runFor(seconds);
+      phone.device.invalidateTiles();
+      expect(surfaces.map((surface) => surface.getNextTiles(300).length)).toEqual(expectedCounts);
+    }
+  },
+);
+
+test.each(["3-S", "3-M", "3"])("a SKU is ranked last after %s of its product is hidden", async (name) => {
+  const product = createItems([3], encodeText("\x003\tTee\tc3\t\t\t\trating\x1f4\x1f0-S 1M"));
+  await syncSlate(createSlate({ updates: [createItems(createRange(0, 100)), product] }));
+  phone.device.hideItem(name);
+  expect(phone.device.rankItems(["3-S", "4", "x"], { orderWeight: 100 })).toEqual(["4", "x", "3-S"]);
 });
 
 test("the library of an earlier SDK has surfaces before its first sync", async () => {

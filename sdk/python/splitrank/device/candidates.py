@@ -96,14 +96,6 @@ def _join_column(cache: Cache, name: str) -> NDArray[np.uint32]:
     )
 
 
-def _compute_price_buckets(library: Library, server_time: float) -> NDArray[np.uint8]:
-    buckets: NDArray[np.uint8] = library.columns["price_bucket"].copy()
-    slots = np.flatnonzero(library.columns["sale_price_bucket"] != 0)
-    slots = slots[library.is_on_sale(slots, server_time)]
-    buckets[slots] = library.columns["sale_price_bucket"][slots]
-    return buckets
-
-
 def _assemble_items(library: Library, price_buckets: NDArray[np.uint8]) -> ItemArray:
     items = np.empty(library.slot_count, ITEM_DTYPE)
     for name in ITEM_DTYPE.names or ():
@@ -112,7 +104,7 @@ def _assemble_items(library: Library, price_buckets: NDArray[np.uint8]) -> ItemA
 
 
 def _index_library(library: Library, server_time: float, previous: LibraryIndex | None) -> LibraryIndex:
-    index, buckets = _indexes.get(library), _compute_price_buckets(library, server_time)
+    index, buckets = _indexes.get(library), library.compute_price_buckets(server_time)
     if index is None or not np.array_equal(index.items["price_bucket"], buckets):
         items = _assemble_items(library, buckets)
         index = _indexes[library] = LibraryIndex(items, library.columns["related_slots"], index or previous)
@@ -137,9 +129,7 @@ def _list_distinct_numbers(rule: CampaignRule) -> list[int]:
 def build_candidate_set(cache: Cache, unix_time: float, previous: CandidateSet | None = None) -> CandidateSet:
     server_time, slate = unix_time + cache.state.clock_offset_seconds, cache.slate or EMPTY_SLATE
     index = _index_library(cache.library, server_time, previous.pool.library if previous else None)
-    inline_items = _assemble_items(
-        slate.inline_items, _compute_price_buckets(slate.inline_items, server_time)
-    )
+    inline_items = _assemble_items(slate.inline_items, slate.inline_items.compute_price_buckets(server_time))
     inline_items = inline_items[: slate.promoted_slot_count + np.count_nonzero(slate.slots == NO_SLOT)]
     row_count = len(index.items) + len(inline_items)
     numbers = _join_column(cache, "item_number")

@@ -25,7 +25,7 @@ from splitrank.protocol.items import (
 )
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.previews import compute_image_key
-from splitrank.protocol.price_schedules import Prices, apply_schedule
+from splitrank.protocol.price_schedules import Prices, apply_schedule, list_schedule_times
 from splitrank.protocol.sku_lists import decode_sku_codes
 from splitrank.protocol.steps import Steps, run_steps
 from splitrank.protocol.tables import DERIVED_BUCKETS, MAX_RELATED_COUNT, NO_SLOT, ItemTable, move_unused_last
@@ -105,6 +105,26 @@ class Library:
         """`slots` must have a sale price."""
         start, end = self.columns["sale_start"][slots], self.columns["sale_end"][slots]
         return np.asarray(((start == 0) | (start <= server_time)) & ((end == 0) | (server_time < end)))
+
+    def compute_price_buckets(self, server_time: float) -> NDArray[np.uint8]:
+        """They follow sales, but not price schedules."""
+        buckets: NDArray[np.uint8] = self.columns["price_bucket"].copy()
+        slots = np.flatnonzero(self.columns["sale_price_bucket"] != 0)
+        slots = slots[self.is_on_sale(slots, server_time)]
+        buckets[slots] = self.columns["sale_price_bucket"][slots]
+        return buckets
+
+    def list_scheduled_slots(self) -> list[int]:
+        blocks = self.texts["price_schedule"]
+        lengths = np.frombuffer(b"".join(block[: _TEXT_LENGTHS.size] for block in blocks), "<u2")
+        return list(np.flatnonzero(lengths).tolist())
+
+    def list_price_change_times(self) -> list[int]:
+        """Return every Unix time at which a price may change without a sync."""
+        times = np.union1d(self.columns["sale_start"], self.columns["sale_end"]).tolist()
+        for slot in self.list_scheduled_slots():
+            times += list_schedule_times(self.get_text("price_schedule", slot).decode())
+        return list(times)
 
     def get_prices(self, slot: int, server_time: float) -> Prices:
         """Return the prices at `server_time`."""

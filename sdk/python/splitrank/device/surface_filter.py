@@ -9,7 +9,7 @@ import math
 import reprlib
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -39,6 +39,16 @@ def _parse_terms(name: str, values: object, format_term: Callable[[str], str]) -
     if not (texts and all(texts)):
         raise TypeError(f"filter.{name} must be one or more non-empty strings, got {reprlib.repr(values)}")
     return set(map(format_term, texts))
+
+
+class RowMatches(NamedTuple):
+    candidates: CandidateSet
+    is_match: MaskArray
+    start_time: float = -math.inf  # No price of `candidates` changes between these server times.
+    end_time: float = math.inf
+
+    def is_current(self, candidates: CandidateSet, server_time: float) -> bool:
+        return self.candidates is candidates and self.start_time <= server_time < self.end_time
 
 
 class ItemFilter:
@@ -73,26 +83,31 @@ class ItemFilter:
         has_terms = not any(clause.isdisjoint(terms) for clause in self._clauses)
         return has_terms and (not self._has_price_range or self._match_price(tile.price))
 
-    def match_rows(self, candidates: CandidateSet, server_time: float) -> MaskArray:
-        """A code's collision or a scheduled price can make it accept a row that `match_tile` rejects."""
-        pool, cache = candidates.pool, candidates.cache
-        is_match = pool.is_listed.copy()
+    def match_rows(self, candidates: CandidateSet, server_time: float) -> RowMatches:
+        """A code's collision can make it accept a row that `match_tile` rejects."""
+        cache, is_match = candidates.cache, candidates.pool.is_listed.copy()
+        libraries = cache.library, (cache.slate or EMPTY_SLATE).inline_items
         if self._clauses:
             code_lists = [list(map(compute_term_code, clause)) for clause in self._clauses]
-            libraries = cache.library, (cache.slate or EMPTY_SLATE).inline_items
             is_match &= np.concatenate([each.match_terms(code_lists) for each in libraries])[: len(is_match)]
-        if self._has_price_range:
-            buckets = np.concatenate([pool.library.items["price_bucket"], pool.inline_items["price_bucket"]])
-            low, high = (compute_price_bucket(str(each)) for each in (self._min_price, self._max_price))
-            is_match &= (low <= buckets) & (buckets <= high)
-            for row in np.flatnonzero(is_match & ((buckets == low) | (buckets == high))).tolist():
-                library, slot = candidates.locate_row(row)
-                is_on_sale = library.columns["sale_price_bucket"][slot] and library.is_on_sale(
-                    slot, server_time
-                )
-                price = library.get_text("sale_price" if is_on_sale else "price", slot)
-                is_match[row] = self._match_price(price.decode())
-        return is_match
+        if not self._has_price_range:
+            return RowMatches(candidates, is_match)
+        buckets = np.concatenate([each.compute_price_buckets(server_time) for each in libraries])
+        low, high = (compute_price_bucket(str(each)) for each in (self._min_price, self._max_price))
+        needs_price = (buckets == low) | (buckets == high)
+        for library, first_row in zip(libraries, (0, cache.library.slot_count), strict=True):
+            needs_price[first_row:][library.list_scheduled_slots()] = True
+        is_match &= (needs_price | (low < buckets) & (buckets < high))[: len(is_match)]
+        for row in np.flatnonzero(is_match & needs_price[: len(is_match)]).tolist():
+            library, slot = candidates.locate_row(row)
+            prices = library.get_prices(slot, server_time)
+            is_match[row] = self._match_price(
+                prices.sale_price if prices.is_on_sale(server_time) else prices.price
+            )
+        times = [each for library in libraries for each in library.list_price_change_times()]
+        start_time = max((each for each in times if each <= server_time), default=-math.inf)
+        end_time = min((each for each in times if each > server_time), default=math.inf)
+        return RowMatches(candidates, is_match, start_time, end_time)
 
     def _match_price(self, price: str) -> bool:
         return bool(price) and self._min_price <= float(price) <= self._max_price

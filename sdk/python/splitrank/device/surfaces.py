@@ -25,7 +25,7 @@ from splitrank.device.candidates import CandidateSet
 from splitrank.device.feed import MAX_SELECTION_COUNT, Feed
 from splitrank.device.given_items import ParsedItem
 from splitrank.device.options import validate_count
-from splitrank.device.surface_filter import ItemFilter
+from splitrank.device.surface_filter import ItemFilter, RowMatches
 from splitrank.device.tiles import Tile
 from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.model.history import EventKind, History, create_event, find_views
@@ -119,7 +119,7 @@ class Surface:
         self._filter = item_filter
         self._session_number = -1
         self._shown = _ShownItems()
-        self._matches: tuple[CandidateSet, MaskArray] | None = None
+        self._matches: RowMatches | None = None
 
     def get_next_tiles(self, count: int) -> list[Tile]:
         """Return the best `count` tiles that this surface has not returned in this session, or all left."""
@@ -127,9 +127,10 @@ class Surface:
         with self._feed.lock_candidates() as candidates:
             if self._session_number != self._feed.session_number:
                 self._session_number, self._shown = self._feed.session_number, _ShownItems()
-            if not self._matches or self._matches[0] is not candidates:
-                self._matches = candidates, self._filter.match_rows(candidates, self._feed.get_server_time())
-            is_match, history = self._matches[1], self._feed.behaviour.history
+            server_time = self._feed.get_server_time()
+            if not (self._matches and self._matches.is_current(candidates, server_time)):
+                self._matches = self._filter.match_rows(candidates, server_time)
+            is_match, history = self._matches.is_match, self._feed.behaviour.history
 
             def list_rows(is_available: MaskArray, is_reranked: bool) -> IndexArray:
                 if is_reranked:

@@ -40,6 +40,12 @@ def encode_schedule(entries: Sequence[tuple[int, Prices]]) -> str:
     return "".join(texts)
 
 
+def list_schedule_times(schedule: str) -> list[int]:
+    """Return the time of each entry, and the start and end of its sale."""
+    entries = (entry.split(" ") for entry in schedule.split(";")[:-1])
+    return [int(each) for entry_time, *_, start, end in entries for each in (entry_time, start, end) if each]
+
+
 def apply_schedule(prices: Prices, schedule: str, unix_time: float) -> Prices:
     """Return the entry of `schedule` that has replaced `prices` by `unix_time`, or else `prices`."""
     for entry in schedule.split(";")[:-1]:

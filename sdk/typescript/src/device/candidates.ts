@@ -167,7 +167,7 @@ export function createOffer(prices: Prices, schedule: string, serverTime: number
   };
 }
 
-function applySales(priceBuckets: IntegerArray, block: Block, time: number): void {
+export function applySales(priceBuckets: IntegerArray, block: Block, time: number): void {
   const [buckets, starts, ends] = [COLUMNS.salePriceBucket, COLUMNS.saleStart, COLUMNS.saleEnd].map(
     (column) => viewColumn(block, column),
   );

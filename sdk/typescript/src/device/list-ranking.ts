@@ -4,7 +4,8 @@ import type { Feed } from "./feed.js";
 import type { ParsedItem } from "./given-items.js";
 import { hashText } from "../protocol/framing.js";
 import { type ItemColumns, SCALAR_NAMES } from "../protocol/items.js";
-import type { Pool } from "./candidates.js";
+import { decodeSkuCodes, hashSku } from "../protocol/sku-lists.js";
+import { type Pool, getDisplay } from "./candidates.js";
 
 export const DEFAULT_ORDER_WEIGHT = 0.125;
 export const MAX_ORDER_WEIGHT = 100;
@@ -46,6 +47,17 @@ function createListColumns({ columns: held }: Pool, items: ParsedItem[], rows: n
   return columns;
 }
 
+/** Return the codes of the SKUs of the hidden items that the device holds. */
+function listHiddenSkuCodes({ pool, behaviour: { hiddenItems } }: Feed): Set<number> {
+  const codes = new Set<number>();
+  for (const [hash, row] of hiddenItems.size > 0 ? findRowsByHash(pool, [...hiddenItems]) : []) {
+    if (!hiddenItems.has(hash) || hash === 0) continue; // An empty slot has the hash 0.
+    const { itemId, skuList } = getDisplay(pool, row);
+    for (const code of decodeSkuCodes(itemId, skuList)) codes.add(code);
+  }
+  return codes;
+}
+
 /** Return the indexes of `items` in their new order. */
 export function rankGivenItems(feed: Feed, items: ParsedItem[], orderWeight: number): number[] {
   const { pool, behaviour } = feed;
@@ -61,10 +73,14 @@ export function rankGivenItems(feed: Feed, items: ParsedItem[], orderWeight: num
   const scorer = feed.createScorer();
   const scores = scorer?.scoreColumns(columns);
   scorer?.release();
+  const skuCodes = rows.includes(-1) ? listHiddenSkuCodes(feed) : new Set();
   const keys = new Float64Array(items.length);
   for (let index = 0; index < keys.length; index++) {
     const score = scores ? scores[index] - orderWeight * Math.log1p(index) : 0;
-    const penalty = behaviour.hiddenItems.has(hashes[index]) ? 2 * HIDDEN_PENALTY : HIDDEN_PENALTY;
+    const isHidden =
+      behaviour.hiddenItems.has(hashes[index]) ||
+      (skuCodes.size > 0 && rows[index] < 0 && skuCodes.has(hashSku(items[index].name)));
+    const penalty = isHidden ? 2 * HIDDEN_PENALTY : HIDDEN_PENALTY;
     keys[index] = Math.round(SCORE_RESOLUTION * (penalty - score)) * INDEX_LIMIT + index;
   }
   keys.sort();

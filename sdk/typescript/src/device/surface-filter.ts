@@ -1,16 +1,20 @@
 /** The filter of a surface, and the rows that it may accept. splitrank/device/surface_filter.py specifies it. */
 
-import { type Offer, type Pool, isWithinPeriod } from "./candidates.js";
+import { type Offer, type Pool, applySales, getOffer, isWithinPeriod } from "./candidates.js";
 import { runSteps } from "./clock.js";
 import { parsePrice } from "./given-items.js";
 import {
   type Block,
   COLUMNS,
+  type IntegerArray,
   SALES,
+  SCHEDULES,
   TERMS,
   TEXT_COLUMNS,
   applyUpdates,
   createPriceParser,
+  joinColumn,
+  parseScheduleStarts,
   viewColumn,
 } from "./library.js";
 import {
@@ -28,6 +32,7 @@ import { computePriceBucket, foldCase, normalizeCategory, normalizeText } from "
 
 const MAX_TERM_COUNT = 256;
 const MAX_SORTED_COUNT = 1024; // With more matches, a scan in popularity order soon finds enough.
+const MAX_SCHEDULED_COUNT = 256; // Otherwise a hostile server could make a price filter slow, and time it.
 
 type Alternatives = string | readonly string[];
 
@@ -97,12 +102,14 @@ export class ItemFilter {
   }
 
   /**
-   * Return a filter of rows, and a copy of `pool` whose popularity order may omit other rows. A code's collision or a
-   * scheduled price can make it accept a row that `matchTile` rejects.
+   * Return a filter of rows, a copy of `pool` whose popularity order may omit other rows, and the server time at which
+   * both expire. A code's collision, or a schedule beyond MAX_SCHEDULED_COUNT, can make it differ from `matchTile`.
    */
-  matchRows(pool: Pool, serverTime: number): [RowFilter, Pool] {
+  matchRows(pool: Pool, serverTime: number): [RowFilter, Pool, number] {
     const { slotCount, columns, orders } = pool;
-    const { priceBucket, popularity } = columns;
+    const { popularity } = columns;
+    const prices = this.hasPriceRange ? computeCurrentPrices(pool, serverTime) : undefined;
+    const { buckets: priceBucket = columns.priceBucket, endTime = Infinity } = prices ?? {};
     // The blocks of an earlier SDK have no terms until the next install.
     const blocks = pool.blocks.every((block) => block[TERMS])
       ? pool.blocks
@@ -135,21 +142,59 @@ export class ItemFilter {
       const bucket = priceBucket[row];
       if (bucket < minBucket || bucket > maxBucket) return false;
       if (bucket > minBucket && bucket < maxBucket) return true;
-      return (priceStates[row] ||= this.matchPrice(readPrice(row)) ? 1 : -1) > 0;
+      return (
+        (priceStates[row] ||= this.matchPrice(prices!.scheduledPrices.get(row) ?? readPrice(row)) ? 1 : -1) >
+        0
+      );
     };
     if (hasPriceRange && !matches) {
       matches = [];
       for (let row = 0, count = 0; row < slotCount && count <= MAX_SORTED_COUNT; row++)
         if (priceBucket[row] >= minBucket && priceBucket[row] <= maxBucket) count = matches.push(row);
     }
-    if (!matches || matches.length > MAX_SORTED_COUNT) return [isMatch, pool];
+    if (!matches || matches.length > MAX_SORTED_COUNT) return [isMatch, pool, endTime];
     const keys = new Uint32Array(matches.map((slot) => ((255 - popularity[slot]) << 16) | slot));
-    return [isMatch, { ...pool, orders: { ...orders, popularity: new Uint16Array(keys.sort()) } }];
+    return [isMatch, { ...pool, orders: { ...orders, popularity: new Uint16Array(keys.sort()) } }, endTime];
   }
 
   private matchPrice(price: number): boolean {
     return price >= this.minPrice && price <= this.maxPrice;
   }
+}
+
+/** The prices at one time. The buckets of `pool` are those of its install, and omit schedules. */
+interface CurrentPrices {
+  buckets: IntegerArray;
+  scheduledPrices: Map<number, number>; // By row. NaN if there is none.
+  endTime: number; // Of the next change without a sync.
+}
+
+function computeCurrentPrices(pool: Pool, serverTime: number): CurrentPrices {
+  const buckets = joinColumn(pool.blocks, COLUMNS.priceBucket);
+  const scheduledPrices = new Map<number, number>();
+  let endTime = Infinity;
+  const addChangeTimes = (times: ArrayLike<number>) => {
+    for (let index = times.length - 1; index >= 0; index--)
+      if (times[index] > serverTime && times[index] < endTime) endTime = times[index];
+  };
+  pool.blocks.forEach((block, blockIndex) => {
+    if (block[SALES].length > 0) {
+      applySales(buckets.subarray(blockIndex * BLOCK_SIZE), block, serverTime);
+      for (const column of [COLUMNS.saleStart, COLUMNS.saleEnd]) addChangeTimes(viewColumn(block, column));
+    }
+    if (block[SCHEDULES].length === 0) return;
+    const startTimes = parseScheduleStarts(block);
+    addChangeTimes(startTimes);
+    startTimes.forEach((startTime, index) => {
+      if (!startTime || startTime > serverTime || scheduledPrices.size >= MAX_SCHEDULED_COUNT) return;
+      const row = blockIndex * BLOCK_SIZE + index;
+      const { price, priceChangeTime = 0 } = getOffer(pool, row, serverTime - pool.cache.clockOffset);
+      buckets[row] = computePriceBucket(price);
+      scheduledPrices.set(row, parseFloat(price));
+      addChangeTimes([priceChangeTime]);
+    });
+  });
+  return { buckets, scheduledPrices, endTime };
 }
 
 /** Return a function for a row's price without its schedule. */

@@ -80,7 +80,8 @@ export class Surface {
   private shownHashes = new Set<number>();
   private selector = new TileSelector();
   private matchedPool?: Pool;
-  private matches!: [RowFilter, Pool];
+  private matchTime = 0;
+  private matches!: [RowFilter, Pool, endTime: number];
 
   /** Use `Device.openSurface`. */
   constructor(
@@ -118,10 +119,10 @@ export class Surface {
     return selectTiles(feed, query, count);
   }
 
-  private updateMatches(): [RowFilter, Pool] {
+  private updateMatches(): Surface["matches"] {
     const { pool, serverTime } = this.feed;
-    if (this.matchedPool !== pool)
-      this.matches = this.filter.matchRows((this.matchedPool = pool), serverTime);
+    if (this.matchedPool !== pool || serverTime < this.matchTime || serverTime >= this.matches[2])
+      this.matches = this.filter.matchRows((this.matchedPool = pool), (this.matchTime = serverTime));
     return this.matches;
   }
 }
