@@ -41,7 +41,7 @@ def test_repricing_and_stockouts_behind_the_first_slots_resend_no_item():
     for count, values, max_bytes in [
         (120, {"price": "1.00"}, 1000),
         (3000, {"sale_price": "0.50"}, 5300),
-        (2000, {"available": False}, 1300),
+        (2000, {"available": False}, 1150),
         (2000, {"available": True}, 1000),
     ]:
         catalog.apply_changes([ItemPatch(f"item-{index}", values) for index in range(3000 - count, 3000)])

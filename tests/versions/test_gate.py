@@ -137,6 +137,7 @@ def test_equal_training_weights_are_served_equally(sequence_count):
         gate = open_gate(1, FIRST_WEIGHTS)
         for version, weights in enumerate([FIRST_WEIGHTS + first_delta, final_weights], 2):
             gate = advance_gate(gate, version, weights, (), validator, ends_round=False)
+        assert np.array_equal(gate.weights, FIRST_WEIGHTS + NEXT_ITEM_DELTA)
         gate = advance_gate(gate, 4, final_weights, (), validator, ends_round=True)
         assert np.array_equal(gate.weights, FIRST_WEIGHTS + NEXT_ITEM_DELTA)
         assert np.array_equal(finish_round(gate, final_weights, validator, 1000, 540).weights, gate.weights)

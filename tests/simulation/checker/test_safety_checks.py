@@ -244,6 +244,25 @@ def test_upload_without_an_answer_may_be_counted_once(run):
     assert list_failed_checks(run) == {"U3"}
 
 
+def test_u3_unanswered_repeat_of_a_counted_upload_explains_no_second_count(run):
+    run.records.append(replace(get_last_acknowledgment(run), origin=Origin.REPLAY, status=0, response=b""))
+    assert list_failed_checks(run) == set()
+    change_last_tally(run, +1)
+    assert list_failed_checks(run) == {"U3"}
+
+
+@pytest.mark.parametrize("repeat_count", [0, 1, 2])
+def test_unanswered_repeats_of_a_lost_upload_explain_one_count(run, repeat_count):
+    last = run.manifests.pop()
+    model, log_ends = replace(last.model, version=50), run.manifests[-1].log_ends
+    run.manifests.append(
+        replace(last, kind=VersionKind.RESTORE, epoch=50, model=model, log_ends=log_ends, tallies=())
+    )
+    repeat = replace(get_last_acknowledgment(run), origin=Origin.REPLAY, status=0, response=b"")
+    run.records += [repeat] * repeat_count
+    assert run.evaluate().details["indeterminate_upload_count"] == min(repeat_count, 1)
+
+
 def test_restore_counts_what_the_backup_holds_and_loses_later_receipts(run):
     last = run.manifests.pop()
     run.manifests.append(
