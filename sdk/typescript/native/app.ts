@@ -6,11 +6,11 @@ import type { DeviceEvent } from "../src/device/observer.js";
 import type { DeviceOptions } from "../src/device/options.js";
 import { PhotoCache } from "../src/device/photos.js";
 import type { RelatedItem } from "../src/device/product-page.js";
-import type { GivenItem, SurfaceFilter } from "../src/index.js";
+import type { GivenItem } from "../src/index.js";
 import { formatHex } from "../src/protocol/framing.js";
 import { decodeBase64 } from "../src/protocol/token-format.js";
 import { createDatagramPlatform } from "./datagrams.js";
-import { HostFeed } from "./feed.js";
+import { HostFeed, type SurfaceOptions } from "./feed.js";
 import { FilePhotoStore, FileStorage } from "./storage.js";
 import { exportTile, importTile } from "./tiles.js";
 
@@ -136,10 +136,9 @@ export class HostApp {
     return decodeBase64(preview.split(",")[1].replace(/\+/g, "-").replace(/\//g, "_"));
   }
 
-  openFeed(feedId: number, columnCount: number, surface?: { name: string; filter: SurfaceFilter }): void {
-    const source = surface ? this.device.openSurface(surface.name, surface.filter) : this.device;
+  openFeed(feedId: number, columnCount: number, surface?: SurfaceOptions): void {
     const onSplice = (splice: object) => callHost("spliceFeed", feedId, JSON.stringify(splice));
-    this.feeds.set(feedId, new HostFeed(this.sessions, columnCount, source, onSplice));
+    this.feeds.set(feedId, new HostFeed(this.sessions, columnCount, surface, onSplice));
   }
 
   /** A list's late callback may follow `closeFeed`. */

@@ -2,6 +2,7 @@
 
 import type { AppSessions } from "../src/device/app-sessions.js";
 import { checkCount } from "../src/device/options.js";
+import type { SurfaceFilter } from "../src/device/surface-filter.js";
 import { type ListedTile, TileList } from "../src/device/tile-list.js";
 import { ListTracker } from "../src/device/visibility.js";
 import { computeSplice, exportTile } from "./tiles.js";
@@ -9,6 +10,11 @@ import { computeSplice, exportTile } from "./tiles.js";
 const FIRST_ROW_COUNT = 2;
 const LOOKAHEAD_SCREEN_FRACTION = 0.25;
 const PRICE_TIMEOUT_MS = 1000;
+
+export interface SurfaceOptions {
+  name: string;
+  filter: SurfaceFilter;
+}
 
 interface Cell {
   key: string;
@@ -28,7 +34,7 @@ export class HostFeed {
   constructor(
     private readonly sessions: AppSessions,
     private readonly columnCount: number,
-    source: TileList["source"],
+    private readonly surface: SurfaceOptions | undefined,
     onSplice: (splice: object) => void,
   ) {
     checkCount("columnCount", columnCount, 1);
@@ -41,7 +47,7 @@ export class HostFeed {
         this.hostTiles = tiles;
         onSplice({ ...splice, tiles: splice.tiles.map(exportTile) });
       },
-      source,
+      this.openSource(),
     );
     sessions.addTracker(this.tracker);
     // The session would repeat tiles that precede it.
@@ -53,6 +59,7 @@ export class HostFeed {
 
   restart(): void {
     this.tracker.clear();
+    this.list.source = this.openSource(); // A surface may have no items left that it has not shown.
     this.list.clear();
     this.appendRows(FIRST_ROW_COUNT);
   }
@@ -94,6 +101,11 @@ export class HostFeed {
     this.state = "closed";
     this.setFocused(false);
     this.list.close();
+  }
+
+  private openSource(): TileList["source"] {
+    const { device } = this.sessions;
+    return this.surface ? device.openSurface(this.surface.name, this.surface.filter) : device;
   }
 
   private appendRows(rowCount: number): void {

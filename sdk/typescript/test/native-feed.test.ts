@@ -1,25 +1,39 @@
 /** The feed that the Kotlin and Swift hosts display. */
 
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import { HostFeed } from "../native/feed.js";
 import { AppSessions } from "../src/device/app-sessions.js";
+import type { SurfaceFilter } from "../src/index.js";
 import { phone, runFor } from "./phone.js";
 
 const ROW_HEIGHT = 100;
 
-test("a feed appends a row again after its last row was removed", async () => {
+async function openFeed(surface?: { name: string; filter: SurfaceFilter }) {
   const sessions = new AppSessions(phone.device, { isInBackground: () => false, isMetered: () => false });
-  const listedTiles: { key: string; itemId: string }[] = [];
-  const feed = new HostFeed(sessions, 1, phone.device, ({ start, end, tiles }: any) =>
-    listedTiles.splice(start, end - start, ...tiles),
+  const tiles: { key: string; itemId: string }[] = [];
+  const feed = new HostFeed(sessions, 1, surface, (splice: any) =>
+    tiles.splice(splice.start, splice.end - splice.start, ...splice.tiles),
   );
+  onTestFinished(() => feed.close());
   const scrollToEnd = () =>
-    feed.recordLayout([{ key: listedTiles.at(-1)!.key, top: 0, height: ROW_HEIGHT }], ROW_HEIGHT);
+    feed.recordLayout([{ key: tiles.at(-1)!.key, top: 0, height: ROW_HEIGHT }], ROW_HEIGHT);
   await runFor(5);
+  return { feed, tiles, scrollToEnd };
+}
+
+test("a feed appends a row again after its last row was removed", async () => {
+  const { feed, tiles, scrollToEnd } = await openFeed();
   scrollToEnd();
-  expect(listedTiles).toHaveLength(3);
-  feed.hideItem(listedTiles[2].itemId);
+  expect(tiles).toHaveLength(3);
+  feed.hideItem(tiles[2].itemId);
   scrollToEnd();
-  expect(listedTiles).toHaveLength(3);
-  feed.close();
+  expect(tiles).toHaveLength(3);
+});
+
+test("a surface that was scrolled to its end has tiles after a restart", async () => {
+  const { feed, tiles, scrollToEnd } = await openFeed({ name: "page", filter: { category: "c3" } });
+  for (let index = 0; index < 30; index++) scrollToEnd();
+  expect(tiles).toHaveLength(26);
+  feed.restart();
+  expect(tiles).toHaveLength(2);
 });
