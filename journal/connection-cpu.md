@@ -49,7 +49,7 @@ which is what a survivor has at 50,000 a core. That run missed its p99 around th
 **The refill.** A further datagram costs about 2 µs, so 131 KB take 230. A connection with that pack took 650, and caused another sync. The price is packets: 11,200 a second
 instead of 8,100 in that comparison, and more responses that need a repair on a lossy network. Where a packet costs 35 µs, as in a tunnel in user space, packs should win.
 `gateway.refill_block_count = 0` selects them; that was not measured there. A CDN serves packs for nothing, so `pack_url` selects them too. A worker still lists
-one pack a second out of turn, so a small fleet refills at once. The download rose from 7.59 to 7.60 KiB a minute.
+one pack a second out of turn, so a small fleet refills at once. The download rose by 0.01 KiB a minute.
 
 **The capability.** Gateways of 0.4.0 refuse an unknown field in a request, but read any varint as a Boolean. So `accepts_compact` became `protocol_level`.
 A frozen arm's digest used to include the feature space, which would have left out the devices with the largest rules.
@@ -70,6 +70,8 @@ a gradual refill is estimated from the later syncs: 14 minutes, where the pooled
 | TLS 1.3 in kernels, on `libcrypto` | Not built. Its three operations take 88 µs, so the whole would be about level with BoringSSL |
 | kTLS | This kernel lacks it. A pack's 64 KB take 11 µs to encrypt |
 | Resumption | It [saves nothing](tls.md) in TLS 1.3 |
+
+**A mistake.** Merging the stages put a connection that stopped after its ClientHello into the pool of idle ones, without the transfer timeout. No test covered that, and one now does.
 
 **Wrong guess:** that the wrappers and generators were most of the interpreter's time. Removing them gained a tenth. The remaining profile is flat, at 44 ns an instruction.
 

@@ -110,7 +110,8 @@ class Shop:
 
 
 class Gateway:
-    def __init__(self, store, directory):
+    def __init__(self, store, directory, is_busy):
+        self.is_busy = is_busy
         self.replica = CatalogReplica(store, directory)
         self.assembler = SyncAssembler(PackLister(self.replica.packs))
 
@@ -134,6 +135,10 @@ async def sync_client(rng, client, gateways, is_disturbed):
         client.cache, client.packs = dataclasses.replace(client.cache, state=state), ()
     client.max_pack_bytes = rng.choice([0, 20_000]) if draw_event(0.2) else MAX_PACK_BYTES
     request, index, assembler = client.create_request(), gateway.index, gateway.assembler
+    lacks_vectors = (
+        request.vector_block_count < request.block_count or request.feature_space != index.feature_space
+    )
+    assembler.lister.early_requests_per_second = 0 if gateway.is_busy and lacks_vectors else 1
     assembler.lister.is_overloaded = draw_event(0.25)
     inputs = request, client.claims, create_model(index.feature_space), b"", 60 * request.slate_counter
     max_bytes = rng.choice([1100, 2500, 5000]) if draw_event(0.9) else 11_000
@@ -191,7 +196,7 @@ def disturb_client(rng, client, backups):
     [*((seed, False) for seed in list_seeds(4)), *((seed, True) for seed in list_seeds(2))],
 )
 async def test_offers_are_always_current_and_the_library_converges(seed, is_busy, tmp_path, monkeypatch):
-    """A gateway that `is_busy` lists no pack out of turn, so vectors arrive in syncs."""
+    """A gateway that `is_busy` lists no pack of vectors, so they arrive in syncs."""
     rng, budget_rng = random.Random(seed), random.Random(-seed - 1)  # Only the gateway uses the second.
     monkeypatch.setattr(EncodingBudget, "is_exhausted", property(lambda _: budget_rng.random() < 0.2))
     monkeypatch.setattr("splitrank.candidates.library._OFFER_PRECISION_BITS", (rng.randrange(1, 4), 0))
@@ -205,9 +210,7 @@ async def test_offers_are_always_current_and_the_library_converges(seed, is_busy
     await shop.writer.import_items(create_items(1400 + 600 * (seed % 2)))
     await shop.import_views()
     await shop.create_backup()
-    gateways = [Gateway(shop.store, tmp_path / f"gateway-{index}") for index in range(2)]
-    for gateway in gateways if is_busy else ():
-        gateway.assembler.lister.early_requests_per_second = 0
+    gateways = [Gateway(shop.store, tmp_path / f"gateway-{index}", is_busy) for index in range(2)]
     clients = [CompactClient(region=region) for region in ("", "DE") * 8]
     for step in range(20):
         for _ in range(3):
@@ -223,7 +226,7 @@ async def test_offers_are_always_current_and_the_library_converges(seed, is_busy
                         break
     assert all(counts.values()), counts
     for client in clients:
-        for _ in range(60 if is_busy else 30):
+        for _ in range(30):
             await sync_client(rng, client, gateways, is_disturbed=False)
             if client.is_current():
                 break
