@@ -76,3 +76,14 @@ a gradual refill is estimated from the later syncs: 14 minutes, where the pooled
 **Wrong guess:** that the wrappers and generators were most of the interpreter's time. Removing them gained a tenth. The remaining profile is flat, at 44 ns an instruction.
 
 The next factor of two is in the devices that reconnect. A native iOS host that keeps one connection, or a WebSocket without cookies, would remove about two thirds of the handshakes.
+
+## After a surge
+
+One run, with a worker slowed four times and about 90% busy, had 2,700 syncs a second for 10 s. New syncs were normal again 11 s later. Meanwhile the worker did 150 to 350 handshakes
+a second instead of 80, up to half of them for probes that it refused, and reset up to 900 connections a second. Nothing was changed for it. Two ways to recognize a retry
+before its handshake were considered:
+
+| Option | Assessment |
+|---|---|
+| Remember the addresses of connections that were reset | It needs no client, but must accept and reset each retry, which by calculation takes the spare capacity after a long surge. A NAT or a proxy defeats it |
+| A second listening port, which a balancer reaches by a second name on port 443 | The kernel drops the excess. It needs a URL in the list of gateways, both SDKs, and a rule for a port that is blocked |
