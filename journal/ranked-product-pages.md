@@ -47,6 +47,7 @@ On 20,000 **test** targets with the Python SDK, where a device holds 1,715 items
 | **Pages** | 24.4% | 113% |
 
 The test targets were used three times, and the fill was added after the second missed the goal. Its gain needs identifiers that follow the catalog's order, as this shop's do.
+With its identifiers permuted at random, in the catalog and the log alike, pages have 22.1%, which is 103% of item-kNN. Without pages, it is 15.3%. That is one run of the same command.
 On `online_retail`, which did not guide the design, a device holds 92 items. Pages raise its hit rate from 6.3% to 29.7%, which is 99% of item-kNN's 30.1%.
 
 ## Limits

@@ -60,3 +60,35 @@ An independent model-run review read every change since 0.4.0 to the existing te
 | [The gate's dependence on the order of steps](bug-late-deltas-workload.md) | **Only hard.** Its entry says that votes could decide those steps. It is a known issue again, and keeps its test |
 | [Over 64 changed offers](bug-moved-item-loses-tile.md) | **Only hard.** The proof bounds a response at 10 KB, and the list has 256 bytes. It is a known issue again, with a new test |
 | [Over 500 SKUs](device-skus.md) | **Only hard.** The proof is for 4,096 SKUs of an inline item. It is a known issue, with a new test |
+
+## Second review: the store's files, the compiled transport, surfaces and the catalog's rows
+
+Another independent model-run review read the later changes to the existing tests, the fixtures, the checkers, the fleet benchmark and the promises. Of the new test files, it read only a few.
+
+| Restored | What was lost | Now |
+|---|---|---|
+| `test_gate_limits.py` became a test in `test_gate.py` | It compared the weights only after a round's end. The deleted test, which passes now, compared them before | Both times |
+| An unanswered repeat may explain one counted upload if its first receipt is lost | The rule is right: a resume that loses the original saves the repeat, and the upload counts once. No test bounded it | A repeat of a counted upload explains nothing, and two repeats of a lost one explain one count |
+| The bound for 2,000 stockouts rose from 1,000 to 1,300 bytes | They take 1,065 with the list of withdrawals | 1,150 |
+
+| As strict | Reason |
+|---|---|
+| The bounds for sales rose to 5,300 and 5,700 bytes | They take 5,190 and 5,605, with one more bit for each item. Resending the items would take several times that |
+| `test_forks.py` lost its expected failure | The known issue was about versions. The new test builds the fork with real publications, and requires the lost write to be absent and version 2 to be absent or the published one. A bare key can still return, which the guarantees allow once two of three disks are bad |
+| A fold's lag counts versions | It equals the difference of numbers within an epoch. The checkers compute it in two different ways, and still recompute the weights |
+| Checkers and the hostile server use only compact slates | No gateway sends the other form, and no SDK decodes it. The independent check's clients use both protocol levels |
+| The generator's promoted items | It sends the SDKs' protocol level, and has one more condition for a right response |
+| The datagram endpoint's tests | The three tests of the queue moved to `test_datagram_queue.py`. Holding uploads, portable sockets and the selector were deleted with their tests |
+| The catalog's tests for rows | A product without variants stays stored, so they assert that it has no offer. Two expected failures pass, and a model written from the manual checks any order of delivery |
+| The convergence test allows 60 syncs | Only in its new cases with a busy gateway |
+
+| Weaker, on purpose | Effect |
+|---|---|
+| An erasure no longer waits for the aggregators' runs | 32 bits of a hash of the device remain for seconds, or until a stopped node starts. `docs/app/privacy.md` says so, and `test_index.py` checks that they go |
+| The bundle's limit rose from 75,000 to 82,000 bytes | It has 80,700 with the surfaces. A limit that follows the size only shows growth |
+| The assumption about one response covers stock too | Changes of stock count toward its 3,000 |
+| `download_bytes` weights a refill's packet headers like its payload | The figure is 0.05 KiB a minute lower. Packs were already counted so |
+| The verdict estimates a gradual refill from a device's later syncs | [Its author](connection-cpu.md) got 14 minutes, where 15.5 is likelier and the pooled rate gives 46. It is an extrapolation: no run lasts until a gradual refill ends. An estimate above 18 minutes should not count as within the bound of 20 |
+
+**The fill from the shop's numbering** is a real gain where identifiers follow the catalog's order, and none elsewhere. It was chosen on validation targets, and uses only training views.
+With REES46's identifiers [permuted](ranked-product-pages.md#result), pages have 103% of item-kNN instead of 113%, so the goal of 105% is met only with such identifiers. The manual did not mention the fill, and now does.
