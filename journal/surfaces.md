@@ -65,3 +65,17 @@ Filters by text meet the goal. Price ranges and ten tiles take up to three times
 
 The surfaces add about 4,100 bytes gzipped, ranked product pages 1,000, and [the faster scoring](event-latency.md#scores-by-upper-bounds) 650. The limit rose from 75,000 to 82,000 bytes.
 They are methods of `Device`, so a bundler cannot drop them from an app that does not call them.
+
+## Defects that an independent review found
+
+Each has a test that failed without its fix.
+
+| Defect | Fix |
+|---|---|
+| A price filter used the buckets of the last install. After a sale started or ended without a sync, it missed the items that had entered its range. With 32 that had left it, the surface was empty | The filter computes current buckets, and its matches expire at the next known change of a price |
+| `rank_items` put a SKU first although the shopper had just hidden that SKU, because the history holds its product. It did the same to a product whose SKU was hidden before it arrived | It decodes the SKUs of the hidden items, and resolves hidden SKUs. Looking up each given name would scan every block for each absent item |
+| A native feed ended for good if its last row was hidden or recalled before it reached the screen | It asks once for each state of the list, not for each last tile |
+| A pull to refresh emptied a native surface that had shown all its items | It opens the surface again |
+
+TypeScript's filter evaluates at most 256 schedules that have begun since their prices were sent, because a hostile server could time more. Beyond that, it may omit an item until the next sync,
+but shows none outside the range. That is a known issue.

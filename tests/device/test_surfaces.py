@@ -159,6 +159,13 @@ def test_sku_of_a_hidden_product_is_ranked_last(hidden_name):
     assert device.rank_items(["3-S", "4-S", "unknown"], order_weight=100) == ["4-S", "unknown", "3-S"]
 
 
+def test_product_whose_sku_was_hidden_before_it_arrived_is_ranked_last():
+    phone = CatalogPhone(LocalCatalog([create_item(index, skus=(f"{index}-S",)) for index in range(50)]))
+    phone.device.hide_item("3-S")
+    phone.open_feed()
+    assert phone.device.rank_items(["item-3", "item-4"], order_weight=100) == ["item-4", "item-3"]
+
+
 def test_library_of_an_earlier_sdk_has_surfaces_before_its_first_sync(catalog, monkeypatch):
     with monkeypatch.context() as patch:
         items_part, *other_parts = block_records.BLOCK_PARTS

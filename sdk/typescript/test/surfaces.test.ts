@@ -58,38 +58,56 @@ test("a surface follows a changed item, offline and after a restart", async () =
   );
 });
 
-test.each([false, true])(
-  "a price filter follows sales without a sync, schedules: %s",
-  async (hasSchedules) => {
-    const now = Math.floor(Date.now() / 1000);
-    const [slots, start, end] = [createRange(0, 200), now + 1000, now + 2000];
-    const sale = hasSchedules
-      ? { priceSchedules: encodeLines(slots.map(() => `${start} 20.00 EUR 1.00 ${start} ${end};`)) }
-      : {
-          salePrices: encodeLines(slots.map(() => "1.00")),
-          salePeriods: encodePlanes([4, slots.map(() => start)], [4, slots.map(() => end)]),
-        };
-    const updates = [createItems(createRange(0, 256)), { ...createItems(slots), ...sale }];
-    await syncSlate(createSlate({ unixTime: now, updates }));
-    phone.answer = failNetwork;
-    const surfaces = [{ maxPrice: 5 }, { minPrice: 5 }].map((each) => phone.device.openSurface("page", each));
-    for (const [seconds, ...expectedCounts] of [
-      [0, 0, 256],
-      [1100, 200, 56],
-      [1100, 0, 256],
-    ]) {
-      await runFor(seconds);
-      phone.device.invalidateTiles();
-      expect(surfaces.map((surface) => surface.getNextTiles(300).length)).toEqual(expectedCounts);
-    }
-  },
-);
+/** The first `saleCount` of 512 items have a sale that starts and ends while the device is offline. */
+async function checkPriceFilters(saleCount: number, hasSchedules: boolean) {
+  const now = Math.floor(Date.now() / 1000);
+  const [slots, start, end] = [createRange(0, saleCount), now + 1000, now + 2000];
+  const sale = hasSchedules
+    ? { priceSchedules: encodeLines(slots.map(() => `${start} 20.00 EUR 1.00 ${start} ${end};`)) }
+    : {
+        salePrices: encodeLines(slots.map(() => "1.00")),
+        salePeriods: encodePlanes([4, slots.map(() => start)], [4, slots.map(() => end)]),
+      };
+  const updates = [createItems(createRange(0, 512)), { ...createItems(slots), ...sale }];
+  await syncSlate(createSlate({ unixTime: now, blockCount: 2, updates }));
+  phone.answer = failNetwork;
+  const surfaces = [{ maxPrice: 5 }, { minPrice: 5 }].map((each) => phone.device.openSurface("page", each));
+  for (const [seconds, cheapCount] of [
+    [0, 0],
+    [1100, saleCount],
+    [1100, 0],
+  ]) {
+    await runFor(seconds);
+    phone.device.invalidateTiles();
+    expect(surfaces.map((surface) => surface.getNextTiles(600).length)).toEqual([
+      cheapCount,
+      512 - cheapCount,
+    ]);
+  }
+}
 
-test.each(["3-S", "3-M", "3"])("a SKU is ranked last after %s of its product is hidden", async (name) => {
+test("a price filter follows 400 sales without a sync", () => checkPriceFilters(400, false));
+
+test("a price filter follows 256 schedules without a sync", () => checkPriceFilters(256, true));
+
+// See docs/known-issues.md.
+test.fails("a price filter follows 400 schedules without a sync", () => checkPriceFilters(400, true));
+
+async function syncProductWithSkus() {
   const product = createItems([3], encodeText("\x003\tTee\tc3\t\t\t\trating\x1f4\x1f0-S 1M"));
   await syncSlate(createSlate({ updates: [createItems(createRange(0, 100)), product] }));
+}
+
+test.each(["3-S", "3-M", "3"])("a SKU is ranked last after %s of its product is hidden", async (name) => {
+  await syncProductWithSkus();
   phone.device.hideItem(name);
   expect(phone.device.rankItems(["3-S", "4", "x"], { orderWeight: 100 })).toEqual(["4", "x", "3-S"]);
+});
+
+test("a product whose SKU was hidden before it arrived is ranked last", async () => {
+  phone.device.hideItem("3-M");
+  await syncProductWithSkus();
+  expect(phone.device.rankItems(["3", "4"], { orderWeight: 100 })).toEqual(["4", "3"]);
 });
 
 test("the library of an earlier SDK has surfaces before its first sync", async () => {

@@ -43,6 +43,9 @@ def _match_hidden_items(
     ).tolist():
         if compute_item_key((display := candidates.get_display(row)).item_id) in keys:
             sku_codes.update(decode_sku_codes(display.item_id, display.sku_list))
+    for sku_code in {each.sku_code for each in hidden_items} - {0}:  # These were hidden before they arrived.
+        if len(rows := candidates.find_sku_rows(sku_code)) == 1:
+            keys.add(compute_item_key(candidates.get_display(rows.popitem()[1]).item_id))
 
     def is_hidden_sku(name: str) -> bool:
         return compute_sku_code(strip_sku_marks(name)) in sku_codes and candidates.find_row(name) is None

@@ -2,6 +2,7 @@
 
 import type { Feed } from "./feed.js";
 import type { ParsedItem } from "./given-items.js";
+import { SKUS, TEXT_COLUMNS, readText } from "./library.js";
 import { hashText } from "../protocol/framing.js";
 import { type ItemColumns, SCALAR_NAMES } from "../protocol/items.js";
 import { decodeSkuCodes, hashSku } from "../protocol/sku-lists.js";
@@ -58,9 +59,20 @@ function listHiddenSkuCodes({ pool, behaviour: { hiddenItems } }: Feed): Set<num
   return codes;
 }
 
+/** Replace the SKUs that were hidden before their items arrived, if these are among `rows`. */
+function resolveHiddenSkus(feed: Feed, rows: number[]): void {
+  const { blocks } = feed.pool;
+  for (const row of feed.behaviour.hiddenItems.size > 0 ? new Set(rows) : []) {
+    if (row < 0 || !blocks[row >> 8][SKUS]?.length) continue;
+    const { buffer, byteOffset, length } = readText(blocks, TEXT_COLUMNS.skuCodes, row);
+    if (new Uint32Array(buffer, byteOffset, length / 4).some((code) => feed.behaviour.hiddenItems.has(code)))
+      feed.resolveSkus(feed.readRow(row));
+  }
+}
+
 /** Return the indexes of `items` in their new order. */
 export function rankGivenItems(feed: Feed, items: ParsedItem[], orderWeight: number): number[] {
-  const { pool, behaviour } = feed;
+  const { pool } = feed;
   const hashes = items.map(({ name }) => hashText(name));
   const rowsByHash = findRowsByHash(pool, hashes);
   const rows = hashes.map((hash, index) => {
@@ -73,6 +85,8 @@ export function rankGivenItems(feed: Feed, items: ParsedItem[], orderWeight: num
   const scorer = feed.createScorer();
   const scores = scorer?.scoreColumns(columns);
   scorer?.release();
+  resolveHiddenSkus(feed, rows);
+  const { behaviour } = feed;
   const skuCodes = rows.includes(-1) ? listHiddenSkuCodes(feed) : new Set();
   const keys = new Float64Array(items.length);
   for (let index = 0; index < keys.length; index++) {
