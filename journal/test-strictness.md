@@ -88,7 +88,24 @@ Another independent model-run review read the later changes to the existing test
 | The bundle's limit rose from 75,000 to 82,000 bytes | It has 80,700 with the surfaces. A limit that follows the size only shows growth |
 | The assumption about one response covers stock too | Changes of stock count toward its 3,000 |
 | `download_bytes` weights a refill's packet headers like its payload | The figure is 0.05 KiB a minute lower. Packs were already counted so |
-| The verdict estimates a gradual refill from a device's later syncs | [Its author](connection-cpu.md) got 14 minutes, where 15.5 is likelier and the pooled rate gives 46. It is an extrapolation: no run lasts until a gradual refill ends. An estimate above 18 minutes should not count as within the bound of 20 |
+| The verdict estimates a gradual refill from a device's later syncs | It is an extrapolation, and somewhat optimistic. See below |
 
 **The fill from the shop's numbering** is a real gain where identifiers follow the catalog's order, and none elsewhere. It was chosen on validation targets, and uses only training views.
 With REES46's identifiers [permuted](ranked-product-pages.md#result), pages have 103% of item-kNN instead of 113%, so the goal of 105% is met only with such identifiers. The manual did not mention the fill, and now does.
+
+### The estimate of a refill
+
+No run of the fleet lasts until a gradual refill ends, so five devices of the Python SDK went through a release in virtual time, once for each row. They used the shop and sessions of `benchmarks/download_bytes.py`,
+with 200,000 items and 88 blocks, and had up to six orders. The estimate is the verdict's function on their syncs in the first 82 s. Times are minutes of scrolling.
+
+| Server and sessions | Estimate | Actual, by device | Mean |
+|---|--:|--:|--:|
+| Default, five sessions a day | 13.1 | 12.7 to 16.8 | 14.6 |
+| Default, one session a day | 13.9 | 13.5 to 21.2 | 17.9 |
+| Four blocks in a sync | 19.2 | 18.8 to 21.0 | 19.6 |
+| A nearly full worker, which sends one block | 75 | Over 60 | |
+| Overloaded | Unbounded | Over 60 | |
+| Overloaded from 90 s after the release | 13.9 | Over 60 | |
+
+So the later syncs are the right basis, and [the pooled rate](connection-cpu.md) of 46 minutes is not. The estimate omits that a session's first sync has less room, and none after a day.
+The two daily devices with the most orders missed the bound of 20. Like the earlier rule, it cannot see what happens after its interval. `test_refill_estimate.py` checks that it fails a slow or stopped refill.
