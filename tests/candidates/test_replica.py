@@ -29,7 +29,6 @@ async def test_replica_skips_the_older_head_that_precedes_a_new_epoch(tmp_path):
         assert replica.get_index(feature_space).revision > lost_revision
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mapped blob is verified only at its load")
 async def test_replica_keeps_its_prices_if_the_disk_corrupts_a_loaded_blob(tmp_path):
     """A write in place has the effect of a disk that returns other bytes for an evicted page."""
     items = [create_item(index, price="123.45") for index in range(1000)]

@@ -1,4 +1,4 @@
-"""Immutable blobs: chunks or files of the store, addressed by digest, and verified memory-mapped copies.
+"""Immutable blobs: chunks or files of the store, addressed by digest, and verified copies in memory.
 
 Each blob has a marker key, written before its content and deleted with it. A head is committed only if the
 markers of its new blobs still exist, so garbage collection can never leave a head with a missing blob.
@@ -28,6 +28,7 @@ from splitrank.catalog.blob_contents import (
     list_content_ranges,
     split_into_chunks,
 )
+from splitrank.catalog.blob_memory import BlobMemory
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_environment, get_monotonic_time, get_random, get_unix_time
 from splitrank.errors import SplitRankError
@@ -215,7 +216,7 @@ class BlobStore:
         )
 
     async def get_blob(self, reference: BlobReference) -> memoryview:
-        """Return the verified content. One process of a node downloads it, and the others map its file."""
+        """Return the verified content. One process of a node downloads it, and the others map its copy."""
         if reference.content:
             return memoryview(reference.content)
         if reference.size < _MIN_CACHED_BYTES:
@@ -338,10 +339,10 @@ class BlobStore:
         if reference.size >= self.min_file_bytes:
             with suppress(OSError):
                 paths[:0] = self._files.list_local_paths(get_file_key(reference.name))
+        memory = BlobMemory(self._cache_directory, reference.digest, reference.size, _compute_digest)
         for path in paths:
             with suppress(OSError, ValueError), path.open("rb") as file:  # It may be absent or truncated.
-                content = mmap.mmap(file.fileno(), reference.size, access=mmap.ACCESS_READ)
-                if _compute_digest(content) == reference.digest:
+                if content := memory.map_shared_copy() or memory.map_new_copy(file):
                     return content
         return None
 
