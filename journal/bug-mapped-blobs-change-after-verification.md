@@ -25,7 +25,8 @@ Four processes loaded one blob of 200 MiB in turn, three times for each design, 
 | Shared memfd | 233 MiB | 0.28 to 0.33 s | 0.15 to 0.19 s |
 
 As an unprivileged user with the systemd unit's ambient capability and `NoNewPrivileges`, the sums were 231 and 232 MiB.
+An idle SQLite node with 1M items and two workers, 15 s after it was ready, had a PSS of 574, 575 and 572 MiB before, and 578, 578 and 575 MiB after. Three of its processes shared one memfd of 113 MiB.
 
 Costs: The blobs' memory is no longer reclaimable without swap. The file's page cache is a second copy, which is reclaimable, but a cgroup's usage includes it.
 Each mapping takes two descriptors instead of one. Swap is trusted, as it is for the heap.
-Not measured: a whole node with 1M items, and a container.
+Not measured: a node under load or during an import, and a container.
