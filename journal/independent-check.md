@@ -9,6 +9,7 @@ python -m benchmarks.independent_check      # 1, 3 and 5 nodes, about 45 minutes
 python -m benchmarks.independent_check --nodes 3 --faults overlapping --seed 4
 python -m benchmarks.independent_check --release build/release-0.2.0/source   # adds that release's SDKs
 python -m benchmarks.independent_check --release build/release-0.2.0/source --upgrade rolling   # or: backup
+python -m benchmarks.independent_check --nodes 3 5 --resume --partitions   # as root, in a private network namespace
 python -m benchmarks.independent_check.machines --help  # against separate machines
 python -m benchmarks.independent_check.hostile_server   # about 25 minutes, as root on Linux, on 8 idle cores
 ```
@@ -28,6 +29,7 @@ The seed fixes the order of the faults, not their timing. `arithmetic.py` reads 
 | Counted means present: each version's tallies, weights and optimizer state follow bit for bit; a refused upload is absent; a version holds at most 4 uploads of a device | model.md, aggregation.md | `weights` |
 | A number has one content and never disappears; `latest` never decreases; a confirmed rollback or re-encoding exists | README 2 | `versions` |
 | A response is never older than the device, and brings the model that it lacks | README 2, 3 | `responses` |
+| A new device's sync has each removal of 0.9 s ago, if a gateway then read the store | freshness.md | `freshness` |
 | Every item that a client may show has the text, regional price, sale and availability of the acknowledged catalog at its revision | catalog.md | `libraries` |
 | A block depends only on the region and the revision, whatever the client's past; finally no available item is missing | protocol.md | `convergence` |
 | Every vector that is held or ranked was made for the model's tag | README 3 | `vectors` |
@@ -63,6 +65,9 @@ Each fault begins right after an acknowledgment or the first sight of a version:
 - **Overlapping faults**: for 30 s every node fails repeatedly and independently, without waiting for recovery.
 - Backup, loss of every disk, and restore, with a second restore and two other commands suspended across it. Depending on
   the seed, the access records are lost too, or a lagging survivor runs `store recover` instead.
+- Lost, corrupt and old files on a minority, and runs on every node, under running processes and before a restart. Each copy must be repaired.
+  Files have 25 uploads, blobs of 8 KiB are files, and filed uploads are repeated ten times a second.
+- With `--resume`, a crash of all nodes of which a minority never returns. With `--partitions`, nodes and single links are cut off.
 - One process of each kind stays suspended until its supervisor replaces it.
 - SIGSTOP of a real `rollback`, `import`, `reencode` or `publish` at a random point, across two re-encodings and a publication.
 - Gateway nodes that join, drain and die. `store add-node`, `replace-node` and `remove-node`, each suspended and repeated,

@@ -14,6 +14,7 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
+from benchmarks.independent_check import files, partitions
 from benchmarks.independent_check.faults import Nemesis
 from benchmarks.independent_check.report import report_failures
 from benchmarks.independent_check.traffic import Traffic, create_settings
@@ -22,24 +23,39 @@ from splitrank.cluster.launcher import LocalCluster
 
 
 async def record_history(
-    directory, node_count, seed, fault_pattern, client_count=160, releases=(), upgrade_name=None
+    directory,
+    node_count,
+    seed,
+    fault_pattern,
+    client_count=160,
+    releases=(),
+    upgrade_name=None,
+    *,
+    has_resumes=False,
+    has_partitions=False,
 ):
     """With `upgrade_name`, the nodes start on the first of `releases`."""
     random, settings = Random(seed), create_settings(node_count, seed)
     cluster = LocalCluster.create(directory / "cluster", node_count=node_count, settings=settings)
+    for node in cluster.nodes:
+        if not upgrade_name:
+            files.configure_small_files(node)
+        if has_partitions:
+            partitions.assign_group_id(node)
     traffic = Traffic(cluster, directory, seed, releases, client_count)
-    nemesis = Nemesis(cluster, traffic.recorder, traffic.operators, directory, random, seed)
+    nemesis = Nemesis(cluster, traffic.recorder, traffic.operators, directory, random, seed, has_resumes)
     faults = [
         each
-        for each in nemesis.list_faults(has_new_epoch=upgrade_name != "backup").items()
+        for each in nemesis.list_faults(upgrade_name != "backup", has_partitions).items()
         if re.search(fault_pattern, each[0])
     ]
     faults = random.sample(faults, len(faults))
     if upgrade_name:
         upgrade = Upgrade(cluster, traffic, directory, releases[0])
         faults.insert(0, (f"{upgrade_name} upgrade", partial(upgrade.run, upgrade_name)))
-    async with cluster:
-        return await traffic.record_history(partial(nemesis.run, faults))
+    with files.lower_limits():
+        async with cluster:
+            return await traffic.record_history(partial(nemesis.run, faults))
 
 
 def main():
@@ -51,9 +67,13 @@ def main():
         "--release", type=Path, nargs="*", default=(), help="source of an earlier release's SDKs"
     )
     parser.add_argument("--upgrade", choices=("rolling", "backup"), help="start the nodes on --release too")
+    parser.add_argument("--resume", action="store_true", help="use `store resume` for the new epochs")
+    parser.add_argument("--partitions", action="store_true", help=partitions.__doc__)
     arguments = parser.parse_args()
     if arguments.upgrade and not arguments.release:
         parser.error("--upgrade requires --release")
+    if arguments.resume and (1 in arguments.nodes or arguments.upgrade == "backup"):
+        parser.error("--resume requires 3 or 5 nodes, and excludes --upgrade backup")
     logging.disable(logging.WARNING)
     failure_count, releases = 0, [each.resolve() for each in arguments.release]
     for node_count in arguments.nodes:
@@ -67,6 +87,8 @@ def main():
                 arguments.faults,
                 releases=releases,
                 upgrade_name=arguments.upgrade,
+                has_resumes=arguments.resume,
+                has_partitions=arguments.partitions,
             )
         )
         if not (failures := report_failures(history)):

@@ -2,14 +2,17 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import ssl
 import time
+from bisect import bisect
+from operator import attrgetter
 
 import aiohttp
 
 from benchmarks.independent_check import compact, wire
-from benchmarks.independent_check.history import REGIONS, Exchange, Install
+from benchmarks.independent_check.history import DAY_SECONDS, NEW_DEVICE_PREFIX, REGIONS, Exchange, Install
 from benchmarks.independent_check.transports import TIMEOUT_SECONDS, Transports
 
 _FINAL_CODES = {"ok", "stale", "expired", "conflict", "malformed", "unknown_version"}
@@ -29,6 +32,9 @@ class Recorder:
         self.receipts = {}  # By token.
         self._weights = {}  # By version and tag.
         self.highest_version = 0
+        self.fault_edge_count = (
+            0  # Of the starts and ends of faults, so it is even while all nodes are healthy.
+        )
         self.acknowledged, self.published = asyncio.Event(), asyncio.Event()
 
     @property
@@ -244,6 +250,29 @@ async def run_client(recorder, name, token, tasks, is_stopping):
             attempts.append(upload._replace(upload_id=os.urandom(16), payload=b"\xff"))
         uploads.append(upload)
         await asyncio.wait([tasks.create_task(recorder.resolve_upload(name, each)) for each in attempts])
+
+
+async def run_retrier(recorder, tasks, is_stopping):
+    """Repeat acknowledged uploads that are old enough to be filed."""
+    random, uploads = recorder.random, recorder.history.uploads
+    while not is_stopping.is_set():
+        await asyncio.sleep(0.1)
+        end_time = time.time() - random.uniform(2, DAY_SECONDS)
+        if index := bisect(uploads, end_time, key=attrgetter("end")):
+            client, _, _, upload, code, _ = uploads[random.randrange(max(index - 50, 0), index)]
+            if code == "ok" and client.startswith("client-"):
+                tasks.create_task(recorder.resolve_upload(client, upload))
+
+
+async def run_new_devices(recorder, issue_token, is_stopping):
+    """Each syncs once, so no gateway may take it for a device that has found no other gateway."""
+    async with asyncio.TaskGroup() as tasks:
+        for name in map(f"{NEW_DEVICE_PREFIX}{{}}".format, itertools.count()):
+            if is_stopping.is_set():
+                break
+            request = create_first_request(wire.decode_token(issue_token(name)))
+            tasks.create_task(recorder.send_sync(name, request))
+            await asyncio.sleep(0.25)
 
 
 async def run_version_reader(recorder, is_stopping):

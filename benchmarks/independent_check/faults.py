@@ -11,9 +11,11 @@ import signal
 import time
 from collections import defaultdict
 from functools import partial
+from itertools import product
 
 import psutil
 
+from benchmarks.independent_check import files, partitions
 from benchmarks.independent_check.history import Restore
 from benchmarks.independent_check.operators import Command
 from splitrank.admin.operator import open_operator
@@ -47,7 +49,7 @@ async def wait_for_health(cluster, recorder):
 
 
 class Nemesis:
-    def __init__(self, cluster, recorder, operators, directory, random, seed):
+    def __init__(self, cluster, recorder, operators, directory, random, seed, has_resumes=False):
         self._cluster, self._recorder, self._directory = cluster, recorder, directory
         self._history, self._random = recorder.history, random
         self._operators = operators
@@ -58,12 +60,17 @@ class Nemesis:
             {},
             {"restore a backup on new machines": partial(self._restore_backup, loses_access_records=True)},
         ][seed % 3] or {"restore a backup": self._restore_backup}
+        if has_resumes:  # They lose nothing, so a history may have several.
+            self._epoch_fault = {
+                "resume without a minority": self._resume_store,
+                "resume without a minority, and kill the survivors": partial(self._resume_store, True),
+            }
 
     @property
     def _minority_count(self):
         return (len(self._cluster.store_nodes) - 1) // 2
 
-    def list_faults(self, has_new_epoch):
+    def list_faults(self, has_new_epoch, has_partitions=False):
         faults = {
             "kill nodes": self._kill_nodes,
             "pause nodes": self._pause_nodes,
@@ -86,6 +93,11 @@ class Nemesis:
                 self._replace_disks_beside_lag, disk, ABSENCE_SECONDS + 3
             )
             faults[f"overlapping faults with {disk} disks"] = partial(self._overlap_faults, disk)
+        for damage in ("lost", "corrupt", "old") if self._minority_count else ("lost", "corrupt"):
+            faults[f"{damage} files and runs"] = partial(self._damage_files, damage)
+        if self._minority_count and has_partitions:
+            faults["cut off nodes"] = self._cut_off_nodes
+            faults["cut single links"] = self._cut_links
         if self._minority_count:
             faults["join and lose gateway nodes"] = self._change_gateway_nodes
             faults["change store nodes: replace one"] = self._replace_store_node
@@ -96,6 +108,7 @@ class Nemesis:
 
     async def run(self, faults):
         for name, run_fault in faults:
+            self._recorder.fault_edge_count += 1
             await self._copy_disks()
             # The fault follows an acknowledgment or the first sight of a version at once.
             event = self._random.choice([self._recorder.acknowledged, self._recorder.published])
@@ -117,6 +130,7 @@ class Nemesis:
                 return
             if self._history.restore != earlier_restore:
                 self._copies.clear()  # A restore or recovery requires erasing the earlier disks.
+            self._recorder.fault_edge_count += 1
             self._history.faults.append((name, start, healed, time.time()))
             print(f"  {name}: healthy {time.time() - healed:.1f} s after the fault ended", flush=True)
 
@@ -251,6 +265,78 @@ class Nemesis:
                     await node.start()
 
         await asyncio.gather(*map(disturb_node, self._cluster.store_nodes))
+
+    def _damage_directories(self, node, damage, pattern, *kinds):
+        data_directory = node.config.data_directory
+        if damage == "corrupt":
+            files.corrupt_files(files.read_contents(files.list_paths(data_directory, *kinds)), self._random)
+        else:
+            copy = self._random.choice(self._copies[node]) if damage == "old" else None
+            files.replace_directories(data_directory, pattern, copy)
+
+    async def _damage_files(self, damage):
+        """Damage a minority's files and every node's runs, first under the running processes.
+
+        Then every process must load them. Each damaged copy must be repaired, or deleted with its file.
+        """
+        nodes, kinds = self._cluster.store_nodes, ("catalog file", "segment file")
+        damaged = self._random.sample(nodes, self._minority_count)
+        for restarts_nodes in (False, True):
+            await self._kill(nodes if restarts_nodes else [])
+            for node in nodes:
+                self._damage_directories(node, damage, "index", "run")
+            for node in damaged:
+                self._damage_directories(node, damage, "store/*/files", *kinds)
+            await self._start(nodes if restarts_nodes else [])
+            await wait_for_next(self._recorder.acknowledged)
+            await asyncio.sleep(4)
+        intact = next(each for each in nodes if each not in damaged)
+        for node in damaged:
+            await files.wait_for_repair(node.config.data_directory, intact.config.data_directory, *kinds)
+
+    async def _drop_packets(self, node_pairs):
+        partitions.drop_packets(node_pairs)
+        try:
+            await asyncio.sleep(self._random.uniform(3, ABSENCE_SECONDS + 6))
+        finally:
+            partitions.end_partition()
+
+    async def _cut_off_nodes(self):
+        """First a minority with the leader, and then any nodes."""
+        leader = await self._find_leader()
+        others = [each for each in self._cluster.store_nodes if each is not leader]
+        for side in ([leader, *self._random.sample(others, self._minority_count - 1)], self._choose_nodes()):
+            pairs = list(product(side, [each for each in self._cluster.nodes if each not in side]))
+            await self._drop_packets([*pairs, *(pair[::-1] for pair in pairs)])
+
+    async def _cut_links(self):
+        pairs = [pair for pair in product(self._cluster.nodes, repeat=2) if pair[0] is not pair[1]]
+        for _ in range(2):
+            await self._drop_packets(self._random.sample(pairs, len(pairs) // 3))
+
+    async def _resume_store(self, kills_survivors=False):
+        """Every node crashes under load, and a minority never returns. The survivors' disks are intact."""
+        secret, lost_nodes = await self._create_credential(), self._choose_nodes(self._minority_count)
+        await self._operators.run_until_success("credential", "revoke", "leaked")
+        await wait_for_next(self._recorder.acknowledged)
+        await self._kill(self._cluster.store_nodes)
+        for node in lost_nodes:
+            self._cluster.nodes.remove(node)
+        await self._start(survivors := self._cluster.store_nodes)
+        arguments = ("store", "resume", "--lost", *(node.config.name for node in lost_nodes))
+        self._history.resume_count += 1
+        resumption = asyncio.create_task(self._operators.run_until_success(*arguments))
+        if kills_survivors:
+            await asyncio.sleep(self._random.uniform(5, 15))
+            await self._kill(survivors)
+            await self._start(survivors)
+        await resumption
+        await wait_for_next(self._recorder.acknowledged)
+        await self._probe_credentials(secret)
+        for node in lost_nodes:
+            arguments = self._prepare_addition("replace-node", node.config.name)
+            await self._operators.run_until_success(*arguments)
+            await self._start_added_node(arguments[-1])
 
     async def _create_credential(self):
         output = await self._operators.run_until_success(
@@ -394,6 +480,8 @@ class Nemesis:
     async def _start_added_node(self, output_directory):
         [path] = output_directory.glob("*/node.toml")
         self._cluster.nodes.insert(len(self._cluster.store_nodes), node := LocalNode(path))
+        if any(each.command_prefix for each in self._cluster.nodes):
+            partitions.assign_group_id(node)
         await node.start()
 
     async def _add_store_node(self, operator_node, *arguments):

@@ -7,6 +7,7 @@ TIME_SCALE = 7200
 DAY_SECONDS = 86400 / TIME_SCALE  # The staleness limit and the budget's window, in wall time.
 MAX_UPLOADS_PER_VERSION = 4
 REGIONS = ("", "US", "DE", "FR")
+NEW_DEVICE_PREFIX = "new-device-"
 # Every import has these items, and only probes.py changes them. The first is never out of stock.
 PROBE_ITEM_IDS = [f"probe-{index}" for index in range(9)]
 
@@ -50,9 +51,11 @@ class History:
     settings_writes: list = field(default_factory=list)
     erasures: list = field(default_factory=list)
     reinstatements: list = field(default_factory=list)  # (start, clients), after each attempted erasure.
+    file_names: dict = field(default_factory=dict)  # Those seen on one node's disk, by kind.
     faults: list = field(default_factory=list)
     suspensions: list = field(default_factory=list)  # (command, exit status) of each suspended command.
     restore: Restore | None = None
+    resume_count: int = 0  # Each starts an epoch, but may lose nothing.
     drain_time: float = 0.0  # From here on, no fault is active and nothing new is uploaded.
     final_syncs: list = field(default_factory=list)  # One for each gateway.
     stalls: list = field(default_factory=list)  # Each failure to recover.

@@ -50,7 +50,7 @@ class CatalogModel:
     def __init__(self, history):
         self._writes = {
             is_restored: sorted(self._list_writes(history, is_restored), key=itemgetter(0))
-            for is_restored in {False, bool(history.restore)}
+            for is_restored in {False, bool(history.restore or history.resume_count)}
         }
         for name in ("_get_writes", "_get_periods", "_list_boundaries", "_compare_item", "_is_available"):
             setattr(self, name, cache(getattr(self, name)))
@@ -67,7 +67,7 @@ class CatalogModel:
                 not is_confirmed and write.is_import
             ):  # Its process has exited; a request may still be queued.
                 last = min((each.revision for each in confirmed if each.start > write.end), default=last)
-            if is_restored and last < _MIN_RESTORED_REVISION:
+            if is_restored and history.restore and last < _MIN_RESTORED_REVISION:
                 if write.start > history.restore.backup_end:
                     continue
                 is_confirmed &= write.end < history.restore.backup_start
@@ -166,6 +166,13 @@ class CatalogModel:
             for item_id in set().union(*(values for *_, values in self._writes.get(is_restored, ())))
             if self._is_available((is_restored, item_id), revision, region)
         }
+
+    def removes_available_item(self, write):
+        is_restored = write.revision >= _MIN_RESTORED_REVISION
+        return any(
+            values == DEFAULT_VALUES and self._is_available((is_restored, item_id), write.revision - 1, "")
+            for item_id, values in write.values.items()
+        )
 
     def list_restocked_ids(self, item_ids, region, revision):
         """Yield those of `item_ids` that are available. One that returns from a removal is a new item."""

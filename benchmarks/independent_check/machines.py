@@ -26,6 +26,7 @@ _MIN_PRINTED_OUTAGE_SECONDS = 4
 async def _watch_outages(cluster, recorder, duration_seconds):
     """An outage lasts until an upload is acknowledged, and a version is then published."""
     end_time = time.time() + duration_seconds
+    recorder.fault_edge_count += 1
     print(f"apply faults until Unix time {end_time:.0f}", flush=True)
     try:
         while (start := time.time()) < end_time:

@@ -14,6 +14,7 @@ from benchmarks.independent_check import (
 )
 from benchmarks.independent_check.evidence import Evidence
 from benchmarks.independent_check.history import (
+    NEW_DEVICE_PREFIX,
     PROBE_ITEM_IDS,
     CatalogWrite,
     DatagramExchange,
@@ -67,6 +68,7 @@ def list_missing_events(history):
         "applied packs": any(each.response.applied_pack_count for each in history.installs),
         "compact offers": sum(bool(each.response.offers) for each in history.installs) >= 10,
         "vector overlays": any(map(_has_vectors_of_new_tag, history.installs)),
+        **{f"{kind}s": names for kind, names in history.file_names.items()},
         **{f"{name} responses": history.response_counts[name] for name in ("datagram", "WebSocket")},
     }
     for column in ("price", "is_available"):
@@ -380,6 +382,10 @@ def _list_mutations(history):
         "dropped upload",
         add_records("trainings", training._replace(upload_id=bytes(16))),
     )
+    read = [each for each in history.manifest_reads if each.request == "latest" and each.response][-1]
+    sync = _change_field(history.final_syncs[-1], "response.catalog_revision", lambda _: 1)
+    sync = sync._replace(client=NEW_DEVICE_PREFIX, start=read.start, end=math.inf)
+    yield serving_checks.check_freshness, "missed removal", add_records("syncs", sync)
     yield serving_checks.check_budget, "third upload", add_records("trainings", training, training)
     yield (
         serving_checks.check_consent,

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import csv
 import hashlib
+import json
 import os
 import re
 import signal
@@ -14,12 +15,13 @@ from pathlib import Path
 import aiohttp
 import psutil
 
-from benchmarks.independent_check import wire
+from benchmarks.independent_check import files, wire
 from benchmarks.independent_check.history import PROBE_ITEM_IDS, CatalogWrite, Erasure, SettingsWrite
 from benchmarks.independent_check.library_checks import DEFAULT_VALUES
 from benchmarks.independent_check.transports import TIMEOUT_SECONDS
 from splitrank.admin.operator import open_operator
 from splitrank.errors import SplitRankError
+from splitrank.files.client import FileStore
 
 ITEM_COUNT = 4000
 WRITER_COUNT = 2  # Each changes its own items, since concurrent requests can share a revision.
@@ -327,26 +329,29 @@ class Operators:
                         break
             yield
 
-    async def perform_action(self, name):
-        """Return the published manifest, or None if there is none."""
+    async def _import_orders(self):
+        item_ids = [f"sku-{self._random.randrange(ITEM_COUNT)}" for _ in range(1600)]
+        orders = [(f"{copy} {index // 4}", each) for copy in "ab" for index, each in enumerate(item_ids)]
         with contextlib.suppress(SplitRankError):
             async with open_operator(self._choose_node().config, timeout=1) as operator:
-                if name == "orders":
-                    item_ids = [f"sku-{self._random.randrange(ITEM_COUNT)}" for _ in range(1600)]
-                    orders = [
-                        (f"{copy} {index // 4}", each) for copy in "ab" for index, each in enumerate(item_ids)
-                    ]
-                    await operator.import_orders(orders)
-                    return None
-                if name == "publish":
-                    manifest = await operator.publish()
-                elif name == "rollback":
-                    version = await operator.get_latest_version() - self._random.randrange(10)
-                    manifest = await operator.roll_back(max(version, 1))
-                else:
-                    manifest = await operator.reencode_catalog()
-                self._history.releases.append((manifest.model.version, str(manifest.kind)))
-                return manifest
+                await operator.import_orders(orders)
+
+    async def _read_segment_files(self, operator, fault_edge_count):
+        """Return the listed files. If no fault has overlapped the erasure, return every disk's copies too."""
+        paths = [
+            path
+            for node in self._cluster.store_nodes
+            for path in files.list_paths(node.config.data_directory, "segment file")
+        ]
+        contents = await asyncio.to_thread(files.read_contents, paths)
+        if fault_edge_count % 2 or fault_edge_count != self._recorder.fault_edge_count:
+            names = {
+                entry.name
+                for store in operator.stores.groups
+                for entry in await FileStore(store).list_entries("shards/", "shards0", 10_000)
+            }
+            contents = {path: content for path, content in contents.items() if path.name in names}
+        return b"".join(set(contents.values()))
 
     async def _erase_devices(self, operator, names):
         """Search the store a little later, since a paused aggregator could write the identifiers back."""
@@ -354,9 +359,12 @@ class Operators:
         identifiers = {each.upload_id for each in uploads} | {
             wire.get_device_id(each.token) for each in uploads
         }
-        result = await operator.erase_devices(names)
+        fault_edge_count = self._recorder.fault_edge_count
+        if not (output := await Command(self._choose_node(), "device", "erase", *names, "--json").run()):
+            return
+        upload_count = json.loads(output)["upload_count"]
         await asyncio.sleep(self._random.uniform(0, 4))
-        while not (result.upload_count or await operator.get_latest_version()):
+        while not (upload_count or await operator.get_latest_version()):
             await asyncio.sleep(0.5)  # An empty store has confirmed it, so the restore performs it.
         content = b"".join(
             [
@@ -367,8 +375,9 @@ class Operators:
                 if not key.startswith("access/")  # The list of revoked devices.
             ]
         )
+        content += await self._read_segment_files(operator, fault_edge_count)
         remaining = [each.hex() for each in identifiers if each in content]
-        self._history.erasures.append(Erasure(time.time(), names, result.upload_count, remaining))
+        self._history.erasures.append(Erasure(time.time(), names, upload_count, remaining))
 
     async def run_eraser(self, client_names, is_stopping):
         """Erased clients keep retrying their uploads, and are accepted again afterwards."""
@@ -392,6 +401,10 @@ class Operators:
         while not (is_stopping.is_set() or self.have_faults_ended):
             name = self._random.choice(["publish", "rollback", "reencode", "orders", "import"])
             async with self.slots:
-                await (self.run_command if name == "import" else self.perform_action)(name)
+                if name == "orders":
+                    await self._import_orders()
+                else:  # A process, because a release stops all others, and this event loop is slow.
+                    version = max(self._recorder.highest_version - self._random.randrange(10), 1)
+                    await self.run_command(name, version)
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(is_stopping.wait(), self._random.uniform(1, 9))

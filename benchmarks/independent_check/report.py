@@ -48,9 +48,10 @@ def report_failures(history):
     print(
         f"  {len(evidence.receipts)} acknowledged uploads: {statuses[wire.COUNTED]} counted, "
         f"{statuses[wire.STALE]} stale, {statuses[wire.LOST]} lost; "
-        f"{sum(each.upload_count for each in history.erasures)} erased\n"
+        f"{sum(each.upload_count for each in history.erasures)} erased in {len(history.erasures)} erasures\n"
         f"  versions: {dict(Counter(each.kind for each in evidence.manifests.values()))}\n"
         f"  deltas on a grown model that this release folded: {converted_count}\n"
+        f"  files on one node: { {kind: len(names) for kind, names in history.file_names.items()} }\n"
         f"  restocked ranges: {restock_count}\n"
         f"  responses: {dict(history.response_counts)}; "
         f"packs: {dict(Counter(result for _, result in history.pack_downloads))}\n"

@@ -1,10 +1,13 @@
 """The promises about versions, slates and devices. Each check yields its violations."""
 
+from bisect import bisect
 from collections import Counter, defaultdict
-from itertools import pairwise
+from itertools import accumulate, pairwise
 
 from benchmarks.independent_check import wire
-from benchmarks.independent_check.history import DAY_SECONDS
+from benchmarks.independent_check.history import DAY_SECONDS, NEW_DEVICE_PREFIX
+
+_LEASE_SECONDS = 0.9  # From docs/contributor/freshness.md.
 
 
 def check_versions(evidence):
@@ -68,6 +71,29 @@ def check_responses(evidence):
             yield f"{client} got no model for version {version}"
         if response.kept_block_count > request.block_count or response.block_count > request.max_block_count:
             yield f"{client} got an impossible cursor at revision {revision}"
+
+
+def check_freshness(evidence):
+    """A sync has each removal that was confirmed a lease earlier, if any gateway then read the store."""
+    history, restore = evidence.history, evidence.history.restore
+    removals = sorted(
+        (write.end, write.revision)
+        for write in history.catalog_writes
+        if write.revision
+        and not write.is_import
+        and not (restore and restore.backup_start < write.end and write.start < restore.loss_time)
+        and evidence.catalog.removes_available_item(write)
+    )
+    revisions = [0, *accumulate((revision for _, revision in removals), max)]
+    reads = [each for each in history.manifest_reads if each.request == "latest" and each.response]
+    for client, start, end, _, _, response in evidence.syncs:
+        revision = revisions[bisect(removals, (start - _LEASE_SECONDS,))]
+        if (
+            client.startswith(NEW_DEVICE_PREFIX)
+            and response.catalog_revision < revision
+            and any(start - _LEASE_SECONDS < each.start and each.end < end for each in reads)
+        ):
+            yield f"{client} got revision {response.catalog_revision} at {start:.1f}, expected {revision}"
 
 
 def check_ranking(evidence):

@@ -15,10 +15,13 @@ from benchmarks.independent_check.clients import (
     create_first_request,
     create_next_request,
     run_client,
+    run_new_devices,
+    run_retrier,
     run_version_reader,
 )
 from benchmarks.independent_check.devices import Phone, import_sdk
 from benchmarks.independent_check.faults import ABSENCE_SECONDS, RECOVERY_TIMEOUT_SECONDS
+from benchmarks.independent_check.files import record_file_names
 from benchmarks.independent_check.history import REGIONS, TIME_SCALE, History
 from benchmarks.independent_check.library_checks import has_missing_items
 from benchmarks.independent_check.mutations import list_missing_events
@@ -156,6 +159,9 @@ class Traffic:
         yield partial(operators.run_eraser, self._client_names), False
         yield operators.run_settings_writer, True
         yield partial(run_version_reader, recorder), True
+        yield partial(run_retrier, recorder, tasks), True
+        yield partial(record_file_names, recorder.history, self._cluster), True
+        yield partial(run_new_devices, recorder, self._issue_token), False
         for name in self._client_names:
             yield partial(run_client, recorder, name, wire.decode_token(self._issue_token(name)), tasks), True
         for index, region in zip(range(len(self._client_names) // 13), cycle(REGIONS)):

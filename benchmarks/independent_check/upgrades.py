@@ -7,6 +7,7 @@ import time
 
 from benchmarks.independent_check.apps import create_environment
 from benchmarks.independent_check.faults import wait_for_health
+from benchmarks.independent_check.files import configure_small_files
 from benchmarks.independent_check.history import DAY_SECONDS, Restore
 
 
@@ -20,6 +21,7 @@ class Upgrade:
 
     async def _start_upgraded_node(self, node):
         node.environment = {}
+        configure_small_files(node)
         await node.start()
 
     async def _restart_nodes(self):
