@@ -80,7 +80,8 @@ Another independent model-run review read the later changes to the existing test
 | The generator's promoted items | It sends the SDKs' protocol level, and has one more condition for a right response |
 | The datagram endpoint's tests | The three tests of the queue moved to `test_datagram_queue.py`. Holding uploads, portable sockets and the selector were deleted with their tests |
 | The catalog's tests for rows | A product without variants stays stored, so they assert that it has no offer. Two expected failures pass, and a model written from the manual checks any order of delivery |
-| The convergence test allows 60 syncs | Only in its new cases with a busy gateway |
+| The convergence test's cases with a busy gateway | They are new, and have the same 30 syncs. Seeds beyond their default two need not hide a block |
+| The independent check runs releases and erasures as commands | It still records each published version. It now also searches the segment files for erased devices, and has more faults and a check of freshness |
 
 | Weaker, on purpose | Effect |
 |---|---|
