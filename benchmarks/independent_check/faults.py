@@ -291,8 +291,13 @@ class Nemesis:
             await wait_for_next(self._recorder.acknowledged)
             await asyncio.sleep(4)
         intact = next(each for each in nodes if each not in damaged)
-        for node in damaged:
-            await files.wait_for_repair(node.config.data_directory, intact.config.data_directory, *kinds)
+        directories = [node.config.data_directory for node in (intact, *damaged)]
+        names = files.list_differing_names(directories, *kinds)
+        async with open_operator(intact.config) as operator:
+            # A killed writer leaves an unlisted file on some of the disks, which no holder repairs.
+            while names := names & await files.read_listed_names(operator.stores):
+                await asyncio.sleep(1)
+                names &= files.list_differing_names(directories, *kinds)
 
     async def _drop_packets(self, node_pairs):
         partitions.drop_packets(node_pairs)

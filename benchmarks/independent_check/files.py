@@ -10,6 +10,9 @@ from unittest.mock import patch
 
 import tomli_w
 
+from splitrank.files.client import FileStore
+
+_MAX_LISTED_COUNT = 10_000
 _SEGMENT_FILE_BYTES = 1024  # About 25 uploads.
 _PATTERNS_BY_KIND = {
     "catalog file": "store/**/files/catalog_*",
@@ -56,12 +59,21 @@ async def record_file_names(history, cluster, is_stopping):
         await asyncio.sleep(3)
 
 
-async def wait_for_repair(data_directory, intact_data_directory, *kinds):
-    """Wait until each file that the intact disk now has is equal on the other, or is deleted."""
-    for intact_path in list_paths(intact_data_directory, *kinds):
-        paths = intact_path, data_directory / intact_path.relative_to(intact_data_directory)
-        while len({read_contents([path]).get(path) for path in paths}) > 1 and intact_path.exists():
-            await asyncio.sleep(0.5)
+async def read_listed_names(stores):
+    return {
+        entry.name
+        for store in stores.groups
+        for entry in await FileStore(store).list_entries("", "~", _MAX_LISTED_COUNT)
+    }
+
+
+def list_differing_names(data_directories, *kinds):
+    """Return the names of the files that the first directory has, and that another lacks or has changed."""
+    intact, *others = (
+        {path.name: content for path, content in read_contents(list_paths(each, *kinds)).items()}
+        for each in data_directories
+    )
+    return {name for name, content in intact.items() if any(each.get(name) != content for each in others)}
 
 
 def corrupt_files(contents, random):

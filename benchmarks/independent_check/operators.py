@@ -21,7 +21,6 @@ from benchmarks.independent_check.library_checks import DEFAULT_VALUES
 from benchmarks.independent_check.transports import TIMEOUT_SECONDS
 from splitrank.admin.operator import open_operator
 from splitrank.errors import SplitRankError
-from splitrank.files.client import FileStore
 
 ITEM_COUNT = 4000
 WRITER_COUNT = 2  # Each changes its own items, since concurrent requests can share a revision.
@@ -345,11 +344,7 @@ class Operators:
         ]
         contents = await asyncio.to_thread(files.read_contents, paths)
         if fault_edge_count % 2 or fault_edge_count != self._recorder.fault_edge_count:
-            names = {
-                entry.name
-                for store in operator.stores.groups
-                for entry in await FileStore(store).list_entries("shards/", "shards0", 10_000)
-            }
+            names = await files.read_listed_names(operator.stores)
             contents = {path: content for path, content in contents.items() if path.name in names}
         return b"".join(set(contents.values()))
 
