@@ -55,3 +55,43 @@ In virtual time, the second of the two requests got the recalled item, in either
 | `--seed 15 --faults 'gateway\|follower\|kill nodes\|pause nodes\|kill all\|kill etcd\|lost majority'`, with the compiled answers and all four fixes | 10 faults, 11,923 acknowledged uploads and 8,975 syncs. No violation, and 59 of 59 detected |
 | 37 reproductions of earlier bugs in the store, uploads and operations, ported to compact syncs and the new options | 36 pass. Two of them first timed out in their setup on overloaded cores, and passed when repeated. One cannot reach its trigger, because `store recover` refuses beside a node of 0.2.0 |
 | 900 connections for 20 s to each of two workers that ran a quarter of the time, with a recall each second | No answer lacked a recall, and port 7401 passed 16 of 16 checks. But 13 and 15% of those requests got `retry_elsewhere`, so recalls move load off an overloaded node. Datagrams were not overloaded |
+
+## Files, the resume and the compiled transport
+
+Another model that wrote none of the code extended [the independent check](independent-check.md), which had never filed an upload or a blob. Up to four clusters shared nine cores at a load average of 65 to 250.
+
+| Promise | Check |
+|---|---|
+| A filed upload is counted once, and its retry gets the first receipt, whatever happens to the runs and to a minority's files | `outcomes`, `retries` and `weights`, with ten retries of filed uploads a second |
+| A damaged copy is repaired, and no wrong byte of a catalog file is served | A comparison with an intact disk, and `libraries` |
+| `store resume` with intact survivors loses and expires nothing, and suspends the credentials | All checks, with no allowance for a loss. That libraries are kept was not checked |
+| A backup holds the files, and an erasure leaves no identifier in them | `outcomes` after a restore, and `erasures` |
+| A number has one content; a sync has each removal of 0.9 s ago; refilled vectors have the model's tag | `versions`, `freshness`, `vectors` |
+
+| Finding | Found by | Fix |
+|---|---|---|
+| **A node that returned after two re-encodings served recalled items.** The new head renewed its lease, while it answered from the index of a dropped feature space | Reading, and then three of three runs in virtual time. Pausing only the worker missed it, because its supervisor replaced it | The lease follows the served index |
+| **A mapped catalog file that its disk corrupted later gave wrong prices** | Reading, and then a write in place | Loaded blobs are in memory that no disk backs |
+| A version that accepted only the biases recorded the negative gain of the rejected features | Seed 701 | It records the accepted gain |
+| The scrubber logged one damaged copy as `no node has a valid copy`, whose remedy is a restore | The logs of seed 701 | Another message |
+| If every copy of a segment file is damaged in one page and its run is gone, backups fail and `store recover` succeeds without effect. By reading, the shard then never loads | By hand. It is beyond the assumptions | None. The manual names the restore |
+
+| Nodes | Seed and schedule | Completed faults | Acknowledged | Result |
+|--:|---|--:|--:|---|
+| 3 | 701: files, partitions, resumes | 3 | 10,261 | **Failed**: the wrong gain, and no version for 138 s |
+| 3 | 703: all | 3 | 11,395 | **Failed**: no version for 180 s |
+| 3 | 703: all | 0 | | Stopped. Traces showed the cause of both stalls: the harness's own `publish` held the lease in its slow event loop. Releases now run as commands |
+| 3 | 701, as above | 7 | 18,538 | Passed |
+| 3 | 703: all | 24 | 28,300 | **Failed**: the wait for a repair timed out. No other violation, and the copies were equal afterwards. The harness took its expected bytes from the damaged disk, and included unlisted files |
+| 3 | 703: the 12 remaining faults | 7 | 11,473 | **Failed** in the same wait, for an unlisted file of a killed writer. No other violation. It now waits for listed files only |
+| 5 | 705: files, partitions, resumes, disks, membership | 17 | 21,068 | Passed |
+| 3 | 707: a rolling upgrade from 0.4.0, a crash, a resume, corrupt files | 4 | 7,284 | Passed |
+| 3 | 703: four of the remaining faults, on 02bad4ac | 4 | 2,134 | Passed |
+
+Each passing run detected 60 of 60 planted violations. No run completed the whole schedule, and none had `store recover`, a restore on new machines or a resume from an old disk.
+**Erasures were rare**: the last four runs completed two in all, probably because the search and the reinstatement still run in the harness's event loop.
+
+By hand, three nodes with 2M uploads and 3,000 more a second kept every receipt and count through these steps: damage to a different page of each copy with all runs deleted, an erasure while a node was down,
+and a resume with that node as a survivor. Afterwards, neither their files nor a backup named an erased device.
+
+The hostile server ran with one pair, so times were not compared. All 43 cases of the Python SDK and the first 13 of the TypeScript SDK passed before the run's limit of 16 minutes.
