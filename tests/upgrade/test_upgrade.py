@@ -477,11 +477,15 @@ async def test_uploads_move_to_files_in_a_rolling_upgrade_despite_a_crash_of_eve
             await last_upgrade
             await asyncio.to_thread(run_in_parallel, Machine.wait_until_ready, machines)
             await wait_until(is_backlog_filed, timeout=90)
+            await asyncio.to_thread(machines[0].read_json, "publish", "--json")
             upload_count = load.count_uploads()
             await wait_until(lambda: load.count_uploads() > upload_count + 1000, timeout=90)
             await load.repeat_uploads(stride=101)
             load.stop()
         assert await erase_uploads(config, stores, logs[0].list_device_ids([12 * SEGMENT_SIZE - 1])) == 2
-    assert machines[0].read_json("publish", "--json")["counted_upload_count"] == load.count_uploads()
+    machines[0].read_json("publish", "--json")
+    # A run of over min_publish_interval_seconds has periodic versions too.
+    versions = machines[0].read_json("versions", "--json", "--limit", 10_000)
+    assert sum(each["counted_upload_count"] for each in versions) == load.count_uploads()
     for machine in machines:
         assert "Traceback" not in machine.log_path.read_text()
