@@ -77,5 +77,5 @@ Each has a test that failed without its fix.
 | A native feed ended for good if its last row was hidden or recalled before it reached the screen | It asks once for each state of the list, not for each last tile |
 | A pull to refresh emptied a native surface that had shown all its items | It opens the surface again |
 
-TypeScript's filter evaluates at most 256 schedules that have begun since their prices were sent, because a hostile server could time more. Beyond that, it may omit an item until the next sync,
-but shows none outside the range. That is a known issue.
+TypeScript's filter at first parsed the schedules that had begun since the last sync, and at most 256, because a hostile server could time more. Beyond that, it omitted items.
+An install now parses each changed block's schedules into a list of times and prices, whether or not a filter is open. The filter only scans that list, and has no limit.

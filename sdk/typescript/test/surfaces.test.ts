@@ -88,10 +88,7 @@ async function checkPriceFilters(saleCount: number, hasSchedules: boolean) {
 
 test("a price filter follows 400 sales without a sync", () => checkPriceFilters(400, false));
 
-test("a price filter follows 256 schedules without a sync", () => checkPriceFilters(256, true));
-
-// See docs/known-issues.md.
-test.fails("a price filter follows 400 schedules without a sync", () => checkPriceFilters(400, true));
+test("a price filter follows 400 schedules without a sync", () => checkPriceFilters(400, true));
 
 async function syncProductWithSkus() {
   const product = createItems([3], encodeText("\x003\tTee\tc3\t\t\t\trating\x1f4\x1f0-S 1M"));

@@ -18,7 +18,7 @@ import {
   viewColumn,
 } from "./library.js";
 import type { Cache } from "./cache.js";
-import { type Item, type ItemColumns, computeIdentifierCode } from "../protocol/items.js";
+import { type Item, type ItemColumns, computeIdentifierCode, computePriceBucket } from "../protocol/items.js";
 import { BLOCK_SIZE, type CampaignRule } from "../protocol/messages.js";
 import { type KeyName, type SlotOrders, createOrders } from "../model/library-index.js";
 import type { Neighbours } from "../model/retrieval.js";
@@ -72,6 +72,7 @@ export interface Pool {
   campaigns: Campaign[];
   campaignBits: Int32Array; // By row: the campaigns that have its item.
   orders: SlotOrders;
+  priceChanges: number[][]; // By block, from `listPriceChanges`.
   relatives: Map<Item, Relatives>; // A cache for retrieval.ts. Pools that differ only in offers share it.
 }
 
@@ -176,6 +177,26 @@ export function applySales(priceBuckets: IntegerArray, block: Block, time: numbe
 }
 
 /**
+ * Return four values for each change that a schedule of `block` makes: its time, row, price and price bucket. A row's
+ * changes ascend in time. If a price filter parsed the schedules itself, a hostile server could make it slow, and time it.
+ */
+function* listPriceChanges(block: Block): Steps<number[]> {
+  const changes: number[] = [];
+  const lengths = viewColumn(block, TEXT_COLUMNS.priceSchedule);
+  for (let row = 0; block[SCHEDULES].length > 0 && row < BLOCK_SIZE; row++) {
+    if (!lengths[row]) continue;
+    const schedule = decodeText(readText([block], TEXT_COLUMNS.priceSchedule, row));
+    for (let time = parseInt(schedule); time >= 0;) {
+      const { price, priceChangeTime = -1 } = createOffer(["", "", "", 0, 0], schedule, time, 0);
+      changes.push(time, row, parseFloat(price), computePriceBucket(price));
+      time = priceChangeTime;
+    }
+    yield;
+  }
+  return changes;
+}
+
+/**
  * Return a function that lists each available row of a range, unless its item is excluded or already listed.
  * A `Set` is slow in Hermes, so it holds only the numbers whose entry in a direct-mapped table is taken.
  */
@@ -241,7 +262,12 @@ export function* createPool(
   } as unknown as Pool["columns"];
   for (const name of JOINED_NAMES)
     yield void Object.assign(columns, { [name]: joinColumn(blocks, COLUMNS[name]) });
+  const priceChanges: number[][] = [];
   for (let index = 0; index < blocks.length; index++) {
+    const hasSameSchedules = previous?.blocks[index]?.[SCHEDULES] === blocks[index][SCHEDULES];
+    priceChanges.push(
+      hasSameSchedules ? previous.priceChanges[index] : yield* listPriceChanges(blocks[index]),
+    );
     if (blocks[index][SALES].length > 0)
       yield applySales(
         columns.priceBucket.subarray(index * BLOCK_SIZE),
@@ -291,6 +317,7 @@ export function* createPool(
     campaigns,
     campaignBits,
     orders,
+    priceChanges,
     relatives: hasSameKeys ? previous.relatives : new Map(),
   };
 }

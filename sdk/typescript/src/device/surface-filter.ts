@@ -1,6 +1,6 @@
 /** The filter of a surface, and the rows that it may accept. splitrank/device/surface_filter.py specifies it. */
 
-import { type Offer, type Pool, applySales, getOffer, isWithinPeriod } from "./candidates.js";
+import { type Offer, type Pool, applySales, isWithinPeriod } from "./candidates.js";
 import { runSteps } from "./clock.js";
 import { parsePrice } from "./given-items.js";
 import {
@@ -8,13 +8,11 @@ import {
   COLUMNS,
   type IntegerArray,
   SALES,
-  SCHEDULES,
   TERMS,
   TEXT_COLUMNS,
   applyUpdates,
   createPriceParser,
   joinColumn,
-  parseScheduleStarts,
   viewColumn,
 } from "./library.js";
 import {
@@ -32,7 +30,6 @@ import { computePriceBucket, foldCase, normalizeCategory, normalizeText } from "
 
 const MAX_TERM_COUNT = 256;
 const MAX_SORTED_COUNT = 1024; // With more matches, a scan in popularity order soon finds enough.
-const MAX_SCHEDULED_COUNT = 256; // Otherwise a hostile server could make a price filter slow, and time it.
 
 type Alternatives = string | readonly string[];
 
@@ -103,7 +100,7 @@ export class ItemFilter {
 
   /**
    * Return a filter of rows, a copy of `pool` whose popularity order may omit other rows, and the server time at which
-   * both expire. A code's collision, or a schedule beyond MAX_SCHEDULED_COUNT, can make it differ from `matchTile`.
+   * both expire. A code's collision can make it differ from `matchTile`.
    */
   matchRows(pool: Pool, serverTime: number): [RowFilter, Pool, number] {
     const { slotCount, columns, orders } = pool;
@@ -142,9 +139,11 @@ export class ItemFilter {
       const bucket = priceBucket[row];
       if (bucket < minBucket || bucket > maxBucket) return false;
       if (bucket > minBucket && bucket < maxBucket) return true;
+      const scheduledPrice = prices!.scheduledPrices[row];
       return (
-        (priceStates[row] ||= this.matchPrice(prices!.scheduledPrices.get(row) ?? readPrice(row)) ? 1 : -1) >
-        0
+        (priceStates[row] ||= this.matchPrice(scheduledPrice < 0 ? readPrice(row) : scheduledPrice)
+          ? 1
+          : -1) > 0
       );
     };
     if (hasPriceRange && !matches) {
@@ -165,13 +164,13 @@ export class ItemFilter {
 /** The prices at one time. The buckets of `pool` are those of its install, and omit schedules. */
 interface CurrentPrices {
   buckets: IntegerArray;
-  scheduledPrices: Map<number, number>; // By row. NaN if there is none.
+  scheduledPrices: Float64Array; // By row. -1 until its schedule begins, and NaN if that leaves no price.
   endTime: number; // Of the next change without a sync.
 }
 
 function computeCurrentPrices(pool: Pool, serverTime: number): CurrentPrices {
   const buckets = joinColumn(pool.blocks, COLUMNS.priceBucket);
-  const scheduledPrices = new Map<number, number>();
+  const scheduledPrices = new Float64Array(buckets.length).fill(-1);
   let endTime = Infinity;
   const addChangeTimes = (times: ArrayLike<number>) => {
     for (let index = times.length - 1; index >= 0; index--)
@@ -182,17 +181,15 @@ function computeCurrentPrices(pool: Pool, serverTime: number): CurrentPrices {
       applySales(buckets.subarray(blockIndex * BLOCK_SIZE), block, serverTime);
       for (const column of [COLUMNS.saleStart, COLUMNS.saleEnd]) addChangeTimes(viewColumn(block, column));
     }
-    if (block[SCHEDULES].length === 0) return;
-    const startTimes = parseScheduleStarts(block);
-    addChangeTimes(startTimes);
-    startTimes.forEach((startTime, index) => {
-      if (!startTime || startTime > serverTime || scheduledPrices.size >= MAX_SCHEDULED_COUNT) return;
-      const row = blockIndex * BLOCK_SIZE + index;
-      const { price, priceChangeTime = 0 } = getOffer(pool, row, serverTime - pool.cache.clockOffset);
-      buckets[row] = computePriceBucket(price);
-      scheduledPrices.set(row, parseFloat(price));
-      addChangeTimes([priceChangeTime]);
-    });
+    const changes = pool.priceChanges[blockIndex];
+    for (let index = 0, count = changes.length; index < count; index += 4) {
+      const time = changes[index];
+      const row = blockIndex * BLOCK_SIZE + changes[index + 1];
+      if (time <= serverTime) {
+        scheduledPrices[row] = changes[index + 2];
+        buckets[row] = changes[index + 3];
+      } else if (time < endTime) endTime = time;
+    }
   });
   return { buckets, scheduledPrices, endTime };
 }
