@@ -1,4 +1,5 @@
-"""An aggregator or publisher process that signals itself at its first commit of a matching key."""
+"""An aggregator or publisher that signals itself before its first commit of a matching key, or after its
+first successful one. It prints the result of that commit."""
 
 import os
 import signal
@@ -18,15 +19,18 @@ from splitrank.versions.publisher import run_publisher
 async def run_process(role, config_path, key_fragment, moment, signal_name):
     remaining_signals = [signal.Signals[signal_name]]
 
-    def send_signal(keywords, current_moment):
-        if remaining_signals and current_moment == moment and is_writing(keywords, key_fragment):
+    def send_signal(current_moment):
+        if is_due := bool(remaining_signals) and current_moment == moment:
             os.kill(os.getpid(), remaining_signals.pop())
+        return is_due
 
     async def intercept(name, keywords, call):
-        send_signal(keywords, "before")
+        if not is_writing(keywords, key_fragment):
+            return await call()
+        was_signalled = send_signal("before")
         result = await call()
-        send_signal(keywords, "after")
-        if is_writing(keywords, key_fragment):
+        # On a slow machine, a request can fail over to another writer, which fences this commit.
+        if was_signalled or (result and send_signal("after")):
             print("committed" if result else "fenced", flush=True)
         return result
 

@@ -19,7 +19,7 @@ import msgspec
 import pytest
 import pytest_asyncio
 
-from fixtures.cluster import run_cluster
+from fixtures.cluster import create_items, run_cluster
 from fixtures.datagram_client import DatagramSocket, create_exchange
 from fixtures.http_client import HttpConnection, WebSocketConnection
 from fixtures.waiting import wait_until
@@ -52,6 +52,7 @@ pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.slow]
 
 REPOSITORY = Path(__file__).parents[2]
 REQUEST_LIMIT = 300
+ITEMS = create_items(500)  # A response with their second block has 4,700 to 5,300 bytes.
 TEMPORARY_CODES = RefusalCode.OVERLOADED, RefusalCode.UNAVAILABLE, RefusalCode.RETRY_ELSEWHERE
 
 
@@ -125,7 +126,8 @@ class Phone:
 @pytest_asyncio.fixture(scope="module", loop_scope="module")
 async def running(tmp_path_factory):
     settings = {"gateway": {"tls_enabled": True, "device_request_limit": REQUEST_LIMIT}}
-    async with run_cluster(tmp_path_factory.mktemp("cluster"), node_count=3, settings=settings) as running:
+    directory = tmp_path_factory.mktemp("cluster")
+    async with run_cluster(directory, ITEMS, node_count=3, settings=settings) as running:
         for port in list_ports(running[0]):  # Each gateway has read the seeds.
             await Phone(*running).fetch_ticket(port)
         yield running
@@ -199,7 +201,7 @@ async def test_health_port_serves_no_device(running):
 @pytest.mark.parametrize(("listen_host", "hosts"), [("::", ["::1", "127.0.0.1"]), ("::1", ["::1"])], ids=str)
 async def test_every_transport_works_over_ipv6(tmp_path, listen_host, hosts):
     settings = {"listen_host": listen_host, "store": {"backend": "etcd"}, "gateway": {"tls_enabled": True}}
-    async with run_cluster(tmp_path, settings=settings) as running:
+    async with run_cluster(tmp_path, ITEMS, settings=settings) as running:
         [port] = list_ports(running[0])
         for host in hosts:
             phone = Phone(*running, host)

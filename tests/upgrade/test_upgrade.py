@@ -43,11 +43,13 @@ SYNC_ERRORS = {
     "0.1.0": {"python": "upgrade the app", "typescript": "404 not_found"},
     "0.2.0": {"python": "upgrade this app", "typescript": "400 malformed"},
 }
+# Without `base_port` and `hosts`, 0.1.0 and 0.2.0 would probe ports that other tests have reserved.
 CREATE_CLUSTER = """
 import json, pathlib, sys
 from splitrank.cluster.launcher import LocalCluster
 settings = {"gateway": {"worker_count": 1, "tls_enabled": True}, **json.loads(sys.argv[2])}
-LocalCluster.create(pathlib.Path(sys.argv[1]), node_count=3, settings=settings)
+directory, hosts = pathlib.Path(sys.argv[1]), ["127.0.0.1"] * 3
+LocalCluster.create(directory, node_count=3, base_port=7400, hosts=hosts, settings=settings)
 """
 
 
