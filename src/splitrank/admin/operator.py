@@ -105,13 +105,18 @@ class Operator:
         check_replacement: Callable[[int], None] | None = None,
         may_start_cluster: bool = True,
         source_version: int | None = None,
+        accepts_data_loss: bool = False,
     ) -> ChangeResult:
         """See `Importer.import_items`. With `may_start_cluster`, a first import publishes version 1."""
         source = items if isinstance(items, ImportSource) else ItemList(items)
         async with self.run_command("catalog import", source.size_text) as (stores, catalog, _):
             await require_restored_store(self.config, stores.control, may_start_cluster=may_start_cluster)
             result = await catalog.import_items(
-                source, report_progress, check_replacement=check_replacement, source_version=source_version
+                source,
+                report_progress,
+                check_replacement=check_replacement,
+                source_version=source_version,
+                accepts_data_loss=accepts_data_loss,
             )
             if source.file_layout:
                 await catalog.set_file_layout(source.file_layout)

@@ -33,6 +33,7 @@ from splitrank.config.node import NodeConfig
 from splitrank.environment import get_environment, get_monotonic_time, get_random, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.files.client import FileStore
+from splitrank.files.holders import FileLostError
 from splitrank.runtime.resources import get_core_count
 from splitrank.store.interface import (
     CorruptRecordError,
@@ -235,6 +236,15 @@ class BlobStore:
         finally:
             if lock_file:
                 lock_file.close()
+
+    async def is_blob_lost(self, reference: BlobReference) -> bool:
+        """Return whether the store lacks the blob, whatever the cache has. It may have just been replaced."""
+        try:
+            if not reference.content:
+                (await self._download_blob(reference)).close()
+        except (FileLostError, MissingBlobError):
+            return True
+        return False
 
     async def prefetch_blob(self, reference: BlobReference) -> None:
         path = self._cache_directory / f"{reference.digest}.blob"

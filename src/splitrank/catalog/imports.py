@@ -8,6 +8,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from splitrank.catalog.blobs import COMMITTED, BlobReference, delete_blob
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.differences import (
     ChangeResult,
@@ -25,7 +26,7 @@ from splitrank.catalog.import_parts import (
 from splitrank.catalog.import_sources import ImportSource, ItemList
 from splitrank.catalog.imported_files import LaterChanges, PreparedImport
 from splitrank.catalog.indexing import create_empty_index, index_dictionary
-from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.item import CatalogBusyError, CatalogError, CatalogItem
 from splitrank.catalog.journal import Journal, cancel_earlier_imports, get_import_number
 from splitrank.catalog.orders import (
     RelatedItems,
@@ -43,6 +44,7 @@ from splitrank.catalog.rebuilds import (
     forget_new_items,
     ignore_progress,
 )
+from splitrank.catalog.recalls import Recalls
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.rules import ChangeRules
 from splitrank.catalog.segments import (
@@ -101,13 +103,15 @@ class Importer:
         *,
         check_replacement: Callable[[int], None] | None = None,
         source_version: int | None = None,
+        accepts_data_loss: bool = False,
     ) -> ChangeResult:
         """Make `items` the whole catalog. Only the first import builds a feature space.
 
         `check_replacement` gets the item count of the catalog that would be replaced, and may raise. Changes
         that are committed during the import take precedence over it, and it fails if an import that began
         later finishes first. With `source_version`, `items` hold all changes up to that version, and those
-        with a higher one take precedence.
+        with a higher one take precedence. With `accepts_data_loss`, a catalog of which the store has lost a
+        blob is replaced as a whole, except for its recalls and feature spaces.
         """
         check_source_version(source_version)
         source = items if isinstance(items, ImportSource) else ItemList(items)
@@ -120,6 +124,8 @@ class Importer:
                     return await self._import_first_items(source, source_version, report_progress)
         if _is_first_import.get():
             raise CatalogError(_LATE_FIRST_IMPORT)
+        if accepts_data_loss and (lost_blobs := await self._list_lost_blobs()):
+            return await self._replace_lost_catalog(source, source_version, lost_blobs, report_progress)
         report_progress("Comparing with the live catalog", 0.0)
         await self._rebuilder.migrate()
         tables: list[SourceTable] = []
@@ -205,16 +211,75 @@ class Importer:
             histories=Histories({}, head.min_source_version, head.import_count),
         )
 
-    async def _import_first_items(
-        self, source: ImportSource, source_version: int | None, report_progress: ReportProgress
-    ) -> ChangeResult:
+    async def _compare_with_empty_catalog(
+        self, source: ImportSource, source_version: int | None, recalls: Recalls
+    ) -> tuple[ImportBase, Sequence[ComparedPart]]:
         for requires_description in (True, False):  # Some shops send identifiers alone.
-            rules = ChangeRules(requires_description=requires_description)
+            rules = ChangeRules(requires_description=requires_description, recalls=recalls)
             base = ImportBase(rules=rules, source_version=source_version)
             parts = await asyncio.to_thread(source.compare_parts, base.compare_part)
             if any(part.has_description for part in parts):
                 break
         await asyncio.to_thread(source.check_comparison)
+        return base, parts
+
+    async def _list_lost_blobs(self) -> list[BlobReference]:
+        blobs = (await self._committer.require_head())[1].list_blobs()
+        missing_blobs = {blob for blob in blobs if await self._builder.blobs.is_blob_lost(blob)}
+        return [
+            blob for blob in (await self._committer.require_head())[1].list_blobs() if blob in missing_blobs
+        ]
+
+    async def _replace_lost_catalog(
+        self,
+        source: ImportSource,
+        source_version: int | None,
+        lost_blobs: Sequence[BlobReference],
+        report_progress: ReportProgress,
+    ) -> ChangeResult:
+        """The items get unused numbers, and the new `catalog_id` makes every device refill its library."""
+        builder = self._builder
+        async with self._journal.register_import(), self._rebuilder.hold_rebuild_lease():
+            _, base_head = await self._committer.require_head()
+            empty_head = replace(base_head, item_count=0, source=(), index=(), histories=())
+            recalls = await builder.load_recalls(empty_head)
+            base, parts = await self._compare_with_empty_catalog(source, source_version, recalls)
+            view = CatalogView(
+                [await asyncio.to_thread(lambda: create_empty_index(sample_added_items(parts)))]
+            )
+            first_number = await self._committer.reserve_item_numbers(
+                sum(len(part.added_keys) for part in parts)
+            )
+            encoded = await self._encode_parts(source, parts, first_number, empty_head, view, report_progress)
+
+            async def replace_snapshots(head: CatalogHead) -> CatalogHead:
+                is_changed = (head.source, head.recalls) != (base_head.source, base_head.recalls)
+                if is_changed or await self._journal.read_entries(head):
+                    raise CatalogBusyError("the catalog was changed during this import; repeat it")
+                head = replace(
+                    raise_format(cancel_earlier_imports(head), FORMAT_VERSION),
+                    revision=head.revision + 1,
+                    withdrawal_revision=head.revision + 1,
+                    item_count=encoded.listing_change,
+                    histories=(),
+                    min_source_version=base.min_source_version,
+                    lost_revisions=(),
+                )
+                segment = index_dictionary(view.display_dictionary) | encoded.segment
+                head = await self._rebuilder.save_snapshots(head, encoded.source, segment, report_progress)
+                return await builder.bind_recalls(head, encoded.source.read_entries())
+
+            await self._rebuilder.commit_head(base_head, replace_snapshots)
+        _, head = await self._committer.require_head()
+        for blob in lost_blobs:  # Otherwise backups fail until garbage collection.
+            if blob not in head.list_blobs():
+                await delete_blob(self._store, blob.marker_key, COMMITTED)
+        return join_results(parts, head.revision)
+
+    async def _import_first_items(
+        self, source: ImportSource, source_version: int | None, report_progress: ReportProgress
+    ) -> ChangeResult:
+        base, parts = await self._compare_with_empty_catalog(source, source_version, Recalls({}))
         sample = await asyncio.to_thread(sample_added_items, parts)
         space, _ = await self._rebuilder.fit_space(sample, report_progress)
         view = CatalogView([await asyncio.to_thread(create_empty_index, sample)])

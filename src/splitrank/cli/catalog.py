@@ -199,6 +199,13 @@ def import_catalog(
     is_new_cluster: Annotated[
         bool, typer.Option("--new-cluster", help="Required for the first import, and refused for any other.")
     ] = False,
+    accept_data_loss: Annotated[
+        bool,
+        typer.Option(
+            "--accept-data-loss",
+            help="If the store has lost a file of the catalog, keep only its recalls and feature spaces.",
+        ),
+    ] = False,
     source_version: SourceVersionOption = None,
     config: ConfigOption = DEFAULT_CONFIG_PATH,
     *,
@@ -232,7 +239,11 @@ def import_catalog(
                     read_import, path, catalog_options, checks, workers, print_warning
                 )
                 result = await operator.import_catalog(
-                    source, report_progress, may_start_cluster=is_new_cluster, source_version=source_version
+                    source,
+                    report_progress,
+                    may_start_cluster=is_new_cluster,
+                    source_version=source_version,
+                    accepts_data_loss=accept_data_loss,
                 )
         return source.summary, result
 

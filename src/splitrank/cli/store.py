@@ -248,9 +248,11 @@ def recover_store(
     """Restart a waiting store from the most recent log among the nodes that answer.
 
     First make sure that the other nodes are powered off, and erase their data directories before they return.
+    It also deletes the files of uploads of which no node has a valid copy.
 
     Example: splitrank store recover --accept-data-loss
     """
+    from splitrank.admin.lost_files import discard_lost_files
     from splitrank.cluster.etcd.recovery import recover_groups
     from splitrank.config.node import load_node_config
     from splitrank.runtime.processes import get_process_age
@@ -259,9 +261,14 @@ def recover_store(
         raise SplitRankError("recovery can lose acknowledged uploads and versions; pass --accept-data-loss")
     with show_progress() as report_progress:
         report_progress("Waiting for a leader", 0)
-        accepts_writes = run_coroutine(
-            recover_groups(load_node_config(config), _RECOVERY_TIMEOUT_SECONDS, get_process_age())
+        node_config = load_node_config(config)
+        accepts_writes = node_config.store.backend == "sqlite" or run_coroutine(
+            recover_groups(node_config, _RECOVERY_TIMEOUT_SECONDS, get_process_age())
         )
+        if accepts_writes:
+            report_progress("Reading the files of uploads", 0)
+            if file_count := run_operator(config, discard_lost_files):
+                console.print(f"Files of uploads that were deleted for lack of a valid copy: {file_count}.")
     if not accepts_writes:
         return console.print(
             "Now replace every lost machine. A new epoch starts once a majority of the nodes has joined. "

@@ -154,6 +154,12 @@ async def require_recovery(store: Store, *, is_resume: bool = False) -> None:
             return
 
 
+async def delete_record_for_recovery(store: Store, key: str, value: bytes) -> bool:
+    """Like `require_recovery`, and delete `key` in the same commit. Do nothing unless it has `value`."""
+    puts = {INCARNATION_KEY: get_random().randbytes(INCARNATION_BYTES), RESTORING_KEY: _RECOVERY_REQUIRED}
+    return await store.commit(expected={key: value}, puts=puts, deleted_ranges=[(key, f"{key}\0")])
+
+
 async def is_recovery_required(store: Store) -> bool:
     return await store.get_value(RESTORING_KEY) in (_RECOVERY_REQUIRED, _RESUME_REQUIRED)
 
