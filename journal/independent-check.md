@@ -9,7 +9,7 @@ python -m benchmarks.independent_check      # 1, 3 and 5 nodes, about 45 minutes
 python -m benchmarks.independent_check --nodes 3 --faults overlapping --seed 4
 python -m benchmarks.independent_check --release build/release-0.2.0/source   # adds that release's SDKs
 python -m benchmarks.independent_check --release build/release-0.2.0/source --upgrade rolling   # or: backup
-python -m benchmarks.independent_check --nodes 3 5 --resume --partitions   # as root, in a private network namespace
+python -m benchmarks.independent_check --nodes 3 5 --resume intact --partitions   # as root, in a private network namespace
 python -m benchmarks.independent_check.machines --help  # against separate machines
 python -m benchmarks.independent_check.hostile_server   # about 25 minutes, as root on Linux, on 8 idle cores
 ```
@@ -67,7 +67,7 @@ Each fault begins right after an acknowledgment or the first sight of a version:
   the seed, the access records are lost too, or a lagging survivor runs `store recover` instead.
 - Lost, corrupt and old files on a minority, and runs on every node, under running processes and before a restart. Each copy must be repaired.
   Files have 25 uploads, blobs of 8 KiB are files, and filed uploads are repeated ten times a second.
-- With `--resume`, a crash of all nodes of which a minority never returns. With `--partitions`, nodes and single links are cut off.
+- With `--resume`, a crash of all nodes of which a minority never returns. With `--resume old`, one survivor is also rolled back while the others lag. With `--partitions`, nodes and single links are cut off.
 - One process of each kind stays suspended until its supervisor replaces it.
 - SIGSTOP of a real `rollback`, `import`, `reencode` or `publish` at a random point, across two re-encodings and a publication.
 - Gateway nodes that join, drain and die. `store add-node`, `replace-node` and `remove-node`, each suspended and repeated,

@@ -31,7 +31,7 @@ async def record_history(
     releases=(),
     upgrade_name=None,
     *,
-    has_resumes=False,
+    resumed_disks=None,
     has_partitions=False,
 ):
     """With `upgrade_name`, the nodes start on the first of `releases`."""
@@ -43,7 +43,7 @@ async def record_history(
         if has_partitions:
             partitions.assign_group_id(node)
     traffic = Traffic(cluster, directory, seed, releases, client_count)
-    nemesis = Nemesis(cluster, traffic.recorder, traffic.operators, directory, random, seed, has_resumes)
+    nemesis = Nemesis(cluster, traffic.recorder, traffic.operators, directory, random, seed, resumed_disks)
     faults = [
         each
         for each in nemesis.list_faults(upgrade_name != "backup", has_partitions).items()
@@ -67,7 +67,7 @@ def main():
         "--release", type=Path, nargs="*", default=(), help="source of an earlier release's SDKs"
     )
     parser.add_argument("--upgrade", choices=("rolling", "backup"), help="start the nodes on --release too")
-    parser.add_argument("--resume", action="store_true", help="use `store resume` for the new epochs")
+    parser.add_argument("--resume", choices=("intact", "old"), help="use `store resume` on such disks")
     parser.add_argument("--partitions", action="store_true", help=partitions.__doc__)
     arguments = parser.parse_args()
     if arguments.upgrade and not arguments.release:
@@ -87,7 +87,7 @@ def main():
                 arguments.faults,
                 releases=releases,
                 upgrade_name=arguments.upgrade,
-                has_resumes=arguments.resume,
+                resumed_disks=arguments.resume,
                 has_partitions=arguments.partitions,
             )
         )

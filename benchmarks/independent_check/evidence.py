@@ -34,8 +34,13 @@ class Evidence:
 
     @cached_property
     def attempts(self):
-        attempts = defaultdict(list)
+        """An acknowledgment that a resume has lost counts as none, because a retry may be accepted again."""
+        attempts, restore = defaultdict(list), self.history.restore
         for exchange in self.history.uploads:
+            if restore and restore.is_resume and exchange.response and restore.backup_start < exchange.end:
+                outcomes = self._outcomes_by_receipt[exchange.request.token, exchange.response[1]]
+                if exchange.start < restore.loss_time and {status for status, _ in outcomes} == {wire.LOST}:
+                    exchange = exchange._replace(code="lost", response=None)
             attempts[exchange.request].append(exchange)
         return attempts
 
@@ -48,7 +53,7 @@ class Evidence:
         }
 
     @cached_property
-    def outcomes(self):
+    def _outcomes_by_receipt(self):
         outcomes_by_receipt = defaultdict(set)
         reports = (
             (sync.client, sync.request.token, receipt, *outcome)
@@ -58,8 +63,12 @@ class Evidence:
         for _, token, receipt, status, version in chain(reports, self.history.app_outcomes):
             if status != wire.PENDING and not self.history.is_version_lost(version):
                 outcomes_by_receipt[token, receipt].add((status, version))
+        return outcomes_by_receipt
+
+    @cached_property
+    def outcomes(self):
         return {
-            upload: set().union(*(outcomes_by_receipt[upload.token, receipt] for receipt in receipts))
+            upload: set().union(*(self._outcomes_by_receipt[upload.token, each] for each in receipts))
             for upload, receipts in self.receipts.items()
         }
 

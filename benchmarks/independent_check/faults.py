@@ -49,7 +49,7 @@ async def wait_for_health(cluster, recorder):
 
 
 class Nemesis:
-    def __init__(self, cluster, recorder, operators, directory, random, seed, has_resumes=False):
+    def __init__(self, cluster, recorder, operators, directory, random, seed, resumed_disks=None):
         self._cluster, self._recorder, self._directory = cluster, recorder, directory
         self._history, self._random = recorder.history, random
         self._operators = operators
@@ -60,7 +60,9 @@ class Nemesis:
             {},
             {"restore a backup on new machines": partial(self._restore_backup, loses_access_records=True)},
         ][seed % 3] or {"restore a backup": self._restore_backup}
-        if has_resumes:  # They lose nothing, so a history may have several.
+        if resumed_disks == "old":
+            self._epoch_fault = {"resume from old disks": self._resume_from_old_disks}
+        elif resumed_disks:  # They lose nothing, so a history may have several.
             self._epoch_fault = {
                 "resume without a minority": self._resume_store,
                 "resume without a minority, and kill the survivors": partial(self._resume_store, True),
@@ -200,11 +202,14 @@ class Nemesis:
             if (copies := self._copies[node]) and self._random.random() < 0.7:
                 continue
             path = self._directory / f"{node.config.name}-copy-{min(len(copies), 1)}"
-            shutil.rmtree(path, ignore_errors=True)
-            node.send_signal(signal.SIGSTOP)
-            await _run_command("cp", "--archive", "--sparse=always", node.config.data_directory, path)
-            node.send_signal(signal.SIGCONT)
+            await self._copy_disk(node, path)
             copies[1:] = [path]
+
+    async def _copy_disk(self, node, path):
+        shutil.rmtree(path, ignore_errors=True)
+        node.send_signal(signal.SIGSTOP)
+        await _run_command("cp", "--archive", "--sparse=always", node.config.data_directory, path)
+        node.send_signal(signal.SIGCONT)
 
     async def _damage_disks(self, nodes, disk):
         for node in nodes:
@@ -338,10 +343,43 @@ class Nemesis:
         await resumption
         await wait_for_next(self._recorder.acknowledged)
         await self._probe_credentials(secret)
+        await self._replace_lost_nodes(lost_nodes)
+
+    async def _resume_from_old_disks(self):
+        """One survivor is rolled back and the others lag, so uploads, versions and a revocation are lost."""
+        secret, count = await self._create_credential(), self._minority_count
+        old, *others = self._choose_nodes(len(self._cluster.store_nodes))
+        lagging, lost_nodes, start = others[:count], others[count:], time.time()
+        await self._kill(lagging)
+        await self._copy_disk(old, path := self._directory / "survivor-copy")
+        self._copies[old], end = [path], time.time()
+        await wait_for_next(self._recorder.acknowledged)
+        await wait_for_next(self._recorder.published)
+        await Command(old, "credential", "revoke", "leaked").run()
+        await self._kill([old, *lost_nodes])
+        loss_time = time.time()
+        for node in lost_nodes:
+            self._cluster.nodes.remove(node)
+        await self._damage_disks([old], "old")
+        await self._start(self._cluster.store_nodes)
+        names = [node.config.name for node in lost_nodes]
+        await self._operators.run_until_success("store", "resume", "--lost", *names)
+        await self._record_epoch(start, end, loss_time, is_resume=True)
+        await self._probe_credentials(secret)
+        await self._replace_lost_nodes(lost_nodes)
+
+    async def _replace_lost_nodes(self, lost_nodes):
         for node in lost_nodes:
             arguments = self._prepare_addition("replace-node", node.config.name)
             await self._operators.run_until_success(*arguments)
             await self._start_added_node(arguments[-1])
+
+    async def _record_epoch(self, start, end, loss_time, is_resume=False):
+        while not ((latest := await self._recorder.read_manifest("latest")) and latest.epoch > 1):
+            await asyncio.sleep(0.5)
+        while not (first := await self._recorder.read_manifest(latest.epoch)):
+            await asyncio.sleep(0.5)
+        self._history.restore = Restore(start, end, first.parent_version, loss_time, latest.epoch, is_resume)
 
     async def _create_credential(self):
         output = await self._operators.run_until_success(
@@ -401,15 +439,8 @@ class Nemesis:
             late_command = Command(survivor, *recovery)
             await stack.enter_async_context(self._operators.suspend_command(late_command, 1))
             await self._operators.run_until_success(*recovery)
-            for node in lost_nodes:
-                arguments = self._prepare_addition("replace-node", node.config.name)
-                await self._operators.run_until_success(*arguments)
-                await self._start_added_node(arguments[-1])
-            while not ((latest := await self._recorder.read_manifest("latest")) and latest.epoch > 1):
-                await asyncio.sleep(0.5)
-            while not (first := await self._recorder.read_manifest(latest.epoch)):
-                await asyncio.sleep(0.5)
-            self._history.restore = Restore(start, end, first.parent_version, loss_time, latest.epoch)
+            await self._replace_lost_nodes(lost_nodes)
+            await self._record_epoch(start, end, loss_time)
             await wait_for_health(self._cluster, self._recorder)
             await self._kill([survivor])
             await wait_for_next(self._recorder.published)

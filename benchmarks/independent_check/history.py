@@ -20,13 +20,17 @@ Display = namedtuple(
     "Display", "client lineage is_offline version is_reranked feature_space region revision detail_lag items"
 )
 Training = namedtuple("Training", "client time upload_id base_version payload")
-Restore = namedtuple("Restore", "backup_start backup_end backup_version loss_time epoch")
+# A resume from old disks is like a restore, except that the uploads on surviving versions stay valid.
+Restore = namedtuple(
+    "Restore", "backup_start backup_end backup_version loss_time epoch is_resume", defaults=[False]
+)
 # `values` maps item identifiers to the fields that were set. `revision` is None if the result is unknown.
 CatalogWrite = namedtuple("CatalogWrite", "start end is_import revision values")
 SettingsWrite = namedtuple("SettingsWrite", "start is_confirmed frozen_version label")
 # Each of `parts` is a received datagram's size, count of parts, nonce and hash.
 DatagramExchange = namedtuple("DatagramExchange", "is_validated sent_sizes parts")
-Erasure = namedtuple("Erasure", "time clients upload_count remaining_identifiers")
+# With `is_undisturbed`, no fault overlapped it, so the search included the unlisted files of every disk.
+Erasure = namedtuple("Erasure", "time clients upload_count remaining_identifiers is_undisturbed")
 
 
 @dataclass
@@ -48,6 +52,7 @@ class History:
     discarded_upload_ids: set = field(default_factory=set)  # Unsent at a restore or a consent withdrawal.
     releases: list = field(default_factory=list)  # (version, kind) as confirmed to the operator.
     catalog_writes: list = field(default_factory=list)
+    order_import_count: int = 0
     settings_writes: list = field(default_factory=list)
     erasures: list = field(default_factory=list)
     reinstatements: list = field(default_factory=list)  # (start, clients), after each attempted erasure.

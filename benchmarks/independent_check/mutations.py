@@ -63,6 +63,7 @@ def list_missing_events(history):
         "frozen weights": any(map(_has_frozen_model, history.syncs)),
         "trainings": history.trainings,
         "rankings": history.displays,
+        "undisturbed erasures": any(each.is_undisturbed and each.upload_count for each in history.erasures),
         "outcomes in apps": history.app_outcomes,
         "candidates": any(map(_has_candidate, history.syncs)),
         "applied packs": any(each.response.applied_pack_count for each in history.installs),
@@ -319,7 +320,7 @@ def _list_mutations(history):
     yield (
         upload_checks.check_erasures,
         "remaining identifier",
-        add_records("erasures", Erasure(0, [], 1, ["00"])),
+        add_records("erasures", Erasure(0, [], 1, ["00"], True)),
     )
     yield serving_checks.check_versions, "missing version", change_manifest("response", lambda _: None)
     yield (

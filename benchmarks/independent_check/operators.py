@@ -1,4 +1,4 @@
-"""The operator's actions, through the admin API, the `Operator` class and real commands."""
+"""The operator's actions, through the admin API and real commands."""
 
 import asyncio
 import contextlib
@@ -15,12 +15,11 @@ from pathlib import Path
 import aiohttp
 import psutil
 
-from benchmarks.independent_check import files, wire
+from benchmarks.independent_check import wire
 from benchmarks.independent_check.history import PROBE_ITEM_IDS, CatalogWrite, Erasure, SettingsWrite
 from benchmarks.independent_check.library_checks import DEFAULT_VALUES
+from benchmarks.independent_check.store_search import search_store
 from benchmarks.independent_check.transports import TIMEOUT_SECONDS
-from splitrank.admin.operator import open_operator
-from splitrank.errors import SplitRankError
 
 ITEM_COUNT = 4000
 WRITER_COUNT = 2  # Each changes its own items, since concurrent requests can share a revision.
@@ -331,65 +330,37 @@ class Operators:
     async def _import_orders(self):
         item_ids = [f"sku-{self._random.randrange(ITEM_COUNT)}" for _ in range(1600)]
         orders = [(f"{copy} {index // 4}", each) for copy in "ab" for index, each in enumerate(item_ids)]
-        with contextlib.suppress(SplitRankError):
-            async with open_operator(self._choose_node().config, timeout=1) as operator:
-                await operator.import_orders(orders)
+        with (path := self._directory / f"orders-{time.time_ns()}.csv").open("w", newline="") as file:
+            csv.writer(file).writerows([("order_id", "item_id"), *orders])
+        if await Command(self._choose_node(), "catalog", "import-orders", path).run():
+            self._history.order_import_count += 1
 
-    async def _read_segment_files(self, operator, fault_edge_count):
-        """Return the listed files. If no fault has overlapped the erasure, return every disk's copies too."""
-        paths = [
-            path
-            for node in self._cluster.store_nodes
-            for path in files.list_paths(node.config.data_directory, "segment file")
-        ]
-        contents = await asyncio.to_thread(files.read_contents, paths)
-        if fault_edge_count % 2 or fault_edge_count != self._recorder.fault_edge_count:
-            names = await files.read_listed_names(operator.stores)
-            contents = {path: content for path, content in contents.items() if path.name in names}
-        return b"".join(set(contents.values()))
+    async def _erase_devices(self, names):
+        """Search the store a little later, since a paused aggregator could write the identifiers back.
 
-    async def _erase_devices(self, operator, names):
-        """Search the store a little later, since a paused aggregator could write the identifiers back."""
+        Unlisted copies of files count only if no fault has overlapped the erasure.
+        """
         uploads = {each.request for each in self._history.uploads if each.client in names and each.response}
-        identifiers = {each.upload_id for each in uploads} | {
-            wire.get_device_id(each.token) for each in uploads
-        }
+        identifiers = {each.upload_id for each in uploads}
+        identifiers |= set(map(wire.get_device_id, {each.token for each in uploads}))
         fault_edge_count = self._recorder.fault_edge_count
         if not (output := await Command(self._choose_node(), "device", "erase", *names, "--json").run()):
             return
-        upload_count = json.loads(output)["upload_count"]
         await asyncio.sleep(self._random.uniform(0, 4))
-        while not (upload_count or await operator.get_latest_version()):
-            await asyncio.sleep(0.5)  # An empty store has confirmed it, so the restore performs it.
-        content = b"".join(
-            [
-                value
-                for store in operator.stores.groups
-                async for page in store.read_snapshot()
-                for key, value in page
-                if not key.startswith("access/")  # The list of revoked devices.
-            ]
-        )
-        content += await self._read_segment_files(operator, fault_edge_count)
-        remaining = [each.hex() for each in identifiers if each in content]
-        self._history.erasures.append(Erasure(time.time(), names, upload_count, remaining))
+        if found := await search_store(self._choose_node(), self._cluster.store_nodes, identifiers):
+            is_undisturbed = fault_edge_count % 2 == 0 and fault_edge_count == self._recorder.fault_edge_count
+            remaining, upload_count = found[0] + found[1] * is_undisturbed, json.loads(output)["upload_count"]
+            self._history.erasures.append(
+                Erasure(time.time(), names, upload_count, remaining, is_undisturbed)
+            )
 
     async def run_eraser(self, client_names, is_stopping):
         """Erased clients keep retrying their uploads, and are accepted again afterwards."""
         while not is_stopping.is_set():
-            names = self._random.sample(client_names, 4)
-            with contextlib.suppress(SplitRankError):
-                async with open_operator(self._choose_node().config) as operator:
-                    await self._erase_devices(operator, names)
-            await self._reinstate_devices(names)
-
-    async def _reinstate_devices(self, names):
-        self._history.reinstatements.append((time.time(), names))
-        while True:
-            await asyncio.sleep(0.5)
-            with contextlib.suppress(SplitRankError):
-                async with open_operator(self._choose_node().config) as operator:
-                    return await operator.reinstate_devices(names)
+            await self._erase_devices(names := self._random.sample(client_names, 4))
+            self._history.reinstatements.append((time.time(), names))
+            while not await Command(self._choose_node(), "device", "reinstate", *names).run():
+                await asyncio.sleep(0.5)
 
     async def run_operator(self, is_stopping):
         """It ends with the faults, because each release restarts the round that yields a candidate."""

@@ -2,6 +2,7 @@
 
 import gc
 from collections import Counter
+from itertools import chain
 
 from benchmarks.independent_check import (
     gate_checks,
@@ -48,6 +49,7 @@ def report_failures(history):
     print(
         f"  {len(evidence.receipts)} acknowledged uploads: {statuses[wire.COUNTED]} counted, "
         f"{statuses[wire.STALE]} stale, {statuses[wire.LOST]} lost; "
+        f"{sum(each.code == 'lost' for each in chain(*evidence.attempts.values()))} lost by a resume; "
         f"{sum(each.upload_count for each in history.erasures)} erased in {len(history.erasures)} erasures\n"
         f"  versions: {dict(Counter(each.kind for each in evidence.manifests.values()))}\n"
         f"  deltas on a grown model that this release folded: {converted_count}\n"
@@ -61,7 +63,7 @@ def report_failures(history):
         f"  {len(evidence.syncs)} syncs, {len(history.installs)} library states, "
         f"{len(history.catalog_writes)} catalog writes "
         f"({sum(not each.revision for each in history.catalog_writes)} unconfirmed), "
-        f"{len(history.trainings)} trainings, "
+        f"{history.order_import_count} imports of orders, {len(history.trainings)} trainings, "
         f"{len(history.displays)} rankings ({sum(each.is_offline for each in history.displays)} offline)"
     )
     failures = []

@@ -79,7 +79,12 @@ def check_refusals(evidence):
             yield f"{name} got a conflict with nothing"
         for code in codes.keys() & {"stale", "expired"}:
             time = codes[code]
-            if history.restore and upload.base_version < history.restore.epoch:
+            if history.restore and history.restore.is_resume:
+                if history.is_version_lost(upload.base_version) or (
+                    history.restore.backup_start < time < history.restore.loss_time
+                ):
+                    continue
+            elif history.restore and upload.base_version < history.restore.epoch:
                 if time > history.restore.loss_time and code == "stale":
                     yield f"{name} precedes the restore, but was refused as stale instead of expired"
                 if time > history.restore.backup_start:
