@@ -17,6 +17,8 @@ import msgspec
 from benchmarks.fleet.history import check_histories, fetch_lineage
 from benchmarks.fleet.load import COMPLETION_SECONDS, run_load
 from benchmarks.fleet.local import LocalBenchmark, add_cluster_arguments
+from benchmarks.fleet.monitor import read_samples
+from benchmarks.fleet.phases import Events, format_phases, summarize_phases
 from benchmarks.fleet.population import OperatorCommands, Population, prepare_population
 from benchmarks.fleet.results import LoadResult
 from benchmarks.fleet.scenarios import Scenario, add_scenario_arguments, format_summary, summarize_run
@@ -37,6 +39,7 @@ class RunPart(msgspec.Struct):
     """What one generator machine measured."""
 
     scenario: Scenario
+    start_time: float
     machine_count: int
     result: LoadResult
     summary: PartSummary
@@ -59,7 +62,7 @@ async def run_locally(arguments: argparse.Namespace) -> None:
             os.sched_setaffinity(0, benchmark.client_cores)
         report = await benchmark.run_scenario(msgspec.convert(vars(arguments), Scenario))
     print(json.dumps(report), flush=True)
-    print(format_summary(report), file=sys.stderr)
+    print(format_summary(report), format_phases(report["phases"]), sep="\n", file=sys.stderr)
 
 
 async def prepare_cluster(arguments: argparse.Namespace) -> None:
@@ -96,7 +99,7 @@ async def generate_load(arguments: argparse.Namespace) -> None:
             await asyncio.sleep(settings.end_time + COMPLETION_SECONDS + _PUBLICATION_SECONDS - time.time())
         manifests = await fetch_lineage(population)
         summary = check_histories(Path(directory), settings, manifests)
-    part = RunPart(scenario, arguments.machines, result, summary, manifests)
+    part = RunPart(scenario, start_time, arguments.machines, result, summary, manifests)
     arguments.output.write_bytes(encode_compressed(part, _PART_FORMAT))
 
 
@@ -116,11 +119,16 @@ async def print_report(arguments: argparse.Namespace) -> None:
         kind: [part.result.get_latency_ms(kind, seconds) for part in parts]
         for kind in ("sync", "generator_lag")
     }
-    print(
-        json.dumps(
-            {"p99_ms_by_machine": latencies} | summarize_run(parts[0].scenario, result, verdict, seconds)
-        )
-    )
+    scenario, start_time = parts[0].scenario, parts[0].start_time
+    report = {"p99_ms_by_machine": latencies} | summarize_run(scenario, result, verdict, seconds)
+    if arguments.usage:
+        reencoding_second = scenario.event_time - _REENCODING_LEAD_SECONDS
+        loss_seconds = {name: float(loss_time) - start_time for name, loss_time in arguments.loss}
+        steady_seconds = range(seconds.start, scenario.event_time)
+        events = Events(start_time, steady_seconds, seconds.stop, reencoding_second, loss_seconds)
+        report["phases"] = summarize_phases(read_samples(arguments.usage), result, events)
+        print(format_phases(report["phases"]), file=sys.stderr)
+    print(json.dumps(report))
 
 
 def main() -> None:
@@ -157,6 +165,8 @@ def main() -> None:
     load.add_argument("--machines", type=int, default=1, help="the number of generator machines")
     load.add_argument("--gateways", nargs="+", help="the app's gateway URLs; default: the store nodes'")
     report.add_argument("parts", type=Path, nargs="+")
+    report.add_argument("--usage", type=Path, nargs="+", help="the outputs of benchmarks.fleet.monitor")
+    report.add_argument("--loss", nargs=2, action="append", default=[], metavar=("MACHINE", "UNIX_TIME"))
     arguments = parser.parse_args()
     asyncio.run(arguments.run(arguments))
 

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from benchmarks.fleet.local import LocalBenchmark, add_cluster_arguments
+from benchmarks.fleet.phases import format_phases
 from benchmarks.fleet.scenarios import TRANSPORTS, format_summary
 from benchmarks.fleet.shop import SHOPS
 from benchmarks.serving.cluster import describe_machine, pin_command
@@ -65,7 +66,9 @@ async def run_load(arguments: argparse.Namespace, index: int, cores: Sequence[in
     label = ":".join(map(str, load)).removesuffix(":reference")
     if await process.wait():
         return f"{label} ERROR {log_path.read_text()[-350:]}"
-    return f"{label} {format_summary(json.loads(report_path.read_text()))}"
+    report = json.loads(report_path.read_text())
+    phases = f"\n{format_phases(report['phases'])}" if arguments.phases else ""
+    return f"{label} {format_summary(report)}{phases}"
 
 
 async def main() -> None:
@@ -73,6 +76,7 @@ async def main() -> None:
     parser.add_argument("loads", type=parse_load, nargs="+", metavar="SHOP:DEVICES_PER_CORE[:TRANSPORT]")
     parser.add_argument("--directory", type=Path, required=True, help="keeps the prepared clusters")
     parser.add_argument("--prepare-only", action="store_true", help="prepare the loads' shops, and exit")
+    parser.add_argument("--phases", action="store_true", help="also print where each phase's time went")
     add_cluster_arguments(parser)
     arguments, cores = parser.parse_args(), get_available_cores()
     core_count = len(cores) // len(arguments.loads)
