@@ -14,7 +14,7 @@ export PYTEST_XDIST_AUTO_NUM_WORKERS ?= $(shell echo $$((($$(env -u OMP_NUM_THRE
 COMPILE_KERNELS := python -m splitrank.compilation splitrank.gateway.worker splitrank.aggregation.service
 PARALLEL := --numprocesses auto --dist worksteal
 
-.PHONY: install demo example-app test test-lowest test-prerequisites test-procedures test-quick test-react-native test-seeds test-store test-typescript test-upgrade test-generator lint bench bench-setup etcd go kernels kotlin nginx promtool schema
+.PHONY: install demo example-app lowest-kernels stage-builds test test-lowest test-prerequisites test-procedures test-quick test-react-native test-seeds test-store test-typescript test-upgrade test-generator lint bench bench-setup etcd go kernels kotlin nginx promtool schema
 
 install: .venv/installed
 
@@ -30,6 +30,9 @@ kernels: .venv/installed-dev
 
 # What several test targets share, so that they can then run at once.
 test-prerequisites: kernels sdk/typescript/node_modules/.package-lock.json etcd go kotlin nginx promtool
+
+# What only one test target needs.
+stage-builds: $(RELEASES:%=build/release-%/installed) lowest-kernels android-test-builds ios-test-builds
 
 test-quick: kernels etcd
 	.venv/bin/pytest $(PARALLEL) --maxprocesses 24 -m 'not slow' $(ARGS)
@@ -115,14 +118,17 @@ test-procedures: kernels etcd
 		tests/procedures/test_pairs.py $(ARGS)
 
 # A short run on the lowest version of each dependency that pyproject.toml allows.
-test-lowest: .venv-lowest/installed etcd
-	.venv-lowest/bin/$(COMPILE_KERNELS) fixtures.kernels
+test-lowest: lowest-kernels etcd
 	.venv-lowest/bin/pytest $(PARALLEL) --maxprocesses 4 $(ARGS) tests/cli tests/catalog tests/model \
 		tests/privacy tests/admin/test_api.py tests/gateway/test_worker.py tests/store/test_contract.py
 
+# The compiler locks its cache directory, so a second directory lets `kernels` run at the same time.
+test-lowest lowest-kernels: export SPLITRANK_KERNEL_CACHE := $(CURDIR)/.venv-lowest/kernels
+lowest-kernels: .venv-lowest/installed
+	.venv-lowest/bin/$(COMPILE_KERNELS) fixtures.kernels
+
 # Upgrades clusters and device storage of each release to this checkout, by the documented steps.
-test-upgrade: kernels etcd
-	$(MAKE) --jobs $(RELEASES:%=build/release-%/installed)
+test-upgrade: kernels etcd $(RELEASES:%=build/release-%/installed)
 	rm -f dist/wheels/splitrank-*.whl
 	.venv/bin/pip wheel --quiet --constraint constraints.txt --wheel-dir dist/wheels .
 	RELEASES_DIRECTORY=build .venv/bin/pytest $(PARALLEL) --maxprocesses 16 tests/upgrade $(ARGS)

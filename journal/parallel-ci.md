@@ -46,6 +46,21 @@ Four more tests failed only in the 26-minute run, at a load average of 200, and 
 `test_trace_depends_neither_on_earlier_seeds_nor_on_the_machine`. The last should not depend on load: seed 4 had two traces there, but one in every later run.
 Two tests of store supervision also timed out in that run.
 
+## With files, kernels and native hosts
+
+The stages now need 14,500 CPU s: the main suite 5,700, the upgrades 2,900 and the seeds 2,700. On an idle machine CI took 859 s, and five upgrade tests exceeded pytest's timeout of 600 s.
+
+| Cause | Change |
+|---|---|
+| All stages' builds shared one session, and so had the weight of one node. The upgrade tests started after 370 s | Each stage has a session. The releases, the lowest versions and the native drivers are built during the installation, when 60% of the cores were idle |
+| An upgrade test's three nodes shared its worker's session, or CI's if the variable `CI` was unset | Each node has a session, and `.ci/run` sets the variable |
+| `nice` orders processes only within a session | The seeds' session has the lowest weight, and may use every core |
+| Eleven stages at once reached a load average of 350 | Seven run at once |
+| The launchers of 0.1.0 and 0.2.0 probe ports that other tests have reserved | They get fixed ports, which the test replaces |
+| SIGSTOP is asynchronous, so a "suspended" etcd follower probably still acknowledged an entry | `suspend_process` waits for every thread |
+| A response's size depends on the cluster's random encoder: 3,561 to 4,121 bytes, against a bound of 3,600 | The catalog is larger |
+| A faulty aggregator paused after a commit that a failover had fenced | It pauses after its first successful one |
+
 ## Runs
 
 | Other load | Total | Result |

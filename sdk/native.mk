@@ -9,7 +9,7 @@ JAR_DIRECTORY := .tools/jars/usr/share/java
 KOTLIN_LIBRARIES := $(KOTLIN_PREFIX)/libexec/kotlin/lib/kotlinx-coroutines-core-jvm.jar:$(JAR_DIRECTORY)/okhttp.jar:$(JAR_DIRECTORY)/okio.jar
 SWIFT_CORE := sdk/ios/Sources/SplitRank/core.js
 
-.PHONY: android-core ios-core android-driver ios-driver test-android test-ios
+.PHONY: android-core ios-core android-driver ios-driver android-test-builds ios-test-builds test-android test-ios
 
 # What Gradle and SwiftPM cannot build themselves.
 android-core: build/android/resources/splitrank/core.qbc
@@ -18,10 +18,13 @@ ios-core: $(SWIFT_CORE)
 android-driver: build/android/driver.jar build/android/resources/splitrank/core.qbc build/android/jvm/libsplitrank.so
 ios-driver: build/ios/release/Driver
 
-test-android: kernels etcd android-driver build/android/conformance/splitrank/core.qbc build/android/api-check.jar
+android-test-builds: android-driver build/android/conformance/splitrank/core.qbc build/android/api-check.jar
+ios-test-builds: ios-driver build/ios/conformance.js build/ios/syntax-check
+
+test-android: kernels etcd android-test-builds
 	NATIVE_HOST=android .venv/bin/pytest $(PARALLEL) --maxprocesses 3 tests/native $(ARGS)
 
-test-ios: kernels etcd ios-driver build/ios/conformance.js build/ios/syntax-check
+test-ios: kernels etcd ios-test-builds
 	NATIVE_HOST=ios .venv/bin/pytest $(PARALLEL) --maxprocesses 3 tests/native $(ARGS)
 
 $(SWIFT_CORE) build/android/resources.js: $(CORE_SOURCES)

@@ -9,6 +9,7 @@ import pytest
 
 from fixtures.cluster import run_cluster
 from fixtures.http_client import HttpConnection
+from fixtures.processes import suspend_process
 from fixtures.waiting import wait_until
 from splitrank.catalog.head import read_head
 from splitrank.gateway.freshness import LEASE_SECONDS
@@ -23,7 +24,7 @@ from splitrank.simulation.harness.resources import get_process_role
 def pause_processes(nodes, roles):
     processes = [each for node in nodes for each in node.list_processes() if get_process_role(each) in roles]
     for process in processes:
-        process.suspend()
+        suspend_process(process)
     try:
         yield
     finally:

@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from fixtures.etcd import EtcdCluster
+from fixtures.processes import suspend_process
 from fixtures.waiting import wait_until
 from splitrank.cluster.etcd.decision_table import Override
 from splitrank.cluster.etcd.reports import ReportClient
@@ -139,7 +140,7 @@ async def test_client_leaves_a_silent_member_and_reports_a_missing_quorum(tmp_pa
         assert await store.commit(expected={"head": None}, puts={"head": b"1"})
         # After a slow answer, the client may already have moved from the first member.
         (process,) = cluster.list_processes(store.client.members.index(store.client.get_responsive_member()))
-        process.suspend()
+        suspend_process(process)
         # Its threads answer requests until one of them has been scheduled to take the signal.
         await wait_until(
             lambda: all(

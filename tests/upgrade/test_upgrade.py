@@ -30,6 +30,7 @@ from splitrank.versions.erasure import erase_uploads
 
 pytestmark = [
     pytest.mark.slow,
+    pytest.mark.timeout(1200),  # Each step has its own timeout. A rolling upgrade needs 500 s of CPU time.
     pytest.mark.skipif("RELEASES_DIRECTORY" not in os.environ, reason="run `make test-upgrade`"),
 ]
 

@@ -11,6 +11,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from fixtures.etcd import EtcdCluster, write_value
+from fixtures.processes import suspend_process
 from fixtures.waiting import wait_until
 from splitrank.membership.connections import open_stores
 from splitrank.store.etcd_client import DivergedCopyError
@@ -29,7 +30,7 @@ async def flip_bit(cluster, index, field, rng):
     await write_value(cluster, "zz", b"evicts the read buffer")
     await wait_until(lambda: b"evicts the read buffer" in path.read_bytes())
     (process,) = cluster.list_processes(index)
-    process.suspend()
+    suspend_process(process)
     content = path.read_bytes()
     start = content.index(STORED_KEY)
     record = content[start : content.index(VALUE, start) + len(VALUE)]
@@ -177,7 +178,7 @@ async def test_rebuild_does_not_copy_a_tree_whose_searches_miss_a_record(tmp_pat
         await cluster.kill(follower := (leader + 1) % 3)
         await wait_until(is_follower_removed)
         (process,) = cluster.list_processes(leader)
-        process.suspend()
+        suspend_process(process)
         with (cluster.get_store_directory(leader) / "group-0/member/snap/db").open("r+b") as file:
             content, page_size = bytearray(file.read()), os.sysconf("SC_PAGE_SIZE")
             for start in range(0, len(content), page_size):

@@ -5,6 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fixtures.etcd import EtcdCluster
+from fixtures.processes import suspend_process
 from fixtures.waiting import wait_until
 from splitrank.errors import SplitRankError
 from splitrank.store import records
@@ -50,7 +51,7 @@ async def corrupt_first_member(cluster):
     await cluster.stores.control.commit(expected={}, puts={"zz": b"evicts the read buffer"})
     await wait_until(lambda: b"evicts the read buffer" in database_path.read_bytes())
     (process,) = cluster.list_processes(0)
-    process.suspend()
+    suspend_process(process)
     with database_path.open("r+b") as file:
         content = file.read().replace(VALUE, b"A" + VALUE[1:])
         file.seek(0)

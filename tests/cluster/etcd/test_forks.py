@@ -8,6 +8,7 @@ from aetcd import rpc
 from fixtures.aggregation import FEATURE_SPACE, create_table, create_upload, intercept_stores, is_writing
 from fixtures.cluster import create_items
 from fixtures.etcd import EtcdCluster, back_up_first_version, write_value
+from fixtures.processes import suspend_process
 from fixtures.waiting import wait_until
 from splitrank.admin.epoch_numbers import save_epoch
 from splitrank.admin.operator import Operator
@@ -261,7 +262,7 @@ async def test_recovery_with_one_lost_and_one_old_disk_keeps_no_replaced_version
             requests.append(rpc.TxnRequest(success=puts))
             followers = [*cluster.list_processes(old), *cluster.list_processes(lost)]
             for process in followers:
-                process.suspend()
+                suspend_process(process)
             with pytest.raises(RpcError):
                 await stores.control.client.members[0].kv.Txn(requests[0], timeout=0.3)
             await cluster.kill(leader)

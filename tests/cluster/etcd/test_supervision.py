@@ -10,6 +10,7 @@ from aetcd import rpc
 from msgspec.structs import replace
 
 from fixtures.etcd import EtcdCluster, back_up_first_version, write_value
+from fixtures.processes import suspend_process
 from fixtures.waiting import wait_until
 from splitrank.cluster.etcd import raft_log
 from splitrank.cluster.etcd.database import read_applied_index
@@ -80,7 +81,7 @@ def copy_disk(cluster, index):
     copy = directory.with_name("old-store")
     processes = cluster.list_processes(index)
     for process in processes:
-        process.suspend()
+        suspend_process(process)
     shutil.copytree(directory, copy, ignore=shutil.ignore_patterns("*.tmp"))
     for process in processes:
         process.resume()
@@ -94,7 +95,7 @@ def copy_disk(cluster, index):
 
 async def suspend_member(cluster, process):
     """Write more than the sockets buffer, so that the member misses what follows."""
-    process.suspend()
+    suspend_process(process)
     for index in range(20):
         await write_value(cluster, f"filler/{index}", bytes(1 << 19))
 
@@ -229,7 +230,7 @@ async def test_hung_etcd_is_reported_and_restarted_from_its_disk(cluster):
     await write_value(cluster, "key")
     member_id = await get_member_id(cluster, B)
     (process,) = cluster.list_processes(B)
-    process.suspend()
+    suspend_process(process)
     await wait_for_state(cluster, B, "etcd does not answer")
     await assert_on_every_member(cluster, "key")
     assert not process.is_running()
