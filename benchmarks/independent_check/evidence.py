@@ -32,15 +32,24 @@ class Evidence:
         responses = (each.response for each in (*self.syncs, *self.history.manifest_reads))
         return {each.model.version: each.model for each in responses if each and each.model}
 
+    def _is_answer_lost(self, exchange):
+        """After a resume from old disks, a retry is judged without the lost uploads and versions."""
+        restore = self.history.restore
+        if not (restore and restore.is_resume):
+            return False
+        if exchange.end <= restore.backup_start or restore.loss_time <= exchange.start:
+            return False
+        if not exchange.response:
+            return exchange.code in ("stale", "expired", "conflict")
+        outcomes = self._outcomes_by_receipt[exchange.request.token, exchange.response[1]]
+        return {status for status, _ in outcomes} == {wire.LOST}
+
     @cached_property
     def attempts(self):
-        """An acknowledgment that a resume has lost counts as none, because a retry may be accepted again."""
-        attempts, restore = defaultdict(list), self.history.restore
+        attempts = defaultdict(list)
         for exchange in self.history.uploads:
-            if restore and restore.is_resume and exchange.response and restore.backup_start < exchange.end:
-                outcomes = self._outcomes_by_receipt[exchange.request.token, exchange.response[1]]
-                if exchange.start < restore.loss_time and {status for status, _ in outcomes} == {wire.LOST}:
-                    exchange = exchange._replace(code="lost", response=None)
+            if self._is_answer_lost(exchange):
+                exchange = exchange._replace(code="lost", response=None)
             attempts[exchange.request].append(exchange)
         return attempts
 

@@ -45,11 +45,12 @@ def report_failures(history):
     restock_count = sum(
         any(each.restocked_end_block for each in install.response.offers) for install in history.installs
     )
+    lost_answer_count = sum(each.code == "lost" for each in chain(*evidence.attempts.values()))
     print(f"  upload answers: {dict(Counter(each.code for each in history.uploads).most_common())}")
     print(
         f"  {len(evidence.receipts)} acknowledged uploads: {statuses[wire.COUNTED]} counted, "
         f"{statuses[wire.STALE]} stale, {statuses[wire.LOST]} lost; "
-        f"{sum(each.code == 'lost' for each in chain(*evidence.attempts.values()))} lost by a resume; "
+        f"{lost_answer_count} answers lost by a resume; "
         f"{sum(each.upload_count for each in history.erasures)} erased in {len(history.erasures)} erasures\n"
         f"  versions: {dict(Counter(each.kind for each in evidence.manifests.values()))}\n"
         f"  deltas on a grown model that this release folded: {converted_count}\n"

@@ -80,9 +80,7 @@ def check_refusals(evidence):
         for code in codes.keys() & {"stale", "expired"}:
             time = codes[code]
             if history.restore and history.restore.is_resume:
-                if history.is_version_lost(upload.base_version) or (
-                    history.restore.backup_start < time < history.restore.loss_time
-                ):
+                if history.is_version_lost(upload.base_version):
                     continue
             elif history.restore and upload.base_version < history.restore.epoch:
                 if time > history.restore.loss_time and code == "stale":
