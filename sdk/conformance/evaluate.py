@@ -240,6 +240,7 @@ EVALUATORS = {
     "compact_syncs": evaluate_compact_syncs,
     "campaigns": evaluate_campaigns,
     "surfaces": evaluate_surfaces,
+    "counters": evaluate_surfaces,
     "models": evaluate_model,
     "codewords": evaluate_codeword,
     "randomizers": evaluate_randomizer,

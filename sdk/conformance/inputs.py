@@ -18,6 +18,7 @@ from fixtures.scripted_gateway import (
     create_vectors,
 )
 from sdk.conformance.compact import create_compact_syncs
+from sdk.conformance.counters import create_counter_case
 from sdk.conformance.datagrams import create_exchanges
 from sdk.conformance.schedules import create_schedule
 from sdk.conformance.surfaces import create_surface_case
@@ -322,6 +323,9 @@ def create_inputs():
         "sync_sequences": [{"responses": create_sync_sequence()}],
         "compact_syncs": [{"responses": create_compact_syncs()}],
         "campaigns": [{"steps": create_campaign_steps(is_enabled)} for is_enabled in (False, True)],
+        "counters": [
+            create_counter_case(create_response, *each) for each in ((False, b""), (True, bytes(range(20))))
+        ],
         "surfaces": [create_surface_case(create_response, is_enabled) for is_enabled in (False, True)],
         "models": [
             {

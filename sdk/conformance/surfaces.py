@@ -7,7 +7,9 @@ import numpy as np
 
 from fixtures.scripted_gateway import DICTIONARY, START_TIME, VirtualPhone, create_items, create_overlay
 from splitrank.catalog.display_encoder import encode_displays
+from splitrank.device.counters import create_subject, select_source
 from splitrank.model.weights import create_starting_weights, encode_weights
+from splitrank.privacy.counters import encode_counter
 from splitrank.protocol.displays import DisplayFields
 from splitrank.protocol.items import compute_bucket, compute_department
 from splitrank.protocol.rules import CampaignRule, FeedRules, RuleAction
@@ -120,7 +122,11 @@ def create_surface_case(create_response, is_reranking_enabled):
 
 
 def evaluate_surfaces(body, unix_time, calls):
-    """An event names a tile by its index in the latest result, and is omitted if that has no such tile."""
+    """An event names a tile by its index in the latest result, and is omitted if that has no such tile.
+
+    `take_counters` ends the count of tiles. For each uniform value that selects a source, it gives the
+    payload before randomized response at each uniform value that selects a tile.
+    """
     phone = VirtualPhone()
     phone.clock.unix_offset, phone.answer = unix_time, lambda *_: (200, bytes.fromhex(body))
     phone.open_feed()
@@ -132,6 +138,12 @@ def evaluate_surfaces(body, unix_time, calls):
         elif name == "start_session":
             device._feed.end_session()
             device._feed.start_session()
+        elif name == "take_counters":
+            state, counted = device.client.cache.state, device._feed.take_examples().tiles
+            for source in [select_source(state, unix_time, each) for each in arguments[0]]:
+                subject = create_subject(state, source)
+                outcomes = [counted.sample_outcome(source, subject.arm_codes, each) for each in arguments[1]]
+                results.append([encode_counter(outcome, subject).hex() for outcome in outcomes])
         elif name == "rank_items":
             items = device.rank_items(arguments[0], order_weight=arguments[1])
             results.append([each if isinstance(each, str) else each["item_id"] for each in items])

@@ -5,6 +5,7 @@ import contextlib
 import re
 import signal
 import time
+from functools import partial
 from random import Random
 
 import pytest
@@ -14,6 +15,7 @@ from fixtures.admin import fetch_status_code
 from fixtures.aggregation import create_cohort_ids, create_comparison
 from fixtures.browser import launch_chromium
 from fixtures.cluster import create_items, run_cluster
+from fixtures.counters import create_counter
 from fixtures.waiting import wait_until
 from splitrank.access.credentials import Scope
 from splitrank.admin.operator import open_operator
@@ -24,6 +26,7 @@ from splitrank.device import BackgroundRunner, Device, MemoryStorage
 from splitrank.membership.heartbeats import MembershipFollower, send_heartbeat
 from splitrank.membership.probes import GatewayHealth, NodeState
 from splitrank.model.weights import create_initial_weights
+from splitrank.protocol.refusals import RefusalError
 from splitrank.simulation.server_faults.injector import ServerFaults
 
 pytestmark = pytest.mark.slow
@@ -101,6 +104,30 @@ async def test_idle_cluster_shows_its_ranking_weights_and_no_latency(tmp_path):
             "d", re.compile("L"), timeout=TIMEOUT_MS
         )
         assert await page.locator("#latency .line").get_attribute("d") == ""
+
+
+async def test_rates_are_shown_with_their_intervals(tmp_path):
+    async with run_cluster(tmp_path) as (cluster, operator):
+        await operator.feed.set_metrics(fraction=0.1, surfaces=["<b>jackets"])
+        client = UploadClient(cluster.config, MembershipFollower(cluster.config, store=None))
+
+        async def submit_counter(upload):
+            with contextlib.suppress(RefusalError):
+                return await client.submit_upload(*upload)
+
+        uploads = [create_counter(outcome, surface="<b>jackets") for outcome in (1, 1, 2, 3) * 10]
+        await asyncio.gather(*(wait_until(partial(submit_counter, upload)) for upload in uploads))
+        await client.close()
+        await operator.publish()
+        async with open_dashboard(cluster) as page:
+            await expect_text(page, "#rates", "<b>jackets")
+            cells = await page.locator("#rates td").all_inner_texts()
+    assert cells[:3] == ["<b>jackets", "all", "40"]
+    assert [re.fullmatch(r"(\d+)\.\d\d% \(.*% to .*%\)", cell)[1] for cell in cells[3:]] == [
+        "100",
+        "49",
+        "24",
+    ]
 
 
 async def test_credential_without_the_metrics_scope_can_sign_in_again(tmp_path):

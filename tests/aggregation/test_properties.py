@@ -32,7 +32,7 @@ requests = st.builds(
     identifiers,
     st.integers(0, 5),
     st.sampled_from(UploadKind),
-    st.sampled_from([b"\x00", b"\x01", b"\x00", b"\x0f", b"\x10", b""]),
+    st.sampled_from([b"\x00", b"\x01", b"\x00", b"\x0f", b"\x10", b"", bytes(6), b"\x03" * 10]),
 )
 batches = st.lists(st.tuples(identifiers, requests), max_size=12)
 RECORDS = {
@@ -61,7 +61,10 @@ def classify_by_model(device_id, request, log, policy):
         return UploadStatus.STALE, None
     if request.base_version not in policy.record_by_version:
         return UploadStatus.UNKNOWN_VERSION, None
-    if len(request.payload) != 1 or request.payload[0] >= (
+    if request.kind == UploadKind.COUNTER:
+        if len(request.payload) < 6 or not policy.accepts_counters:
+            return UploadStatus.MALFORMED, None
+    elif len(request.payload) != 1 or request.payload[0] >= (
         2 if request.kind == UploadKind.COMPARISON else 16
     ):
         return UploadStatus.MALFORMED, None
@@ -87,7 +90,7 @@ def test_verdicts_equal_those_of_the_sequential_model(rounds):
             deleted_sequence = max(sequence - 5, 0)
             head = Head(0, sequence, 0, deleted_sequence, 0, round_index // 5, round_index // 10)
             quotas = (Quota(max(sequence - unfolded_count, 0), 2), Quota(deleted_sequence, 3))
-            policy = Policy(head, RECORDS, quotas, fullness == 9)
+            policy = Policy(head, RECORDS, quotas, fullness == 9, accepts_counters=round_index > 1)
             index.drop_through(deleted_sequence)
             table = create_table(uploads)
             classification = classify_uploads(table, index.find_matches(table), policy)

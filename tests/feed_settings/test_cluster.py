@@ -1,6 +1,5 @@
 """Experiments and campaigns on a running cluster."""
 
-import asyncio
 import json
 import re
 import shlex
@@ -13,7 +12,7 @@ import aiohttp
 import pytest
 
 from fixtures.admin import serve_api
-from fixtures.cluster import run_cluster
+from fixtures.cluster import run_cluster, run_program
 from fixtures.scripted_gateway import RecordingObserver
 from fixtures.waiting import wait_until
 from splitrank.catalog.readers.files import read_catalog
@@ -28,13 +27,6 @@ GUIDE = (Path(__file__).parents[2] / "docs" / "backend/experiments.md").read_tex
 SETTINGS = {"gateway": {"device_request_limit": 10_000}}
 
 pytestmark = pytest.mark.slow
-
-
-async def run_program(*arguments, **options):
-    process = await asyncio.create_subprocess_exec(*arguments, stdout=asyncio.subprocess.PIPE, **options)
-    output, _ = await process.communicate()
-    assert process.returncode == 0, arguments
-    return output.decode().strip()
 
 
 async def sync_until(device, condition):

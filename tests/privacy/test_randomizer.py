@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fixtures.privacy_audit import (
     create_comparison_observer,
+    create_counter_observer,
     create_delta_observer,
     estimate_epsilon,
 )
@@ -129,7 +130,9 @@ def test_invalid_parameters_are_refused(change):
         randomize_delta(np.ones(DIMENSION), replace(DEFAULT_PRIVACY, **change), DEVICE_ID, 1)
 
 
-@pytest.mark.parametrize("create_observer", [create_delta_observer, create_comparison_observer])
+@pytest.mark.parametrize(
+    "create_observer", [create_delta_observer, create_comparison_observer, create_counter_observer]
+)
 @pytest.mark.slow
 def test_audit_is_tight_on_the_shipped_randomizer_and_catches_a_weakened_one(create_observer):
     shipped, weakened = (

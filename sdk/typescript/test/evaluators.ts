@@ -221,6 +221,7 @@ export const evaluators: Record<string, (input: any) => object> = {
   },
 
   surfaces: (input) => evaluateSurfaces(installResponse(EMPTY_CACHE, input.body), input),
+  counters: (input) => evaluateSurfaces(installResponse(EMPTY_CACHE, input.body), input),
 
   models({ body, sessions }) {
     const pool = runSteps(createPool(installResponse(EMPTY_CACHE, body), 0));

@@ -1,11 +1,13 @@
-/** The `surfaces` vectors. sdk/conformance/surfaces.py defines their calls. */
+/** The `surfaces` and `counters` vectors. sdk/conformance/surfaces.py defines their calls. */
 
 import type { Cache } from "../src/device/cache.js";
 import { createPool } from "../src/device/candidates.js";
 import { runSteps } from "../src/device/clock.js";
+import { encodeCounter, selectSource } from "../src/device/counters.js";
 import { Device } from "../src/device/device.js";
 import { Feed, type Tile } from "../src/device/feed.js";
 import { ImagePlanner } from "../src/device/images.js";
+import { toHex } from "./support.js";
 
 const toCamelCase = (name: string) => name.replace(/_[a-z]/g, (match) => match[1].toUpperCase());
 
@@ -24,7 +26,15 @@ export function evaluateSurfaces(cache: Cache, { unix_time, calls }: any) {
     if (name === "openSurface") feeds[values[0]] = device.openSurface(...values);
     else if (name === "startSession") (feed.endSession(), feed.startSession());
     else if (name === "setRelatedItems") device.setRelatedItems(call[1]);
-    else if (name === "rankItems")
+    else if (name === "takeCounters") {
+      const counted = feed.takeSession().tiles;
+      for (const source of values[0].map((each: number) => selectSource(cache.cursor, unix_time, each)))
+        results.push(
+          values[1].map((each: number) =>
+            toHex(encodeCounter(counted.sampleOutcome(source, each), cache.cursor, source)),
+          ),
+        );
+    } else if (name === "rankItems")
       results.push(
         device.rankItems(values[0], { orderWeight: values[1] }).map((each: any) => each.itemId ?? each),
       );

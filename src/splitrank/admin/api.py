@@ -15,7 +15,11 @@ from splitrank.access.change_log import current_actor, current_scope
 from splitrank.access.credentials import CredentialVerifier, UnknownCredentialError
 from splitrank.admin.access_api import create_credential_routes, create_device_routes
 from splitrank.admin.catalog_api import create_catalog_routes
-from splitrank.admin.feed_settings_api import create_campaign_routes, create_experiment_routes
+from splitrank.admin.feed_settings_api import (
+    create_campaign_routes,
+    create_experiment_routes,
+    create_metrics_routes,
+)
 from splitrank.admin.openapi import describe_routes
 from splitrank.admin.operation_api import create_operation_routes
 from splitrank.admin.operator import Operator
@@ -113,6 +117,7 @@ def create_routes(operator: Operator, registry: CollectorRegistry, overviews: Ov
         *create_operation_routes(operator),
         *create_experiment_routes(operator),
         *create_campaign_routes(operator),
+        *create_metrics_routes(operator),
         *create_credential_routes(operator),
     ]
     return routes

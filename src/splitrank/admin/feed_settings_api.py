@@ -1,6 +1,7 @@
-"""The admin API's endpoints for experiments and campaigns."""
+"""The admin API's endpoints for experiments, campaigns and private metrics."""
 
 import asyncio
+from datetime import date
 from typing import Annotated
 
 import msgspec
@@ -12,7 +13,8 @@ from splitrank.admin.routes import RouteTable, Scope
 from splitrank.feed_settings.campaigns import Campaign, CampaignResult
 from splitrank.feed_settings.experiment_report import ExperimentReport, create_report
 from splitrank.feed_settings.experiments import CandidateSource, ExperimentSummary, Fraction
-from splitrank.feed_settings.records import require_name
+from splitrank.feed_settings.metrics_report import MetricsReport, read_metrics_report
+from splitrank.feed_settings.records import MetricsSettings, SurfaceNames, require_name
 from splitrank.protocol.framing import UInt32
 from splitrank.tables.orders import Revenues
 
@@ -41,6 +43,30 @@ class ReportBody(msgspec.Struct, forbid_unknown_fields=True):
     revenues: Annotated[dict[str, Annotated[float, msgspec.Meta(ge=0, le=1e15)]], msgspec.Meta(min_length=1)]
     devices: dict[str, str] | None = None
     device_count: Annotated[int, msgspec.Meta(ge=1, le=10**12)] | None = None
+
+
+class MetricsBody(msgspec.Struct, forbid_unknown_fields=True):
+    """`fraction` of the uploads are counters, which cover `surfaces` too. An absent field stays."""
+
+    fraction: Fraction | UnsetType = UNSET
+    surfaces: SurfaceNames | UnsetType = UNSET
+
+
+def create_metrics_routes(operator: Operator) -> RouteTable:
+    routes, monitoring_routes = RouteTable(Scope.OPERATION), RouteTable(Scope.METRICS)
+
+    @routes.add("PATCH", "/v1/metrics/settings")
+    async def set_metrics(body: MetricsBody) -> MetricsSettings:
+        """Choose how many uploads are counters, and the surfaces that they cover."""
+        return await operator.feed.set_metrics(**msgspec.to_builtins(body))
+
+    @monitoring_routes.add("GET", "/v1/metrics/report")
+    async def report_metrics(start: date | None = None, end: date | None = None) -> MetricsReport:
+        """Get the tap and cart rates from `start` through `end` in UTC, by default of the last 7 days."""
+        return await read_metrics_report(operator.stores.control, start, end)
+
+    routes.extend(monitoring_routes)
+    return routes
 
 
 def create_experiment_routes(operator: Operator) -> RouteTable:

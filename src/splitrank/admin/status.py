@@ -94,11 +94,10 @@ def summarize_version(manifest: Manifest) -> VersionSummary:
     counted_by_lag: Counter[int] = Counter()
     stale_upload_count = 0
     for tally in manifest.tallies:
-        upload_count = tally.delta_count + tally.comparison_count
         if tally.base_version < manifest.min_base_version:
-            stale_upload_count += upload_count
+            stale_upload_count += tally.upload_count
         else:
-            counted_by_lag[manifest.parent_version - tally.base_version] += upload_count
+            counted_by_lag[manifest.parent_version - tally.base_version] += tally.upload_count
     return VersionSummary(
         version=manifest.model.version,
         kind=manifest.kind,

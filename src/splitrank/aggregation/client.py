@@ -47,7 +47,7 @@ _REFUSALS = {
     UploadStatus.UNREADABLE: (RefusalCode.UNAVAILABLE, "a part of the upload log is unreadable; retry later"),
     UploadStatus.MALFORMED: (
         RefusalCode.MALFORMED,
-        "payload does not fit the randomizer of base_version {}, or is a comparison that it did not ask for",
+        "payload does not fit the randomizer of base_version {}, or the cluster did not ask for this kind",
     ),
     UploadStatus.UNKNOWN_VERSION: (RefusalCode.UNKNOWN_VERSION, "base_version {} was never published"),
     UploadStatus.STALE: (RefusalCode.STALE, "base_version {} is below the staleness floor"),

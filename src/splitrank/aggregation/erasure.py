@@ -24,6 +24,7 @@ from splitrank.aggregation.uploads import (
 from splitrank.aggregation.version_records import RecordCache
 from splitrank.errors import SplitRankError
 from splitrank.files.holders import FileLostError, FileUnavailableError
+from splitrank.protocol.framing import omit_empty_last_field
 from splitrank.protocol.messages import UploadKind
 from splitrank.store.interface import MAX_COMMIT_BYTES
 
@@ -44,7 +45,7 @@ async def _erase_rows(segment: Segment, row_indices: NDArray[np.intp], records: 
     for indices in groups.values():
         group = concatenate_tables([uploads.slice_rows(index, index + 1) for index in indices])
         (base_sum,) = await sum_uploads(group, records)
-        payloads[indices[0]] = encode_versioned(base_sum)
+        payloads[indices[0]] = encode_versioned(omit_empty_last_field(base_sum))
     return Segment(segment.first_sequence, segment.batch_sizes, UploadTable(rows.tobytes(), payloads))
 
 

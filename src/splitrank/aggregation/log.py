@@ -24,7 +24,7 @@ from splitrank.aggregation.version_records import VersionRecord
 from splitrank.environment import get_random
 from splitrank.files.entries import FileEntry, get_key_range, get_pending_range
 from splitrank.files.holders import FileLostError, FileUnavailableError, SpacePriority
-from splitrank.protocol.framing import Message
+from splitrank.protocol.framing import Message, omit_empty_last_field
 from splitrank.store.fencing import FencedStore, fence_store, register_log_incarnation
 from splitrank.store.stores import Stores
 
@@ -61,6 +61,8 @@ class BaseSum(Message, frozen=True):
     comparison_win_count: int
     integer_sum: list[int]
     training_delta_count: int = 0
+    # The number of counters by payload. Encode a BaseSum with `omit_empty_last_field`.
+    counters: dict[bytes, int] = {}  # noqa: RUF012
 
 
 class Seal(Message, frozen=True):
@@ -329,7 +331,7 @@ class ShardLog:
         """Replace the batches of `segment` by `segment`, and store its totals."""
         first, last = segment.first_sequence, segment.last_sequence
         puts = {self._get_segment_key(last): encode_versioned(segment)}
-        seal = encode_versioned(Seal(first, last, base_sums))
+        seal = encode_versioned(Seal(first, last, list(map(omit_empty_last_field, base_sums))))
         if len(seal) <= _MAX_SEAL_BYTES:  # Without a seal, the publisher decodes the segment.
             puts[self._get_seal_key(last)] = seal
         replaced_ranges = (

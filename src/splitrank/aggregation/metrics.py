@@ -29,4 +29,4 @@ def count_publication(manifest: Manifest) -> None:
     PUBLICATIONS.labels(manifest.kind).inc()
     for tally in manifest.tallies:
         outcome = "stale" if tally.base_version < manifest.min_base_version else "counted"
-        FOLDED_UPLOADS.labels(outcome).inc(tally.delta_count + tally.comparison_count)
+        FOLDED_UPLOADS.labels(outcome).inc(tally.upload_count)

@@ -38,10 +38,16 @@ from splitrank.aggregation.verdicts import (
     UploadStatus,
     classify_uploads,
 )
-from splitrank.aggregation.version_records import VersionError, VersionRecord, VersionSource
+from splitrank.aggregation.version_records import (
+    COUNTER_NAMES_KEY,
+    VersionError,
+    VersionRecord,
+    VersionSource,
+)
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
+from splitrank.protocol.messages import UploadKind
 from splitrank.runtime.events import wait_for_event
 from splitrank.store.fencing import FencedError, fence_store
 
@@ -79,7 +85,7 @@ class ShardAggregator:
         self._has_requests = asyncio.Event()
         self._appended_at = self._usage_read_at = self._burst_started_at = -np.inf
         self._burst_size = self._previous_burst_size = 0  # In requests.
-        self._is_store_full = False
+        self._is_store_full = self._accepts_counters = False
         self._is_current = False  # Whether `_head` is likely to be the log's head; never relied on.
         self._last_error = ""
 
@@ -336,7 +342,17 @@ class ShardAggregator:
             Quota(record.aged_log_ends[self._log.shard], self._settings.max_daily_uploads_per_device),
         )
         revoked_rows = await self._revoked_devices.find_rows(uploads)
-        return Policy(head, record_by_version, quotas, self._is_store_full, revoked_rows, lost_versions)
+        if not self._accepts_counters and (uploads.rows["kind"] == UploadKind.COUNTER).any():
+            self._accepts_counters = await self._log.control_store.get_value(COUNTER_NAMES_KEY) is not None
+        return Policy(
+            head,
+            record_by_version,
+            quotas,
+            self._is_store_full,
+            revoked_rows,
+            lost_versions,
+            self._accepts_counters,
+        )
 
     async def _serve_requests(self, requests: list[QueuedRequest]) -> None:
         """Judge and append until a commit succeeds. Requests past their deadline are dropped unprocessed."""

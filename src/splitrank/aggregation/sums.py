@@ -1,8 +1,10 @@
 """Integer totals of uploads by base version."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from operator import add
+
+from msgspec.structs import replace
 
 from splitrank.aggregation.encoding import decode_versioned
 from splitrank.aggregation.log import BaseSum, ShardLog
@@ -36,9 +38,9 @@ async def sum_uploads(uploads: UploadTable, records: RecordCache) -> list[BaseSu
             deltas, record.privacy, base_version, record.weight_count, has_item_reports=has_reports
         ).tolist()
         win_count = sum(payload[0] for _, payload in comparisons)
-        base_sums.append(
-            BaseSum(base_version, len(deltas), len(comparisons), win_count, integer_sum, len(training_deltas))
-        )
+        counters = dict(Counter(payload for _, payload in groups[base_version, UploadKind.COUNTER]))
+        counts = len(deltas), len(comparisons), win_count
+        base_sums.append(BaseSum(base_version, *counts, integer_sum, len(training_deltas), counters))
         base_sums += [
             decode_versioned(total, BaseSum) for _, total in groups[base_version, ERASED_KIND] if total
         ]
@@ -50,9 +52,11 @@ class Totals:
 
     def __init__(self) -> None:
         self._base_sums: dict[int, BaseSum] = {}
+        self._counters: defaultdict[int, Counter[bytes]] = defaultdict(Counter)
 
     def add_sums(self, base_sums: Iterable[BaseSum]) -> None:
         for addend in base_sums:
+            self._counters[addend.base_version].update(addend.counters)
             total = self._base_sums.get(addend.base_version)
             self._base_sums[addend.base_version] = (
                 addend
@@ -68,7 +72,10 @@ class Totals:
             )
 
     def list_sums(self) -> list[BaseSum]:
-        return [self._base_sums[version] for version in sorted(self._base_sums)]
+        return [
+            replace(self._base_sums[version], counters=dict(self._counters[version]))
+            for version in sorted(self._base_sums)
+        ]
 
     def list_tallies(self) -> tuple[BaseTally, ...]:
         return tuple(
@@ -78,6 +85,7 @@ class Totals:
                 total.comparison_count,
                 total.comparison_win_count,
                 total.training_delta_count,
+                sum(total.counters.values()),
             )
             for total in self.list_sums()
         )

@@ -67,6 +67,7 @@ class Policy(NamedTuple):
     is_store_full: bool
     revoked_rows: Sequence[int] = ()  # Their devices have no quota.
     lost_versions: Sequence[int] = ()  # Base versions of the table above the floors that an epoch skipped.
+    accepts_counters: bool = False
 
 
 class Classification(NamedTuple):
@@ -105,6 +106,9 @@ def _classify_contents(uploads: UploadTable, policy: Policy) -> NDArray[np.uint8
     if ungated_versions := [record.version for record in records if record and not record.has_gate]:
         is_training_delta = rows["kind"] == UploadKind.TRAINING_DELTA
         verdicts[is_training_delta & np.isin(rows["base_version"], ungated_versions)] = UploadStatus.MALFORMED
+    if not policy.accepts_counters:  # A node of an earlier release would omit them.
+        is_counter = rows["kind"] == UploadKind.COUNTER
+        verdicts[is_counter & (verdicts == UploadStatus.ACCEPTED)] = UploadStatus.MALFORMED
     if policy.lost_versions:
         verdicts[np.isin(rows["base_version"], policy.lost_versions)] = UploadStatus.STALE
     # Version numbers start at 1, so base version 0 is unknown whatever the floors are.

@@ -24,6 +24,8 @@ HISTORY_ID_KEY = f"{LATEST_KEY}/history-id"
 # The receipts of uploads on this base version and later ones have an upload tag, so a retry gets the same
 # receipt. After an upgrade, tags begin a day after the last outdated node was registered.
 FIRST_TAGGED_VERSION_KEY = f"{LATEST_KEY}/first-tagged-version"
+# Absent until private metrics are first set, which needs every node upgraded. Counters need it.
+COUNTER_NAMES_KEY = "counter-names"
 MAX_VERSION = 2**32 - 1
 PAGE_LENGTH = 256
 _MAX_CACHED_PAGE_COUNT = 64

@@ -25,9 +25,16 @@ from splitrank.catalog.view import AVAILABILITIES, ITEMS, PRICES, PRIORS, REVISI
 from splitrank.compilation.fragments import FragmentTable
 from splitrank.feed_settings.campaigns import Campaign
 from splitrank.protocol.digests import compute_digest, compute_item_key, compute_name_code
-from splitrank.protocol.framing import encode_frame
+from splitrank.protocol.framing import encode_frame, omit_empty_last_field
 from splitrank.protocol.messages import MAX_RESPONSE_BYTES, SyncResponse
-from splitrank.protocol.rules import NO_RULES, RULES_DIGEST_SIZE, CampaignRule, FeedRules, RuleAction
+from splitrank.protocol.rules import (
+    COUNTER_RULES_DIGEST_SIZE,
+    NO_RULES,
+    RULES_DIGEST_SIZE,
+    CampaignRule,
+    FeedRules,
+    RuleAction,
+)
 from splitrank.protocol.versions import Model
 from splitrank.protocol.wire import encode_fields
 
@@ -208,9 +215,10 @@ class FeedVariant:
         self.campaign_indexes = campaign_indexes
         self._has_rules = arm_rules != NO_RULES or bool(campaign_indexes)
         self._arm_rules = arm_rules
-        self._arm_digest = compute_digest(
-            encode_frame(msgspec.structs.replace(arm_rules, frozen_model=frozen_source))
-        )
+        # Without counters, the digest is that of release 0.4.0, so an upgrade resends no rules.
+        digested_rules = msgspec.structs.replace(arm_rules, frozen_model=frozen_source)
+        self._arm_digest = compute_digest(encode_frame(omit_empty_last_field(digested_rules)))
+        self._digest_size = COUNTER_RULES_DIGEST_SIZE if arm_rules.counters else RULES_DIGEST_SIZE
         self._campaigns = campaigns
         self._digested_numbers: tuple[bytes, ...] | None = None
         self._digest = b""
@@ -219,7 +227,7 @@ class FeedVariant:
         """Return that of its rules, which is empty if it has none."""
         if self._has_rules and state.item_numbers is not self._digested_numbers:
             digests = [self._arm_digest, *map(state.rule_digests.__getitem__, self.campaign_indexes)]
-            self._digest = compute_digest(b"".join(digests))[:RULES_DIGEST_SIZE]
+            self._digest = compute_digest(b"".join(digests))[: self._digest_size]
             self._digested_numbers = state.item_numbers
         return self._digest
 

@@ -15,6 +15,7 @@ from splitrank.cli import (
     evaluate,
     experiments,
     history,
+    metrics,
     simulate,
     status,
     store,
@@ -32,7 +33,18 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     rich_markup_mode=None,
 )
-_OPERATION_MODULES = cluster, status, catalog, tokens, access, experiments, campaigns, versions, store
+_OPERATION_MODULES = (
+    cluster,
+    status,
+    catalog,
+    tokens,
+    access,
+    experiments,
+    campaigns,
+    metrics,
+    versions,
+    store,
+)
 for module in (demo, *_OPERATION_MODULES, evaluate, simulate, history):
     app.add_typer(module.app)
 

@@ -6,7 +6,7 @@ import logging
 import zlib
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager
-from typing import Any, TypeVar
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -14,10 +14,12 @@ from msgspec.structs import asdict, replace
 from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.campaigns import Campaign, check_device_limits
-from splitrank.feed_settings.experiments import Arm, ArmAssigner, Experiment, Name
+from splitrank.feed_settings.experiments import Arm, ArmAssigner, Experiment, Fraction, Name
 from splitrank.protocol.digests import compute_name_code
+from splitrank.store.compatibility import ClusterFormat, require_cluster_format
 from splitrank.store.interface import Store, StoreFormatError
 from splitrank.store.stores import Stores
+from splitrank.versions.counters import CounterNames, encode_added_names
 from splitrank.versions.manifests import require_manifest
 from splitrank.versions.pacing import wait_until_unix_time
 
@@ -38,11 +40,23 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 
+_SurfaceName = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
+SurfaceNames = Annotated[tuple[_SurfaceName, ...], msgspec.Meta(max_length=32)]
+
+
+class MetricsSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """`fraction` of the uploads are counters. They cover the home feed, the campaigns and `surfaces`."""
+
+    fraction: Fraction = 0.0
+    surfaces: SurfaceNames = ()
+
+
 class FeedSettings(msgspec.Struct, kw_only=True):
     revision: int = 0
     experiments: dict[str, Experiment] = {}
     campaigns: dict[str, Campaign] = {}
     preview_index_url: str = ""
+    metrics: MetricsSettings | None = None  # None until they are first set.
 
     def list_running_experiments(self) -> list[Experiment]:
         return [each for each in self.experiments.values() if each.stopped_at is None]
@@ -148,6 +162,7 @@ def overlay_settings(earlier: FeedSettings, changes: FeedSettings) -> FeedSettin
         earlier,
         experiments=earlier.experiments | changes.experiments,
         preview_index_url=changes.preview_index_url or earlier.preview_index_url,
+        metrics=changes.metrics or earlier.metrics,
     )
     if changes.campaigns:
         _add_campaigns(settings, changes.campaigns)
@@ -158,11 +173,23 @@ def merge_settings(earlier: bytes | None, later: bytes | None) -> bytes:
     return _encode_settings(overlay_settings(decode_settings(earlier), decode_settings(later)))
 
 
+async def _encode_writes(store: Store, settings: FeedSettings) -> dict[str, bytes]:
+    """Return the record of `settings`, and that of the names which counters may have from then on."""
+    puts = {SETTINGS_KEY: _encode_settings(settings)}
+    if settings.metrics:
+        arms = [
+            f"{each.name}/{arm.name}" for each in settings.list_running_experiments() for arm in each.arms
+        ]
+        names = CounterNames(settings.metrics.surfaces, tuple(settings.campaigns), tuple(arms))
+        puts |= await encode_added_names(store, names)
+    return puts
+
+
 async def renew_settings(store: Store, epoch: int) -> None:
     """Give the settings of a new epoch a revision above the lost ones. `store` has no other writer."""
     settings = await read_settings(store)
     settings.revision = max(settings.revision + 1, epoch, MIN_RENEWED_REVISION)
-    await store.commit(expected={}, puts={SETTINGS_KEY: _encode_settings(settings)})
+    await store.commit(expected={}, puts=await _encode_writes(store, settings))
 
 
 def _convert_value(value: object, value_type: Any, description: str) -> Any:
@@ -252,6 +279,18 @@ class SettingsEditor:
 
         await self._update_settings("campaign delete", name, remove_campaign)
 
+    async def set_metrics(self, **changes: object) -> MetricsSettings:
+        """Set the given fields of `MetricsSettings`."""
+        await require_cluster_format(self._store, ClusterFormat.RELEASE_0_5, "sending counters")
+
+        def change_metrics(settings: FeedSettings) -> None:
+            fields = asdict(settings.metrics or MetricsSettings()) | changes
+            metrics = _convert_value(fields, MetricsSettings, "metrics settings")
+            settings.metrics = replace(metrics, surfaces=tuple(dict.fromkeys(metrics.surfaces)))
+
+        settings = await self._update_settings("metrics set", str(changes), change_metrics)
+        return settings.metrics or MetricsSettings()
+
     async def set_preview_index(self, url: str) -> None:
         def set_url(settings: FeedSettings) -> None:
             settings.preview_index_url = url
@@ -269,9 +308,9 @@ class SettingsEditor:
                 for version in list_frozen_versions(settings):
                     await require_manifest(store, version)
                 settings.revision += 1
-                encoded = _encode_settings(settings)
+                puts = await _encode_writes(store, settings)
                 await wait_until_unix_time(settings.revision)
-                if await store.commit(expected={SETTINGS_KEY: stored}, puts={SETTINGS_KEY: encoded}):
+                if await store.commit(expected={SETTINGS_KEY: stored}, puts=puts):
                     return settings
 
 

@@ -27,11 +27,12 @@ from splitrank.model.shapes import DEFAULT_SHAPE, convert_weights, decode_manife
 from splitrank.model.weights import carry_over_weights, encode_weights
 from splitrank.protocol.digests import compute_digest, compute_name_code
 from splitrank.protocol.messages import SyncResponse
-from splitrank.protocol.rules import ArmAssignment, FeedRules
+from splitrank.protocol.rules import ArmAssignment, CounterRules, FeedRules
 from splitrank.protocol.versions import Manifest, Model
 from splitrank.protocol.wire import encode_fields
 from splitrank.store.follower import KeyFollower
 from splitrank.store.interface import Store
+from splitrank.versions.counters import encode_arm_code
 from splitrank.versions.manifests import require_manifest
 
 _RETRY_DELAY_SECONDS = 30.0
@@ -203,10 +204,16 @@ class VariantSelector:
         frozen = next((manifests[arm.frozen_version] for arm in arms.values() if arm.frozen_version), None)
         if frozen and frozen.model.version not in self._frozen_models:
             self._frozen_models[frozen.model.version] = _create_frozen_model(frozen, feature_space)
+        counters, metrics = None, settings.metrics
+        # A frozen arm gets `is_training_enabled` false in any case, so only this stops its uploads.
+        if metrics and metrics.fraction and (controls.is_training_enabled or not frozen):
+            arm_codes = b"".join(map(encode_arm_code, sorted(arm_paths)))
+            counters = CounterRules(fraction=metrics.fraction, surfaces=metrics.surfaces, arm_codes=arm_codes)
         rules = FeedRules(
             arms=tuple(ArmAssignment(name, arm.name) for name, arm in arms.items()),
             frozen_model=self._frozen_models[frozen.model.version] if frozen else None,
             preview_index_url=settings.preview_index_url,
+            counters=counters,
         )
         is_arm_reranked = all(arm.is_reranking_enabled for arm in arms.values())
         switch_fields = encode_fields(

@@ -20,6 +20,7 @@ from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.interface import Store
 from splitrank.store.stores import Stores
+from splitrank.versions.counters import compute_counter_digest, get_digest_key
 from splitrank.versions.folding import fold_totals
 from splitrank.versions.gate import Release
 from splitrank.versions.gated_manifests import (
@@ -144,7 +145,7 @@ async def audit_version(
     manifest = await require_manifest(stores.control, version)
     parent = await require_manifest(stores.control, manifest.parent_version or version)
     records, totals = RecordCache(stores.control), Totals()
-    expected_count = sum(tally.delta_count + tally.comparison_count for tally in manifest.tallies)
+    expected_count = sum(tally.upload_count for tally in manifest.tallies)
     upload_count = stale_count = duplicate_count = max_device_count = 0
     for shard, (after, through) in enumerate(zip(parent.log_ends, manifest.log_ends, strict=True)):
         packed_rows = bytearray()
@@ -165,12 +166,14 @@ async def audit_version(
         max_device_count = max(max_device_count, int(device_counts.max(initial=0)))
     result = await _recompute_weights(stores.control, manifest, parent, totals, records)
     weights = encode_weights(result.weights, get_layout(manifest.shape).weight_count)
+    counter_digest = await stores.control.get_value(get_digest_key(version))
     checks = {
         "the weights differ": weights == manifest.training.weights,
         "the weights digest differs": compute_digest(manifest.model.weights) == manifest.model.weights_digest,
         "the optimizer state differs": result.optimizer_state == manifest.training.optimizer_state,
         "the validation differs": await _check_gate_of_any_release(stores.control, manifest, parent, result),
         "the tallies differ": totals.list_tallies() == manifest.tallies,
+        "the counters differ": compute_counter_digest(totals.list_sums()) == counter_digest,
         f"{duplicate_count} uploads appear more than once": duplicate_count == 0,
     }
     return AuditReport(

@@ -25,6 +25,7 @@ from splitrank.privacy.randomizer import compute_delta_scale
 from splitrank.protocol.versions import Manifest, UpdateRule, VersionKind
 from splitrank.store.interface import Store
 from splitrank.store.stores import Stores
+from splitrank.versions.counters import fold_counters
 from splitrank.versions.gated_manifests import apply_fold, cancel_trial, decode_training_weights, renew_cohort
 from splitrank.versions.lineage import Draft, Version, create_manifest
 from splitrank.versions.manifests import count_versions_after, read_last_manifests
@@ -143,6 +144,7 @@ async def fold_logs(
         await list_reports(stores, parent.manifest, manifest),
         {} if is_restore else conditions,
         puts=await encode_folded_batches(stores.control, batch_digests),
+        counters=await fold_counters(totals.list_sums(), manifest.min_base_version, records),
     )
     has_reports = any(tally.comparison_count for tally in manifest.tallies)
     if (ends_round or has_reports) and parent.manifest.model.reference_weights:

@@ -36,6 +36,7 @@ from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, create_update_r
 from splitrank.model.weights import encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.digests import compute_digest
+from splitrank.protocol.framing import omit_empty_last_field
 from splitrank.protocol.receipts import HISTORY_ID_SIZE
 from splitrank.protocol.versions import Manifest, Mechanism, Model, ModelShape, TrainingState, VersionKind
 from splitrank.store.compatibility import ClusterFormat, read_cluster_format, require_cluster_format
@@ -43,6 +44,7 @@ from splitrank.store.fencing import RESTORING_KEY, read_staged_writes
 from splitrank.store.interface import Store, get_prefix_range
 from splitrank.store.prepared_commits import commit_in_two_steps
 from splitrank.versions.clock import CLOCK_KEY, ClusterTime
+from splitrank.versions.counters import FoldedCounters, encode_counter_changes
 from splitrank.versions.gate import open_gate
 from splitrank.versions.gated_manifests import create_cohort_seed
 from splitrank.versions.manifests import get_manifest_key, require_manifest
@@ -72,6 +74,7 @@ class Draft(NamedTuple):
     encoded_alert: bytes | None = None  # None keeps the stored one.
     puts: Mapping[str, bytes] = {}  # Other records that are published with it.
     keeps_floors: bool = False  # For the first version of an epoch: no earlier upload expires with it.
+    counters: FoldedCounters | None = None
 
 
 async def read_parent(settings: AggregationConfig, store: Store) -> Version:
@@ -286,7 +289,9 @@ async def commit_version(
         puts = {
             CLOCK_KEY: encode_versioned(ClusterTime(cluster_time, version)),
             get_record_key(version): encode_versioned(record),
-            get_manifest_key(version): encode_versioned(manifest),
+            get_manifest_key(version): encode_versioned(
+                replace(manifest, tallies=tuple(map(omit_empty_last_field, manifest.tallies)))
+            ),
         }
         puts |= {**draft.puts, **await _encode_latest_record(store, record)}
         if draft.packed_reports:
@@ -295,6 +300,10 @@ async def commit_version(
             puts[ALERT_KEY] = draft.encoded_alert
         expected = {LATEST_KEY: latest_value, CLOCK_KEY: clock_value, get_manifest_key(version): None}
         deleted_ranges = await list_expired_ranges(store, manifest)
+        if draft.counters:
+            counter_puts, expired_days = await encode_counter_changes(store, manifest, draft.counters)
+            puts |= counter_puts
+            deleted_ranges += expired_days
         if is_restore:  # No other attempt has the number of its epoch, so one step is enough.
             commit = store.commit
             puts |= await read_staged_writes(store)

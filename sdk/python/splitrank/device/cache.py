@@ -53,6 +53,10 @@ class SyncState(Message, frozen=True, kw_only=True):
     moved_offers: tuple[bytes, ...] = ()
     first_schedule_revision: UInt53 = 0  # The last one other than 0.
 
+    @property
+    def allows_uploads(self) -> bool:
+        return self.is_training_enabled or bool(self.rules.frozen_model and self.rules.counter_fraction > 0)
+
 
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
 class Cache:

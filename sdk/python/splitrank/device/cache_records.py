@@ -16,6 +16,7 @@ from splitrank.device.options import DeviceOptions
 from splitrank.device.records import read_record
 from splitrank.device.slate import decode_slate, encode_slate
 from splitrank.protocol.framing import Message, encode_frame
+from splitrank.protocol.rules import COUNTER_RULES_DIGEST_SIZE
 from splitrank.protocol.steps import Steps
 from splitrank.protocol.versions import Model
 
@@ -126,6 +127,9 @@ def load_cache(records: Mapping[str, bytes], stored: StateRecord, options: Devic
             for index, block in enumerate(stored.blocks[: state.block_count])
         )
         blocks = list(takewhile(all, all_blocks)) if options.keeps_items else []
+    if len(state.rules.digest) == COUNTER_RULES_DIGEST_SIZE and not state.rules.counters:
+        # An earlier SDK has stored them. A digest that no gateway has makes it send the rules again.
+        state = replace(state, rules=replace(state.rules, digest=b"\0"))
     if model is not None and model.version < state.model_version:
         model = None
     cache = Cache(

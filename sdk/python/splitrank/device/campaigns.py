@@ -69,7 +69,7 @@ class CampaignPlanner:
         end_position = position + default.tile_count  # Of the tiles that no campaign places.
         boosts, pin_positions = [], frozenset[int]()
         for rule, rows in self._rules:
-            if not rule.start_time <= server_time < (rule.end_time or np.inf):
+            if not rule.is_running(server_time):
                 continue
             if 0 < rule.daily_cap <= counts.get(rule.campaign_id, 0):
                 continue

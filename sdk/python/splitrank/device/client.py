@@ -354,7 +354,7 @@ class ProtocolClient:
         self.on_change()
 
     def _update_pauses(self) -> None:
-        is_allowed = self.has_consent and self.cache.state.is_training_enabled and not self._is_upload_paused
+        is_allowed = self.has_consent and self.cache.state.allows_uploads and not self._is_upload_paused
         has_upload = is_allowed and not self.store.is_taken and self.uploader.queue.queued
         self.scheduler.set_paused(RequestType.SYNC, self.store.is_revoked)
         self.scheduler.set_paused(RequestType.UPLOAD, self.store.is_revoked or not has_upload)

@@ -229,9 +229,14 @@ class Device:
         given = {"item_id": item_id, "category": category, "brand": brand, "price": price}
         self._feed.record_view(*parse_given_item(given))
 
-    # The model gives these the weight of a view.
-    record_search_click = record_view
-    record_cart_addition = record_view
+    record_search_click = record_view  # The model gives it the weight of a view.
+
+    def record_cart_addition(
+        self, item_id: str, *, category: str = "", brand: str = "", price: str = ""
+    ) -> None:
+        """Like `record_view`. It also counts toward the cart rate of the item's latest tapped tile."""
+        given = {"item_id": item_id, "category": category, "brand": brand, "price": price}
+        self._feed.record_view(*parse_given_item(given), is_cart_addition=True)
 
     def set_related_items(self, items: Sequence[str | Mapping[str, Any]]) -> None:
         """Pass the related items that came with a product page. Up to four lead the next tiles.
@@ -344,7 +349,7 @@ class Device:
             self._save_behaviour()
         self.client.uploader.has_unsaved_erasure = bool(self._pending_erasures)
         if self.client.can_train():
-            is_trial = self.client.uploader.is_trial_due(self.client.cache.model)
+            is_trial = self.client.uploader.is_trial_due(self.client.cache)
             log = self._learning.log.count_upload(is_trial=is_trial)
             # Stored before the upload, so that no crash leads to training on these events again.
             self._replace_learning(self._learning._replace(log=log))

@@ -18,6 +18,7 @@ from splitrank.device.cache import Cache
 from splitrank.device.campaigns import CampaignPlanner, Placement
 from splitrank.device.candidates import NO_CANDIDATES, CandidateSet, build_candidate_set
 from splitrank.device.clock import BootTime, Clock
+from splitrank.device.counters import SessionTiles, get_arm_codes
 from splitrank.device.display_bitmap import (
     BITS_PER_TILE,
     DISPLAY_BITMAP_SIZE,
@@ -152,6 +153,8 @@ class Feed:
                     for name in (*tile.fixed_fields, "vector"):  # The vector encodes the fixed fields too.
                         event["item"][name] = 0
                 is_example = is_same_space and (kind == EventKind.TAP or not tile.surface)
+                if kind == EventKind.TAP:
+                    self._examples.tiles.record_tap(tile)
                 if kind == EventKind.TAP and (
                     tile.surface or compute_item_key(tile.item_id) not in self._displayed_keys
                 ):
@@ -159,12 +162,14 @@ class Feed:
                     self._exclude_viewed(ExcludedItem(compute_item_key(tile.item_id), tile.item_number))
                 self._add_event(event, is_example=is_example)
 
-    def record_view(self, name: str, external_item: np.void) -> None:
+    def record_view(self, name: str, external_item: np.void, *, is_cart_addition: bool = False) -> None:
         """`external_item` stands in for an item that the device does not hold."""
         with self._lock:
             viewed, item = self.resolve_name(name)
             item = external_item if item is None else item
             event = create_event(item, EventKind.VIEW, server_score=int(item["popularity"]))
+            if is_cart_addition:
+                self._examples.tiles.record_cart_addition(viewed.key)
             self._exclude_viewed(viewed)
             self._add_event(event, is_example=True)
 
@@ -231,12 +236,14 @@ class Feed:
                 if rule:
                     impressions = self._campaigns.record_tile(rule, *context)
                     self.behaviour = self.behaviour._replace(impressions=impressions)
+                    self.count_tiles(selected, rule.campaign_id)
                 self._remove_rows(rows)
                 self._display_state = ranking.result.display_state
                 self._record_displayed(selected)
                 tiles += selected
                 rankings.append(ranking)
             self._copy_page_state()
+            self.count_tiles(tiles)
         for ranking in rankings:
             self._observer.on_rank(ranking)
         return tiles
@@ -294,16 +301,15 @@ class Feed:
         with self._lock:
             yield self._adopt_candidates()
 
+    def count_tiles(self, tiles: Sequence[Tile], campaign_id: int | None = None) -> None:
+        self._examples.tiles.add_tiles(tiles, campaign_id)
+
     def get_server_time(self) -> float:
         return self._get_sale_time() + self._adopted.cache.state.clock_offset_seconds
 
     def list_running_campaigns(self) -> list[tuple[CampaignRule, IndexArray]]:
         server_time = self.get_server_time()
-        return [
-            (rule, rows)
-            for rule, rows in self._adopted.campaigns
-            if rule.start_time <= server_time < (rule.end_time or math.inf)
-        ]
+        return [(rule, rows) for rule, rows in self._adopted.campaigns if rule.is_running(server_time)]
 
     def match_allowed_rows(self) -> MaskArray:
         """Return the listed rows that are not known to be hidden, ordered or viewed."""
@@ -470,8 +476,8 @@ class Feed:
         self._remove_excluded_rows([viewed])
 
     def _restart_examples(self, behaviour: Behaviour) -> None:
-        self.behaviour = behaviour
-        self._examples = SessionExamples(behaviour.feature_space, behaviour.history)
+        self.behaviour, tiles = behaviour, SessionTiles(self._examples.tiles.arm_codes)
+        self._examples = SessionExamples(behaviour.feature_space, behaviour.history, tiles=tiles)
 
     def _add_event(self, event: EventArray, *, is_example: bool) -> None:
         if is_example and len(self._examples.events) < MAX_SESSION_EVENT_COUNT:
@@ -492,6 +498,8 @@ class Feed:
                 self._page.set_library(candidates.cache.state.library_id)
                 self._page_candidates.set_library(candidates.cache.state.library_id)
                 self._copy_page_state()
+            if (arm_codes := get_arm_codes(candidates.cache.state)) != self._examples.tiles.arm_codes:
+                self._examples.tiles = SessionTiles(arm_codes)
             self._adopted = candidates
             self._campaigns.set_candidates(candidates)
             self._rebuild_masks()

@@ -52,7 +52,7 @@ class Observer:
         """`get_next_tiles` selected tiles."""
 
     def on_train(self, upload: QueuedUpload, cache: Cache, clipped_delta: NDArray[np.float64] | None) -> None:
-        """`upload`, trained from the weights in `cache`, is durably queued. A comparison has no delta."""
+        """`upload`, trained from the weights in `cache`, is durably queued. Other kinds have no delta."""
 
     def on_acknowledgment(self, upload_id: bytes) -> None:
         """The server saved the upload."""

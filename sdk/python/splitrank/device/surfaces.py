@@ -106,6 +106,7 @@ def _select_tiles(feed: Feed, candidates: CandidateSet, query: _Query, count: in
                 elif not feed.is_tile_excluded(tile):
                     tiles.append(tile)
                 shown.add_item(key, tile.item)
+    feed.count_tiles(tiles)
     return tiles
 
 

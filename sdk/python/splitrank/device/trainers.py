@@ -8,6 +8,7 @@ from typing import NamedTuple, Protocol, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from splitrank.device.counters import SessionTiles
 from splitrank.model.examples import Session, build_examples
 from splitrank.model.history import EventArray, History, join_events
 from splitrank.model.rank_quality import MAX_COMPARED_TARGET_COUNT, compare_rankings
@@ -30,6 +31,8 @@ class LearningState(NamedTuple):
 class Trainer(Protocol):
     """The examples of one upload. Those of another feature space than the model's are left out."""
 
+    def get_tiles(self, model: Model) -> SessionTiles: ...
+
     def compute_delta(self, weights: Weights, model: Model) -> NDArray[np.float64]: ...
 
     def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float: ...
@@ -44,6 +47,10 @@ class SessionExamples:
     events: list[EventArray] = field(default_factory=list)
     pool: Pool = EMPTY_POOL  # As at the end of the session.
     log: TrainingLog = field(default_factory=TrainingLog)  # As at its start.
+    tiles: SessionTiles = field(default_factory=SessionTiles)
+
+    def get_tiles(self, model: Model) -> SessionTiles:
+        return self.tiles if model.feature_space == self.feature_space else SessionTiles()
 
     def compute_delta(self, weights: Weights, model: Model) -> NDArray[np.float64]:
         if model.feature_space != self.feature_space:
@@ -74,6 +81,9 @@ class TimeLimitedTrainer(NamedTuple):
 
     trainer: Trainer
     timeout_seconds: float
+
+    def get_tiles(self, model: Model) -> SessionTiles:
+        return self.trainer.get_tiles(model)
 
     def compute_delta(self, weights: Weights, model: Model) -> NDArray[np.float64]:
         return self._run_with_timeout(lambda: self.trainer.compute_delta(weights, model))

@@ -7,9 +7,11 @@ from random import Random
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from splitrank.device.cache import Cache
 from splitrank.device.clock import Clock
+from splitrank.device.counters import create_subject, select_source
 from splitrank.device.observer import Observer
 from splitrank.device.records import read_record
 from splitrank.device.storage import BUDGET_KEY, Changes
@@ -17,6 +19,7 @@ from splitrank.device.trainers import ResultT, Trainer
 from splitrank.device.uploads import UPLOADS_KEY, PendingReceipt, QueuedUpload, UploadQueue
 from splitrank.model.weights import FEATURE_SCHEMA, FLOAT16, decode_weights
 from splitrank.privacy.budget import PrivacyBudget, PrivacyLimits, create_exhausted_budget
+from splitrank.privacy.counters import randomize_counter
 from splitrank.privacy.randomizer import (
     clip_delta,
     randomize_comparison,
@@ -45,6 +48,7 @@ class Uploader:
     __slots__ = (
         "_clock",
         "_commit",
+        "_counter_draw",
         "_limits",
         "_observer",
         "_random",
@@ -72,6 +76,7 @@ class Uploader:
         self._random = random_source
         self._secret_random = secret_random_source
         self._observer = observer
+        self._counter_draw: float | None = None  # Decides whether the next upload is a counter.
         # The next start would repeat that logout or withdrawal, and so delete an upload queued meanwhile.
         self.has_unsaved_erasure = False
         # If the queue is lost, the device may already have compared for the cohort of `stored_model`.
@@ -104,7 +109,7 @@ class Uploader:
         if (
             model is None
             or cache.weights is None
-            or not cache.state.is_training_enabled
+            or not cache.state.allows_uploads
             or self.queue.is_full
             or self.has_unsaved_erasure
         ):
@@ -118,31 +123,66 @@ class Uploader:
             return False
         return self.budget.can_spend(model.privacy.epsilon, self._limits)
 
-    def is_trial_due(self, model: Model | None) -> bool:
-        """Return whether the next upload compares the candidate of `model`."""
-        return bool(model and model.candidate_weights and model.cohort_seed != self.queue.cohort_seed)
+    def is_trial_due(self, cache: Cache) -> bool:
+        """Return whether the next upload compares the candidate of the model."""
+        model = cache.model
+        is_asked = bool(model and model.candidate_weights and model.cohort_seed != self.queue.cohort_seed)
+        return is_asked and not self._is_counter_due(cache)
+
+    def _is_counter_due(self, cache: Cache) -> bool:
+        if not (fraction := cache.state.rules.counter_fraction):
+            return False
+        if self._counter_draw is None:
+            self._counter_draw = self._random.random()
+        return self._counter_draw < fraction
+
+    def _create_counter(self, trainer: Trainer, cache: Cache, model: Model) -> bytes:
+        server_time = self._clock.get_unix_time() + cache.state.clock_offset_seconds
+        source = select_source(cache.state, server_time, self._random.random())
+        subject = create_subject(cache.state, source)
+        tiles = trainer.get_tiles(model)
+        outcome = tiles.sample_outcome(source, subject.arm_codes, self._secret_random.random())
+        return randomize_counter(outcome, subject, model.privacy.epsilon, self._secret_random)
 
     def queue_session(self, trainer: Trainer, cache: Cache) -> None:
         """Queue one upload, after `can_queue_session`. Only its payload depends on `trainer`."""
-        model, weights = cache.model, cache.weights
-        assert model is not None and weights is not None
-        queue, compare = self.queue, None
+        model, queue = cache.model, self.queue
+        assert model is not None
+        is_counter, is_trial = self._is_counter_due(cache), self.is_trial_due(cache)
+        self._counter_draw = None
+        budget = self.budget.add_debit(model.privacy.epsilon, self._clock.get_unix_time())
         try:
             validate_privacy(model.privacy)
-            if self.is_trial_due(model):
-                queue = replace(queue, cohort_seed=model.cohort_seed)
-                candidate = decode_weights(model.candidate_weights, dtype=FLOAT16)
-                compare = partial(trainer.compare_candidate, candidate, weights, model)
-            elif self._random.random() < model.comparison_fraction and model.reference_version > 0:
-                compare = partial(
-                    trainer.compare_weights, weights, decode_weights(model.reference_weights), model
-                )
-            elif model.training_weights:
-                weights = decode_weights(model.training_weights, dtype=FLOAT16)
+            if is_counter:
+                kind, payload, delta = UploadKind.COUNTER, self._create_counter(trainer, cache, model), None
+            elif cache.state.is_training_enabled:
+                kind, payload, delta = self._train_payload(trainer, cache, is_trial)
+                queue = replace(queue, cohort_seed=model.cohort_seed) if is_trial else queue
+            else:  # A frozen arm spends the budget too, so that all arms' counters sample the same sessions.
+                self.save(queue, budget)
+                return
         except ProtocolError:
             return
-        if compare is None:
-            kind = UploadKind.TRAINING_DELTA if model.training_weights else UploadKind.DELTA
+        upload = QueuedUpload(self._secret_random.randbytes(UPLOAD_ID_SIZE), model.version, kind, payload)
+        self.save(queue.add_upload(upload), budget)
+        self._observer.on_train(upload, cache, delta)
+
+    def _train_payload(
+        self, trainer: Trainer, cache: Cache, is_trial: bool
+    ) -> tuple[UploadKind, bytes, NDArray[np.float64] | None]:
+        """Also return a delta before its noise. Raise ProtocolError if the model has invalid weights."""
+        model, weights = cache.model, cache.weights
+        assert model is not None and weights is not None
+        if is_trial:
+            candidate = decode_weights(model.candidate_weights, dtype=FLOAT16)
+            compare = partial(trainer.compare_candidate, candidate, weights, model)
+        elif self._random.random() < model.comparison_fraction and model.reference_version > 0:
+            compare = partial(
+                trainer.compare_weights, weights, decode_weights(model.reference_weights), model
+            )
+        else:
+            if model.training_weights:
+                weights = decode_weights(model.training_weights, dtype=FLOAT16)
             unclipped = _train_or_default(
                 partial(trainer.compute_delta, weights, model), np.zeros(len(weights))
             )
@@ -150,14 +190,13 @@ class Uploader:
             payload = randomize_delta(
                 delta, model.privacy, self.queue.device_id, model.version, random=self._secret_random
             )
-        else:
-            kind, delta = UploadKind.COMPARISON, None
-            difference = _train_or_default(compare, 0.0)
-            payload = randomize_comparison(difference, model.privacy, self._secret_random)
-        upload = QueuedUpload(self._secret_random.randbytes(UPLOAD_ID_SIZE), model.version, kind, payload)
-        budget = self.budget.add_debit(model.privacy.epsilon, self._clock.get_unix_time())
-        self.save(queue.add_upload(upload), budget)
-        self._observer.on_train(upload, cache, delta)
+            return UploadKind.TRAINING_DELTA if model.training_weights else UploadKind.DELTA, payload, delta
+        difference = _train_or_default(compare, 0.0)
+        return (
+            UploadKind.COMPARISON,
+            randomize_comparison(difference, model.privacy, self._secret_random),
+            None,
+        )
 
     def apply_sync(
         self,

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.privacy import codebook, gaussian
+from splitrank.privacy.counters import decode_counter
 from splitrank.privacy.sampling import OS_RANDOM, randomize_response
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import UploadKind
@@ -69,6 +70,9 @@ def randomize_comparison(difference: float, privacy: PrivacyParameters, random: 
 
 def validate_payload(kind: UploadKind, payload: bytes, privacy: PrivacyParameters, dimension: int) -> None:
     """Raise ProtocolError unless the randomizer can produce `payload` for `dimension` weights."""
+    if kind == UploadKind.COUNTER:
+        decode_counter(payload)
+        return
     is_dense = kind != UploadKind.COMPARISON and privacy.mechanism == Mechanism.GAUSSIAN
     expected_size = dimension if is_dense else 1
     if len(payload) != expected_size:

@@ -3,7 +3,7 @@
 import struct
 import zlib
 from functools import cache
-from typing import Annotated, TypeVar
+from typing import Annotated, TypeVar, cast
 
 import msgspec
 
@@ -33,6 +33,12 @@ class Message(msgspec.Struct, array_like=True, frozen=True, forbid_unknown_field
 @cache
 def _get_decoder(message_type: type[MessageT]) -> msgspec.msgpack.Decoder[MessageT]:
     return msgspec.msgpack.Decoder(message_type)
+
+
+def omit_empty_last_field(message: MessageT) -> MessageT:
+    """Return a value to encode in place of `message`, which a release without that field can then read."""
+    values = msgspec.structs.astuple(message)
+    return message if values[-1] else cast(MessageT, values[:-1])
 
 
 def create_frame(content: bytes) -> bytes:

@@ -180,6 +180,7 @@ class UploadKind(IntEnum):
     DELTA = 0  # Trained from the validated weights.
     COMPARISON = 1  # One randomized bit: did the newer of the base version's compared weights do better?
     TRAINING_DELTA = 2  # Trained from the training weights.
+    COUNTER = 3  # The randomized outcome of one tile.
 
 
 class UploadRequest(Message, frozen=True):

@@ -13,6 +13,7 @@ MAX_RULE_ITEM_COUNT = 2048  # Of all the rules of a device together.
 MAX_PROMOTED_ITEM_COUNT = 512
 MAX_POSITION_COUNT = 64
 RULES_DIGEST_SIZE = 8
+COUNTER_RULES_DIGEST_SIZE = 7  # Of rules with `counters`, so that a device can tell if it has lost them.
 
 RulesDigest = Annotated[bytes, Meta(max_length=RULES_DIGEST_SIZE)]
 Position = Annotated[int, Meta(ge=1, le=10_000)]
@@ -38,10 +39,19 @@ class CampaignRule(Message, frozen=True, kw_only=True):
     start_time: UInt32 = 0
     end_time: UInt32 = 0
 
+    def is_running(self, server_time: float) -> bool:
+        return self.start_time <= server_time and (not self.end_time or server_time < self.end_time)
+
 
 class ArmAssignment(Message, frozen=True):
     experiment: str
     arm: str
+
+
+class CounterRules(Message, frozen=True, kw_only=True):
+    fraction: float = 0.0
+    surfaces: Annotated[tuple[str, ...], Meta(max_length=1024)] = ()
+    arm_codes: bytes = b""
 
 
 class FeedRules(Message, frozen=True, kw_only=True):
@@ -52,6 +62,11 @@ class FeedRules(Message, frozen=True, kw_only=True):
     campaigns: Annotated[tuple[CampaignRule, ...], Meta(max_length=MAX_RULE_COUNT)] = ()
     promoted_item_count: Annotated[int, Meta(ge=0, le=MAX_PROMOTED_ITEM_COUNT)] = 0
     preview_index_url: str = ""
+    counters: CounterRules | None = None
+
+    @property
+    def counter_fraction(self) -> float:
+        return self.counters.fraction if self.counters else 0.0
 
     def __post_init__(self) -> None:
         sizes = [len(rule.item_numbers) for rule in self.campaigns]

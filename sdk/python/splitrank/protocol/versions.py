@@ -91,6 +91,11 @@ class BaseTally(Message, frozen=True):
     training_delta_count: int = (
         0  # The deltas, of `delta_count`, that were trained from the training weights.
     )
+    counter_count: int = 0  # A published tally omits a 0, as releases up to 0.4.0 lack this field.
+
+    @property
+    def upload_count(self) -> int:
+        return self.delta_count + self.comparison_count + self.counter_count
 
 
 class Validation(Message, frozen=True):

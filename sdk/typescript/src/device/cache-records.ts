@@ -10,7 +10,7 @@ import {
   computeFormat2Checksum,
 } from "./library.js";
 import { type Cache, EMPTY_CACHE, limitBlocks, listHeldBlocks, selectWeights } from "./cache.js";
-import { Model, SyncResponse } from "../protocol/messages.js";
+import { COUNTER_RULES_DIGEST_SIZE, Model, SyncResponse } from "../protocol/messages.js";
 import { FORMAT_1_KEYS, loadFormat1Cache } from "./migration.js";
 import { decodeMessage, encodeMessage } from "../protocol/wire.js";
 import {
@@ -119,9 +119,10 @@ function* loadItems(records: Records): Steps<Cache> {
   if (getChecksum(dictionary, computeCrc32) !== dictionaryChecksum)
     return limitBlocks({ ...EMPTY_CACHE, ...fields }, 0);
   const inlineBlocks = yield* loadBlocks(records, "inline", blockChecksums.slice(0, inlineBlockCount));
-  // A digest that no gateway has makes it send the promoted items again.
-  if (fields.cursor.rules && inlineBlocks.length < inlineBlockCount)
-    fields.cursor.rules.digest = Uint8Array.of(0);
+  // A digest that no gateway has makes it send the promoted items again, and the `counters` that an earlier SDK omitted.
+  const { rules } = fields.cursor;
+  const lacksCounters = rules?.digest.length === COUNTER_RULES_DIGEST_SIZE && !rules.counters;
+  if (rules && (inlineBlocks.length < inlineBlockCount || lacksCounters)) rules.digest = Uint8Array.of(0);
   const blocks = yield* loadBlocks(records, "library", blockChecksums.slice(inlineBlockCount));
   return limitBlocks(
     { ...fields, dictionary, blocks, slate: { references, scores, blocks: inlineBlocks } },

@@ -203,9 +203,10 @@ export class Device {
     this.recordView(itemId, description);
   }
 
-  /** The model gives it the weight of a view. */
+  /** Like `recordView`. It also counts toward the cart rate of the item's latest tapped tile. */
   recordCartAddition(itemId: string, description?: ItemDescription): void {
-    this.recordView(itemId, description);
+    const { name, item } = parseGivenItem({ ...description, itemId });
+    this.client.feed.recordView(name, item, true);
   }
 
   /**

@@ -11,12 +11,13 @@ import { areBytesEqual, check } from "../protocol/framing.js";
 import type { DeviceState } from "./state.js";
 import { getUnixTime } from "./clock.js";
 import { type TrainingLog, countUpload, extendLog } from "../model/training-log.js";
-import type { Session } from "../model/training.js";
+import type { FeedSession } from "./feed.js";
 import type { Attempt } from "./scheduler.js";
 import {
   MAX_UNRESOLVED_COUNT,
   type QueuedUpload,
   type UploadQueue,
+  createCounter,
   createUpload,
   isTrialDue,
 } from "./uploads.js";
@@ -45,8 +46,16 @@ export class Uploader {
   ) {}
 
   get canUpload(): boolean {
-    const { account, cache } = this.state;
-    return this.state.hasCurrentIdentity && account.hasConsent && cache.cursor.isTrainingEnabled;
+    return this.state.hasCurrentIdentity && this.state.account.hasConsent && this.isAllowedByServer;
+  }
+
+  private get counterFraction(): number {
+    return this.state.cache.cursor.rules?.counters?.fraction ?? 0;
+  }
+
+  private get isAllowedByServer(): boolean {
+    const { isTrainingEnabled, rules } = this.state.cache.cursor;
+    return isTrainingEnabled || (!!rules?.frozenModel && this.counterFraction > 0);
   }
 
   /** It depends on presence alone, which the server sees anyway. */
@@ -64,20 +73,21 @@ export class Uploader {
   }
 
   /** Log `session`, and queue its upload if one is allowed. Call it before the session is marked as ended. */
-  endSession(session: Session): Promise<void> {
+  endSession(session: FeedSession): Promise<void> {
     const { trainingId } = this.state.account;
     // A closing page may never run the task, so a session without an upload is logged at once.
     const earlyLog = this.findSessionBlocker() && this.logSession(session, trainingId, false);
     return this.runner.enqueue(async () => {
       const mayTrain = !earlyLog && this.canTrain(trainingId);
-      const log = earlyLog ?? this.logSession(session, trainingId, mayTrain);
+      const isCounter = this.counterFraction > 0 && Math.random() < this.counterFraction;
+      const log = earlyLog ?? this.logSession(session, trainingId, mayTrain, isCounter);
       // The log is stored before the upload, so that no crash leads to training on its events again.
       // A closing tab runs no callback, so there the second commit cannot wait for the first.
       const isSequential = !this.state.store.shared || !mayTrain;
       const saving = this.runner.saveHistory(isSequential); // A retry must not load changes during that commit.
       if (isSequential) await saving;
       if (mayTrain)
-        await this.queueUpload(session, log, trainingId).finally(() =>
+        await this.queueUpload(session, log, trainingId, isCounter).finally(() =>
           saving.then(() => this.runner.saveHistory()),
         );
     });
@@ -88,7 +98,7 @@ export class Uploader {
     const privacy = cache.model?.privacy;
     if (!this.state.hasCurrentIdentity || !account.hasConsent) return "noConsent";
     if (!privacy || !cache.weights) return "noModel";
-    if (!cache.cursor.isTrainingEnabled) return "trainingDisabled";
+    if (!this.isAllowedByServer) return "trainingDisabled";
     if (!canSpend([], privacy, this.settings.privacyLimits)) return "privacyLimits";
     if (!canSpend(budget, privacy, this.settings.privacyLimits)) return "budgetSpent";
     return queue.queued.length + queue.receipts.length < MAX_UNRESOLVED_COUNT ? undefined : "queueFull";
@@ -99,11 +109,16 @@ export class Uploader {
   }
 
   /** Return the log before `session`. Without an upload, its events wait there for the next one. */
-  private logSession({ events, pool }: Session, trainingId: number, hasUpload: boolean): TrainingLog {
+  private logSession(
+    { events, pool }: FeedSession,
+    trainingId: number,
+    hasUpload: boolean,
+    isCounter = false,
+  ): TrainingLog {
     const { account } = this.state;
     if (!account.hasConsent || account.trainingId !== trainingId) return [];
     const featureSpace = hashFeatureSpace(pool.cache.featureSpace);
-    const isTrial = isTrialDue(this.state.cache, this.state.queue);
+    const isTrial = !isCounter && isTrialDue(this.state.cache, this.state.queue);
     let previous: TrainingLog = [];
     this.state.feed.changeBehaviour((behaviour) => {
       previous = behaviour.trainingId === trainingId ? behaviour.log : [];
@@ -114,9 +129,10 @@ export class Uploader {
   }
 
   private async queueUpload(
-    session: Session,
+    session: FeedSession,
     log: TrainingLog | undefined,
     trainingId: number,
+    isCounter: boolean,
   ): Promise<void> {
     const { state } = this;
     const privacy = state.cache.model?.privacy;
@@ -124,31 +140,29 @@ export class Uploader {
     if (!privacy || !isAllowed()) return;
     const random = this.options.getRandomValues ?? globalThis.crypto?.getRandomValues?.bind(crypto);
     if (!random) throw new TypeError("training needs crypto.getRandomValues or the option getRandomValues");
-    const { cohortSeed } = isTrialDue(state.cache, state.queue) ? state.cache.model! : state.queue;
+    // A frozen arm spends the budget on a session without a counter too, so that all arms sample the same sessions.
+    const isTraining = !isCounter && state.cache.cursor.isTrainingEnabled;
+    const { cohortSeed } =
+      isTraining && isTrialDue(state.cache, state.queue) ? state.cache.model! : state.queue;
     const getDebitTime = () => state.budget[state.budget.length - 1]?.deviceTime;
     const debitTime = getDebitTime();
-    const upload = await createUpload(
-      state.cache,
-      session,
-      log ?? [],
-      state.queue,
-      random,
-      this.runner.isInteractive,
-    );
-    if (!upload) return;
+    const upload = isTraining
+      ? await createUpload(state.cache, session, log ?? [], state.queue, random, this.runner.isInteractive)
+      : isCounter && createCounter(state.cache, session, state.feed.serverTime, random);
+    if (isTraining && !upload) return;
     const debit = { epsilon: privacy.epsilon, deviceTime: getUnixTime(), serverTime: null };
     // Another tab has queued an upload, possibly from the same log. This condition does not depend on behaviour.
     const mayRepeatEvents = () => log && getDebitTime() !== debitTime;
     const update = await state.update(() =>
       isAllowed() && !mayRepeatEvents()
         ? {
-            queue: { ...state.queue, cohortSeed, queued: [...state.queue.queued, upload] },
+            queue: { ...state.queue, cohortSeed, queued: state.queue.queued.concat(upload || []) },
             budget: [...state.budget, debit],
           }
         : undefined,
     );
-    if (update) this.runner.emit({ type: "queued", uploadId: upload.uploadId });
-    else if (mayRepeatEvents()) await this.queueUpload(session, undefined, trainingId);
+    if (update && upload) this.runner.emit({ type: "queued", uploadId: upload.uploadId });
+    if (!update && mayRepeatEvents()) await this.queueUpload(session, undefined, trainingId, isCounter);
   }
 
   /** A commit precedes each attempt. It finds a withdrawal in another tab whose notification is still on its way. */

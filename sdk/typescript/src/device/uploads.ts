@@ -1,12 +1,21 @@
 /** The persistent upload queue, and turning a session into an upload. */
 
 import type { Cache } from "./cache.js";
-import { COMPARISON_UPLOAD, DELTA_UPLOAD, TRAINING_DELTA_UPLOAD } from "../protocol/messages.js";
+import { SessionTiles, TILE_OUTCOME_COUNT, encodeCounter, getArmCodes, selectSource } from "./counters.js";
+import type { FeedSession } from "./feed.js";
+import {
+  COMPARISON_UPLOAD,
+  COUNTER_UPLOAD,
+  DELTA_UPLOAD,
+  TRAINING_DELTA_UPLOAD,
+} from "../protocol/messages.js";
 import {
   type RandomSource,
+  drawUniform,
   generateCodebook,
   randomizeComparison,
   randomizeDelta,
+  randomizeResponse,
 } from "../privacy/randomizer.js";
 import {
   NO_BYTES,
@@ -58,6 +67,30 @@ export type QueuedUpload = UploadQueue["queued"][number];
 export const isTrialDue = ({ model }: Cache, { cohortSeed = new Uint8Array() }: UploadQueue) =>
   model !== undefined && model.candidateWeights.length > 0 && !areBytesEqual(model.cohortSeed, cohortSeed);
 
+const createUploadId = (random: RandomSource) =>
+  new Uint8Array(random(new Uint32Array(UPLOAD_ID_SIZE / 4)).buffer);
+
+/** Only the first byte of the payload depends on `session`, and the duration does not. */
+export function createCounter(
+  { cursor, model }: Cache,
+  { pool: { cache }, tiles }: FeedSession,
+  serverTime: number,
+  random: RandomSource,
+): QueuedUpload {
+  const source = selectSource(cursor, serverTime, Math.random());
+  const isCurrent =
+    areBytesEqual(cache.featureSpace, model!.featureSpace) &&
+    areBytesEqual(getArmCodes(cache.cursor), getArmCodes(cursor));
+  const outcome = (isCurrent ? tiles : new SessionTiles()).sampleOutcome(source, drawUniform(random));
+  const [response] = randomizeResponse(outcome, TILE_OUTCOME_COUNT, model!.privacy!.epsilon, random);
+  return {
+    uploadId: createUploadId(random),
+    baseVersion: model!.version,
+    kind: COUNTER_UPLOAD,
+    payload: encodeCounter(response, cursor, source),
+  };
+}
+
 /** Return the session's upload, if the model is usable. Only its payload depends on `session` and the `log` before it. */
 export async function createUpload(
   cache: Cache,
@@ -91,7 +124,7 @@ export async function createUpload(
       ? extendSession(log, session, isTrial)
       : { ...session, history: EMPTY_HISTORY, events: [] };
   return {
-    uploadId: new Uint8Array(random(new Uint32Array(UPLOAD_ID_SIZE / 4)).buffer),
+    uploadId: createUploadId(random),
     baseVersion: version,
     kind: isComparison ? COMPARISON_UPLOAD : hasTrainingWeights ? TRAINING_DELTA_UPLOAD : DELTA_UPLOAD,
     payload: await runInFixedTime(

@@ -106,7 +106,7 @@ export function expireDebits(budget: Budget, deviceTime: number, serverTime: num
 }
 
 const drawUint32 = (random: RandomSource) => random(new Uint32Array(1))[0];
-const drawUniform = (random: RandomSource) =>
+export const drawUniform = (random: RandomSource) =>
   (drawUint32(random) * 2 ** 21 + (drawUint32(random) >>> 11)) / 2 ** 53;
 const drawNormal = (random: RandomSource) =>
   Math.sqrt(-2 * Math.log(1 - drawUniform(random))) * Math.cos(2 * Math.PI * drawUniform(random));
@@ -159,7 +159,7 @@ export const computeKeepThreshold = (epsilon: number, valueCount: number) =>
   Math.floor((Math.expm1(epsilon) / (Math.expm1(epsilon) + valueCount)) * 2 ** 32);
 
 /** `valueCount` is a power of two, so the uniform draw is exact. */
-function randomizeResponse(
+export function randomizeResponse(
   value: number,
   valueCount: number,
   epsilon: number,

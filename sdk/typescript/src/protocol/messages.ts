@@ -30,6 +30,8 @@ export const MECHANISMS = ["codebook", "gaussian"] as const;
 export const DELTA_UPLOAD = 0;
 export const COMPARISON_UPLOAD = 1;
 export const TRAINING_DELTA_UPLOAD = 2;
+export const COUNTER_UPLOAD = 3;
+export const COUNTER_RULES_DIGEST_SIZE = 7;
 
 export const PrivacyParameters = defineMessage("PrivacyParameters", {
   mechanism: [1, UINT32],
@@ -87,6 +89,12 @@ export const CampaignRule = defineMessage("CampaignRule", {
 });
 export type CampaignRule = Decoded<typeof CampaignRule>;
 
+export const CounterRules = defineMessage("CounterRules", {
+  fraction: [1, DOUBLE],
+  surfaces: [2, defineRepeated(STRING)],
+  armCodes: [3, BYTES],
+});
+
 export const FeedRules = defineMessage("FeedRules", {
   digest: [1, BYTES],
   revision: [2, UINT32],
@@ -95,6 +103,7 @@ export const FeedRules = defineMessage("FeedRules", {
   campaigns: [5, defineRepeated(defineNested(CampaignRule))],
   promotedItemCount: [6, UINT32],
   previewIndexUrl: [7, STRING],
+  counters: [8, defineNested(CounterRules)],
 });
 
 export const SyncRequest = defineMessage("SyncRequest", {

@@ -7,8 +7,9 @@ const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 7000; // A node answers within 5.5 s, also without the store.
 const MAX_AGE_MS = 12000; // From the start of the request.
 const HISTORY_MS = 180_000;
+const RATES_INTERVAL_MS = 30_000;
 
-const state = { overview: null, requestedAt: 0, failure: "", isSignedOut: false, history: [] };
+const state = { overview: null, requestedAt: 0, failure: "", isSignedOut: false, history: [], rates: null };
 
 /** Of an expired overview, only the names and links of the nodes are still true. */
 function getCurrentOverview({ overview, requestedAt, failure }) {
@@ -24,16 +25,26 @@ function getCurrentOverview({ overview, requestedAt, failure }) {
 }
 
 function renderPage() {
-  updateChildren(document.body, state.isSignedOut ? createSignedOutPage() : createPage(getCurrentOverview(state), state.history));
+  updateChildren(document.body, state.isSignedOut ? createSignedOutPage() : createPage(getCurrentOverview(state), state.history, state.rates));
+}
+
+function fetchPath(path) {
+  // An absolute URL without the credentials that the address bar may hold, which fetch refuses.
+  const url = new URL(path, location.origin + location.pathname);
+  const headers = { "X-Requested-With": "dashboard" }; // A refusal then opens no sign-in box.
+  return fetch(url, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+}
+
+async function pollRates() {
+  state.rates = await fetchPath("v1/metrics/report").then((response) => (response.ok ? response.json() : null)).catch(() => null);
+  if (!state.isSignedOut) setTimeout(pollRates, state.rates ? RATES_INTERVAL_MS : POLL_INTERVAL_MS);
+  renderPage();
 }
 
 async function fetchOverview() {
   const requestedAt = Date.now();
   try {
-    // An absolute URL without the credentials that the address bar may hold, which fetch refuses.
-    const url = new URL("v1/overview", location.origin + location.pathname);
-    const headers = { "X-Requested-With": "dashboard" }; // A refusal then opens no sign-in box.
-    const response = await fetch(url, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    const response = await fetchPath("v1/overview");
     if (response.ok) return { overview: await response.json(), requestedAt, failure: "" };
     return { isSignedOut: [401, 403].includes(response.status), failure: `answers with status ${response.status}` };
   } catch {
@@ -55,3 +66,4 @@ renderPage();
 setInterval(renderPage, 1000);
 document.addEventListener("visibilitychange", renderPage); // A hidden tab's timers are throttled.
 pollOverview();
+pollRates();

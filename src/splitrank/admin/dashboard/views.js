@@ -14,6 +14,7 @@ const SEVERITY_BY_STATE = {
   unknown: "unknown",
 };
 const MAX_LINK_COUNT = 5;
+const MAX_RATE_ROW_COUNT = 500;
 
 const getSeverity = (state) => SEVERITY_BY_STATE[state] ?? "bad";
 const formatNumber = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
@@ -157,6 +158,24 @@ function createExperiments({ status: { experiments } }) {
   return [createFigure(experiments.length || "none"), ...experiments.flatMap(createArms)];
 }
 
+function createRates({ rates: { rows, settings, start, end } }) {
+  if (!rows.length) return [createFigure("none"), createNote(settings.fraction ? "No version has counted a counter yet" : "Devices send no counters")];
+  const formatShare = (fraction) => `${(100 * fraction).toFixed(2)}%`;
+  const formatRate = (rate) => (rate ? `${formatShare(rate.value)} (${formatShare(rate.lower_bound)} to ${formatShare(rate.upper_bound)})` : "unknown");
+  const cells = rows.slice(0, MAX_RATE_ROW_COUNT).map((row) => [
+    `rate:${[row.surface, row.campaign, row.arm, row.version]}`,
+    row.campaign ? `campaign ${row.campaign}` : row.surface || "home feed",
+    row.version ? `version ${row.version}` : row.arm || "all",
+    formatNumber(row.counter_count),
+    ...[row.reach, row.tap_rate, row.cart_rate].map(formatRate),
+  ]);
+  const omission = rows.length > cells.length ? ` The first ${cells.length} of ${rows.length} rows.` : "";
+  return [
+    createNote(`${start} to ${end}, with 95% intervals. Means over the sessions within each device's privacy budget.${omission}`),
+    createTable(["Tiles", "Devices", "Counters", "Reach", "Tap rate", "Cart rate"], cells),
+  ];
+}
+
 function createVersions({ status }) {
   const rows = status.recent_versions.toReversed().map((version) => [
     `version:${version.version}`,
@@ -245,6 +264,7 @@ const SECTIONS = [
     ...createShareBars(outcomeCounts),
   ]],
   ["quality", "Model quality", "status", createQuality],
+  ["rates", "Tap and cart rates", "rates", createRates],
   ["versions", "Latest versions", "status", createVersions],
 ];
 
@@ -277,8 +297,8 @@ export function createSignedOutPage() {
   return [createElement("header", {}, createElement("h1", {}, "SplitRank")), createElement("div", { id: "alerts", role: "alert" }, note)];
 }
 
-export function createPage(overview, history) {
-  const state = { ...overview, history, totals: overview.status && getTotals(overview.nodes) };
+export function createPage(overview, history, rates) {
+  const state = { ...overview, history, rates: overview.status && rates, totals: overview.status && getTotals(overview.nodes) };
   const sections = SECTIONS.map(([id, title, requiredPart, createView]) => {
     const content = state[requiredPart] ? createView(state) : [createFigure("unknown", "unknown")];
     return createElement("section", { id }, createElement("h2", {}, title), ...content);

@@ -69,11 +69,14 @@ def _check_tally(
     differences = (
         tally.delta_count - contribution.delta_count,
         tally.comparison_count - contribution.comparison_count,
+        tally.counter_count - contribution.counter_count,
     )
     missing_count = sum(-difference for difference in differences if difference < 0)
     surplus_count = sum(difference for difference in differences if difference > 0)
     for check in (Check.U1, Check.U3):
-        findings.add_checked(check, contribution.delta_count + contribution.comparison_count)
+        findings.add_checked(
+            check, contribution.delta_count + contribution.comparison_count + contribution.counter_count
+        )
     if missing_count:
         description = (
             f"version {version} lacks {missing_count} acknowledged uploads on version {base_version}"

@@ -130,6 +130,9 @@ class OutcomeResolver:
             contribution.comparison_count += 1
             contribution.comparison_win_count += payload == b"\1"
             is_valid = model is not None and payload in (b"\0", b"\1")
+        elif kind == UploadKind.COUNTER:
+            contribution.counter_count += 1
+            is_valid = model is not None and len(payload) in range(6, 23, 4) and max(payload[:2]) < 4
         else:
             contribution.delta_count += 1
             contribution.training_delta_count += kind == UploadKind.TRAINING_DELTA

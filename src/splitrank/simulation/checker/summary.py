@@ -36,6 +36,7 @@ class Contribution(msgspec.Struct, array_like=True):
     comparison_win_count: int = 0
     integer_sum: tuple[int, ...] = ()
     training_delta_count: int = 0
+    counter_count: int = 0
 
 
 class NoiseStatistics(msgspec.Struct):

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from splitrank.device import DeviceOptions
 from splitrank.device.cache import Cache
 from splitrank.device.client import ProtocolClient
+from splitrank.device.counters import SessionTiles
 from splitrank.device.device import Device
 from splitrank.device.exchange import Request, Response
 from splitrank.device.observer import Ranking
@@ -91,6 +92,9 @@ class SampledTrainer:
             self._context.usage_counts["inverted_delta_fraction"] += 1
             return -delta
         return delta
+
+    def get_tiles(self, model: Model) -> SessionTiles:
+        return SessionTiles()
 
     def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float:
         return 0.0

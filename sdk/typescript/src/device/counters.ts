@@ -1,0 +1,70 @@
+/** The outcomes of a session's tiles, and the counter that reports one of them. See CounterRules in splitrank.proto. */
+
+import { BOOST, PIN, type SyncResponse } from "../protocol/messages.js";
+import { NO_BYTES, createView, hashText } from "../protocol/framing.js";
+import { isWithinPeriod } from "./candidates.js";
+
+const MAX_COUNTED_TILE_COUNT = 20_000;
+const MAX_ARM_CODES_SIZE = 16;
+const [ABSENT, SHOWN, TAPPED, CARTED] = [0, 1, 2, 3];
+export const TILE_OUTCOME_COUNT = 4;
+
+/** Of tiles: the name of a surface, which is empty for the home feed, or a campaign's identifier. */
+type Source = string | number;
+type CountedTile = { outcome: number };
+
+export const getArmCodes = ({ rules }: SyncResponse) =>
+  (rules?.counters?.armCodes ?? NO_BYTES).subarray(0, MAX_ARM_CODES_SIZE);
+
+/** Return the source of a counter for `uniformValue` in [0, 1). No argument depends on behaviour. */
+export function selectSource({ rules }: SyncResponse, serverTime: number, uniformValue: number): Source {
+  const sources: Source[] = [...(rules?.counters?.surfaces ?? [])];
+  for (const { action, startTime, endTime, campaignId } of rules?.campaigns ?? [])
+    if ((action === BOOST || action === PIN) && isWithinPeriod(serverTime, startTime, endTime))
+      sources.push(campaignId);
+  return sources[Math.floor(2 * sources.length * uniformValue)] ?? "";
+}
+
+export function encodeCounter(outcome: number, cursor: SyncResponse, source: Source): Uint8Array {
+  const isCampaign = typeof source === "number";
+  const flags = Number(isCampaign) + (cursor.isRerankingEnabled && !cursor.rules?.frozenModel ? 2 : 0);
+  const payload = Uint8Array.of(outcome, flags, 0, 0, 0, 0, ...getArmCodes(cursor));
+  createView(payload).setUint32(2, isCampaign ? source : hashText(source), true);
+  return payload;
+}
+
+/** The tiles that a session has returned under one set of arms. They are never stored. */
+export class SessionTiles {
+  private readonly tiles = new Map<string, CountedTile>(); // By identifier and surface. No identifier has a tab.
+  private readonly tilesBySource = new Map<Source, CountedTile[]>();
+  private readonly lastTaps = new Map<string, CountedTile>(); // By identifier.
+
+  addTiles(tiles: { itemId: string }[], surface: string, ...campaignIds: number[]): void {
+    for (const { itemId } of tiles) {
+      const key = `${itemId}\t${surface}`;
+      if (this.tiles.has(key) || this.tiles.size >= MAX_COUNTED_TILE_COUNT) continue;
+      const counted = { outcome: SHOWN };
+      this.tiles.set(key, counted);
+      for (const source of [surface, ...campaignIds])
+        if (!this.tilesBySource.get(source)?.push(counted)) this.tilesBySource.set(source, [counted]);
+    }
+  }
+
+  recordTap(itemId: string, surface = ""): void {
+    const counted = this.tiles.get(`${itemId}\t${surface}`);
+    if (!counted) return;
+    counted.outcome = Math.max(counted.outcome, TAPPED);
+    this.lastTaps.set(itemId, counted);
+  }
+
+  recordCartAddition(itemId: string): void {
+    const counted = this.lastTaps.get(itemId);
+    if (counted) counted.outcome = CARTED;
+  }
+
+  /** Return the outcome of one tile of `source`, in constant time. `uniformValue` is in [0, 1). */
+  sampleOutcome(source: Source, uniformValue: number): number {
+    const tiles = this.tilesBySource.get(source) ?? [];
+    return tiles[Math.floor(tiles.length * uniformValue)]?.outcome ?? ABSENT;
+  }
+}
