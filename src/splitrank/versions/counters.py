@@ -107,7 +107,7 @@ def add_cells(totals: Cells, addends: Iterable[tuple[Cell, list[int]]]) -> None:
         totals[cell] = list(map(add, totals[cell], counts)) if cell in totals else counts
 
 
-def _fill_cells(groups: Mapping[tuple[int, float], Counter[bytes]], names: CounterNames) -> tuple[Cells, int]:
+def fill_cells(groups: Mapping[tuple[int, float], Counter[bytes]], names: CounterNames) -> tuple[Cells, int]:
     """Return the cells and the ignored count. `groups` has the payloads by `Cell.version` and epsilon."""
     sources = {(False, zlib.crc32(name.encode())): (name, "") for name in (*names.surfaces, "")}
     sources |= {(True, compute_name_code(name)): ("", name) for name in names.campaigns}
@@ -145,7 +145,7 @@ async def fold_counters(
             epsilon = (await records.require_record(total.base_version)).privacy.epsilon
             groups[weights_version, epsilon].update(total.counters)
     names = await _read_names(records.store)
-    return FoldedCounters(digest, *await asyncio.to_thread(_fill_cells, groups, names))
+    return FoldedCounters(digest, *await asyncio.to_thread(fill_cells, groups, names))
 
 
 async def read_daily_totals(store: StoreReader, first_day: int, last_day: int) -> list[DailyTotals]:
