@@ -19,12 +19,13 @@ from fixtures.waiting import wait_until
 from splitrank.admin.operator import Operator
 from splitrank.demo.storefront.server import STATIC_DIRECTORY
 from splitrank.device import BackgroundRunner, Device, DeviceOptions, MemoryStorage
-from splitrank.feed_settings.metrics_report import read_metrics_report
+from splitrank.feed_settings.metrics_report import create_rows, read_metrics_report
 from splitrank.feed_settings.records import FeedSettings, MetricsSettings
 from splitrank.gateway.variants import ServedSettings, VariantSelector
 from splitrank.membership.heartbeats import Controls
 from splitrank.privacy.budget import PrivacyLimits
 from splitrank.protocol.rules import COUNTER_RULES_DIGEST_SIZE
+from splitrank.versions.counters import Cell, DailyTotals
 from splitrank.versions.manifests import require_manifest
 
 GUIDE = (Path(__file__).parents[2] / "docs" / "backend/metrics.md").read_text()
@@ -114,6 +115,17 @@ async def test_api_refuses_invalid_settings_and_periods(tmp_path):
             ):
                 assert (await client.get(f"/v1/metrics/report?{query}")).status == expected
         assert (await read_metrics_report(harness.stores.control)).settings == MetricsSettings()
+
+
+def test_report_adds_up_days_and_epsilons_and_lists_the_latest_versions():
+    days = [
+        DailyTotals(
+            day, 1, 0, [(Cell("", "", "", version, 4.0 + day % 2), [0, 9, 1, 0]) for version in (0, day)]
+        )
+        for day in range(1, 151)
+    ]
+    rows = [(row.version, row.counter_count) for row in create_rows(days)]
+    assert rows == [(0, 1500), *((version, 10) for version in range(150, 50, -1))]
 
 
 def test_devices_get_counter_rules_only_while_the_fraction_is_positive():

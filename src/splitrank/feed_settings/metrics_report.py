@@ -16,6 +16,7 @@ from splitrank.store.interface import Store
 from splitrank.versions.counters import DAY_SECONDS, Cells, DailyTotals, add_cells, read_daily_totals
 
 DEFAULT_DAY_COUNT = 7
+MAX_VERSION_COUNT = 100  # The served weights can change 288 times a day, and each row takes 0.3 ms.
 _FIRST_DATE = date(1970, 1, 1)
 
 
@@ -48,13 +49,15 @@ class MetricsReport(msgspec.Struct, frozen=True):
 
 
 def create_rows(days: Sequence[DailyTotals]) -> list[MetricsRow]:
-    """Return the rows of whole sources, then those of arms, and then those of versions, latest first."""
+    """Return the rows of whole sources, then those of arms, and then those of the latest versions."""
     cells: Cells = {}
     for totals in days:
         add_cells(cells, totals.cells)
     groups: defaultdict[tuple[str, str, str, int], dict[float, list[int]]] = defaultdict(dict)
+    versions = {0, *sorted({cell.version for cell in cells})[-MAX_VERSION_COUNT:]}
     for cell, counts in cells.items():
-        groups[cell[:4]][cell.epsilon] = counts
+        if cell.version in versions:
+            groups[cell[:4]][cell.epsilon] = counts
     rows = [
         MetricsRow(
             *key,

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fixtures.recorded_run import record_run
 from fixtures.scripted_gateway import create_refusal
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import read_frame
@@ -20,6 +21,7 @@ from splitrank.protocol.messages import (
     UploadResponse,
 )
 from splitrank.protocol.refusals import RefusalCode
+from splitrank.protocol.rules import CounterRules, FeedRules
 from splitrank.protocol.versions import VersionKind
 from splitrank.protocol.wire import decode_response, encode_message
 from splitrank.simulation.checker.findings import Check
@@ -165,6 +167,21 @@ def test_empty_history_exercises_no_check(run):
 def test_u1_acknowledged_upload_missing_from_its_version(run):
     change_last_tally(run, -1)
     assert list_failed_checks(run) == {"U1"}
+
+
+def test_counters_must_be_tallied_once_and_not_as_deltas(tmp_path):
+    run = record_run(tmp_path / "history", rules=FeedRules(counters=CounterRules(fraction=0.5)))
+    assert list_failed_checks(run) == set()
+    (tally,) = run.manifests[-1].tallies
+    assert tally.counter_count
+    for counter_change, delta_change, expected in ((-1, 0, {"U1"}), (1, 0, {"U3"}), (-1, 1, {"U1", "U3"})):
+        changed = replace(
+            tally,
+            counter_count=tally.counter_count + counter_change,
+            delta_count=tally.delta_count + delta_change,
+        )
+        run.manifests[-1] = replace(run.manifests[-1], tallies=(changed,))
+        assert list_failed_checks(run) == expected
 
 
 def test_u1_receipt_forgotten(run):
