@@ -132,7 +132,7 @@ def _draw_related_pairs(items: Sequence[CatalogItem]) -> Iterator[tuple[str, str
                 yield items[source].item_id, items[target].item_id
 
 
-async def _import_items(commands: OperatorCommands, shop: Shop, items: Sequence[CatalogItem]) -> None:
+async def import_shop(commands: OperatorCommands, shop: Shop, items: Sequence[CatalogItem]) -> None:
     offer_columns = [
         f"offers.{region}.{name}" for region, offer in shop.create_offers(items[0]).items() for name in offer
     ]
@@ -142,13 +142,13 @@ async def _import_items(commands: OperatorCommands, shop: Shop, items: Sequence[
         for item in items
     )
     await commands.import_rows("import", [*ITEM_FIELDS, *offer_columns], rows, "--new-cluster")
+    await commands.import_rows("import-related", ("item_id", "related_item_id"), _draw_related_pairs(items))
 
 
 async def prepare_population(commands: OperatorCommands, item_count: int, shop_name: str) -> Population:
     """Import the shop into an empty cluster, and apply a day of changes."""
     config, shop, items = commands.config, SHOPS[shop_name], list_items_by_rank(item_count)
-    await _import_items(commands, shop, items)
-    await commands.import_rows("import-related", ("item_id", "related_item_id"), _draw_related_pairs(items))
+    await import_shop(commands, shop, items)
     changer = CatalogChanger(config, item_count, shop.create_offers)
     revisions = await changer.apply_past_changes(remaining_days=_MEAN_ABSENCE_DAYS)
     libraries = await asyncio.gather(

@@ -7,6 +7,7 @@ import numpy as np
 from fixtures.scripted_gateway import VirtualClock
 from sdk.conformance.compact import evaluate_compact_syncs
 from sdk.conformance.datagrams import evaluate_exchange
+from sdk.conformance.personal_slates import evaluate_personal_slates
 from sdk.conformance.schedules import evaluate_schedule
 from sdk.conformance.surfaces import evaluate_surfaces
 from splitrank.device.behaviour import Behaviour
@@ -240,6 +241,7 @@ EVALUATORS = {
     "compact_syncs": evaluate_compact_syncs,
     "campaigns": evaluate_campaigns,
     "surfaces": evaluate_surfaces,
+    "personal_slates": evaluate_personal_slates,
     "counters": evaluate_surfaces,
     "models": evaluate_model,
     "codewords": evaluate_codeword,

@@ -20,6 +20,7 @@ from fixtures.scripted_gateway import (
 from sdk.conformance.compact import create_compact_syncs
 from sdk.conformance.counters import create_counter_case
 from sdk.conformance.datagrams import create_exchanges
+from sdk.conformance.personal_slates import create_personal_slate_case
 from sdk.conformance.schedules import create_schedule
 from sdk.conformance.surfaces import create_surface_case
 from splitrank.catalog.display_encoder import encode_displays
@@ -326,6 +327,7 @@ def create_inputs():
         "counters": [
             create_counter_case(create_response, *each) for each in ((False, b""), (True, bytes(range(20))))
         ],
+        "personal_slates": [create_personal_slate_case(create_response)],
         "surfaces": [create_surface_case(create_response, is_enabled) for is_enabled in (False, True)],
         "models": [
             {

@@ -17,6 +17,7 @@ from fixtures.admin import create_headers, serve_api
 from fixtures.cluster import create_items
 from fixtures.seeds import get_seed_count
 from splitrank.access.credentials import Scope
+from splitrank.admin.lookup_api import LOOKUP_ROUTES
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
 
@@ -28,6 +29,8 @@ EXAMPLES = {
     "get_items": {"item_id": ["item-1"]},
     "import_orders": {"body": {"orders": [{"user_id": "a", "item_ids": ["item-1", "item-2"]}]}},
     "import_related_items": {"body": {"related_items": {"item-1": ["item-2"]}}},
+    "list_candidates": {"body": {"views": ["item-1"]}},
+    "create_personal_slate": {"body": {"candidates": [{"item_id": "item-1", "score": 1}], "cursor": "0."}},
     "issue_token": {"body": {"device": "phone"}},
     "audit_version": {"version": 1},
     "roll_back": {"body": {"version": 1}},
@@ -141,7 +144,8 @@ async def test_each_operation_requires_exactly_its_described_scope(operator):
         for method, path, operation in (await fetch_operations(client))[1]:
             path = re.sub("{.*?}", "1", path)
             required_scopes = operation["security"][0]["credential"]
-            assert method == "GET" or required_scopes not in ([], ["metrics"])
+            is_read_only = method == "GET" or (method, path) in LOOKUP_ROUTES
+            assert is_read_only or required_scopes not in ([], ["metrics"])
             assert (await client.request(method, path, headers=create_headers("wrong"))).status == 401
             for absent_scope, secret in secrets.items():
                 response = await client.request(method, path, headers=create_headers(secret))

@@ -383,6 +383,25 @@ async def test_layout_fits_every_width(page):
             assert await page.eval_on_selector(selector, "(each) => each.scrollWidth <= each.clientWidth")
 
 
+async def test_visitor_has_a_personal_slate_only_with_consent(shop, tmp_path):
+    async with (
+        run_cluster(tmp_path) as (cluster, operator),
+        serve_storefront(operator, cluster.gateways, recent_orders=["item-5"]) as url,
+        await shop.browser.new_context() as context,
+    ):
+        await operator.import_related_items({"item-5": ["item-6", "item-7"]})
+        page = await context.new_page()
+        page.set_default_timeout(120_000)
+        await page.goto(url)
+        await page.wait_for_selector(".tile")
+        item_count = page.locator("#personal-item-count")
+        assert await item_count.text_content() == "0"
+        await page.check("#consent")
+        await expect(item_count).to_have_text("2", timeout=100_000)
+        await page.uncheck("#consent")
+        await expect(item_count).to_have_text("0", timeout=120_000)
+
+
 async def test_taken_port_is_a_clear_error(shop):
     with pytest.raises(SplitRankError, match="choose another with --port"):
         async with serve_storefront(

@@ -27,6 +27,7 @@ from splitrank.evaluation.event_log import ACTIVITY_DTYPE, EventLog, read_event_
 from splitrank.evaluation.replay import Fleet, Server
 from splitrank.evaluation.scoring import compute_hit_rate, compute_ndcg, rank_best_sellers, rank_by_item_knn
 from splitrank.evaluation.sequences import Span, UserSequences
+from splitrank.model.weights import create_starting_weights
 from splitrank.protocol.items import create_external_item
 
 
@@ -235,6 +236,19 @@ def test_the_report_does_not_depend_on_the_number_of_cores(monkeypatch):
         monkeypatch.setattr("splitrank.evaluation.processes.get_core_count", cores.__len__)
         reports.append(Evaluator(buffer_size=250).evaluate_dataset(dataset, 250))
     assert reports[0] == reports[1] and reports[0].learning_curve[-1].version > 2
+
+
+def test_personal_slate_has_only_views_of_earlier_sessions():
+    """Each user taps an item of its own in every session. In the last sessions, half of them change it."""
+    users = np.tile(np.arange(20).repeat(2), 5)
+    items = np.where(np.arange(200) % 2, 2000 + users, 0)
+    items[181::2] += 500
+    dataset = create_dataset(np.arange(100).repeat(2), items, item_count=3000, users=users)
+    evaluator = Evaluator(library_share=0.01, has_user_history=True)
+    fleet = Fleet(evaluator.create_server(dataset))
+    sequences, targets = evaluator.create_sequences(dataset, fleet), dataset.sample_targets(100, 0)
+    hit_rates = evaluator.rank_returning_users(fleet, targets, create_starting_weights(), sequences)
+    assert hit_rates == {"without_personal_slate": 0, "with_personal_slate": 0.5}
 
 
 def test_sessions_over_the_daily_budget_join_the_next_upload():

@@ -9,6 +9,7 @@ from aiohttp import test_utils, web
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
+from fixtures.admin import serve_api
 from fixtures.cluster import count_uploads, create_items, run_cluster
 from fixtures.conformance import VECTORS, approximate
 from fixtures.image_host import LOOPBACK_LIMITS, create_pictured_items, draw_photo, serve_images
@@ -191,6 +192,31 @@ async def test_surfaces_share_the_history(start_app, tmp_path):
             return "item-7" in [tile["itemId"] for tile in tiles]
 
         await wait_until(has_complement)
+
+
+async def test_personal_slate_ranks_until_consent_is_withdrawn(start_app, tmp_path):
+    async with (
+        run_cluster(tmp_path / "cluster", settings=FAST_SYNCS) as (cluster, operator),
+        serve_api(operator) as client,
+        start_app() as app,
+    ):
+        await app.open_device(cluster.gateway_urls, operator.issue_token("phone"))
+        await app.fill_library()
+        status = await app.call("getPersonalSlateStatus")
+        assert (status["itemCount"], status["needsRenewal"]) == (0, True)
+        body = {"candidates": [{"item_id": "item-77", "score": 1}], "cursor": status["cursor"]}
+        slate = (await (await client.post("/v1/catalog/personal-slate", json=body)).json())["slate"]
+        with pytest.raises(HostError, match="slate must be the unchanged text"):
+            await app.call("setPersonalSlate", text=slate[:-5])
+        assert await app.call("setPersonalSlate", text=slate) is True
+        assert (await app.call("getNextTiles", count=1))[0]["itemId"] == "item-77"
+        await app.call("setConsent", flag=False)
+        assert await app.call("setPersonalSlate", text=slate) is False
+        assert await app.call("getPersonalSlateStatus") == {
+            "cursor": "",
+            "itemCount": 0,
+            "needsRenewal": False,
+        }
 
 
 async def test_pictures_are_prefetched_and_read_offline_without_a_request(start_app, tmp_path):

@@ -318,6 +318,24 @@ async def test_provider_applies_changed_props(tmp_path, is_opening):
         assert await page.evaluate("eventCounts[0]") == 0
 
 
+async def test_provider_fetches_the_personal_slate_with_its_latest_prop(tmp_path):
+    await bundle_provider_page(tmp_path)
+    script = """async (identity) => {
+      const render = (fetchPersonalSlate) =>
+        renderProvider({ ...identity, hasConsent: true, fetchPersonalSlate });
+      const called = new Promise((resolve) => (window.resolveCall = resolve));
+      render(async () => resolveCall("first"));
+      while (!window.device) await new Promise((f) => setTimeout(f));
+      render(async (cursor) => resolveCall(`latest ${cursor}`));
+      device.startSession();
+      return called;
+    }"""
+    async with launch_chromium() as browser, serve_images(web.static("/app", tmp_path)) as host:
+        page = await browser.new_page()
+        await page.goto(f"{host.url}/app/index.html")
+        assert await page.evaluate(script, {"gateways": [host.url], "token": create_token()}) == "latest 0."
+
+
 @pytest.mark.parametrize(
     "change", ["none", "withdrawal", "withdrawal-and-grant", "logout", "logout-and-unmount"]
 )

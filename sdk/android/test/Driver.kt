@@ -77,6 +77,8 @@ private class App(private val platform: LinuxPlatform, private val scope: Corout
       "hideItem" -> device.hideItem(text)
       "unhideItem" -> device.unhideItem(text)
       "setRelatedItems" -> device.setRelatedItems(text)
+      "getPersonalSlateStatus" -> return formatFields(device.getPersonalSlateStatus())
+      "setPersonalSlate" -> return device.setPersonalSlate(text)
       "requestSync" -> device.requestSync()
       "setConsent" -> device.setConsent(command.getBoolean("flag"))
       "reset" -> device.reset()

@@ -19,12 +19,16 @@ const OPEN_RETRY_DELAY_MS = 5000;
 const RuntimeContext = createContext<Runtime | undefined | null>(null);
 const ResetContext = createContext<() => Promise<void>>(undefined!);
 
-/** Put it above the navigator, because unmounting it ends the session. Only `token`, `hasConsent` and `onEvent` may change. */
+/**
+ * Put it above the navigator, because unmounting it ends the session.
+ * Only `token`, `hasConsent` and `onEvent` may change, and `fetchPersonalSlate` if it was passed.
+ */
 export function SplitRankProvider({ children, ...options }: ProviderProps) {
   const { token, hasConsent = false } = options;
   const [runtime, setRuntime] = useState<Runtime>();
   const [failureCount, setFailureCount] = useState(0);
   const onEvent = useEffectEvent((event: DeviceEvent) => options.onEvent?.(event));
+  const fetchPersonalSlate = useEffectEvent((cursor: string) => options.fetchPersonalSlate!(cursor));
   const deviceRef = useRef<Device>(undefined);
   const deferredCalls = useRef<((device: Device) => Promise<void>)[]>([]);
   /** Run `call` now, or in order with the other calls once the device is open. */
@@ -47,7 +51,11 @@ export function SplitRankProvider({ children, ...options }: ProviderProps) {
 
   useEffect(() => {
     let isMounted = true;
-    const opening = Runtime.open({ ...options, onEvent }).catch(handleError);
+    const opening = Runtime.open({
+      ...options,
+      onEvent,
+      fetchPersonalSlate: options.fetchPersonalSlate && fetchPersonalSlate,
+    }).catch(handleError);
     void opening.then((opened) => {
       if (isMounted && opened) setRuntime(opened);
       else if (isMounted) setTimeout(() => setFailureCount(failureCount + 1), OPEN_RETRY_DELAY_MS);

@@ -5,6 +5,7 @@ export type { SurfaceFilter } from "./device/surface-filter.js";
 export type { Surface } from "./device/surfaces.js";
 export { DomTracker } from "./device/dom-tracker.js";
 export type { Tile } from "./device/feed.js";
+export type { PersonalSlateStatus } from "./device/personal-slate.js";
 export type { RelatedItem } from "./device/product-page.js";
 export { IndexedDbStorage } from "./device/indexed-db.js";
 export { decodeRequest } from "./protocol/messages.js";

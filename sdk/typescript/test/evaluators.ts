@@ -41,6 +41,7 @@ import { compareModels, trainSession } from "../src/model/training.js";
 import { decodeWeights } from "../src/model/weights.js";
 import { evaluateCompactSyncs } from "./compact-evaluator.js";
 import { evaluateExchange, evaluateSchedule } from "./network-evaluators.js";
+import { evaluatePersonalSlates } from "./personal-slate-evaluator.js";
 import { evaluateSurfaces } from "./surface-evaluator.js";
 import { fromHex, toHex, toSnakeCase } from "./support.js";
 
@@ -220,6 +221,7 @@ export const evaluators: Record<string, (input: any) => object> = {
     return { sessions };
   },
 
+  personal_slates: ({ calls }) => evaluatePersonalSlates(calls, installResponse),
   surfaces: (input) => evaluateSurfaces(installResponse(EMPTY_CACHE, input.body), input),
   counters: (input) => evaluateSurfaces(installResponse(EMPTY_CACHE, input.body), input),
 

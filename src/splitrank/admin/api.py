@@ -20,6 +20,7 @@ from splitrank.admin.feed_settings_api import (
     create_experiment_routes,
     create_metrics_routes,
 )
+from splitrank.admin.lookup_api import LOOKUP_ROUTES, create_lookup_routes
 from splitrank.admin.openapi import describe_routes
 from splitrank.admin.operation_api import create_operation_routes
 from splitrank.admin.operator import Operator
@@ -114,6 +115,7 @@ def create_routes(operator: Operator, registry: CollectorRegistry, overviews: Ov
         *_create_monitoring_routes(operator, registry, overviews),
         *create_device_routes(operator),
         *create_catalog_routes(operator),
+        *create_lookup_routes(operator),
         *create_operation_routes(operator),
         *create_experiment_routes(operator),
         *create_campaign_routes(operator),
@@ -239,7 +241,9 @@ async def run_admin_listener(
         tls_context = create_mutual_tls_context(secret_files, is_server=True)
         tls_context.verify_mode = ssl.CERT_NONE  # Callers authenticate with a credential.
     if config.is_gateway_node:
-        routes = [route for route in routes if route.path == "/metrics"]
+        routes = [
+            route for route in routes if (route.method, route.path) in {("GET", "/metrics"), *LOOKUP_ROUTES}
+        ]
     application = create_application(operator, routes, verifier)
     runner = web.AppRunner(
         application, access_log=None, shutdown_timeout=2.0, keepalive_timeout=HEAD_TIMEOUT_SECONDS

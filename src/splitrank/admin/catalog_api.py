@@ -14,10 +14,8 @@ from splitrank.catalog.differences import Change, ChangeResult, RecallResult, cr
 from splitrank.catalog.item import CatalogBusyError
 from splitrank.catalog.orders import RelationCounts
 from splitrank.catalog.patches import ItemPatch, describe_item
-from splitrank.catalog.product_pages import describe_related_items
 from splitrank.catalog.source_versions import MAX_SOURCE_VERSION, Operation
 from splitrank.catalog.validation import validate_patch
-from splitrank.protocol.related_item import RelatedItem
 from splitrank.runtime.authorization import check_authorization
 from splitrank.runtime.request_timeouts import limit_body_time
 
@@ -201,14 +199,6 @@ def create_catalog_routes(operator: Operator) -> RouteTable:
         """Replace the web site's views from which popularity and related items are estimated."""
         views = ((index, item_id) for index, item_ids in enumerate(body.sessions) for item_id in item_ids)
         return await operator.import_views(views)
-
-    @routes.add("GET", "/v1/catalog/related-items")
-    async def get_related_items(item_id: list[str], region: str = "") -> dict[str, list[RelatedItem]]:
-        """Get each item's available related items, which an app can pass to the SDK with a product page."""
-        _, view = await operator.catalog.load_view()
-        return await asyncio.to_thread(
-            lambda: {each: describe_related_items(view, each, region.strip().upper()) for each in item_id}
-        )
 
     @routes.add("PUT", "/v1/catalog/related-items")
     async def import_related_items(body: RelatedItemsBody) -> RelationCounts:

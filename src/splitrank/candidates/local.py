@@ -10,6 +10,7 @@ from splitrank.candidates.index import CandidateIndex, CatalogState
 from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.candidates.pack_listing import PackLister
 from splitrank.candidates.packs import PackStore
+from splitrank.candidates.personal_slates import SlateCatalog
 from splitrank.candidates.slates import CatalogCounts
 from splitrank.catalog import indexing
 from splitrank.catalog.differences import (
@@ -138,6 +139,9 @@ class LocalCatalog:
         return self.assembler.answer_sync(
             index, request, claims, model, fields, unix_time, max_bytes, gateways_field
         )
+
+    def create_slate_catalog(self) -> SlateCatalog:
+        return SlateCatalog(self.view, self.revision, self.feature_space, self._catalog_id)
 
     def read_pack(self, path: str) -> bytes | None:
         return self.pack_lister.packs.read_pack(path)

@@ -12,18 +12,19 @@ from splitrank.catalog.sku_index import find_item_number
 from splitrank.catalog.view import (
     AVAILABILITIES,
     ITEMS,
+    OVERRIDE_DTYPE,
     PAIR_DTYPE,
     PAIRS,
     PRICE_DTYPE,
     PRICES,
     RELATED,
-    RELATED_DTYPE,
     SUPPLIED,
     Availability,
     CatalogView,
     ItemNumbers,
 )
 from splitrank.environment import get_unix_time
+from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.model.library_index import IDENTIFIER_CLOSENESS, PRICE_AFFINITIES, compute_affinities
 from splitrank.protocol.displays import decode_display
 from splitrank.protocol.items import NO_ITEM_NUMBER
@@ -34,15 +35,37 @@ _NUMBER_RADIUS = 32
 _MIN_EXCESS_PAIR_SHARE = 0.05
 
 
-def _list_paired_items(view: CatalogView, key: ItemNumbers) -> ItemNumbers:
+def _list_paired_items(view: CatalogView, item_numbers: ItemNumbers) -> IndexArray:
+    """Return keys, each of an index into `item_numbers` and of a paired item's number, best first."""
     sources = get_args(Source)
-    rows = np.concatenate([view.get_chain(PAIRS + source).get_rows(key, PAIR_DTYPE) for source in sources])
+    rows = np.stack([view.get_chain(PAIRS + each).get_rows(item_numbers, PAIR_DTYPE) for each in sources], 1)
     is_used = rows["references"] > 0
-    targets, indexes = np.unique(rows["references"][is_used] - 1, return_inverse=True)
+    keys = is_used.nonzero()[0] << 32 | rows["references"][is_used] - 1
+    keys, indexes = np.unique(keys, return_inverse=True)
+    targets = keys.astype(np.uint32)
     counts = np.sum([get_sequence_counts(view, source, targets) for source in sources], axis=0)
     weights = np.bincount(indexes, rows["weights"][is_used]).astype(np.float64)
     scores = score_pairs(Pairs(np.zeros_like(counts), np.arange(len(counts)), weights), counts)
-    return np.asarray(targets[np.argsort(-scores, kind="stable")])
+    return np.asarray(keys[np.argsort(-scores, kind="stable")])
+
+
+def _has_supplied_row(view: CatalogView, item_numbers: ItemNumbers) -> MaskArray:
+    return view.get_chain(RELATED + SUPPLIED).get_rows(item_numbers, OVERRIDE_DTYPE)["is_set"]
+
+
+def list_related_pairs(view: CatalogView, item_numbers: ItemNumbers) -> tuple[IndexArray, ItemNumbers]:
+    """Return indexes into `item_numbers`, and their related items of the whole catalog, best first.
+
+    The row of RELATED prefers the library's items, so it comes last unless the shop supplied it.
+    """
+    paired, related = _list_paired_items(view, item_numbers), view.get_related_items(item_numbers)
+    is_used = related != NO_ITEM_NUMBER
+    keys = np.append(
+        paired[~_has_supplied_row(view, item_numbers)[paired >> 32]],
+        is_used.nonzero()[0] << 32 | related[is_used],
+    )
+    keys = keys[np.sort(np.unique(keys, return_index=True)[1])]
+    return keys >> 32, keys.astype(np.uint32)
 
 
 def _list_adjacent_items(view: CatalogView, item_number: int) -> ItemNumbers:
@@ -74,13 +97,12 @@ def _list_adjacent_items(view: CatalogView, item_number: int) -> ItemNumbers:
 
 
 def _list_page_items(view: CatalogView, item_number: int) -> ItemNumbers:
-    """Return the related items of the whole catalog, best first. The row of RELATED prefers the library's."""
     key = np.array([item_number], np.uint32)
-    parts: list[ItemNumbers] = [view.get_related_items(key).ravel()]
-    if not view.get_chain(RELATED + SUPPLIED).get_rows(key, RELATED_DTYPE)["is_set"].any():
-        parts = [_list_paired_items(view, key), *parts, _list_adjacent_items(view, item_number)]
+    parts = [list_related_pairs(view, key)[1]]
+    if not _has_supplied_row(view, key).any():
+        parts.append(_list_adjacent_items(view, item_number))
     numbers = dict.fromkeys(np.concatenate(parts).tolist())
-    return np.array([each for each in numbers if each not in (NO_ITEM_NUMBER, item_number)], np.uint32)
+    return np.array([each for each in numbers if each != item_number], np.uint32)
 
 
 def describe_related_items(view: CatalogView, item_id: str, region: str = "") -> list[RelatedItem]:

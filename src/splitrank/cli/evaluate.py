@@ -185,6 +185,11 @@ def evaluate_log(
         ],
     )
     console.print()
+    if hit_rates := evaluation.returning_user_hit_rate_at_10:
+        print_table(
+            ["returning users", "hit_rate_at_10"], [(name, f"{rate:.4f}") for name, rate in hit_rates.items()]
+        )
+        console.print()
     if evaluation.tap_auc:
         print_table(["ranker", "tap_auc"], [(name, f"{auc:.4f}") for name, auc in evaluation.tap_auc.items()])
         console.print()

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import lru_cache
 from random import Random
 
 import msgspec
@@ -18,7 +19,7 @@ from splitrank.evaluation.gating import Cohorts, replay_gate
 from splitrank.evaluation.impressions import ImpressionLists, compute_tap_rates
 from splitrank.evaluation.processes import ElementT, map_in_processes
 from splitrank.evaluation.projection import plan_buffers, sample_examples
-from splitrank.evaluation.replay import NEW_DEVICE_SYNC_COUNT, Fleet, Server
+from splitrank.evaluation.replay import NEW_DEVICE_SYNC_COUNT, Fleet, ReplayDevice, Server
 from splitrank.evaluation.scoring import (
     TILE_COUNT,
     Ranks,
@@ -30,7 +31,7 @@ from splitrank.evaluation.scoring import (
 from splitrank.evaluation.sequences import Span, UserSequences
 from splitrank.model.arrays import IndexArray
 from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT, MAX_SESSION_EVENT_COUNT
-from splitrank.model.history import EventKind, History
+from splitrank.model.history import EventKind, History, find_views
 from splitrank.model.training import score_batch, train_session
 from splitrank.model.weights import FEATURE_INDEXES, Weights, create_starting_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
@@ -62,6 +63,8 @@ class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
     validated_by: str  # "views", "orders" or "comparisons". Empty if the gate accepted no training.
     shuffled_identifiers: dict[str, float]  # `returning_device` without the signal in the shop's numbering.
     learning_curve: list[CurvePoint]  # `returning_device` on earlier versions, with the final slates.
+    # With server views and user history: the hit rates of users with earlier sessions, by ranker.
+    returning_user_hit_rate_at_10: dict[str, float]
     # How often a tapped impression outscores an untapped one in the same list of 8. It is empty for a log
     # without impressions.
     tap_auc: dict[str, float]
@@ -212,6 +215,29 @@ class Evaluator:
         ranks, held_counts = zip(*results, strict=True)
         return list(zip(*ranks, strict=True)), sum(held_counts) / len(targets)
 
+    def rank_returning_users(
+        self, fleet: Fleet, targets: Sequence[Target], weights: Weights, sequences: UserSequences
+    ) -> dict[str, float]:
+        """Return hit rates. The device and the shop's web site have both seen the user's earlier sessions."""
+        catalog = fleet.server.catalog.create_slate_catalog()
+        spans = {target.session_index: sequences.find_session(target.session_index) for target in targets}
+        targets = [each for each in targets if (span := spans[each.session_index]).user_start < span.start]
+
+        @lru_cache(1)
+        def get_devices(session_index: int, recent_orders: tuple[int, ...]) -> list[ReplayDevice]:
+            device, earlier = fleet.get_device(session_index, recent_orders), slice(*spans[session_index][:2])
+            views = sequences.item_indexes[earlier][find_views(sequences.events[earlier])]
+            return [device, device.add_personal_slate(catalog, views)]
+
+        def rank_target(target: Target) -> list[Ranks]:
+            history = sequences.create_history(spans[target.session_index])
+            devices = get_devices(target.session_index, target.recent_orders)
+            return [device.rank_target(target, weights, history) for device in devices]
+
+        results = self._track_progress("Scoring", map_in_processes(rank_target, targets), len(targets))
+        hit_rates = map(compute_hit_rate, zip(*results, strict=True))
+        return dict(zip(("without_personal_slate", "with_personal_slate"), hit_rates, strict=False))
+
     def evaluate_returning_device(self, dataset: Dataset, targets: Sequence[Target]) -> dict[str, float]:
         server = self.create_server(dataset)
         federation, gates = self.train_model(dataset, server)
@@ -240,11 +266,12 @@ class Evaluator:
             "with_picture": self.rank_targets(fleet, targets, [weights], needs_picture=True)[0][0],
             "cloud_item_knn": list(rank_by_item_knn(dataset, targets)),
         }
+        returning_user_hit_rates = {}
         if self.has_user_history:
-            (user_ranks,), _ = self.rank_targets(
-                fleet, targets, [weights], self.create_sequences(dataset, fleet)
-            )
-            ranks_by_ranker["returning_user"] = user_ranks
+            sequences = self.create_sequences(dataset, fleet)
+            ranks_by_ranker["returning_user"] = self.rank_targets(fleet, targets, [weights], sequences)[0][0]
+            if self.has_server_views:
+                returning_user_hit_rates = self.rank_returning_users(fleet, targets, weights, sequences)
         if self.has_server_views:
             (page_ranks,), _ = self.rank_targets(fleet, targets, [weights], has_product_pages=True)
             ranks_by_ranker["with_product_pages"] = page_ranks
@@ -266,6 +293,7 @@ class Evaluator:
                 CurvePoint(version, federation.upload_counts[version], **compute_metrics(each))
                 for version, each in zip(versions, curve_ranks, strict=True)
             ],
+            returning_user_hit_rate_at_10=returning_user_hit_rates,
             tap_auc=tap_auc | self.score_impressions(dataset, fleet, max_target_count, "federated", weights),
             federated_weights={
                 name: round(float(weights[index]), 4) for name, index in FEATURE_INDEXES.items()

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from splitrank.candidates.local import LocalCatalog
+from splitrank.candidates.personal_slates import MAX_VIEW_COUNT, SlateCatalog
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.product_pages import describe_related_items
 from splitrank.device.behaviour import Behaviour
@@ -18,6 +19,7 @@ from splitrank.device.feed import MAX_VIEWED_COUNT, Feed
 from splitrank.device.images import PREVIEW_BUDGET_SHARE, ImagePlanner, ImageSpending
 from splitrank.device.observer import Observer
 from splitrank.device.options import ImagePolicy
+from splitrank.device.personal_slate import PersonalItems
 from splitrank.device.product_page import PAGE_TIMEOUT_SECONDS
 from splitrank.device.tiles import Tile
 from splitrank.evaluation.dataset import Target
@@ -187,6 +189,13 @@ class ReplayDevice:
     def __init__(self, server: Server, candidates: CandidateSet) -> None:
         self.candidates = candidates
         self.server = server
+
+    def add_personal_slate(self, catalog: SlateCatalog, views: IndexArray) -> "ReplayDevice":
+        """Return a copy with the slate that a backend gets for the item indexes `views`, the latest last."""
+        item_ids = [self.server.items[index].item_id for index in views[::-1][:MAX_VIEW_COUNT].tolist()]
+        slate, _ = catalog.create_slate(catalog.list_candidates(item_ids), "", "0.")
+        cache = PersonalItems(slate).add_rows(self.candidates.cache)
+        return ReplayDevice(self.server, build_candidate_set(cache, 0.0, self.candidates))
 
     def find_rows(self, item_indexes: IndexArray | list[int]) -> IndexArray:
         return self.candidates.find_rows(self.server.item_numbers[item_indexes]).astype(np.intp)

@@ -94,6 +94,14 @@ public final class Device: Sendable {
   /// On a product page, pass the JSON list of related items as the shop's backend got it.
   public func setRelatedItems(json: String) { host.post("setRelatedItems", json) }
 
+  /// Read it after each `DeviceEvent.install`, and fetch a slate if it `needsRenewal`.
+  public func getPersonalSlateStatus() async throws -> PersonalSlateStatus { try await host.query("getPersonalSlateStatus") }
+
+  /// Pass the text from the shop's backend. Return false, and ignore it, unless it was fetched with the current cursor.
+  @discardableResult public func setPersonalSlate(_ slate: String) async throws -> Bool {
+    try await host.query("setPersonalSlate", slate)
+  }
+
   /// Sync once outside a session, for example from a periodic job. Never call it because of an event.
   public func requestSync() { host.post("requestSync") }
 

@@ -38,6 +38,13 @@ public struct DeviceStatus: Codable, Sendable {
   public let uploadBlocker: String?
 }
 
+public struct PersonalSlateStatus: Codable, Sendable {
+  /// For the shop's backend. Empty without consent, and from `reset` until the next token.
+  public let cursor: String
+  public let itemCount: Int
+  public let needsRenewal: Bool
+}
+
 public enum DeviceEvent: Decodable, Equatable, Sendable {
   case install(modelVersion: Int)
   case uploadQueued(uploadId: String)

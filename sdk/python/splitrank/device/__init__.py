@@ -3,6 +3,7 @@
 from splitrank.device.device import Device
 from splitrank.device.observer import Observer
 from splitrank.device.options import DeviceOptions, ImagePolicy
+from splitrank.device.personal_slate import PersonalSlateStatus
 from splitrank.device.runner import BackgroundRunner
 from splitrank.device.storage import MemoryStorage, SqliteStorage, StorageError
 from splitrank.device.surfaces import Surface
@@ -17,6 +18,7 @@ __all__ = [
     "ImagePolicy",
     "MemoryStorage",
     "Observer",
+    "PersonalSlateStatus",
     "PrivacyLimits",
     "SqliteStorage",
     "StorageError",

@@ -130,7 +130,8 @@ def build_candidate_set(cache: Cache, unix_time: float, previous: CandidateSet |
     server_time, slate = unix_time + cache.state.clock_offset_seconds, cache.slate or EMPTY_SLATE
     index = _index_library(cache.library, server_time, previous.pool.library if previous else None)
     inline_items = _assemble_items(slate.inline_items, slate.inline_items.compute_price_buckets(server_time))
-    inline_items = inline_items[: slate.promoted_slot_count + np.count_nonzero(slate.slots == NO_SLOT)]
+    if not slate.personal_offsets:
+        inline_items = inline_items[: slate.promoted_slot_count + np.count_nonzero(slate.slots == NO_SLOT)]
     row_count = len(index.items) + len(inline_items)
     numbers = _join_column(cache, "item_number")
     is_available = (numbers != NO_ITEM_NUMBER) & (_join_column(cache, "availability") == 1)
@@ -154,6 +155,9 @@ def build_candidate_set(cache: Cache, unix_time: float, previous: CandidateSet |
     is_in_slate = is_listed[slate_rows]
     pool = Pool(index, inline_items, slate_rows[is_in_slate], slate_scores[is_in_slate], is_listed)
     candidates = CandidateSet(cache, pool, (keys >> 20).astype(np.uint32), sorted_rows)
+    if offsets := slate.personal_offsets:
+        personal_rows = candidates.find_rows([*offsets])
+        pool.set_personal_rows(personal_rows, [offsets[number] for number in numbers[personal_rows].tolist()])
     campaigns = tuple(
         (rule, candidates.find_rows(_list_distinct_numbers(rule)).astype(np.intp))
         for rule in cache.state.rules.campaigns

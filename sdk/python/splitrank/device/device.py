@@ -16,6 +16,13 @@ from splitrank.device.images import IMAGE_SPENDING_KEY, ImagePlanner, ImageSpend
 from splitrank.device.list_ranking import DEFAULT_ORDER_WEIGHT, MAX_ORDER_WEIGHT, rank_given_items
 from splitrank.device.observer import guard_observer
 from splitrank.device.options import DEFAULT_OPTIONS, DeviceOptions
+from splitrank.device.personal_slate import (
+    PERSONAL_SLATE_KEY,
+    PersonalItems,
+    PersonalSlateRecord,
+    PersonalSlateStatus,
+    merge_personal_slate,
+)
 from splitrank.device.preview_downloader import PreviewDownloader
 from splitrank.device.previews import PreviewCache
 from splitrank.device.product_page import parse_related_items
@@ -89,6 +96,16 @@ class Device:
             if not has_consent and (self._learning.feature_space or (queue and queue.queued)):
                 store.mark_erasure(PENDING_WITHDRAWAL_KEY)
                 interrupted_erasures.append(PENDING_WITHDRAWAL_KEY)
+            self._personal_items = PersonalItems()
+            if PERSONAL_SLATE_KEY in records:
+                record = read_record(records, PERSONAL_SLATE_KEY, PersonalSlateRecord)
+                if not has_consent:
+                    store.mark_erasure(PENDING_WITHDRAWAL_KEY)
+                    interrupted_erasures.append(PENDING_WITHDRAWAL_KEY)
+                elif not (record and record.device_id == get_device_id(self._token)):
+                    store.try_commit(PERSONAL_SLATE_KEY, None)
+                elif not interrupted_erasures:
+                    self._personal_items = PersonalItems(record.slate)
             spending = read_record(records, IMAGE_SPENDING_KEY, ImageSpending) or ImageSpending()
             self._saved_spending = spending
             previews = PreviewCache(
@@ -110,7 +127,10 @@ class Device:
         self._is_in_session = False
         self._has_slate = threading.Event()
         self._is_logged_out = self.client.logout_token_digest is not None
-        self._install_lock = threading.Lock()
+        self._install_lock = threading.RLock()
+        self._installed_cache = Cache()  # Without the personal slate.
+        self._erasure_count = 0
+        self._is_personal_slate_confirmed = False  # Since the start of the session.
         self._pending_shopper_change_count = 0  # Not yet applied by the client's thread.
         if (
             boot_time := self.client.boot_time
@@ -141,7 +161,7 @@ class Device:
     def start_session(self) -> None:
         """Call it when the feed becomes visible. The device syncs on a timer until `end_session`."""
         if not self._is_in_session:
-            self._is_in_session = True
+            self._is_in_session, self._is_personal_slate_confirmed = True, False
             self._feed.start_session()
             self.dispatch(self.client.start_session)
 
@@ -245,6 +265,34 @@ class Device:
         """
         self._feed.set_related_items(parse_related_items(items))
 
+    def get_personal_slate_status(self) -> PersonalSlateStatus:
+        """Read it after `start_session` and each install, and fetch a slate if it `needs_renewal`."""
+        with self._install_lock:
+            items, item_count = self._personal_items, len(self._feed.candidates.pool.personal_rows)
+            if not self._has_consent or self._is_logged_out:
+                return PersonalSlateStatus("", item_count, needs_renewal=False)
+            cursor = f"{self._erasure_count}.{items.slate.cursor if items.slate else ''}"
+            return PersonalSlateStatus(
+                cursor, item_count, items.is_outdated or not self._is_personal_slate_confirmed
+            )
+
+    def set_personal_slate(self, slate: str) -> bool:
+        """Pass the backend's text. Unless it was fetched with the current cursor, return False."""
+        with self._install_lock:
+            cursor = self.get_personal_slate_status().cursor
+            if not (merged := merge_personal_slate(self._personal_items.slate, cursor, slate)):
+                return False
+            self._personal_items, self._is_personal_slate_confirmed = PersonalItems(merged), True
+            self._install_cache(self._installed_cache)
+            record = encode_frame(PersonalSlateRecord(get_device_id(self._token), merged))
+
+            def save_record() -> None:
+                if self._personal_items.slate is merged:  # Otherwise it was replaced or erased.
+                    self.client.store.try_commit(PERSONAL_SLATE_KEY, record)
+
+        self.dispatch(save_record)
+        return True
+
     def record_order(self, item_id: str) -> None:
         """Leave the item out of the feed, until 16 other items have been ordered."""
         self._feed.exclude_item(normalize_item_id(item_id), is_order=True)
@@ -319,9 +367,9 @@ class Device:
 
         It erases the shopper's behaviour, queued uploads, and what the server chose for the shopper.
         """
+        self._is_logged_out = True  # First, so that another thread gets no cursor for the previous shopper.
         erase_data = self._start_erasure(PENDING_LOGOUT_KEY, self.client.log_out)
         self._feed.reset_behaviour()
-        self._is_logged_out = True
         self._change_shopper(erase_data)
 
     def allow_background_upload(self) -> None:
@@ -363,6 +411,11 @@ class Device:
         """Store the marker from the app's thread, and return the work for the client's."""
         self._dispatched_erasures.append(key)
         self.client.store.mark_erasure(key)
+        with self._install_lock:
+            self._erasure_count += 1
+            if self._personal_items.slate:
+                self._personal_items = PersonalItems()
+                self._install_cache(self._installed_cache)
         return partial(self._erase_data, key, change_client)
 
     def _erase_data(self, key: str, change_client: Callable[[], None]) -> None:
@@ -387,13 +440,15 @@ class Device:
 
         with self._install_lock:
             self._pending_shopper_change_count += 1
+            self._installed_cache = self._installed_cache.remove_personalization()
             self._feed.remove_personalization()
         self.dispatch(apply_change)
 
     def _install_cache(self, cache: Cache) -> None:
         with self._install_lock:
             is_outdated = self._pending_shopper_change_count > 0
-            self._feed.install_cache(cache.remove_personalization() if is_outdated else cache)
+            self._installed_cache = cache.remove_personalization() if is_outdated else cache
+            self._feed.install_cache(self._personal_items.add_rows(self._installed_cache))
         if cache.slate or cache.library.block_count:
             self._has_slate.set()
 
@@ -413,7 +468,8 @@ class Device:
         )
         if is_replaced and self._pending_erasures:
             with suppress(StorageError):  # The next call tries again.
-                self.client.save_state(dict.fromkeys(self._pending_erasures - {*self._dispatched_erasures}))
+                keys = {PERSONAL_SLATE_KEY, *self._pending_erasures} - {*self._dispatched_erasures}
+                self.client.save_state(dict.fromkeys(keys))
                 self._pending_erasures.clear()
 
     def save_image_spending(self) -> None:

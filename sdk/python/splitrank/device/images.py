@@ -23,6 +23,7 @@ IMAGE_SPENDING_KEY = "images"
 FIRST_PREFETCH_COUNT = 4  # Until an image is reported, their sizes may be far above the reservation.
 MAX_PREFETCH_COUNT = 300
 SLATE_PREFETCH_COUNT = 16  # Slates change at every sync, so the rest of the budget goes to the library.
+PERSONAL_PREFETCH_COUNT = 64
 PREVIEW_BUDGET_SHARE = 7 / 8  # Of a day's bytes. A photo costs as much as 40 previews.
 RETRY_INSTALL_COUNT = 10  # Until an image is listed again; 1 after its first failure.
 
@@ -224,7 +225,11 @@ class ImagePlanner:
             *(rows for rule, rows in self._candidates.campaigns if rule.action != RuleAction.BURY),
         ]
         rows = np.concatenate(
-            [*(each[:SLATE_PREFETCH_COUNT] for each in lists), np.flatnonzero(pool.is_listed)]
+            [
+                *(each[:SLATE_PREFETCH_COUNT] for each in lists),
+                pool.personal_rows[:PERSONAL_PREFETCH_COUNT],
+                np.flatnonzero(pool.is_listed),
+            ]
         )
         keys, first_indexes = np.unique(image_keys[rows], return_index=True)
         rows = rows[np.sort(first_indexes[keys != 0])][: self._policy.cache_bytes // self._get_mean_size()]

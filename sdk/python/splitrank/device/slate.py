@@ -1,7 +1,7 @@
 """The slate: the items that the server chose for this device, with their scores."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,6 +24,8 @@ class Slate:
     server_scores: NDArray[np.int32]
     inline_items: Library
     promoted_slot_count: int = 0  # The leading blocks of `inline_items` hold the campaigns' items instead.
+    # By item number, best first. Only a feed's copy has these, and the personal slate's blocks.
+    personal_offsets: Mapping[int, int] = field(default_factory=dict)
 
 
 class _SlateRecord(Message, frozen=True):

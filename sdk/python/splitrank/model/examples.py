@@ -35,7 +35,7 @@ from splitrank.model.history import (
     History,
     find_views,
 )
-from splitrank.model.retrieval import Pool, retrieve_rows
+from splitrank.model.retrieval import Pool, retrieve_shared_rows
 from splitrank.model.weights import FEATURE_INDEXES
 from splitrank.protocol.items import NO_ITEM_NUMBER, ItemArray
 
@@ -118,7 +118,7 @@ def _build_retrieval_lists(session: Session, events: EventArray, max_target_coun
     first_indexes = _find_first_events(events, np.flatnonzero(item_numbers != NO_ITEM_NUMBER))
     for index in first_indexes[interest_counts[first_indexes] > 1][:max_target_count]:
         history = History(session.history.add_events(events[:index]).interests)
-        candidates = pool.get_candidates(retrieve_rows(pool, history, pool.is_listed))
+        candidates = pool.get_candidates(retrieve_shared_rows(pool, history, pool.is_listed))
         if (is_target := candidates.item_numbers == item_numbers[index]).any():
             features = compute_features(candidates, history.interests, history.skips, pool.library)
             is_present = (item_numbers[:index, None] != candidates.item_numbers).all(axis=0)

@@ -11,10 +11,13 @@ items, where `n` is 192, or the number of tiles requested if that is greater.
    popularity order. Append those that are among the first 4 of their `category` value in this list, and
    then the others.
 
+A feed, unlike training, then appends the first 64 remaining items of the personal slate, and the next 32 of
+them that have the first anchor's `category` value.
+
 An item that is not in the slate has its `popularity` as its server score.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -31,6 +34,7 @@ INTEREST_CATEGORY_COUNT = 6
 ROWS_PER_CATEGORY = 4
 DISCOVERY_SCAN_COUNT = 320
 _SIMILAR_NEIGHBOUR_COUNT = 64
+_PERSONAL_COUNT, _PERSONAL_CATEGORY_COUNT = 64, 32
 
 
 class Pool:
@@ -60,6 +64,13 @@ class Pool:
             [library.items["popularity"], inline_items["popularity"]], dtype=np.int16
         )
         self._server_scores[self.slate_rows] = slate_scores
+        self.personal_rows = self.slate_rows[:0]
+
+    def set_personal_rows(self, rows: NDArray[np.integer], score_offsets: Sequence[int]) -> None:
+        """`rows` are listed, and best first."""
+        self.personal_rows = rows.astype(np.intp)
+        scores = self.get_items(rows)["popularity"] + np.array(score_offsets, np.int16)
+        self._server_scores[rows] = np.maximum(self._server_scores[rows], scores)
 
     def get_items(self, rows: NDArray[np.integer]) -> ItemArray:
         if not (slot_count := len(self.library.items)):
@@ -103,6 +114,23 @@ def _find_surplus(categories: NDArray[np.uint16]) -> MaskArray:
 
 
 def retrieve_rows(
+    pool: Pool, history: History, is_available: MaskArray, count: int = CANDIDATE_COUNT
+) -> IndexArray:
+    """Return the rows of `retrieve_shared_rows`, and then those of the personal slate."""
+    rows = retrieve_shared_rows(pool, history, is_available, count)
+    if not len(pool.personal_rows):
+        return rows
+    is_remaining = is_available.copy()
+    is_remaining[rows] = False
+    first, others = np.split(pool.personal_rows[is_remaining[pool.personal_rows]], [_PERSONAL_COUNT])
+    categories = history.interests["item"]["category"]
+    category = int(categories[history.anchors[0].event_index]) if history.anchors else -1
+    return np.concatenate(
+        [rows, first, others[pool.categories[others] == category][:_PERSONAL_CATEGORY_COUNT]]
+    )
+
+
+def retrieve_shared_rows(
     pool: Pool, history: History, is_available: MaskArray, count: int = CANDIDATE_COUNT
 ) -> IndexArray:
     """Return `count` >= CANDIDATE_COUNT distinct available rows, or all if there are fewer."""

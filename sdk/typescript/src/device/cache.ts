@@ -102,7 +102,7 @@ export function keepPreviousModel(cache: Cache, previous: Cache): Cache {
 
 const dropVectors = (block: Block) => block.map((record, part) => (part === VECTORS ? NO_BYTES : record));
 
-const resizeBlocks = (blocks: Block[], slotCount: number) =>
+export const resizeBlocks = (blocks: Block[], slotCount: number) =>
   Array.from({ length: Math.ceil(slotCount / BLOCK_SIZE) }, (_, index) => blocks[index] ?? EMPTY_BLOCK);
 
 function computeScore(group: Table, row: number, blocks: Block[]): number {

@@ -26,6 +26,8 @@ import { createView, decodeText, hashText } from "../protocol/framing.js";
 import { decodeDisplay } from "../protocol/displays.js";
 import { type Prices, applySchedule } from "../protocol/price-schedules.js";
 import { hashSku } from "../protocol/sku-lists.js";
+import { type PersonalItems, type PersonalSlate, SCORE_UNIT, decodePersonalItems } from "./personal-slate.js";
+import type { Withdrawals } from "./withdrawals.js";
 import type { Steps } from "./clock.js";
 
 const JOINED_NAMES = [
@@ -59,7 +61,7 @@ export interface Campaign extends CampaignRule {
   bit: number; // In `campaignBits`.
 }
 
-/** A row is a library slot, or `slotCount` plus the index of an inline item. */
+/** A row is a library slot, or `slotCount` plus the index of an inline item. The personal slate's blocks are last. */
 export interface Pool {
   cache: Cache;
   blocks: Block[];
@@ -69,6 +71,10 @@ export interface Pool {
   isListed: Uint8Array;
   slateRows: number[]; // The listed ones, in server order.
   slateRowsByCategory: Map<number, number[]>;
+  personal: PersonalItems;
+  personalStart: number; // The first row of its blocks.
+  personalRows: number[]; // Of its items, best first. Some may be in the library, and some not listed.
+  lacksPersonalItems?: boolean; // Set by `withholdPersonalRows`.
   campaigns: Campaign[];
   campaignBits: Int32Array; // By row: the campaigns that have its item.
   orders: SlotOrders;
@@ -224,22 +230,32 @@ function createRowLister(columns: Pool["columns"], isListed: Uint8Array, exclude
   };
 }
 
+/** Return the row of each of `numbers`, among the rows for which `isIncluded` is not 0. */
+function* findRowsByNumber(
+  numbers: number[],
+  itemNumbers: IntegerArray,
+  isIncluded: IntegerArray,
+): Steps<Map<number, number>> {
+  const rowsByNumber = new Map<number, number>();
+  if (numbers.length === 0) return rowsByNumber;
+  const mayMatch = new Uint8Array(65536); // Spares most rows a slow operation on the map.
+  numbers.forEach((number) => (mayMatch[number & 65535] = 1));
+  const findRows = (start: number, end: number) => {
+    for (let row = start; row < end; row++)
+      if (mayMatch[itemNumbers[row] & 65535] && isIncluded[row]) rowsByNumber.set(itemNumbers[row], row);
+  };
+  for (let start = 0; start < isIncluded.length; start += ROWS_PER_STEP)
+    yield findRows(start, Math.min(start + ROWS_PER_STEP, isIncluded.length));
+  return rowsByNumber;
+}
+
 function* findCampaignRows(
   rules: CampaignRule[],
   itemNumbers: IntegerArray,
   isListed: Uint8Array,
 ): Steps<Campaign[]> {
-  if (rules.length === 0) return [];
   const lists = rules.map((rule) => Array.from(new Uint32Array(new Uint8Array(rule.itemNumbers).buffer)));
-  const mayMatch = new Uint8Array(65536); // Spares most rows a slow operation on the map.
-  lists.flat().forEach((number) => (mayMatch[number & 65535] = 1));
-  const rowsByNumber = new Map<number, number>();
-  const findRows = (start: number, end: number) => {
-    for (let row = start; row < end; row++)
-      if (mayMatch[itemNumbers[row] & 65535] && isListed[row]) rowsByNumber.set(itemNumbers[row], row);
-  };
-  for (let start = 0; start < isListed.length; start += ROWS_PER_STEP)
-    yield findRows(start, Math.min(start + ROWS_PER_STEP, isListed.length));
+  const rowsByNumber = yield* findRowsByNumber(lists.flat(), itemNumbers, isListed);
   return rules.map((rule, index) => ({
     ...rule,
     rows: [...new Set(lists[index])].flatMap((number) => rowsByNumber.get(number) ?? []),
@@ -247,14 +263,57 @@ function* findCampaignRows(
   }));
 }
 
+/** List the items of the personal slate, whose blocks begin at row `start`, and return their rows. */
+function* listPersonalRows(
+  columns: Pool["columns"],
+  isListed: Uint8Array,
+  start: number,
+  scores: ArrayLike<number>,
+  listRows: (start: number, end: number) => void,
+): Steps<number[]> {
+  const { itemNumber, itemIdHash, availability, popularity, serverScore } = columns;
+  const numbers = Array.from(itemNumber.subarray(start, start + scores.length));
+  const heldRows = yield* findRowsByNumber(numbers, itemNumber, itemIdHash.subarray(0, start));
+  numbers.forEach((number, slot) => heldRows.has(number) && (availability[start + slot] = 0));
+  listRows(start, start + numbers.length);
+  const listedRows = yield* findRowsByNumber(numbers, itemNumber, isListed);
+  return numbers.flatMap((number, slot) => {
+    const row = listedRows.get(number);
+    if (!itemIdHash[start + slot] || row === undefined) return [];
+    listedRows.delete(number);
+    serverScore[row] = Math.max(serverScore[row], popularity[row] + SCORE_UNIT * scores[slot]);
+    return row;
+  });
+}
+
+/** Call it after `withdrawals` has followed the cursor of `pool`, and before any ranking. */
+export function withholdPersonalRows(pool: Pool, withdrawals: Withdrawals): void {
+  const {
+    columns: { itemNumber, availability },
+    isListed,
+    personal: { slate, blocks },
+  } = pool;
+  pool.lacksPersonalItems ||= !blocks;
+  for (let row = pool.personalStart; row < isListed.length; row++) {
+    if (availability[row] !== 1 || !withdrawals.mayBeWithdrawn(itemNumber[row], slate!.catalogRevision))
+      continue;
+    isListed[row] = availability[row] = 0;
+    pool.lacksPersonalItems = true;
+  }
+}
+
 export function* createPool(
   cache: Cache,
   unixTime: number,
   previous?: Pool,
   storedOrders?: SlotOrders,
+  personalSlate: PersonalSlate | null | undefined = previous?.personal.slate, // Null removes it.
 ): Steps<Pool> {
   const { slate, cursor } = cache;
+  const personal = yield* decodePersonalItems(personalSlate ?? undefined, cache, previous);
   const blocks = [...cache.blocks, ...(slate?.blocks ?? [])];
+  const personalStart = blocks.length * BLOCK_SIZE;
+  blocks.push(...(personal.blocks ?? []));
   const [slotCount, rowCount] = [cache.blocks.length * BLOCK_SIZE, blocks.length * BLOCK_SIZE];
   const columns = {
     serverScore: new Uint16Array(rowCount),
@@ -297,6 +356,9 @@ export function* createPool(
   // Promoted items that the device holds nowhere else end the slate.
   const promotedEnd = slotCount + Math.ceil((cursor.rules?.promotedItemCount ?? 0) / BLOCK_SIZE) * BLOCK_SIZE;
   for (let row = slotCount; row < promotedEnd; row++) addSlateRow(row, columns.popularity[row]);
+  const personalRows = personal.blocks
+    ? yield* listPersonalRows(columns, isListed, personalStart, personalSlate!.scores, listRows)
+    : [];
   const hasSameKeys =
     previous?.slotCount === slotCount &&
     cache.blocks.every((block, index) =>
@@ -314,6 +376,9 @@ export function* createPool(
     isListed,
     slateRows,
     slateRowsByCategory,
+    personal,
+    personalStart,
+    personalRows,
     campaigns,
     campaignBits,
     orders,

@@ -98,7 +98,11 @@ export class ProtocolClient {
     this.feed.startSession();
     this.state.tickets.deleteExposed();
     this.scheduler.startSession();
-    if (this.scheduler.isSyncPending()) this.runner.gateways.setListed();
+    this.state.isPersonalSlateConfirmed = false;
+    if (this.scheduler.isSyncPending()) {
+      this.runner.gateways.setListed();
+      void this.runner.renewPersonalSlate();
+    }
     this.poll();
   }
 
@@ -152,6 +156,7 @@ export class ProtocolClient {
     // A withdrawal is always committed, because another tab's grant may not have been loaded yet.
     if (!hasConsent || !this.state.account.hasConsent) this.state.changeAccount({ hasConsent });
     const saving = this.saveAccount();
+    if (hasConsent && this.isInSession) void saving.then(() => this.runner.renewPersonalSlate());
     return hasConsent ? saving : saving.then(() => this.requireSavedAccount());
   }
 

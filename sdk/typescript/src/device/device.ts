@@ -18,6 +18,7 @@ import { ItemFilter, type SurfaceFilter } from "./surface-filter.js";
 import { Surface, selectComplementaryTiles, selectSimilarTiles } from "./surfaces.js";
 import { type DeviceOptions, checkBoolean, checkCount } from "./options.js";
 import { type DeviceEvent } from "./observer.js";
+import type { PersonalSlateStatus } from "./personal-slate.js";
 import { warmUpEventPath } from "./warm-up.js";
 
 const DEFAULT_TILE_COUNT = 10;
@@ -215,6 +216,16 @@ export class Device {
    */
   setRelatedItems(items: readonly (string | RelatedItem)[]): void {
     this.client.feed.setPage(new ProductPage(items));
+  }
+
+  /** Without the option `fetchPersonalSlate`, read it after each install, and fetch a slate if it `needsRenewal`. */
+  getPersonalSlateStatus(): PersonalSlateStatus {
+    return this.client.state.getPersonalSlateStatus();
+  }
+
+  /** Pass the text from the shop's backend. Resolve to false, and ignore it, unless it was fetched with the current cursor. */
+  setPersonalSlate(slate: string): Promise<boolean> {
+    return this.client.state.setPersonalSlate(slate);
   }
 
   /** Leave the item out of the feed, until 16 other items have been ordered. */

@@ -13,6 +13,7 @@ import { getUnixTime } from "./clock.js";
 const FIRST_PREFETCH_COUNT = 4; // Until an image is reported, their sizes may be far above the reservation.
 const MAX_PREFETCH_COUNT = 64; // Each URL must be inflated, on the thread that draws the feed.
 const SLATE_PREFETCH_COUNT = 16; // Slates change at every sync, so the rest of the budget goes to the library.
+const PERSONAL_PREFETCH_COUNT = 64;
 const PREVIEW_BUDGET_SHARE = 7 / 8; // Of a day's bytes. A photo costs as much as 40 previews.
 const RETRY_INSTALL_COUNT = 10; // Until an image is listed again; 1 after its first failure.
 
@@ -238,13 +239,14 @@ export class ImagePlanner {
 
   /** Return the rows whose image should be fetched, among those with the best `maxImageCount` images. */
   private findMissingRows(
-    { slateRows, campaigns, isListed, columns: { imageHash } }: Pool,
+    { slateRows, personalRows, campaigns, isListed, columns: { imageHash } }: Pool,
     maxImageCount: number,
   ): number[] {
     const retained = (this.retainedHashes = new Set());
     const rows = [];
     const lists = [slateRows, ...campaigns.map((each) => (each.action === BURY ? [] : each.rows))];
     const firstRows = lists.flatMap((list) => list.slice(0, SLATE_PREFETCH_COUNT));
+    firstRows.push(...personalRows.filter((row) => isListed[row]).slice(0, PERSONAL_PREFETCH_COUNT));
     for (let index = -firstRows.length; index < isListed.length && retained.size < maxImageCount; index++) {
       const row = index < 0 ? firstRows[firstRows.length + index] : index;
       const hash = imageHash[row];

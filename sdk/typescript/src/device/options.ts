@@ -56,6 +56,8 @@ export interface DeviceOptions {
   getUptime?: () => number;
   /** It changes with each boot. With it, the same holds for a clock that is changed between runs. */
   bootId?: string;
+  /** Return the shop's personal slate for `cursor`. The device calls it at times that do not depend on behaviour. */
+  fetchPersonalSlate?: (cursor: string) => Promise<string>;
   onEvent?: (event: DeviceEvent) => void;
 }
 

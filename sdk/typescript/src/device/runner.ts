@@ -30,6 +30,7 @@ import {
 import { Transport } from "./transport.js";
 import { PreviewDownloader } from "./preview-downloader.js";
 
+const RENEWAL_TIMEOUT_SECONDS = 30;
 const STORAGE_RETRY_SECONDS = 16;
 const MIN_INSTALL_SECONDS = 0.5;
 const INSTALL_SECONDS_FACTOR = 4;
@@ -53,6 +54,7 @@ export class Runner {
   /** Ends the pause between two slices of an install. */
   resumeInstall?: () => void;
   private readonly requests = new Map<Attempt, [GatewayRequest, AbortController]>();
+  private renewal?: { cursor: string; time: number };
 
   constructor(
     readonly state: DeviceState,
@@ -135,7 +137,28 @@ export class Runner {
     this.scheduler.recordSyncSuccess(attempt, arrivalTime, cursor.nextSyncMs / 1000, cursor.retry);
     this.state.images.recordInstall();
     this.emit({ type: "install", modelVersion: cursor.modelVersion });
-    if (attempt) void this.previewDownloader.downloadPreviews();
+    if (!attempt) return;
+    void this.previewDownloader.downloadPreviews();
+    void this.renewPersonalSlate();
+  }
+
+  /** It does not repeat a call of `fetchPersonalSlate` that may still be running, or that has just failed. */
+  async renewPersonalSlate(): Promise<void> {
+    const [{ fetchPersonalSlate }, time] = [this.options, getMonotonicTime()];
+    if (!fetchPersonalSlate) return;
+    const { cursor, needsRenewal } = this.state.getPersonalSlateStatus();
+    if (
+      !needsRenewal ||
+      (cursor === this.renewal?.cursor && time < this.renewal.time + RENEWAL_TIMEOUT_SECONDS)
+    )
+      return;
+    this.renewal = { cursor, time };
+    try {
+      const slate = await fetchPersonalSlate(cursor);
+      if (!this.isClosed) await this.state.setPersonalSlate(slate);
+    } catch (error) {
+      this.emit({ type: "error", error });
+    }
   }
 
   /** Abort the requests whose attempts are no longer open, and return their URLs. */

@@ -12,7 +12,8 @@ import { getDeviceId } from "../protocol/token-format.js";
 import { NetworkHistory, NetworksRecord } from "./networks.js";
 import type { Settings } from "./options.js";
 import { decodeOrders } from "../model/library-index.js";
-import { type Pool, createPool } from "./candidates.js";
+import { type Pool, createPool, withholdPersonalRows } from "./candidates.js";
+import { PersonalSlate, type PersonalSlateStatus, mergePersonalSlate } from "./personal-slate.js";
 import { Budget, DAY_SECONDS } from "../privacy/randomizer.js";
 import {
   NO_BYTES,
@@ -69,10 +70,26 @@ export interface StateUpdate {
 
 export const drawIdentifier = () => Math.floor(Math.random() * 2 ** 32);
 
+const personalSlates = new WeakMap<Uint8Array, PersonalSlate | undefined>();
+
+/** Return the same object as long as the record is the same, so that a pool can tell whether it has changed. */
+function readPersonalSlate(records: Records): PersonalSlate | undefined {
+  const record = records.personalSlate ?? NO_BYTES;
+  if (!personalSlates.has(record))
+    personalSlates.set(record, readRecord(records, "personalSlate", PersonalSlate));
+  return personalSlates.get(record);
+}
+
 export function* loadPool(records: Records, previous?: Pool): Steps<Pool> {
   const cache = yield* loadCache(records);
   yield void getCodes(cache.dictionary); // It would otherwise lengthen the task of the first tiles.
-  return yield* createPool(cache, getUnixTime(), previous, decodeOrders(records.orders, cache.blocks));
+  return yield* createPool(
+    cache,
+    getUnixTime(),
+    previous,
+    decodeOrders(records.orders, cache.blocks),
+    readPersonalSlate(records),
+  );
 }
 
 export class DeviceState {
@@ -83,6 +100,7 @@ export class DeviceState {
   queue: UploadQueue;
   budget: Budget;
   isClosed = false;
+  isPersonalSlateConfirmed = false; // Since the start of the session.
   bootTime: Parsed<typeof BootTime> = null;
   /** The token that another tab has set since this one's. Tabs share one cache, so all sync with the newest token. */
   sharedToken?: Uint8Array;
@@ -162,6 +180,46 @@ export class DeviceState {
     return tokenDigest.length > 0 && !areBytesEqual(tokenDigest, computeDigest(this.token));
   }
 
+  /** Empty if the device accepts no personal slate. */
+  private get personalCursor(): string {
+    const { hasConsent, trainingId } = this.account;
+    const isLoggedOut = (this.unsavedLogout?.tokenDigest ?? this.storedLogout).length > 0;
+    return hasConsent && !isLoggedOut && this.hasCurrentIdentity
+      ? `${trainingId}.${this.personalSlate?.cursor ?? ""}`
+      : "";
+  }
+
+  /** A slate from before a logout or a change of consent does not count, and the next commit deletes it. */
+  private get personalSlate(): PersonalSlate | undefined {
+    const slate = readPersonalSlate(this.store.records);
+    return slate?.requestCursor.startsWith(`${this.account.trainingId}.`) ? slate : undefined;
+  }
+
+  getPersonalSlateStatus(): PersonalSlateStatus {
+    const [cursor, { personalRows, isListed, lacksPersonalItems }] = [this.personalCursor, this.feed.pool];
+    return {
+      cursor,
+      itemCount: personalRows.filter((row) => isListed[row]).length,
+      needsRenewal: cursor !== "" && (lacksPersonalItems || !this.isPersonalSlateConfirmed),
+    };
+  }
+
+  /** Resolve to false, and change nothing, unless `encoded` was requested with the current cursor. */
+  setPersonalSlate(encoded: string): Promise<boolean> {
+    return this.store.runExclusive(async () => {
+      const update = await this.update(() => {
+        const slate = mergePersonalSlate(this.personalSlate, this.personalCursor, encoded);
+        return slate && { changes: { personalSlate: encodeFrame(PersonalSlate, slate) } };
+      });
+      if (!update) return false;
+      const pool = await runInLongSlices(
+        createPool(this.cache, getUnixTime(), this.feed.pool, undefined, this.personalSlate),
+      );
+      this.installPool(pool.cache === this.cache ? pool : this.feed.pool);
+      return (this.isPersonalSlateConfirmed = true);
+    });
+  }
+
   shareToken(token: Uint8Array): void {
     if (this.store.shared) [this.unsavedToken, this.sharedToken] = [token, undefined];
   }
@@ -186,6 +244,7 @@ export class DeviceState {
     this.feed.takeSession();
     this.feed.changeBehaviour(() => ({ log: [] }));
     this.applyAccount();
+    this.followPersonalSlate();
   }
 
   /** Commit and apply the result of `prepare`, which may be called repeatedly. Return it, or undefined. */
@@ -207,6 +266,8 @@ export class DeviceState {
           )),
         ...(unsavedLogout && { logout: unsavedLogout.tokenDigest }),
         ...(unsavedToken && { token: unsavedToken }),
+        ...(this.store.records.personalSlate?.length > 0 &&
+          !this.personalSlate && { personalSlate: NO_BYTES }),
         ...update.changes,
         tickets: encodeFrame(TicketsRecord, this.tickets.getRecord()),
         networks: encodeFrame(NetworksRecord, this.networks.record),
@@ -302,9 +363,16 @@ export class DeviceState {
   }
 
   installPool(pool: Pool): void {
-    if (this.unsavedLogout && pool.cache.slate)
-      pool = runSteps(createPool(removePersonalization(pool.cache), getUnixTime(), pool));
+    const { personalSlate } = this;
+    const cache = this.unsavedLogout && pool.cache.slate ? removePersonalization(pool.cache) : pool.cache;
+    if (cache !== pool.cache || personalSlate !== pool.personal.slate)
+      pool = runSteps(createPool(cache, getUnixTime(), pool, undefined, personalSlate ?? null));
     this.feed.installPool(pool);
+    withholdPersonalRows(pool, this.feed.withdrawals);
+  }
+
+  private followPersonalSlate(): void {
+    if (this.personalSlate !== this.feed.pool.personal.slate) this.installPool(this.feed.pool);
   }
 
   /** Return the records of a logout and a withdrawal of consent. */
@@ -315,6 +383,7 @@ export class DeviceState {
       uploads: encodeFrame(UploadQueue, { ...this.queue, queued: [] }),
       logout: Uint8Array.of(0), // No token has this digest, so the next one removes the personalization.
       token: NO_BYTES,
+      personalSlate: NO_BYTES,
       [HISTORY_KEY]: NO_BYTES,
     };
   }
@@ -359,6 +428,7 @@ export class DeviceState {
     this.images.storedSpending = readRecord(changes, "images", ImageSpending) ?? this.images.storedSpending;
     this.feed.withdrawals.loadRecords(changes);
     if (pool) this.installPool(pool);
+    else this.followPersonalSlate();
     // The store also has the edits that this device has appended while it loaded the pool.
     const stored = changes[HISTORY_KEY] && decodeHistory(this.store.records[HISTORY_KEY]);
     if (stored) this.feed.importBehaviour(stored);

@@ -27,6 +27,8 @@ const CACHED_ITEM_COUNT = 32;
 const INTEREST_CATEGORY_COUNT = 6;
 const ROWS_PER_CATEGORY = 4;
 const DISCOVERY_SCAN_COUNT = 320;
+const PERSONAL_COUNT = 64;
+const PERSONAL_CATEGORY_COUNT = 32;
 
 // Working memory, zero between calls. Allocating it for each event would cause frequent garbage collections.
 const categoryCounts = new Uint8Array(1 << 16);
@@ -262,10 +264,16 @@ class RowList {
   }
 }
 
-/** Return CANDIDATE_COUNT distinct available rows, or all if there are fewer. */
-export function retrieveRows(pool: Pool, interests: BehaviourEvent[], isAvailable: RowFilter): Int32Array {
-  const list = new RowList(CANDIDATE_COUNT, isAvailable);
-  findAnchors(interests).forEach(({ item }, index) => {
+/** Return CANDIDATE_COUNT distinct available rows, or all if there are fewer, and then some of `personalRows`. */
+export function retrieveRows(
+  pool: Pool,
+  interests: BehaviourEvent[],
+  isAvailable: RowFilter,
+  personalRows = pool.personalRows,
+): Int32Array {
+  const list = new RowList(CANDIDATE_COUNT + PERSONAL_COUNT + PERSONAL_CATEGORY_COUNT, isAvailable);
+  const anchors = findAnchors(interests);
+  anchors.forEach(({ item }, index) => {
     list.takeRelatives(pool, item, NEIGHBOUR_COUNTS[index]);
   });
   const categories = new Set<number>();
@@ -278,6 +286,14 @@ export function retrieveRows(pool: Pool, interests: BehaviourEvent[], isAvailabl
     list.takeRows(findSlots(pool, "category", category), ROWS_PER_CATEGORY);
   });
   list.takeDiverseRows([pool.slateRows, pool.orders.popularity], pool.columns.category);
+  list.takeRows(personalRows, PERSONAL_COUNT);
+  if (personalRows.length > PERSONAL_COUNT && anchors.length > 0) {
+    const [{ item }, { category }] = [anchors[0], pool.columns];
+    list.takeRows(
+      personalRows.filter((row) => category[row] === item.category),
+      PERSONAL_CATEGORY_COUNT,
+    );
+  }
   return list.release();
 }
 
@@ -302,6 +318,7 @@ export function listServerOrder(pool: Pool, isAvailable: RowFilter, count: numbe
   list.takeRows(pool.slateRows, count);
   if (list.length < count)
     list.takeRows((allSlots ??= createRange(MAX_SLOT_COUNT)), count - list.length, 0, pool.slotCount);
+  list.takeRows(pool.personalRows, count - list.length);
   return list.release();
 }
 

@@ -1,4 +1,4 @@
-"""The shop's side of the storefront: static files, and a token for each visitor."""
+"""The shop's side of the storefront: static files, and a token and a personal slate for each visitor."""
 
 import contextlib
 import secrets
@@ -7,9 +7,11 @@ from pathlib import Path
 
 from aiohttp import web
 
+from splitrank.admin.lookup_api import CatalogLookups
 from splitrank.admin.operator import Operator
 from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import GatewayAddress
+from splitrank.protocol.personal_slates import format_personal_slate
 
 STATIC_DIRECTORY = Path(__file__).with_name("static")
 
@@ -26,6 +28,7 @@ async def serve_storefront(
     picture_routes: Sequence[web.AbstractRouteDef] = (),
 ) -> AsyncIterator[str]:
     """Serve the storefront on loopback and yield its URL. The gateways must not use TLS."""
+    lookups = CatalogLookups(operator)
 
     async def get_page(request: web.Request) -> web.FileResponse:
         return web.FileResponse(STATIC_DIRECTORY / "index.html", headers={"Content-Security-Policy": _POLICY})
@@ -40,8 +43,20 @@ async def serve_storefront(
             }
         )
 
+    async def create_personal_slate(request: web.Request) -> web.Response:
+        """The visitor's orders stand in for views on a web site, which this shop does not record."""
+        try:
+            catalog = await lookups.get_catalog()
+            slate, _ = catalog.create_slate(
+                catalog.list_candidates(recent_orders), "", request.query.get("cursor", "")
+            )
+        except SplitRankError as error:
+            raise web.HTTPBadRequest(text=str(error)) from error
+        return web.Response(text=format_personal_slate(slate), headers={"Cache-Control": "no-store"})
+
     application = web.Application()
     application.add_routes([web.get("/", get_page), web.post("/identity", create_identity), *picture_routes])
+    application.router.add_get("/personal-slate", create_personal_slate)
     application.router.add_static("/", STATIC_DIRECTORY)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
     await runner.setup()

@@ -78,6 +78,8 @@ func writeLine(_ line: String) { FileHandle.standardOutput.write(Data("\(line)\n
     case "hideItem": device.hideItem(command.text!)
     case "unhideItem": device.unhideItem(command.text!)
     case "setRelatedItems": device.setRelatedItems(json: command.text!)
+    case "getPersonalSlateStatus": return try await formatJson(device.getPersonalSlateStatus())
+    case "setPersonalSlate": return try await formatJson(device.setPersonalSlate(command.text!))
     case "requestSync": device.requestSync()
     case "setConsent": try await device.setConsent(command.flag!)
     case "reset": try await device.reset()

@@ -67,6 +67,12 @@ async function fetchPhoto(url, options) {
   return relayed;
 }
 
+async function fetchPersonalSlate(cursor) {
+  const response = await fetchVisibly(`personal-slate?${new URLSearchParams({ cursor })}`, {});
+  if (!response.ok) throw new Error(`GET /personal-slate returned status ${response.status}`);
+  return response.text();
+}
+
 function showNetworkState(serverText, isServerDown) {
   const hasSignal = isOnline() && !isDisconnected;
   document.body.classList.toggle("offline", !hasSignal || isServerDown);
@@ -99,6 +105,7 @@ async function openStorefront() {
     setText("upload-state", describeUploads(status, lastResult));
     setText("model-version", device.modelVersion || "–");
     setText("library-fraction", `${Math.round(100 * device.libraryFraction)}%`);
+    setText("personal-item-count", device.getPersonalSlateStatus().itemCount);
   };
   // Only the tab whose request got a result receives its event. `uploadId` makes each stored value differ.
   const shareResult = (uploadId, text) => {
@@ -126,6 +133,7 @@ async function openStorefront() {
     storage: new IndexedDbStorage(),
     hasConsent: hasContinuousConsent(),
     fetch: fetchVisibly,
+    fetchPersonalSlate,
     onEvent(event) {
       eventHandlers[event.type]?.(event);
       if (device) showStatus();

@@ -85,6 +85,12 @@ class Device private constructor(internal val host: Host) {
   /** On a product page, pass the JSON list of related items as the shop's backend got it. */
   fun setRelatedItems(itemJson: String) = host.post("setRelatedItems", itemJson)
 
+  /** Read it after each `DeviceEvent.Install`, and fetch a slate if it `needsRenewal`. */
+  suspend fun getPersonalSlateStatus() = PersonalSlateStatus(JSONObject(host.invoke("getPersonalSlateStatus") as String))
+
+  /** Pass the text from the shop's backend. Return false, and ignore it, unless it was fetched with the current cursor. */
+  suspend fun setPersonalSlate(slate: String) = host.invoke("setPersonalSlate", slate) == "true"
+
   /** Sync once outside a session, for example from a periodic job. Never call it because of an event. */
   fun requestSync() = host.post("requestSync")
 

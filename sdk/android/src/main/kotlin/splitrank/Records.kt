@@ -58,6 +58,13 @@ class DeviceStatus internal constructor(json: JSONObject) {
   val uploadBlocker: String? = json.opt("uploadBlocker") as String?
 }
 
+class PersonalSlateStatus internal constructor(json: JSONObject) {
+  /** For the shop's backend. Empty without consent, and from `reset` until the next token. */
+  val cursor: String = json.getString("cursor")
+  val itemCount: Int = json.getInt("itemCount")
+  val needsRenewal: Boolean = json.getBoolean("needsRenewal")
+}
+
 sealed interface DeviceEvent {
   data class Install(val modelVersion: Long) : DeviceEvent
 

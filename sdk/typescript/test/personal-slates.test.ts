@@ -1,0 +1,153 @@
+/** Personal slates, beyond the conformance vectors: their renewal, storage and erasure. */
+
+import { expect, test, vi } from "vitest";
+import { PersonalSlate } from "../src/device/personal-slate.js";
+import type { DeviceOptions } from "../src/index.js";
+import { NO_BYTES, encodeFrame } from "../src/protocol/framing.js";
+import { ItemTable } from "../src/protocol/messages.js";
+import { encodeMessage } from "../src/protocol/wire.js";
+import { createItems, createRange, createSlate, selectSlots } from "./gateway.js";
+import { Phone, failNetwork, phone, restartClock, runFor } from "./phone.js";
+import { OTHER_TOKEN, TOKEN } from "./support.js";
+
+const NUMBERS = createRange(1000, 1010);
+const RENEWED_TOKEN = `${TOKEN.slice(0, -4)}abcd`;
+
+function formatSlate(requestCursor: string, catalogRevision = 0): string {
+  const slate = {
+    requestCursor,
+    cursor: `${catalogRevision}`,
+    libraryId: NO_BYTES,
+    dictionaryChecksum: 0,
+    catalogRevision,
+    isUpdate: false,
+    scores: new Uint8Array(NUMBERS.length).fill(255),
+    tables: encodeMessage(ItemTable, {
+      ...createItems(NUMBERS),
+      ...selectSlots(createRange(0, NUMBERS.length)),
+    }),
+  };
+  return Buffer.from(encodeFrame(PersonalSlate, slate)).toString("base64url");
+}
+
+const fetchSlate = ({ device } = phone) => formatSlate(device.getPersonalSlateStatus().cursor);
+
+function countPersonalTiles({ device } = phone): number {
+  device.invalidateTiles();
+  return device.getNextTiles(1000).filter(({ itemId }) => Number(itemId) >= NUMBERS[0]).length;
+}
+
+async function setSlateAndGoOffline() {
+  await phone.runSession(2, 0);
+  expect(await phone.device.setPersonalSlate(fetchSlate())).toBe(true);
+  phone.answer = failNetwork;
+}
+
+test("the items lead the feed, and reach surfaces and the prefetched images, offline and after a restart", async () => {
+  await setSlateAndGoOffline();
+  await phone.restart();
+  phone.device.startSession();
+  expect(phone.device.getNextTiles(5).filter(({ itemId }) => NUMBERS.includes(Number(itemId)))).toHaveLength(
+    5,
+  );
+  expect(phone.device.openSurface("page", { category: "c3" }).getNextTiles(1)[0].itemId).toBe("1003");
+  expect(phone.fetchImages(false).indexOf("https://i.test/1009")).toBe(16 + 9);
+});
+
+test.each<[string, () => Promise<unknown>, boolean, Partial<DeviceOptions>]>([
+  ["a logout", () => phone.device.reset(), true, {}],
+  ["a withdrawal of consent", () => phone.device.setConsent(false), false, {}],
+  ["another identity", () => phone.device.setToken(OTHER_TOKEN), true, { token: OTHER_TOKEN }],
+  ["a start without consent", () => phone.restart(false), false, {}],
+])(
+  "%s erases the slate, and one that was being fetched is ignored",
+  async (_, erase, hasConsent, options) => {
+    await setSlateAndGoOffline();
+    const lateSlate = fetchSlate();
+    await erase();
+    await runFor(1);
+    expect([countPersonalTiles(), phone.storage.records.personalSlate?.length ?? 0]).toEqual([0, 0]);
+    await phone.restart(hasConsent, options);
+    await phone.device.setConsent(true);
+    await phone.device.setToken(options.token ?? RENEWED_TOKEN);
+    expect(await phone.device.setPersonalSlate(lateSlate)).toBe(false);
+    expect(countPersonalTiles()).toBe(0);
+    expect(await phone.device.setPersonalSlate(fetchSlate())).toBe(true);
+    expect(countPersonalTiles()).toBe(NUMBERS.length);
+  },
+);
+
+test("an erasure takes effect before its commit, and leaves no cursor", async () => {
+  await setSlateAndGoOffline();
+  const erasing = phone.device.reset();
+  expect(countPersonalTiles()).toBe(0);
+  expect(phone.device.getPersonalSlateStatus()).toEqual({ cursor: "", itemCount: 0, needsRenewal: false });
+  await erasing;
+});
+
+test("another tab gets the slate, and its erasure", async () => {
+  const tab = await Object.assign(new Phone(), { storage: phone.storage }).restart();
+  await setSlateAndGoOffline();
+  expect(countPersonalTiles(tab)).toBe(NUMBERS.length);
+  await phone.device.setConsent(false);
+  expect(countPersonalTiles(tab)).toBe(0);
+  await tab.device.close();
+});
+
+test("the device fetches a slate for each session, and again after a sync has withdrawn an item", async () => {
+  let revision = 0;
+  const fetchPersonalSlate = vi.fn(async (cursor: string) => formatSlate(cursor, revision));
+  await phone.restart(true, { fetchPersonalSlate });
+  phone.device.startSession();
+  await runFor(300);
+  expect(fetchPersonalSlate).toHaveBeenCalledTimes(1);
+  const [tile] = phone.device.getNextTiles(1);
+
+  fetchPersonalSlate.mockRejectedValueOnce(new Error("the backend is down"));
+  const withdrawnItemNumbers = new Uint8Array(Uint32Array.of(Number(tile.itemId)).buffer);
+  phone.slate = createSlate({ catalogRevision: ++revision, withdrawnItemNumbers });
+  while (phone.countEvents("error") === 0) await runFor(1);
+  expect(phone.device.refreshTile(tile)).toBeUndefined();
+  expect(phone.device.getPersonalSlateStatus()).toMatchObject({ itemCount: 9, needsRenewal: true });
+  await runFor(300);
+  expect(fetchPersonalSlate).toHaveBeenCalledTimes(3);
+  expect(phone.device.refreshTile(tile)).toBeDefined();
+
+  await phone.device.endSession();
+  await runFor(300);
+  await phone.runSession(300);
+  expect(fetchPersonalSlate).toHaveBeenCalledTimes(4);
+});
+
+test("no sync depends on the slate, and no renewal on behaviour", async () => {
+  const runs = [];
+  for (const [hasSlate, tileCount] of [
+    [false, 0],
+    [true, 0],
+    [true, 8],
+  ] as const) {
+    restartClock();
+    vi.spyOn(Math, "random").mockReturnValue(0.5);
+    const renewals: [number, string][] = [];
+    const fetchPersonalSlate = async (cursor: string) => (
+      renewals.push([Date.now(), cursor]),
+      formatSlate(cursor)
+    );
+    const other = await new Phone().restart(true, hasSlate ? { fetchPersonalSlate } : {});
+    for (let index = 0; index < 2; index++) (await other.runSession(130, tileCount), await runFor(100));
+    await other.device.close();
+    const syncs = other.sent
+      .filter(({ url }) => url.endsWith("/sync"))
+      .map(({ time, body }) => [time, body.length]);
+    runs.push({ syncs, renewals });
+  }
+  expect([runs[0].syncs.length, runs[1].renewals.length]).toEqual([6, 2]);
+  expect(runs[1].syncs).toEqual(runs[0].syncs);
+  expect(runs[2]).toEqual(runs[1]);
+});
+
+test.each([undefined, "", "{}", formatSlate("0.").slice(0, -2)])("the slate %s is refused", async (slate) => {
+  await setSlateAndGoOffline();
+  await expect(phone.device.setPersonalSlate(slate!)).rejects.toThrow("slate must be the unchanged text");
+  expect(countPersonalTiles()).toBe(NUMBERS.length);
+});
