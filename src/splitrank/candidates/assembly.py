@@ -71,9 +71,19 @@ SINGLE_SYNC = define_record("max_bytes", message=SPAN, request=REQUEST, claims=C
 
 
 @kernel
-def get_region(work: Workspace, claims: Claims) -> Fields:
+def read_region_key(claims: Claims) -> tuple[int, int]:
     low = read_little_endian(claims.region, 0, REGION_HALF_SIZE)
-    high = read_little_endian(claims.region, REGION_HALF_SIZE, MAX_REGION_BYTES - REGION_HALF_SIZE)
+    return low, read_little_endian(claims.region, REGION_HALF_SIZE, MAX_REGION_BYTES - REGION_HALF_SIZE)
+
+
+@kernel
+def get_step(request: Request, claims: Claims) -> int:
+    return int(read_little_endian(claims.device_id, 8, 4) + request.slate_counter)
+
+
+@kernel
+def get_region(work: Workspace, claims: Claims) -> Fields:
+    low, high = read_region_key(claims)
     fragments = view_array(work.snapshot, SNAPSHOT)[0].fragments
     return view_array(require_fragment(work.miss, fragments, Fragment.REGION, low, high, 0), REGION)[0]
 
@@ -261,7 +271,7 @@ def write_answer(work: Workspace, request: Request, claims: Claims, max_bytes: i
     variant = _get_variant(work, snapshot, region, claims)
     has_space = are_bytes_equal(request.feature_space, snapshot.feature_space)
     find_ordered_items(work.slate, snapshot.orders, claims.order_keys)
-    step = read_little_endian(claims.device_id, 8, 4) + request.slate_counter
+    step = get_step(request, claims)
     has_cursor = decode_continuation(update.sent, request.continuation)
     has_library = has_cursor and are_bytes_equal(request.library_id, region.library_id)
     held_count = request.block_count if has_library and not _has_lost_revision(snapshot, request) else 0

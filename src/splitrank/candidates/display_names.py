@@ -19,10 +19,12 @@ from splitrank.protocol.displays import (
 
 _FIRST_NAME_FIELD, _FIELD_COUNT = 2, 4  # The category, which the brand follows.
 _FIELD_END = ord(FIELD_END)
-# An entry is a code length and these flags.
-_LENGTH_MASK, _ENDS_FIELD, _IS_ESCAPE, _IS_NOT_ASCII = 31, 32, 64, 128
-# For each field, the entry of the code that starts with the next MAX_CODE_LENGTH bits.
-_CODES = define_record(entries=SPAN)
+_ENDS_FIELD, _IS_ESCAPE, _IS_NOT_ASCII = 1, 2, 4
+# A field's canonical code. A table by the next MAX_CODE_LENGTH bits would miss the processor's caches.
+# Both arrays are by code length. The next MAX_CODE_LENGTH bits reach the limit of each shorter length,
+# and a code plus the offset of its length is the index of its symbol in `symbol_flags`.
+_CODE = define_record(limits=("i4", MAX_CODE_LENGTH), offsets=("i4", MAX_CODE_LENGTH))
+_CODES = define_record(symbol_flags=SPAN, field_codes=(_CODE, _FIELD_COUNT))
 
 
 def _describe_symbol(symbol: str) -> int:
@@ -32,13 +34,18 @@ def _describe_symbol(symbol: str) -> int:
 
 @lru_cache(maxsize=2)
 def describe_codes(dictionary: bytes) -> Record:
-    entries = np.zeros((_FIELD_COUNT, 1 << MAX_CODE_LENGTH), UINT8)
-    for field_entries, code in zip(entries, read_codes(dictionary) if dictionary else (), strict=False):
-        symbols = [length | _describe_symbol(each) for length, group in enumerate(code, 1) for each in group]
-        values = np.array(symbols, np.int64)
-        values = values.repeat(1 << MAX_CODE_LENGTH - (values & _LENGTH_MASK))[: len(field_entries)]
-        field_entries[: len(values)] = values
-    return Record(_CODES, entries=entries)
+    field_codes, flags = np.zeros(_FIELD_COUNT, _CODE), list[int]()
+    for record, code in zip(field_codes, read_codes(dictionary) if dictionary else (), strict=False):
+        next_code = 0
+        for index in range(MAX_CODE_LENGTH):
+            symbols = code[index] if index < len(code) else ()
+            record["offsets"][index] = len(flags) - next_code
+            record["limits"][index] = next_code + len(symbols) << MAX_CODE_LENGTH - 1 - index
+            flags += map(_describe_symbol, symbols)
+            next_code = 2 * (next_code + len(symbols))
+    codes = Record(_CODES, symbol_flags=bytes(flags))
+    codes.fields["field_codes"] = field_codes
+    return codes
 
 
 @kernel
@@ -65,13 +72,17 @@ def has_ascii_names(codes: Span, content: Span, start: int, end: int) -> bool:
     """The display fields are the bytes of `content` from `start` to `end`."""
     if view_array(content, UINT8)[start] < 128:
         return _has_plain_ascii_names(content, start, end)
-    entries = view_array(view_array(codes, _CODES)[0].entries, UINT8)
+    record = view_array(codes, _CODES)[0]
     field, bit_offset = 0, 8 * start + 1
     while field < _FIELD_COUNT:
-        entry = int(entries[field << MAX_CODE_LENGTH | _read_bits(content, end, bit_offset, MAX_CODE_LENGTH)])
-        if not entry or bit_offset >= 8 * end:
+        code, bits = record.field_codes[field], _read_bits(content, end, bit_offset, MAX_CODE_LENGTH)
+        length = 1
+        for index in range(MAX_CODE_LENGTH):
+            length += int(bits >= code.limits[index])
+        if length > MAX_CODE_LENGTH or bit_offset >= 8 * end:
             raise ValueError("the display fields of an item do not match the dictionary")
-        bit_offset += entry & _LENGTH_MASK
+        symbol_index = (bits >> MAX_CODE_LENGTH - length) + int(code.offsets[length - 1])
+        entry, bit_offset = int(view_array(record.symbol_flags, UINT8)[symbol_index]), bit_offset + length
         if entry & _IS_ESCAPE:
             entry |= _IS_NOT_ASCII * (_read_bits(content, end, bit_offset, CODE_POINT_BIT_COUNT) >= 128)
             bit_offset += CODE_POINT_BIT_COUNT

@@ -147,6 +147,13 @@ def _insert_slot(slots: Fields, count: int, slot: int) -> None:
     slots[count] = slot
 
 
+@kernel
+def find_slot(source: Fields, item_number: int) -> int:
+    plan = view_array(source.plan, _PLAN)[0]
+    key_index = find_key(view_array(plan.index, KEY_INDEX)[0], item_number)
+    return int(view_array(plan.slots, UINT16)[key_index]) if key_index >= 0 else NO_SLOT
+
+
 @entry_point
 def write_groups(
     writer: Annotated[Fields, WRITER],
@@ -157,12 +164,11 @@ def write_groups(
     held_count: int,
 ) -> None:
     """Encode the first `count` of `source.item_numbers` for a device that holds `held_count` blocks."""
-    catalog, plan = view_array(source.catalog, CATALOG)[0], view_array(source.plan, _PLAN)[0]
+    catalog = view_array(source.catalog, CATALOG)[0]
     slot_count = inline_count = 0
     for index in range(count):
         item_number = int(source.item_numbers[index])
-        key_index = find_key(view_array(plan.index, KEY_INDEX)[0], item_number)
-        slot = int(view_array(plan.slots, UINT16)[key_index]) if key_index >= 0 else NO_SLOT
+        slot = find_slot(source, item_number)
         if slot < held_count * BLOCK_SIZE:  # The device knows whether it is available.
             _insert_slot(source.slots, slot_count, slot)
             slot_count += 1
@@ -178,14 +184,21 @@ def write_groups(
 
 
 @kernel
-def write_related_groups(writer: Fields, items: Span, item_number: int, held_count: int) -> None:
-    """`items` refers to an ItemSource."""
-    source, count = view_array(items, ITEM_SOURCE)[0], 0
-    table = find_table(source.related, item_number)
+def list_related_items(source: Fields, item_number: int) -> int:
+    """Store them in `source.item_numbers`, and return their count."""
+    table, count = find_table(source.related, item_number), 0
     row = find_key(table.index, item_number)
     for index in range(MAX_RELATED_COUNT if row >= 0 else 0):
         reference = read_integer(table.references, row * MAX_RELATED_COUNT + index)
         if 0 < reference <= source.next_item_number:
             source.item_numbers[count] = reference - 1
             count += 1
+    return count
+
+
+@kernel
+def write_related_groups(writer: Fields, items: Span, item_number: int, held_count: int) -> None:
+    """`items` refers to an ItemSource."""
+    source = view_array(items, ITEM_SOURCE)[0]
+    count = list_related_items(source, item_number)
     write_groups(writer, source, count, RELATED_SCORE, MAX_INLINE_RELATED_COUNT, held_count)

@@ -9,6 +9,8 @@ from splitrank.candidates.table_records import (
     find_table,
     locate_content,
     locate_string,
+    prefetch_lookup,
+    prefetch_value,
     read_integer,
 )
 from splitrank.catalog.view import (
@@ -30,12 +32,21 @@ from splitrank.compilation.buffers import (
     write_slice,
     write_varint,
 )
-from splitrank.compilation.memory import SPAN, UINT8, Fields, Record, define_record, view_array
+from splitrank.compilation.memory import (
+    SPAN,
+    UINT8,
+    Fields,
+    Record,
+    define_record,
+    prefetch_element,
+    view_array,
+)
 from splitrank.protocol.rows import HAS_BUCKETS, HAS_OFFER_TEXT, HAS_WIDE_VECTOR, NARROW_LEVELS
 from splitrank.protocol.tables import DERIVED_BUCKETS, VECTOR_SIZE
 
 _SPACE, _POINT, _ZERO, _NINE, _FIRST_LETTER, _LAST_LETTER = b" .09AZ"
 _MAX_SHORT_PRICE_LENGTH = 10
+_CACHE_LINE_BYTES = 64
 _NARROW_CODES = np.array([NARROW_LEVELS.find(f"{level:x}") for level in range(16)])  # -1 for another level.
 
 # Each but `codes` refers to a CHAIN.
@@ -199,3 +210,46 @@ def write_item(writer: Fields, catalog: Fields, item_number: int) -> None:
     view_array(writer.buffer, UINT8)[flags_offset] = flags
     write_varint(writer, end - start)
     write_slice(writer, descriptions.content, start, end)
+
+
+@kernel
+def prefetch_item_lookups(queue: Fields, catalog: Fields, item_number: int, has_buckets: bool) -> None:
+    """It and the next two kernels prefetch, in turn, what `get_availability` and `write_item` read."""
+    for chain in (
+        catalog.availabilities,
+        catalog.descriptions,
+        catalog.priors,
+        catalog.popularity_offsets,
+        catalog.vectors,
+        catalog.prices,
+        catalog.schedules,
+    ):
+        prefetch_lookup(queue, chain, item_number, has_buckets)
+
+
+@kernel
+def prefetch_item_columns(queue: Fields, catalog: Fields, item_number: int) -> None:
+    table = find_table(catalog.availabilities, item_number)
+    prefetch_value(queue, table.availability, find_key(table.index, item_number))
+    table = find_table(catalog.descriptions, item_number)
+    for column in (table.offset, table.length):
+        prefetch_value(queue, column, find_key(table.index, item_number))
+    table = find_table(catalog.priors, item_number)
+    for column in (table.popularity, table.typical_price_bucket):
+        prefetch_value(queue, column, find_key(table.index, item_number))
+    table = find_table(catalog.vectors, item_number)
+    prefetch_value(queue, table.vector, find_key(table.index, item_number) * VECTOR_SIZE)
+    table = find_table(catalog.prices, item_number)
+    row = find_key(table.index, item_number)
+    for column in (table.price, table.currency, table.sale_price, table.start, table.end):
+        prefetch_value(queue, column, row)
+
+
+@kernel
+def prefetch_item_content(queue: Fields, catalog: Fields, item_number: int) -> None:
+    table = find_table(catalog.descriptions, item_number)
+    row = find_key(table.index, item_number)
+    if row >= 0:
+        start, end = locate_content(table, row)
+        for offset in (start, min(start + _CACHE_LINE_BYTES, end - 1), end - 1):
+            prefetch_element(queue, table.content, offset, 1)

@@ -13,7 +13,17 @@ from splitrank.catalog.sku_index import PRODUCT_MASK
 from splitrank.catalog.view import KEYS, RELATED, REMOVALS, SKUS, SUPPLIED, CatalogView
 from splitrank.compilation import entry_point, kernel
 from splitrank.compilation.integers import read_little_endian
-from splitrank.compilation.memory import INT64, SPAN, UINT32, Fields, Record, Span, define_record, view_array
+from splitrank.compilation.memory import (
+    INT64,
+    SPAN,
+    UINT32,
+    Fields,
+    Record,
+    Span,
+    define_record,
+    prefetch_element,
+    view_array,
+)
 from splitrank.protocol.digests import ITEM_KEY_SIZE
 
 _HAS_RELATED_ITEMS, _IS_REMOVED, _IS_KNOWN = 1, 2, 4
@@ -98,10 +108,15 @@ class OrderIndex:
 
 
 @kernel
+def _get_bucket(table: Fields, key: int) -> int:
+    return int(key >> 64 - table.directory_bits & (1 << table.directory_bits) - 1)
+
+
+@kernel
 def _find_rows(table: Fields, min_key: int, max_key: int) -> tuple[int, int]:
     """Return the range of the rows with these keys, which share their top 48 bits. Keys are read as int64."""
     keys, directory = view_array(table.keys, INT64), view_array(table.directory, UINT32)
-    bucket = min_key >> 64 - table.directory_bits & (1 << table.directory_bits) - 1
+    bucket = _get_bucket(table, min_key)
     start, bucket_end = int(directory[bucket]), int(directory[bucket + 1])
     while start < bucket_end and keys[start] < min_key:  # A bucket has four keys on average.
         start += 1
@@ -175,6 +190,25 @@ def find_ordered_items(slate: Fields, orders: Span, keys: Span) -> None:
         if is_new:
             slate.item_numbers[slate.order_count] = item_number
             slate.order_count += 1
+
+
+@kernel
+def prefetch_ordered_items(queue: Fields, orders: Span, keys: Span, depth: int) -> None:
+    """Prefetch what `find_ordered_items` reads after `depth` dependent reads, which is at most 2."""
+    index = view_array(orders, _ORDER_INDEX)[0]
+    for key_index in range(keys.length // ITEM_KEY_SIZE):
+        key = read_little_endian(keys, key_index * ITEM_KEY_SIZE, ITEM_KEY_SIZE)
+        for table_span in (index.new_keys, index.old_keys):
+            table = view_array(table_span, _KEY_TABLE)[0]
+            if depth == 0:
+                prefetch_element(queue, table.directory, _get_bucket(table, key), 4)
+            elif depth == 1:
+                row = int(view_array(table.directory, UINT32)[_get_bucket(table, key)])
+                prefetch_element(queue, table.keys, row, 8)
+                prefetch_element(queue, table.keys, row + 4, 8)
+                prefetch_element(queue, table.item_numbers, row + 2, 4)
+            else:
+                prefetch_element(queue, index.items, max(_find_key(table_span, key), 0), 4)
 
 
 @entry_point

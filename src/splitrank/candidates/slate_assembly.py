@@ -71,10 +71,16 @@ def _add_sampled_groups(
 
 
 @kernel
+def select_ordered_item(slate: Fields, step: int, index: int) -> int:
+    """`index` is below ORDERS_PER_SLATE."""
+    return int(slate.item_numbers[(step * ORDERS_PER_SLATE + index) % slate.order_count])
+
+
+@kernel
 def _add_order_groups(work: Workspace, slates: Fields, orders: Span, held_count: int, step: int) -> None:
     slate, scratch = work.slate, work.scratch
     for index in range(min(slate.order_count, ORDERS_PER_SLATE)):
-        item_number = slate.item_numbers[(step * ORDERS_PER_SLATE + index) % slate.order_count]
+        item_number = select_ordered_item(slate, step, index)
         category, has_related_items = describe_item(orders, item_number)
         if has_related_items:
             start = scratch.end

@@ -1,5 +1,6 @@
 """The catalog's tables as records, through which kernels read single rows of the mapped segments."""
 
+from bisect import bisect_left
 from collections.abc import Sequence
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -21,15 +22,19 @@ from splitrank.compilation.memory import (
     Span,
     define_record,
     locate_buffer,
+    prefetch_element,
     view_array,
 )
 
 _MAX_BUCKET_BIT_COUNT = 14
+_MAX_CACHED_KEY_COUNT = 256  # The index of a smaller table stays in the processor's caches.
 
 # Bucket `key >> shift` has the keys from `bucket_starts[bucket]` until the start of the next one.
-KEY_INDEX = define_record("shift", keys=SPAN, bucket_starts=SPAN)
+# The first `dense_count` keys equal their indexes.
+KEY_INDEX = define_record("shift", "dense_count", keys=SPAN, bucket_starts=SPAN)
 # A segment stores each column in the narrowest type. `item_size` is that of one integer or string.
-COLUMN = define_record("item_size", values=SPAN)
+# `index_mask` is 0 if all values are equal, so that every read hits one cache line. Otherwise it is -1.
+COLUMN = define_record("item_size", "index_mask", values=SPAN)
 _COLUMN_NAMES = (
     *("is_set", "offset", "length", "availability", "references", "vector"),
     *("popularity", "typical_price_bucket", "popularity_offset", "category", "department", "brand"),
@@ -50,22 +55,35 @@ def index_keys(keys: NDArray[np.uint32]) -> dict[str, Any]:
     last_key = int(keys[-1]) if len(keys) else 0
     shift = max(last_key.bit_length() - min((2 * len(keys)).bit_length(), _MAX_BUCKET_BIT_COUNT), 0)
     starts = keys.searchsorted((np.arange((last_key >> shift) + 1) << shift).astype(np.uint32))
-    return {"shift": shift, "keys": keys, "bucket_starts": np.append(starts, len(keys)).astype(np.uint32)}
+    return {
+        "shift": shift,
+        "dense_count": bisect_left(range(len(keys)), True, key=lambda index: keys[index] > index),
+        "keys": keys,
+        "bucket_starts": np.append(starts, len(keys)).astype(np.uint32),
+    }
+
+
+def _describe_column(column: NDArray[Any]) -> tuple[int, int, tuple[int, int]]:
+    """`column` is contiguous."""
+    octets, size = column.reshape(-1).view(UINT8), column.itemsize
+    # Most other columns differ in their first values.
+    is_constant = all(np.array_equal(part[size:], part[:-size]) for part in (octets[: 64 * size], octets))
+    return size, 0 if is_constant else -1, locate_buffer(column)
 
 
 def _describe_table(table: Table) -> bytes:
     if table not in _table_records:
         record, referents = np.zeros(1, TABLE), list[NDArray[Any]]()
 
-        def locate_array(array: NDArray[Any]) -> tuple[int, int]:
+        def keep_array(array: NDArray[Any]) -> NDArray[Any]:
             referents.append(np.require(array, requirements=("C", "A")))
-            return locate_buffer(referents[-1])
+            return referents[-1]
 
-        index = index_keys(table.keys.astype(np.uint32, copy=False))
-        record["index"] = index["shift"], locate_array(index["keys"]), locate_array(index["bucket_starts"])
-        record["content"] = locate_array(np.frombuffer(table.content, UINT8))
+        for name, value in index_keys(table.keys.astype(np.uint32, copy=False)).items():
+            record["index"][name] = value if isinstance(value, int) else locate_buffer(keep_array(value))
+        record["content"] = locate_buffer(keep_array(np.frombuffer(table.content, UINT8)))
         for name in table.columns.keys() & _COLUMN_NAMES:
-            record[name] = table.columns[name].itemsize, locate_array(table.columns[name])
+            record[name] = _describe_column(keep_array(table.columns[name]))
         _table_records.setdefault(table, (record.tobytes(), referents))  # Another thread may have been first.
     return _table_records[table][0]
 
@@ -89,6 +107,8 @@ def describe_chain(view: CatalogView, prefix: str, region: str = "") -> Record:
 @kernel
 def find_key(index: Fields, key: int) -> int:
     """Return its index in `index.keys`, or -1."""
+    if 0 <= key < index.dense_count:
+        return key
     starts, shift = view_array(index.bucket_starts, UINT32), int(index.shift)
     bucket = key >> shift
     if bucket + 1 >= len(starts):
@@ -110,6 +130,7 @@ def find_key(index: Fields, key: int) -> int:
 
 @kernel
 def read_integer(column: Fields, index: int) -> int:
+    index &= int(column.index_mask)
     if column.item_size == 1:
         return int(view_array(column.values, UINT8)[index])
     if column.item_size == 2:
@@ -122,7 +143,7 @@ def read_integer(column: Fields, index: int) -> int:
 @kernel
 def locate_string(column: Fields, row: int) -> tuple[int, int]:
     """Return its start and end in `column.values`."""
-    octets, start = view_array(column.values, UINT8), row * int(column.item_size)
+    octets, start = view_array(column.values, UINT8), int((row & column.index_mask) * column.item_size)
     end = start + int(column.item_size)
     while end > start and not octets[end - 1]:
         end -= 1
@@ -151,3 +172,31 @@ def find_table(chain_span: Span, key: int) -> Fields:
         if find_key(table.index, key) >= 0:
             return table
     return tables[-1]
+
+
+@kernel
+def _prefetch_key(queue: Fields, index: Fields, key: int, has_bucket: bool) -> None:
+    starts, bucket = view_array(index.bucket_starts, UINT32), key >> int(index.shift)
+    is_large = len(view_array(index.keys, UINT32)) > _MAX_CACHED_KEY_COUNT
+    if is_large and key >= index.dense_count and bucket + 1 < len(starts):
+        if not has_bucket:
+            prefetch_element(queue, index.bucket_starts, bucket, 4)
+        elif int(starts[bucket + 1]) - int(starts[bucket]) < 1 << int(index.shift):
+            prefetch_element(queue, index.keys, int(starts[bucket]), 4)
+
+
+@kernel
+def prefetch_lookup(queue: Fields, chain_span: Span, key: int, has_buckets: bool) -> None:
+    """Prefetch the buckets that `find_table` reads, or with `has_buckets` their keys."""
+    chain = view_array(chain_span, CHAIN)[0]
+    for table in view_array(chain.overrides, TABLE):
+        _prefetch_key(queue, table.index, key, has_buckets)
+    if not chain.overrides.length:  # A region with overrides usually has one for each item.
+        for table in view_array(chain.defaults, TABLE):
+            _prefetch_key(queue, table.index, key, has_buckets)
+
+
+@kernel
+def prefetch_value(queue: Fields, column: Fields, index: int) -> None:
+    if column.index_mask and index >= 0:
+        prefetch_element(queue, column.values, index, column.item_size)

@@ -5,12 +5,13 @@ from typing import Any
 
 import numba
 import numpy as np
-from numba.core import types
+from llvmlite import ir
+from numba.core import cgutils, types
 from numba.core.registry import CPUDispatcher, cpu_target
 from numba.extending import intrinsic, typeof_impl
 
 from splitrank.compilation.entry_points import EntryPoint
-from splitrank.compilation.memory import view_array
+from splitrank.compilation.memory import prefetch_address, view_array
 from splitrank.compilation.native import NativeFunction
 
 _OPTIONS = {
@@ -71,5 +72,19 @@ def _view_array(typing_context: Any, span: Any, dtype: Any) -> Any:
     return array_type(span, dtype), generate_code
 
 
+@intrinsic
+def _prefetch_address(typing_context: Any, address: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        pointer, int32 = builder.inttoptr(arguments[0], cgutils.voidptr_t), cgutils.int32_t
+        function_type = ir.FunctionType(ir.VoidType(), [pointer.type, int32, int32, int32])
+        function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
+        builder.call(function, [pointer, int32(0), int32(3), int32(1)])  # A read of data, into every cache.
+
+    return numba.none(numba.int64), generate_code
+
+
 cpu_target.typing_context.refresh()
-cpu_target.typing_context.insert_global(view_array, cpu_target.typing_context.resolve_value_type(_view_array))
+for _function, _intrinsic in ((view_array, _view_array), (prefetch_address, _prefetch_address)):
+    cpu_target.typing_context.insert_global(
+        _function, cpu_target.typing_context.resolve_value_type(_intrinsic)
+    )

@@ -17,6 +17,7 @@ Fields: TypeAlias = Any  # A record, as a kernel sees it.
 Span: TypeAlias = Any  # A record of SPAN.
 
 UINT8, UINT16, UINT32, UINT64, INT64 = map(np.dtype, ("u1", "u2", "u4", "u8", "i8"))
+_MAX_PREFETCH_COUNT = 256
 
 
 def define_record(*integer_names: str, **fields: Any) -> np.dtype[Any]:
@@ -91,6 +92,29 @@ def view_array(span: Span, dtype: np.dtype[Any]) -> Any:
         return np.zeros(0, dtype)
     memory: Any = (ctypes.c_char * (count * dtype.itemsize)).from_address(int(span["address"]))
     return np.frombuffer(memory, dtype)
+
+
+def prefetch_address(address: int) -> None:
+    """Start loading its cache line. No address causes a fault. lowering.py has the compiled form."""
+
+
+# A prefetch that misses the TLB overlaps only with those of the next few hundred instructions.
+PREFETCH_QUEUE = define_record("address_count", addresses=(INT64, _MAX_PREFETCH_COUNT))
+
+
+@kernel
+def prefetch_element(queue: Fields, span: Span, index: int, element_size: int) -> None:
+    """It only fills `queue`, and a full one drops the request."""
+    if queue.address_count < _MAX_PREFETCH_COUNT:
+        queue.addresses[queue.address_count] = span.address + index * element_size
+        queue.address_count += 1
+
+
+@kernel
+def flush_prefetches(queue: Fields) -> None:
+    for address in queue.addresses[: queue.address_count]:
+        prefetch_address(int(address))
+    queue.address_count = 0
 
 
 @kernel

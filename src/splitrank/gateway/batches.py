@@ -6,6 +6,7 @@ from typing import Annotated, TypeAlias
 from splitrank.candidates.assembly import get_region, write_answer
 from splitrank.candidates.fields import OutcomeField, ResponseField
 from splitrank.candidates.layout import CLAIMS, LIBRARY, REQUEST, SNAPSHOT, Status, Workspace
+from splitrank.candidates.prefetching import PREFETCH, PREFETCH_STAGE_COUNT, prefetch_answer
 from splitrank.candidates.requests import UPLOAD, decode_sync, decode_upload
 from splitrank.compilation import entry_point, kernel
 from splitrank.compilation.buffers import (
@@ -18,7 +19,16 @@ from splitrank.compilation.buffers import (
     write_little_endian,
     write_varint,
 )
-from splitrank.compilation.memory import INT64, SPAN, Fields, define_record, set_span, view_array
+from splitrank.compilation.memory import (
+    INT64,
+    PREFETCH_QUEUE,
+    SPAN,
+    Fields,
+    define_record,
+    flush_prefetches,
+    set_span,
+    view_array,
+)
 from splitrank.gateway.authentication import AUTHENTICATOR, PLAINTEXT_SIZE, authenticate_device
 from splitrank.gateway.directory import select_gateways
 from splitrank.gateway.jobs import MAX_JOB_COUNT, JobKind, Jobs
@@ -50,6 +60,7 @@ JOB = define_record(
     request=REQUEST,
     upload=UPLOAD,
     claims=CLAIMS,
+    prefetch=PREFETCH,
     outcome_statuses=(INT64, MAX_RECEIPTS_PER_SYNC),
 )
 COUNTS = define_record(
@@ -59,7 +70,7 @@ COUNTS = define_record(
     outcomes=(INT64, len(OutcomeStatus)),
 )
 BATCH = define_record(
-    "next_index",  # A call that raises leaves it at the job in progress, where the next call continues.
+    "next_index",  # A call that raises leaves it at the job in progress. The next call repeats that job.
     "output_end",  # Of the completed responses.
     unix_time="f8",
     shared_fields=SPAN,  # What every response has in common.
@@ -69,6 +80,7 @@ BATCH = define_record(
     directory=SPAN,
     plaintexts=SPAN,  # Of each job's token.
     counts=COUNTS,
+    prefetch_queue=PREFETCH_QUEUE,
     jobs=(JOB, MAX_JOB_COUNT),
 )
 Batch: TypeAlias = Annotated[Fields, BATCH]
@@ -187,18 +199,34 @@ def _answer_job(work: Workspace, batch: Batch, table: Jobs, index: int) -> int:
     return status
 
 
+@kernel
+def _advance_prefetches(work: Workspace, batch: Batch, table: Jobs, start: int, newest_index: int) -> None:
+    """Run the first stage of the job at `newest_index`, and the next stage of each from `start` to it."""
+    for index in range(start, min(newest_index + 1, table.job_count)):
+        if table.statuses[index] == Status.ADMITTED and table.kinds[index] != JobKind.UPLOAD:
+            job, stage = batch.jobs[index], newest_index - index
+            prefetch_answer(batch.prefetch_queue, work, job.prefetch, job.request, job.claims, stage)
+    flush_prefetches(batch.prefetch_queue)
+
+
 @entry_point
 def process_jobs(work: Workspace, batch: Batch, table: Jobs, answers_syncs: bool) -> int:
-    """Admit the RECEIVED jobs from `next_index` on, and answer the ADMITTED ones. Return the job count."""
-    while batch.next_index < table.job_count:
-        index = batch.next_index
+    """Admit the RECEIVED jobs, and answer the ADMITTED ones. Return the job count."""
+    for index in range(table.job_count):
         if table.statuses[index] == Status.RECEIVED:
+            batch.next_index = index
             table.statuses[index] = _admit_job(batch, table, index)
+    prefetch_end = 0  # Earlier jobs have started their stages.
+    for index in range(table.job_count):
         if table.statuses[index] == Status.ADMITTED:
+            batch.next_index = index
             if table.kinds[index] == JobKind.UPLOAD:
                 table.statuses[index] = _extract_upload(work, batch, table, index)
             elif answers_syncs:
+                if work.is_personalized:
+                    for newest_index in range(max(prefetch_end, index), index + PREFETCH_STAGE_COUNT):
+                        _advance_prefetches(work, batch, table, index, newest_index)
+                    prefetch_end = index + PREFETCH_STAGE_COUNT
                 table.statuses[index] = _answer_job(work, batch, table, index)
-        batch.next_index += 1
     table.output = work.output.buffer
     return int(table.job_count)
