@@ -1,20 +1,16 @@
 """No answer lacks a confirmed recall unless the device has no other gateway, and outages stop no feed."""
 
 import asyncio
-import contextlib
 import itertools
-import json
 import math
 from random import Random
 
 import pytest
 
 from fixtures.catalog import create_items
-from fixtures.datagram_client import create_exchange
-from fixtures.http_client import HttpConnection
 from fixtures.seeds import list_seeds
+from fixtures.virtual_shop import open_shop
 from fixtures.waiting import wait_until
-from splitrank.admin.operator import open_operator
 from splitrank.catalog.blobs import BlobStore
 from splitrank.catalog.head import read_head
 from splitrank.catalog.patches import ItemPatch
@@ -31,107 +27,12 @@ from splitrank.gateway.freshness import (
 from splitrank.gateway.redirections import RedirectionTable
 from splitrank.gateway.witnesses import compute_majority_time
 from splitrank.membership.probes import is_gateway_ready
-from splitrank.protocol.datagrams import PROBE_QUERY, TICKETS_QUERY, ResponseStatus, parse_tickets
-from splitrank.protocol.messages import SYNC_PATH, SyncRequest
+from splitrank.protocol.datagrams import PROBE_QUERY, TICKETS_QUERY, parse_tickets
 from splitrank.protocol.refusals import RefusalCode
-from splitrank.protocol.sync_body import decode_sync_body
-from splitrank.protocol.token_format import parse_token
-from splitrank.protocol.wire import encode_message
 from splitrank.simulation.server_faults.procedures import retry_while_unavailable
-from splitrank.simulation.virtual.machines import VirtualFaults, get_node_host, list_node_processes
+from splitrank.simulation.virtual.machines import get_node_host
 
 pytestmark = pytest.mark.virtual_time
-
-
-class Shop:
-    """Whole nodes in virtual time. The operator's commands reach the store from another host."""
-
-    def __init__(self, faults, operator):
-        self.faults, self.operator, self.nodes = faults, operator, faults.cluster.nodes
-        self._device_numbers = itertools.count()
-
-    def get_process(self, node, role):
-        return next(each for each in list_node_processes(node) if each.name.endswith(role))
-
-    def cut_off(self, nodes):
-        """Devices still reach `nodes`."""
-        hosts = [each.config.address.host for each in nodes]
-        other_hosts = [each.config.address.host for each in self.nodes if each not in nodes]
-        for link in itertools.product(hosts, other_hosts):
-            get_current_process().network.block_counts.update([link, link[::-1]])
-
-    async def recall_item(self, item_id="item-0"):
-        await retry_while_unavailable(lambda: self.operator.set_recalls([item_id], is_recalled=True))
-        return (await read_head(self.operator.stores.control)).withdrawal_revision
-
-    def encode_sync(self, device=None, slate_counter=0):
-        token = parse_token(self.operator.issue_token(device or f"device-{next(self._device_numbers)}"))
-        return encode_message(SyncRequest(token=token, slate_counter=slate_counter))
-
-    async def post_sync(self, node, message, query):
-        address = node.config.address
-        connection = HttpConnection(*await asyncio.open_connection(address.host, address.gateway_port))
-        with contextlib.closing(connection):
-            return await connection.send_request(SYNC_PATH + (query and f"?{query}"), message)
-
-    async def sync(self, node, device=None, slate_counter=0, query=""):
-        """Return the response's catalog revision, or the refusal's code."""
-        response = await self.post_sync(node, self.encode_sync(device, slate_counter), query)
-        if response.status != 200:
-            return response.refusal.code
-        return decode_sync_body(response.body).response.catalog_revision
-
-    async def sync_by_datagram(self, node, ticket, device, slate_counter):
-        exchange, response = (
-            create_exchange(ticket, self.encode_sync(device, slate_counter)),
-            asyncio.Future(),
-        )
-
-        class Receiver(asyncio.DatagramProtocol):
-            def datagram_received(self, datagram, address):
-                if complete_response := exchange.receive_datagram(datagram):
-                    response.set_result(complete_response)
-
-        address = node.config.address.host, node.config.address.gateway_port
-        transport, _ = await get_current_process().create_datagram_endpoint(Receiver, remote_addr=address)
-        with contextlib.closing(transport):
-            transport.sendto(exchange.create_datagram(0))
-            status, _, message = await response
-        if status == ResponseStatus.REFUSED:
-            return json.loads(message)["code"]
-        return decode_sync_body(message).response.catalog_revision
-
-    async def sync_repeatedly(self, node, seconds, interval_seconds=0.25):
-        """Return the results of an open loop of new devices, and the longest latency."""
-
-        async def sync_later(delay_seconds):
-            await asyncio.sleep(delay_seconds)
-            start_time = get_monotonic_time()
-            return await self.sync(node), get_monotonic_time() - start_time
-
-        delays = [index * interval_seconds for index in range(round(seconds / interval_seconds))]
-        results, latencies = zip(*await asyncio.gather(*map(sync_later, delays)), strict=True)
-        return set(results), max(latencies)
-
-
-@contextlib.asynccontextmanager
-async def open_shop(directory, node_count=3, gateway_node_count=0, **gateway_settings):
-    settings = {
-        "gateway": {"worker_count": 1, **gateway_settings},
-        "store": {"absent_member_timeout_seconds": 3600},
-    }
-    async with (
-        VirtualFaults(directory, node_count=node_count, kinds=(), settings=settings) as faults,
-        open_operator(faults.cluster.config) as operator,
-    ):
-        await operator.import_catalog(create_items(20))
-        await faults.procedures.wait_for_store()
-        for _ in range(gateway_node_count):
-            machine = await faults._create_machine(lambda host: faults.cluster.add_gateway_node(host=host))
-            await machine.start_if_due()
-        await faults.cluster.wait_until_ready()
-        await asyncio.sleep(2)
-        yield Shop(faults, operator)
 
 
 @pytest.mark.parametrize("node_count", [1, 3])
@@ -305,6 +206,7 @@ async def test_recall_at_the_end_of_a_partition_reaches_every_node(tmp_path):
 async def test_node_without_head_reports_is_no_witness_of_an_outage(tmp_path, monkeypatch):
     """A node of release 0.4.0 answers status 404, whether or not it reads the store."""
     monkeypatch.setattr("splitrank.gateway.witnesses.HEAD_REPORT_PATH", "/v2/absent")
+    monkeypatch.setattr("splitrank.membership.store_stream.STORE_STREAM_PATH", "/v2/absent")  # As there.
     async with open_shop(tmp_path, gateway_node_count=1) as shop:
         for node in shop.nodes[:3]:  # A gateway node reads the store through these processes.
             shop.get_process(node, "supervisor").suspend()

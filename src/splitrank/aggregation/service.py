@@ -22,6 +22,7 @@ from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.runtime.progress import record_progress
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.runtime.ticks import sleep_until_tick
 from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.store.stores import Stores
 
@@ -61,7 +62,7 @@ class _AggregatorService:
             if shard not in self._shards:  # No aggregator would apply erasures to its runs.
                 await self._run_directory.delete_runs(shard)
         while True:
-            await asyncio.sleep(_TOPOLOGY_INTERVAL_SECONDS)
+            await sleep_until_tick(_TOPOLOGY_INTERVAL_SECONDS)
             self._start_warm_shards()
 
     async def report_readiness(self, loading_path: Path, ready_path: Path) -> None:

@@ -15,7 +15,7 @@ from splitrank.candidates.packs import PackStore
 from splitrank.candidates.slates import CatalogCounts
 from splitrank.catalog.announcements import AnnouncementFollower
 from splitrank.catalog.blobs import BlobReference
-from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head, read_head
+from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.errors import SplitRankError
@@ -24,8 +24,6 @@ from splitrank.store.follower import KeyFollower
 from splitrank.store.interface import Store
 
 ADOPTION_INTERVAL_SECONDS = 6.0  # Each adopted revision costs every worker a few overlays to encode.
-WITHDRAWAL_INTERVAL_SECONDS = 0.4  # A removal or recall waits only this long. It divides the other interval.
-_MIN_POLL_SECONDS = 0.01  # A timer may fire just before a multiple of an interval.
 _ADOPTION_BURST_COUNT = 8
 _ANNOUNCEMENT_RETENTION_SECONDS = 120.0  # Of a loaded blob that no head has named yet.
 _MAX_WARMING_CPU_SECONDS = 0.5  # No further cache is warmed after this time.
@@ -65,6 +63,7 @@ class CatalogReplica(KeyFollower):
         self.newest_space = b""  # It may await its release.
         self.last_read: HeadRead | None = None
         self._report_progress = report_progress
+        self._poll_value = store.poll_value
         self._has_head = False
         # A token bucket: a few changes are adopted at once, and a stream of them once in an interval.
         self._next_adoption_time = 0.0
@@ -93,9 +92,9 @@ class CatalogReplica(KeyFollower):
         self._announced_blobs[blob] = get_monotonic_time() + _ANNOUNCEMENT_RETENTION_SECONDS
 
     async def check_withdrawals(self) -> None:
-        start_time = get_monotonic_time()
-        head = await read_head(self._store)
-        self.last_read = HeadRead(head.withdrawal_revision if head else 0, start_time)
+        """Wait for the next poll of the head, which all workers share, so they adopt the same revision."""
+        value, start_time = await self._poll_value(HEAD_KEY)
+        self.last_read = HeadRead(decode_head(value).withdrawal_revision if value else 0, start_time)
         self._update_urgency()
 
     async def _adopt_value(self, value: bytes | None) -> None:
@@ -111,13 +110,9 @@ class CatalogReplica(KeyFollower):
             self._next_adoption_time = due_time + self._adoption_interval
 
     async def _poll_withdrawals(self) -> None:
-        """All workers read at the same times, so their reads are merged, and they adopt the same revision."""
         while True:
-            delay_seconds = -(get_unix_time() + _MIN_POLL_SECONDS) % WITHDRAWAL_INTERVAL_SECONDS
-            next_time = get_monotonic_time() + delay_seconds + _MIN_POLL_SECONDS
             with suppress(SplitRankError):
                 await self.check_withdrawals()
-            await asyncio.sleep(max(next_time - get_monotonic_time(), 0))
 
     def _update_urgency(self) -> None:
         is_urgent = bool(self.last_read and 0 < self.revision < self.last_read.withdrawal_revision)

@@ -18,11 +18,11 @@ from splitrank.store.follower import KeyFollower
 from splitrank.store.interface import Store, get_prefix_range
 
 _PREFIX = "catalog/announcement/"
-_BLOB_KEY = _PREFIX + "blob"
+ANNOUNCEMENT_KEY = _PREFIX + "blob"
 PROGRESS_PREFIX = _PREFIX + "nodes/"  # By node name: one of the next two values.
 LOADING, LOADED = b"loading", b"loaded"
 MIN_ANNOUNCED_BYTES = 2 << 20  # A smaller blob loads within the lease on the catalog.
-_REGISTRATION_SECONDS = 0.75  # By then a running worker has written LOADING, also through a store proxy.
+_REGISTRATION_SECONDS = 1.0  # By then a running worker has written LOADING, also through a store proxy.
 _POLL_SECONDS = 0.2
 
 
@@ -33,13 +33,15 @@ async def announce_blob(store: Store, blob: BlobReference, timeout_seconds: floa
     deadline, value = get_monotonic_time() + timeout_seconds, msgspec.msgpack.encode(blob)
     progress_range = get_prefix_range(PROGRESS_PREFIX)
     with suppress(SplitRankError):
-        await store.commit(expected={}, puts={_BLOB_KEY: value}, deleted_ranges=[progress_range])
+        await store.commit(expected={}, puts={ANNOUNCEMENT_KEY: value}, deleted_ranges=[progress_range])
         await asyncio.sleep(_REGISTRATION_SECONDS)
         while get_monotonic_time() < deadline and any(
             progress == LOADING for _, progress in await store.get_range(*progress_range, MAX_NODE_COUNT)
         ):
             await asyncio.sleep(_POLL_SECONDS)
-        await store.commit(expected={_BLOB_KEY: value}, puts={}, deleted_ranges=[get_prefix_range(_PREFIX)])
+        await store.commit(
+            expected={ANNOUNCEMENT_KEY: value}, puts={}, deleted_ranges=[get_prefix_range(_PREFIX)]
+        )
 
 
 class AnnouncementFollower(KeyFollower):
@@ -48,7 +50,7 @@ class AnnouncementFollower(KeyFollower):
     def __init__(
         self, store: Store, node_name: str, load_blob: Callable[[BlobReference], Awaitable[None]]
     ) -> None:
-        super().__init__(store, _BLOB_KEY)
+        super().__init__(store, ANNOUNCEMENT_KEY)
         self._writable_store = store
         self._progress_key = PROGRESS_PREFIX + node_name
         self._load_blob = load_blob

@@ -129,6 +129,12 @@ async def read_head(store: StoreReader) -> CatalogHead | None:
     return decode_head(encoded) if encoded else None
 
 
+async def poll_head(store: Store) -> CatalogHead | None:
+    """Like `read_head`, but wait for the read that the node shares."""
+    encoded, _ = await store.poll_value(HEAD_KEY)
+    return decode_head(encoded) if encoded else None
+
+
 async def read_space_condition(store: Store, feature_space: bytes) -> dict[str, bytes | None] | None:
     """Return a commit condition that holds only while the catalog has `feature_space`, or None."""
     condition = {SPACES_KEY: await store.get_value(SPACES_KEY)}

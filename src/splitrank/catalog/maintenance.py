@@ -22,6 +22,7 @@ from splitrank.catalog.head import (
     CatalogHead,
     can_raise_format,
     decode_head,
+    poll_head,
     read_head,
 )
 from splitrank.catalog.held_out import refresh_validation_set
@@ -54,7 +55,7 @@ _EXPIRATION_INTERVAL_SECONDS = 1.0  # Dates are whole seconds.
 _TIMER_MARGIN_SECONDS = 0.01
 _MARKERS_PER_COLLECTION = 10_000
 _FILING_RETRY_SECONDS = 60.0  # A failed attempt may have sent the whole blob.
-_LEASE_KEY = "catalog/leases/maintenance"
+MAINTENANCE_LEASE_KEY = "catalog/leases/maintenance"
 
 logger = logging.getLogger(__name__)
 
@@ -121,24 +122,24 @@ async def run_catalog_maintenance(
     prefetched_blobs: tuple[object, ...] = ()
 
     async def prune_cache() -> None:
-        if head := await read_head(store):
+        if head := await poll_head(store):
             await asyncio.to_thread(blobs.prune_cache, head.list_blobs(), REPLACED_BLOB_TIMEOUT_SECONDS)
 
     async def prefetch_source() -> None:
         """Otherwise a node downloads it when it takes over a lost node's changes, and so is busiest."""
         nonlocal prefetched_blobs
-        if (head := await read_head(store)) and head.source[:1] != prefetched_blobs:
+        if (head := await poll_head(store)) and head.source[:1] != prefetched_blobs:
             await blobs.prefetch_blob(head.source[0])
             prefetched_blobs = head.source[:1]
 
     async def migrate_catalog() -> None:
         """Needs no maintenance lease, which a node of the previous release holds during a rolling upgrade."""
-        if (head := await read_head(store)) and not head.index:
+        if (head := await poll_head(store)) and not head.index:
             await CatalogWriter(await fence_store(store), get_cache_directory(config)).migrate()
 
     async def lead_maintenance() -> None:
         store = await fence_store(stores.control)
-        async with hold_lease(store, _LEASE_KEY) as renewal, asyncio.TaskGroup() as tasks:
+        async with hold_lease(store, MAINTENANCE_LEASE_KEY) as renewal, asyncio.TaskGroup() as tasks:
             writer = CatalogWriter(store, get_cache_directory(config))
             indexer = _Indexer(
                 store, writer, BlobStore(store, get_cache_directory(config)), config.time_scale
@@ -190,6 +191,7 @@ class _Indexer:
         self._store = store
         self._writer = writer
         self._time_scale = time_scale
+        self._has_head = False
         self._planned_revision = 0
         self._swap_revisions = deque([0], STOCKOUT_INTERVAL_COUNT)
         self._plans_due_at = self._pages_due_at = -math.inf
@@ -197,7 +199,7 @@ class _Indexer:
         self._swaps_due_at = get_monotonic_time() + SWAP_INTERVAL_SECONDS / time_scale
 
     async def follow_model(self, manifest: Manifest | None) -> None:
-        if manifest is None or await read_head(self._store) is None:
+        if manifest is None or await poll_head(self._store) is None:
             return
         head, view = await self._writer.load_view()
         if head.served_feature_spaces[:1] != (manifest.model.feature_space,):
@@ -228,21 +230,22 @@ class _Indexer:
                 self._swaps_due_at = start_time + SWAP_INTERVAL_SECONDS / self._time_scale
 
     async def expire_items(self) -> None:
-        if await read_head(self._store):
+        self._has_head = self._has_head or await read_head(self._store) is not None
+        if self._has_head:
             await self._writer.expire_items()
 
     async def relate_items(self) -> None:
-        if get_monotonic_time() >= self._relating_due_at and await read_head(self._store):
+        if get_monotonic_time() >= self._relating_due_at and await poll_head(self._store):
             self._relating_due_at = get_monotonic_time() + RELATING_INTERVAL_WALL_SECONDS
             await self._writer.relate_items()
 
     async def index_stored_skus(self) -> None:
-        head = await read_head(self._store)
+        head = await poll_head(self._store)
         if head and not head.has_sku_index and await can_raise_format(self._store, head, FORMAT_VERSION):
             await self._writer.index_skus()
 
     async def compact_if_needed(self) -> None:
-        head = await read_head(self._store)
+        head = await poll_head(self._store)
         if head and (starts := {find_compaction_start(head.source), find_compaction_start(head.index)}) != {
             None
         }:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+import msgspec
 from msgspec.structs import replace
 from prometheus_client import Gauge
 
@@ -54,11 +55,15 @@ class NodeAnnouncer:
         self._probe_session = create_probe_session()
         files = SecretFiles(config.secrets_directory)
         self._receipt_key_digest = "" if config.is_gateway_node else compute_receipt_key_digest(files)
+        self._report_puts: dict[str, bytes] = {}
+        self._has_announced = asyncio.Event()
         self._answer: GatewayHealth | None = None
         self._load = NodeLoad(config.address.weight, is_gateway_node=config.is_gateway_node)
         self._controller = WeightController(self._load, RAMP_SECONDS / config.time_scale)
 
     def record_report(self, report: NodeReport) -> None:
+        """The next heartbeat's commit writes it."""
+        self._report_puts = {get_report_key(self._config.name): msgspec.msgpack.encode(report)}
         self._load = replace(
             self._load, sync_rate=sum(report.sync_rates.values()), utilization=report.utilization
         )
@@ -81,26 +86,35 @@ class NodeAnnouncer:
             self._answer if self._load.sync_rate else None
         )
         self._answer = answer
-        is_ready, health = (
-            answer is not None and answer.state is NodeState.READY,
-            self._assess_gateway(answer),
-        )
+        health = self._assess_gateway(answer)
         _IS_READY.set(health.state in (NodeState.READY, NodeState.DRAINING))
         if health.state is NodeState.DRAINING and not self._is_store_node(config.name):
             _IS_LEAVING.set(1)
         key_digests = self._read_token_key_digests()
+        report_puts, self._report_puts = self._report_puts, {}
         await send_heartbeat(
             self._store,
             config.name,
-            is_ready=is_ready,
+            is_ready=self._is_ready(),
             address=address,
             load=self._load,
             health=health,
             token_key_digests=tuple(key_digests.values()),
             active_key_id=next(iter(key_digests), None),
             receipt_key_digest=self._receipt_key_digest,
+            other_puts=report_puts,
         )
-        await self.membership.poll_store()
+        self._has_announced.set()
+
+    def _is_ready(self) -> bool:
+        return self._answer is not None and self._answer.state is NodeState.READY
+
+    async def follow_nodes(self) -> None:
+        """Poll once after a heartbeat. While the store refuses heartbeats, no node must count as silent."""
+        await self._has_announced.wait()
+        self._has_announced.clear()
+        await self.membership.wait_for_poll()
+        config, is_ready = self._config, self._is_ready()
         other_loads = [load for name, load in self.membership.get_loads().items() if name != config.name]
         self._controller.update_weight(self._load, other_loads, HEARTBEAT_INTERVAL_SECONDS, is_ready=is_ready)
         if not config.is_gateway_node:

@@ -31,7 +31,7 @@ class Role(StrEnum):
     GATEWAY = "gateway"
     AGGREGATOR = "aggregator"
     CONTROL = "control"
-    FOLLOWER = "follower"  # Reads and watches the store for the gateway workers, and forwards their uploads.
+    FOLLOWER = "follower"  # Reads the store for the other processes, and forwards the workers' uploads.
 
 
 def get_pinning_prefix(cores: Sequence[int]) -> list[str]:
@@ -57,6 +57,10 @@ def get_metrics_directory(config: NodeConfig) -> Path:
     """
     parent = Path("/dev/shm") if sys.platform == "linux" else Path("/tmp")
     return parent / f"splitrank-metrics-{compute_digest(bytes(config.data_directory)).hex()}"
+
+
+def get_relay_path(config: NodeConfig) -> Path:
+    return get_metrics_directory(config) / "store.sock"
 
 
 def get_heartbeat_progress_path(config: NodeConfig) -> Path:

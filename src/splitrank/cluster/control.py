@@ -13,7 +13,7 @@ from splitrank.admin.api import create_routes, run_admin_listener
 from splitrank.admin.epochs import run_recovery
 from splitrank.admin.operator import Operator
 from splitrank.admin.overview import OverviewReader
-from splitrank.admin.reports import ReportBuilder, write_report
+from splitrank.admin.reports import ReportBuilder
 from splitrank.admin.status import read_recent_manifests
 from splitrank.admin.store_format import check_store_format
 from splitrank.aggregation.final_batches import expire_device_digests
@@ -28,6 +28,7 @@ from splitrank.cluster.etcd.recovery import confirm_fixed_settings
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.health import NodeInspector
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_monotonic_time
 from splitrank.files.maintenance import FileHolder
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
 from splitrank.membership.placement import get_files_directory
@@ -37,6 +38,7 @@ from splitrank.model.quality_signal import QUALITY_WINDOW
 from splitrank.runtime.files import write_atomically
 from splitrank.runtime.progress import record_progress
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.runtime.ticks import get_tick_delay
 from splitrank.store.fencing import FencedError, fence_store
 from splitrank.store.follower import DECODING_ERRORS
 from splitrank.store.interface import CorruptRecordError, StoreFormatError, StoreUnavailableError
@@ -72,10 +74,10 @@ logger = logging.getLogger(__name__)
 
 async def _repeat_action(action: Callable[[], Awaitable[None]], interval_seconds: float) -> None:
     while True:
-        async with asyncio.TaskGroup() as group:
-            group.create_task(asyncio.sleep(interval_seconds))
-            with contextlib.suppress(StoreUnavailableError, CorruptRecordError):
-                await action()
+        due_time = get_monotonic_time() + get_tick_delay(interval_seconds, min_seconds=interval_seconds / 2)
+        with contextlib.suppress(StoreUnavailableError, CorruptRecordError):
+            await action()
+        await asyncio.sleep(due_time - get_monotonic_time())
 
 
 async def run_control(config: NodeConfig, stores: Stores) -> None:
@@ -112,8 +114,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
         problems = inspector.list_problems()
         if sqlite_holder and sqlite_holder.count_lacking_files():
             problems.append(f"Restore a backup, because the store is damaged: {sqlite_holder.get_problem()}")
-        announcer.record_report(report := report_builder.build_report(registry.collect(), problems))
-        await write_report(stores.control, config.name, report)
+        announcer.record_report(report_builder.build_report(registry.collect(), problems))
 
     async def maintain_stores() -> None:
         for group_index, store in enumerate(stores.groups):
@@ -190,6 +191,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
         for service in (
             versions.run,
             lambda: _repeat_action(announce_node, HEARTBEAT_INTERVAL_SECONDS),
+            lambda: _repeat_action(announcer.follow_nodes, HEARTBEAT_INTERVAL_SECONDS / 10),
             lambda: _repeat_action(inspector.inspect_members, _REPORT_INTERVAL_SECONDS),
             lambda: _repeat_action(share_report, _REPORT_INTERVAL_SECONDS),
             lambda: _repeat_action(report_format_error, _MAINTENANCE_INTERVAL_SECONDS),

@@ -4,7 +4,6 @@ Each role imports only its own modules, which keeps start-up time and memory low
 """
 
 import asyncio
-import contextlib
 import functools
 import gc
 import logging
@@ -26,6 +25,7 @@ from splitrank.cluster.children import (
     get_heartbeat_progress_path,
     get_metrics_directory,
     get_process_slot,
+    get_relay_path,
     get_unsaved_keys_path,
     list_readiness_paths,
     set_batch_policy,
@@ -33,7 +33,6 @@ from splitrank.cluster.children import (
 from splitrank.config.node import NodeConfig, load_node_config
 from splitrank.environment import get_environment
 from splitrank.errors import SplitRankError
-from splitrank.feed_settings.records import TOKEN_ARMS_PREFIX
 from splitrank.membership.connections import open_stores
 from splitrank.membership.placement import get_files_directory
 from splitrank.runtime.logs import configure_logging
@@ -41,7 +40,8 @@ from splitrank.runtime.progress import get_progress_time, record_loop_progress
 from splitrank.runtime.resources import get_worker_count
 from splitrank.runtime.signals import run_until_terminated
 from splitrank.store.interface import FileAccess
-from splitrank.store.relay import RelayedStore, StoreRelay
+from splitrank.store.relay import RelayedStore, subscribe_to_relay
+from splitrank.store.shared_reads import FollowedStore, ReadFeed
 from splitrank.store.stores import Stores
 
 if TYPE_CHECKING:
@@ -64,31 +64,6 @@ def _lower_thread_priority(config: NodeConfig) -> bool:
     return is_enabled
 
 
-async def _run_follower(config: NodeConfig, stores: Stores, relay_path: Path) -> None:
-    from splitrank.catalog.announcements import PROGRESS_PREFIX
-    from splitrank.catalog.blob_contents import ChunkReader
-    from splitrank.membership.heartbeats import MembershipFollower
-
-    membership, services = MembershipFollower(config, RelayedStore(relay_path)), []
-    get_range = ChunkReader(stores.control).get_range
-    if forwarder_path := _get_forwarder_path(config):
-        from splitrank.aggregation.forwarding import run_forwarder
-
-        services.append(run_forwarder(config, membership, forwarder_path))
-    if config.is_gateway_node:
-        from splitrank.cluster.chunk_sharing import ChunkSharer
-
-        sharer = ChunkSharer(config, stores.control, membership)
-        services.append(sharer.serve())
-        get_range = sharer.get_range
-    if services:
-        services.append(membership.run())
-    await asyncio.gather(
-        StoreRelay(stores.control, get_range, (TOKEN_ARMS_PREFIX, PROGRESS_PREFIX)).serve(relay_path),
-        *services,
-    )
-
-
 async def _run_role(
     slot: ProcessSlot, config: NodeConfig, config_path: Path, worker_type: "type[GatewayWorker] | None"
 ) -> None:
@@ -97,7 +72,23 @@ async def _run_role(
         from splitrank.cluster.supervisor import run_node
 
         return await run_node(config, config_path)
-    relay_path = get_metrics_directory(config) / "store.sock"
+    feed, relay_path = ReadFeed(), get_relay_path(config)
+    if role is Role.FOLLOWER:
+        from splitrank.cluster.follower import run_follower
+
+        async with await open_stores(config, feed=feed) as stores:
+            return await run_follower(config, stores.control, feed, relay_path, _get_forwarder_path(config))
+    subscription = asyncio.create_task(subscribe_to_relay(relay_path, feed))
+    try:
+        return await _run_subscriber(slot, config, feed, worker_type)
+    finally:
+        subscription.cancel()
+
+
+async def _run_subscriber(
+    slot: ProcessSlot, config: NodeConfig, feed: ReadFeed, worker_type: "type[GatewayWorker] | None"
+) -> None:
+    role, relay_path = slot.role, get_relay_path(config)
     if role is Role.GATEWAY:
         from splitrank.gateway.readiness import AdminReadiness, AggregatorReadiness, SharedReadiness
         from splitrank.gateway.worker import GatewayWorker
@@ -109,7 +100,7 @@ async def _run_role(
         shared_readiness = SharedReadiness(readiness_paths, slot.role_index)
         aggregator_readiness = AggregatorReadiness(*get_aggregator_readiness_paths(config))
         follower_path = get_process_slot(config, Role.FOLLOWER, 0).progress_path
-        store = RelayedStore(relay_path)
+        store = FollowedStore(RelayedStore(relay_path), feed)
         store.file_holders = None if config.is_gateway_node else FileAccess(get_files_directory(config, 0))
         worker = (worker_type or GatewayWorker)(
             config,
@@ -125,11 +116,8 @@ async def _run_role(
         )
         gc.freeze()  # Imported modules are permanent; excluding them shortens every full collection.
         return await worker.run()
-    async with contextlib.AsyncExitStack() as stack:
-        stores = await open_stores(config)
-        stack.push_async_callback(stores.close)
-        if role is Role.FOLLOWER:
-            return await _run_follower(config, stores, relay_path)
+    async with await open_stores(config, feed=feed) as stores:
+        stores = stores.replace_control(FollowedStore(stores.control, feed))
         if role is Role.AGGREGATOR:
             from splitrank.aggregation.service import run_aggregator
             from splitrank.versions.follower import VersionFollower

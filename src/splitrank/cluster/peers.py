@@ -39,7 +39,9 @@ async def read_body_first(request: web.Request, handler: Handler) -> web.StreamR
 
 
 @contextlib.asynccontextmanager
-async def serve_peers(config: NodeConfig, routes: Iterable[web.RouteDef]) -> AsyncIterator[None]:
+async def serve_peers(
+    config: NodeConfig, routes: Iterable[web.RouteDef], port: int = 0
+) -> AsyncIterator[None]:
     application = web.Application(middlewares=[_require_certificate, read_body_first])
     application.add_routes(routes)
     runner = web.AppRunner(
@@ -50,7 +52,7 @@ async def serve_peers(config: NodeConfig, routes: Iterable[web.RouteDef]) -> Asy
         context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=True)
         context.verify_mode = ssl.CERT_OPTIONAL  # A certificate that is presented must still be valid.
         await web.TCPSite(
-            runner, config.cluster_listen_host, config.address.store_report_port, ssl_context=context
+            runner, config.cluster_listen_host, port or config.address.store_report_port, ssl_context=context
         ).start()
         yield
     finally:

@@ -9,6 +9,7 @@ import msgspec
 from aiohttp import web
 
 from splitrank.access.gateway_nodes import GatewayAuthenticator
+from splitrank.cluster.children import get_relay_path
 from splitrank.cluster.etcd.process import find_etcd
 from splitrank.cluster.etcd.reports import ReportClient, ReportHandler, create_report_routes
 from splitrank.cluster.etcd.slow_disks import create_stall_route
@@ -24,9 +25,12 @@ from splitrank.membership.connections import open_group_store
 from splitrank.membership.placement import get_supervised_groups
 from splitrank.membership.topology import TOPOLOGY_KEY, decode_topology, get_topology, save_topology
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.runtime.ticks import sleep_until_tick
 from splitrank.store.etcd import EtcdStore
 from splitrank.store.etcd_maintenance import MAINTENANCE_INTERVAL_SECONDS, SpaceMaintainer
 from splitrank.store.interface import Store, StoreUnavailableError
+from splitrank.store.relay import subscribe_to_relay
+from splitrank.store.shared_reads import FollowedStore, ReadFeed
 
 _TOPOLOGY_PATH = "/v1/topology"
 _POLL_INTERVAL_SECONDS = 0.5
@@ -64,7 +68,7 @@ async def _gossip_topology(config: NodeConfig, client: PeerClient) -> NoReturn:
         await asyncio.gather(
             *(exchange_with(node) for node in get_topology(config).nodes if node.name != config.name)
         )
-        await asyncio.sleep(_GOSSIP_INTERVAL_SECONDS)
+        await sleep_until_tick(_GOSSIP_INTERVAL_SECONDS)
 
 
 async def _maintain_external_group(config: NodeConfig, store: EtcdStore) -> NoReturn:
@@ -94,7 +98,8 @@ async def run_store_services(config: NodeConfig) -> None:
             member_group.create_task(run_file_holder(config, index, store, file_holders))
             await supervisor.run()
 
-    store = open_group_store(config, 0)
+    etcd_store, feed = open_group_store(config, 0), ReadFeed()
+    store = FollowedStore(etcd_store, feed)
     authenticator = GatewayAuthenticator(store, SecretFiles(config.secrets_directory))
     routes = [
         *create_report_routes(handlers, file_holders),
@@ -106,16 +111,17 @@ async def run_store_services(config: NodeConfig) -> None:
     ]
     async with (
         contextlib.AsyncExitStack() as stack,
-        store,
+        etcd_store,
         serve_peers(config, routes),
         asyncio.TaskGroup() as tasks,
     ):
         stack.push_async_callback((client := ReportClient(config)).close)
+        tasks.create_task(subscribe_to_relay(get_relay_path(config), feed))
         tasks.create_task(authenticator.run())
         tasks.create_task(_follow_stored_topology(config, store))
         tasks.create_task(_gossip_topology(config, client))
         if config.store.external_endpoints:
-            tasks.create_task(_maintain_external_group(config, store))
+            tasks.create_task(_maintain_external_group(config, etcd_store))
         if get_supervised_groups(config) and len(get_topology(config).nodes) == 1:
             # The files may predate a growth. Any running peer corrects them within one round of gossip.
             await asyncio.sleep(_GOSSIP_INTERVAL_SECONDS + PEER_TIMEOUT_SECONDS + _POLL_INTERVAL_SECONDS)
@@ -131,7 +137,7 @@ async def run_store_services(config: NodeConfig) -> None:
                 member_tasks.pop(index).cancel()
                 del handlers[index], supervisors[index]
             try:
-                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                await sleep_until_tick(_POLL_INTERVAL_SECONDS)
             except asyncio.CancelledError:
                 await asyncio.gather(*(each.prepare_stop() for each in supervisors.values()))
                 raise

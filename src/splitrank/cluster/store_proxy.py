@@ -1,12 +1,13 @@
 """What a gateway node may do to the store. It has no access to etcd."""
 
 import asyncio
+import contextlib
 from collections.abc import Mapping
 from functools import partial
 from typing import Annotated
 
 import msgspec
-from aiohttp import hdrs, web
+from aiohttp import WSMsgType, hdrs, web
 
 from splitrank.access.formats import CREDENTIALS_NAME, REVOKED_PREFIX
 from splitrank.access.gateway_nodes import GatewayAuthenticator, NodeCredentialError
@@ -15,16 +16,21 @@ from splitrank.admin.reports import NodeReport, get_report_key
 from splitrank.catalog.announcements import LOADED, LOADING, PROGRESS_PREFIX
 from splitrank.catalog.blob_contents import CHUNK_PREFIX, ChunkReader
 from splitrank.catalog.head import HEAD_KEY
+from splitrank.cluster.peers import serve_peers
+from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.records import SETTINGS_PREFIX, TOKEN_ARMS_PREFIX, read_settings
-from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key
+from splitrank.membership.heartbeats import MEMBERSHIP_PREFIX, Heartbeat, get_heartbeat_key
 from splitrank.membership.proxied_store import (
     CATALOG_PREFIX,
     CHUNK_QUEUE_SECONDS,
     MAX_WAIT_SECONDS,
     STORE_PROXY_PATH,
+    get_stream_port,
 )
+from splitrank.membership.store_stream import PING_INTERVAL_SECONDS, STORE_STREAM_PATH
+from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.interface import (
     CorruptRecordError,
     Store,
@@ -32,11 +38,11 @@ from splitrank.store.interface import (
     get_prefix_range,
 )
 from splitrank.store.merging import CallMerger
+from splitrank.store.shared_reads import ReadFeed
 
-_MEMBERSHIP_PREFIX = "membership/"
 _READABLE_PREFIXES = (
     *("versions/latest", "versions/records/", "versions/manifests/"),
-    *(CATALOG_PREFIX, _MEMBERSHIP_PREFIX, "tickets/", SETTINGS_PREFIX),
+    *(CATALOG_PREFIX, MEMBERSHIP_PREFIX, "tickets/", SETTINGS_PREFIX),
     *(REVISIONS_KEY, ACCESS_PREFIX + REVOKED_PREFIX, ACCESS_PREFIX + CREDENTIALS_NAME),
 )
 _READABLE_RANGES = [get_prefix_range(prefix) for prefix in _READABLE_PREFIXES]
@@ -47,6 +53,8 @@ MAX_CONCURRENT_CHUNK_READS = 4
 _BATCH_INTERVAL_SECONDS = 0.25
 _HEAD_READ_INTERVAL_SECONDS = 0.05  # Gateways read at the same times, and their leases tolerate this delay.
 _MAX_BATCH_LENGTH = 32
+_MAX_PING_BYTES = 64
+_SUBSCRIBER_TIMEOUT_SECONDS = 4 * PING_INTERVAL_SECONDS
 
 
 class _SharedStore:
@@ -78,7 +86,7 @@ class _SharedStore:
 
         if start_key.startswith(CHUNK_PREFIX):
             return await self._merger.join_current_call(read.args, read_chunks)
-        if start_key.startswith(_MEMBERSHIP_PREFIX):
+        if start_key.startswith(MEMBERSHIP_PREFIX):
             return await self._merger.join_next_call(read.args, read, _BATCH_INTERVAL_SECONDS)
         return await read()
 
@@ -184,13 +192,15 @@ class _Commit(_Call, frozen=True, tag="commit"):
 _CALL_DECODER = msgspec.msgpack.Decoder(_GetValue | _GetRange | _WaitForChange | _Commit)
 
 
+def _get_credential(request: web.Request) -> bytes:
+    return request.headers.get(hdrs.AUTHORIZATION, "").removeprefix("Node ").encode(errors="replace")
+
+
 def create_store_proxy_route(store: Store, authenticator: GatewayAuthenticator) -> web.RouteDef:
     shared_store = _SharedStore(store)
 
     async def handle_request(request: web.Request) -> web.Response:
-        credential = (
-            request.headers.get(hdrs.AUTHORIZATION, "").removeprefix("Node ").encode(errors="replace")
-        )
+        credential = _get_credential(request)
         try:
             node_name = authenticator.verify_credential(credential).name
             result = await _CALL_DECODER.decode(await request.read()).run(shared_store, node_name)
@@ -206,3 +216,46 @@ def create_store_proxy_route(store: Store, authenticator: GatewayAuthenticator) 
         return web.Response(body=msgspec.msgpack.encode(result))
 
     return web.post(STORE_PROXY_PATH, handle_request)
+
+
+def create_stream_route(feed: ReadFeed, authenticator: GatewayAuthenticator) -> web.RouteDef:
+    async def send_reads(socket: web.WebSocketResponse, credential: bytes) -> None:
+        with contextlib.suppress(SplitRankError, OSError):
+            async for message in feed.generate_messages():
+                authenticator.verify_credential(credential)
+                await socket.send_bytes(message)
+        await socket.close()
+
+    async def handle_request(request: web.Request) -> web.WebSocketResponse:
+        try:
+            authenticator.verify_credential(credential := _get_credential(request))
+        except SplitRankError as error:
+            raise web.HTTPUnauthorized(text=str(error)) from error
+        socket = web.WebSocketResponse(
+            timeout=0,
+            receive_timeout=_SUBSCRIBER_TIMEOUT_SECONDS,
+            compress=False,
+            max_msg_size=_MAX_PING_BYTES,
+        )
+        try:
+            await socket.prepare(request)
+        except OSError as error:  # The gateway node has stopped waiting.
+            raise web.HTTPRequestTimeout from error
+        sender = asyncio.create_task(send_reads(socket, credential))
+        try:
+            with contextlib.suppress(OSError):
+                while (await socket.receive()).type is WSMsgType.BINARY:
+                    await socket.send_bytes(msgspec.msgpack.encode(get_monotonic_time()))
+        finally:
+            sender.cancel()
+        return socket
+
+    return web.get(STORE_STREAM_PATH, handle_request)
+
+
+async def serve_gateway_nodes(config: NodeConfig, store: Store, feed: ReadFeed) -> None:
+    """Run in a store node's follower process, so that many gateway nodes cannot delay etcd's supervisor."""
+    authenticator = GatewayAuthenticator(store, SecretFiles(config.secrets_directory))
+    routes = [create_store_proxy_route(store, authenticator), create_stream_route(feed, authenticator)]
+    async with serve_peers(config, routes, get_stream_port(config, config.address)):
+        await authenticator.run()

@@ -33,6 +33,7 @@ from splitrank.runtime.processes import stop_process
 from splitrank.runtime.progress import get_progress_time, record_loop_progress, wait_for_stall
 from splitrank.runtime.resources import raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
+from splitrank.runtime.ticks import get_tick_delay, sleep_until_tick
 
 CHILD_STOP_TIMEOUT_SECONDS = 10.0
 _MIN_RESTART_DELAY_SECONDS = 0.1
@@ -144,7 +145,7 @@ async def _keep_certificates_valid(config: NodeConfig, has_issued: bool) -> None
     files = SecretFiles(config.secrets_directory)
     renewed_at = get_monotonic_time()
     while True:
-        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        await sleep_until_tick(_POLL_INTERVAL_SECONDS)
         is_due = get_monotonic_time() - renewed_at >= _RENEWAL_INTERVAL_SECONDS
         is_due |= has_issued and has_invalid_certificate(files)
         if is_due or not (files.node_certificate.exists() and files.node_key.exists()):
@@ -160,7 +161,9 @@ async def _drain_when_stopped(config: NodeConfig, draining: asyncio.Event) -> No
     """Wait for SIGTERM or this node's removal, and then for its devices to move, or for another SIGTERM."""
     terminated = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminated.set)
-    while not (_has_departed(config) or await wait_for_event(terminated, _POLL_INTERVAL_SECONDS)):
+    while not (
+        _has_departed(config) or await wait_for_event(terminated, get_tick_delay(_POLL_INTERVAL_SECONDS))
+    ):
         pass
     terminated.clear()
     drain_seconds = config.drain_seconds

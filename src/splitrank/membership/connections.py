@@ -15,6 +15,7 @@ from splitrank.membership.placement import (
 )
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.interface import Store
+from splitrank.store.shared_reads import ReadFeed
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
 
@@ -77,8 +78,13 @@ def open_group_store(config: NodeConfig, group_index: int, control: Store | None
     return store
 
 
-async def open_stores(config: NodeConfig, *, is_command: bool = False) -> Stores:
-    """Connections are made on first use, so this succeeds while the store is down."""
+async def open_stores(
+    config: NodeConfig, *, is_command: bool = False, feed: ReadFeed | None = None
+) -> Stores:
+    """Connections are made on first use, so this succeeds while the store is down.
+
+    A gateway node sends its calls to the source of `feed`.
+    """
     quota_bytes = config.store.quota_bytes
     if config.store.backend == "sqlite":
         store = SqliteStore(get_sqlite_path(config), quota_bytes, is_command=is_command)
@@ -86,7 +92,7 @@ async def open_stores(config: NodeConfig, *, is_command: bool = False) -> Stores
     if config.is_gateway_node:
         from splitrank.membership.proxied_store import ProxiedStore
 
-        return Stores((ProxiedStore(config),))
+        return Stores((ProxiedStore(config, feed),))
     check_fixed_settings(config)
     control = open_group_store(config, 0)
     log_indexes = range(1, get_group_count(config))

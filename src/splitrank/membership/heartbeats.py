@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 
 import msgspec
 
@@ -26,6 +26,7 @@ from splitrank.store.prepared_commits import commit_after_prepared
 
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 MAX_MISSED_HEARTBEATS = 3
+_RETRY_DELAY_SECONDS = 0.25
 _SUSPECT_MISSED_HEARTBEATS = 2
 _LOSS_SYNC_INTERVAL_COUNT = 1.5  # By then, every scrolling device has synced with a live gateway.
 _MIN_LOSS_FRACTION = 0.1  # Of the nodes. A smaller loss affects too few devices to count as recent.
@@ -33,8 +34,8 @@ _MIN_LOSS_FRACTION = 0.1  # Of the nodes. A smaller loss affects too few devices
 _REWEIGHTING_INTERVAL_SECONDS = 5.0  # Each change of `live_nodes` makes a gateway rebuild its directory.
 
 # One range read returns the switches and all heartbeats.
-_PREFIX = "membership/"
-CONTROLS_KEY = _PREFIX + "controls"
+MEMBERSHIP_PREFIX = "membership/"
+CONTROLS_KEY = MEMBERSHIP_PREFIX + "controls"
 # The record's revision is the rest of an entry's name, because release 0.3.0 requires Boolean values.
 _REVISION_NAME_PREFIX = "revision="
 _REVISIONS_PER_EPOCH = 1 << 21  # An epoch has 32 bits, and a revision must fit the protocol's 53.
@@ -127,6 +128,7 @@ async def send_heartbeat(
     token_key_digests: tuple[bytes, ...] = (),
     active_key_id: int | None = None,
     receipt_key_digest: str = "",
+    other_puts: Mapping[str, bytes] = {},
 ) -> None:
     value = msgspec.msgpack.encode(
         Heartbeat(
@@ -141,7 +143,7 @@ async def send_heartbeat(
             receipt_key_digest,
         )
     )
-    await store.commit(expected={}, puts={get_heartbeat_key(node_name): value})
+    await store.commit(expected={}, puts={get_heartbeat_key(node_name): value, **other_puts})
 
 
 async def read_latest_time(store: Store) -> float:
@@ -272,7 +274,19 @@ class MembershipFollower:
 
     async def poll_store(self) -> None:
         poll_time = get_monotonic_time()
-        entries = dict(await self._store.get_range(*get_prefix_range(_PREFIX), limit=MAX_NODE_COUNT))
+        entries = await self._store.get_range(*get_prefix_range(MEMBERSHIP_PREFIX), limit=MAX_NODE_COUNT)
+        self._record_poll(dict(entries), poll_time)
+
+    async def wait_for_poll(self) -> None:
+        """Like `poll_store`, but each poll after the first waits for the read that the node shares."""
+        if not self.has_polled:
+            return await self.poll_store()
+        entries, poll_time = await self._store.poll_range(MEMBERSHIP_PREFIX)
+        if poll_time > self._poll_time + HEARTBEAT_INTERVAL_SECONDS / 2:  # Otherwise they seem silent.
+            self._record_poll(dict(entries), poll_time)
+        return None
+
+    def _record_poll(self, entries: dict[str, bytes], poll_time: float) -> None:
         value = entries.pop(CONTROLS_KEY, None)
         # An erased store has no record, and a restore shows an older one until its epoch starts.
         if value and (revision := _decode_controls_revision(value)) >= self.controls_revision:
@@ -299,13 +313,14 @@ class MembershipFollower:
         while True:
             try:
                 with contextlib.suppress(StoreUnavailableError, CorruptRecordError):
-                    await self.poll_store()
+                    await self.wait_for_poll()
                     last_error = ""
+                    continue
             except DECODING_ERRORS as error:
                 if str(error) != last_error:
                     logger.error("keeping the last view of the nodes and switches: %s", error)
                 last_error = str(error)
-            await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+            await asyncio.sleep(_RETRY_DELAY_SECONDS)
 
     def _record_loss(self, node_name: str) -> None:
         now = self._loss_times[node_name] = get_monotonic_time()

@@ -9,14 +9,16 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from splitrank.config.node import NodeAddress, NodeConfig
-from splitrank.environment import get_monotonic_time
+from splitrank.config.node import PORTS_PER_NODE, NodeAddress, NodeConfig
+from splitrank.config.store import MAX_LOG_GROUP_COUNT
+from splitrank.environment import get_monotonic_time, get_random
 from splitrank.errors import SplitRankError
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.secrets import SecretFiles, read_secret
 from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
 from splitrank.store.remote import RemoteStore
+from splitrank.store.shared_reads import ReadFeed
 
 STORE_PROXY_PATH = "/v1/gateways/store"
 MAX_WAIT_SECONDS = 2.5  # Of one request, because a silent store node is noticed only after it.
@@ -25,6 +27,9 @@ CHUNK_QUEUE_SECONDS = 5.0  # A chunk read may queue this long. Hedging it earlie
 _TIMEOUT_SECONDS = 6.0  # Exceeds the store node's own, so that its error arrives.
 _HEDGE_DELAY_SECONDS = 0.5
 _FAILBACK_INTERVAL_SECONDS = 10.0
+# In an outage, a process sends one call in this time. It is longer if a stream will report the end.
+_PROBE_SECONDS = 1.0
+_STREAMED_PROBE_SECONDS = 8.0
 _ERROR_BY_STATUS: dict[int, type[SplitRankError]] = {
     HTTPStatus.FORBIDDEN: SplitRankError,
     HTTPStatus.BAD_GATEWAY: CorruptRecordError,
@@ -35,29 +40,70 @@ class NodeRevokedError(StoreUnavailableError):
     """A majority of the store nodes refuses this gateway node's credential."""
 
 
+def get_stream_port(config: NodeConfig, node: NodeAddress) -> int:
+    """Return the port of a store node's follower. It is in the range that firewalls open, if one is free."""
+    if config.store.log_group_count < MAX_LOG_GROUP_COUNT:
+        return node.get_etcd_client_port(MAX_LOG_GROUP_COUNT)
+    return node.base_port + PORTS_PER_NODE - 1
+
+
+def list_store_nodes(config: NodeConfig) -> list[NodeAddress]:
+    """Return them in this gateway node's order of preference, which spreads gateway nodes over them."""
+    nodes = list(get_topology(config).nodes)
+    offset = zlib.crc32(config.name.encode()) % len(nodes)
+    return nodes[offset:] + nodes[:offset]
+
+
+def create_node_session(config: NodeConfig) -> aiohttp.ClientSession:
+    files = SecretFiles(config.secrets_directory)
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=create_mutual_tls_context(files, is_server=False)),
+        headers={"Authorization": f"Node {read_secret(files.node_credential).decode()}"},
+    )
+
+
 class ProxiedStore(RemoteStore):
-    """Every call that the proxy permits is idempotent, so a late one is hedged."""
+    """Every call that the proxy permits is idempotent, so a late one is hedged.
 
-    def __init__(self, config: NodeConfig) -> None:
-        files = SecretFiles(config.secrets_directory)
+    A call goes to the follower process that sends `feed`. Other store nodes are asked at their supervisors,
+    which every release runs.
+    """
+
+    def __init__(self, config: NodeConfig, feed: ReadFeed | None = None) -> None:
         self._config = config
+        self._feed = feed or ReadFeed()
         self.quota_bytes = config.store.quota_bytes
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=create_mutual_tls_context(files, is_server=False)),
-            headers={"Authorization": f"Node {read_secret(files.node_credential).decode()}"},
-        )
+        self._session = create_node_session(config)
         self._responsive_node: NodeAddress | None = None
-        self._failback_time = 0.0
+        self._failback_time = self._probe_time = 0.0
+        self._outage_cause = ""  # From a call that no store node served, until one does.
 
-    def _list_nodes(self) -> list[NodeAddress]:
-        """Gateway nodes spread over the store nodes, and stay for a while with one that answered sooner."""
-        nodes = get_topology(self._config).nodes
-        offset = zlib.crc32(self._config.name.encode()) % len(nodes)
+    def _list_endpoints(self) -> list[tuple[NodeAddress, int]]:
+        """A node that answered sooner than the first stays ahead of it for a while."""
         first_node = self._responsive_node if get_monotonic_time() < self._failback_time else None
-        return sorted(nodes[offset:] + nodes[:offset], key=lambda node: node != first_node)
+        source_name = (read := self._feed.get_live_read()) and read.source_name
+        nodes = list_store_nodes(self._config)
+        return [
+            (
+                node,
+                get_stream_port(self._config, node) if node.name == source_name else node.store_report_port,
+            )
+            for node in sorted(nodes, key=lambda node: (node != first_node, node.name != source_name))
+        ]
 
-    async def _send_request(self, node: NodeAddress, request: bytes) -> tuple[int, bytes]:
-        url = f"https://{node.host}:{node.store_report_port}{STORE_PROXY_PATH}"
+    async def _wait_for_retry_budget(self) -> None:
+        """Raise in an outage, unless a probe is due. So the store nodes get fewer calls than otherwise."""
+        if not self._outage_cause or self._feed.get_live_read():
+            return
+        if get_monotonic_time() < self._probe_time and await self._feed.wait_for_read(_PROBE_SECONDS):
+            return
+        if self._outage_cause and get_monotonic_time() < self._probe_time:
+            raise StoreUnavailableError(self._outage_cause)
+        interval_seconds = _STREAMED_PROBE_SECONDS if self._feed.latest else _PROBE_SECONDS
+        self._probe_time = get_monotonic_time() + interval_seconds * get_random().uniform(0.5, 1)
+
+    async def _send_request(self, node: NodeAddress, port: int, request: bytes) -> tuple[int, bytes]:
+        url = f"https://{node.host}:{port}{STORE_PROXY_PATH}"
         try:
             async with self._session.post(url, data=request) as response:
                 return response.status, await response.read()
@@ -66,20 +112,22 @@ class ProxiedStore(RemoteStore):
 
     async def _forward_call(self, method_name: str, *arguments: object, wait_seconds: float = 0.0) -> Any:
         request = msgspec.msgpack.encode((method_name, *arguments))
-        idle_nodes, cause = self._list_nodes(), "no answer"
-        first_node, deadline = idle_nodes[0], get_monotonic_time() + wait_seconds + _TIMEOUT_SECONDS
+        await self._wait_for_retry_budget()
+        idle_nodes, cause = self._list_endpoints(), "no answer"
+        first_node, deadline = idle_nodes[0][0], get_monotonic_time() + wait_seconds + _TIMEOUT_SECONDS
         attempts: dict[asyncio.Task[tuple[int, bytes]], NodeAddress] = {}
         min_refusal_count, refusal_count = len(idle_nodes) // 2 + 1, 0
         try:
             while (idle_nodes or attempts) and (remaining_seconds := deadline - get_monotonic_time()) > 0:
                 if idle_nodes:
-                    node = idle_nodes.pop(0)
-                    attempts[asyncio.create_task(self._send_request(node, request))] = node
+                    node, port = idle_nodes.pop(0)
+                    attempts[asyncio.create_task(self._send_request(node, port, request))] = node
                 timeout = min(wait_seconds + _HEDGE_DELAY_SECONDS, remaining_seconds)
                 await asyncio.wait(attempts, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
                 for attempt in [attempt for attempt in attempts if attempt.done()]:
                     node, (status, body) = attempts.pop(attempt), attempt.result()
                     if status == HTTPStatus.OK:
+                        self._outage_cause = ""
                         if node != first_node:
                             self._responsive_node = node
                             self._failback_time = get_monotonic_time() + _FAILBACK_INTERVAL_SECONDS
@@ -87,13 +135,15 @@ class ProxiedStore(RemoteStore):
                     cause = f"{node.name}: {body.decode(errors='replace')}"
                     refusal_count += status == HTTPStatus.UNAUTHORIZED
                     if refusal_count >= min_refusal_count:
+                        self._outage_cause = ""
                         raise NodeRevokedError(f"no store node served this gateway node ({cause})")
                     if status in _ERROR_BY_STATUS:
                         raise _ERROR_BY_STATUS[status](cause)
         finally:
             for attempt in attempts:
                 attempt.cancel()
-        raise StoreUnavailableError(f"no store node served this gateway node ({cause})")
+        self._outage_cause = f"no store node served this gateway node ({cause})"
+        raise StoreUnavailableError(self._outage_cause)
 
     async def get_range(self, start_key: str, end_key: str, limit: int) -> list[tuple[str, bytes]]:
         wait_seconds = CHUNK_QUEUE_SECONDS if start_key.startswith(CATALOG_PREFIX) else 0.0

@@ -10,6 +10,7 @@ from typing import NoReturn
 import psutil
 
 from splitrank.environment import get_monotonic_time
+from splitrank.runtime.ticks import sleep_until_tick
 
 _RECORD_INTERVAL_SECONDS = 0.5
 _POLL_INTERVAL_SECONDS = 1.0
@@ -37,9 +38,10 @@ def get_progress_time(path: Path) -> float:
 
 async def record_loop_progress(path: Path) -> NoReturn:
     """The first record is delayed, so that a process that keeps failing at start-up shows no progress."""
+    await asyncio.sleep(_RECORD_INTERVAL_SECONDS)
     while True:
-        await asyncio.sleep(_RECORD_INTERVAL_SECONDS)
         record_progress(path)
+        await sleep_until_tick(_RECORD_INTERVAL_SECONDS)
 
 
 async def wait_for_stall(process_id: int, get_progress: Callable[[], object]) -> None:
@@ -47,11 +49,14 @@ async def wait_for_stall(process_id: int, get_progress: Callable[[], object]) ->
     progress, cpu_seconds, idle_start_cpu_seconds = get_progress(), 0.0, 0.0
     idle_count = stalled_count = 0
     while idle_count < _MAX_IDLE_POLL_COUNT and stalled_count < _MAX_BUSY_POLL_COUNT:
-        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-        with contextlib.suppress(psutil.Error):
-            cpu_seconds = sum(psutil.Process(process_id).cpu_times()[:2])
+        await sleep_until_tick(_POLL_INTERVAL_SECONDS)
         previous_progress, progress = progress, get_progress()
         stalled_count = stalled_count + 1 if progress == previous_progress else 0
+        if stalled_count:
+            with contextlib.suppress(psutil.Error):
+                cpu_seconds = sum(psutil.Process(process_id).cpu_times()[:2])
+        if stalled_count == 1:
+            idle_start_cpu_seconds = cpu_seconds
         if stalled_count and cpu_seconds - idle_start_cpu_seconds < _IDLE_CPU_SECONDS:
             idle_count += 1
         else:

@@ -8,13 +8,14 @@ may have lost writes is a restore of what the store still holds.
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from splitrank.environment import get_random
 from splitrank.errors import SplitRankError
 from splitrank.runtime.authorization import check_authorization
 from splitrank.store.interface import MAX_COMMIT_OPERATIONS, Store, StoreUnavailableError, get_prefix_range
 from splitrank.store.stores import Stores
+from splitrank.store.views import StoreView
 
 INCARNATION_BYTES = 16
 FENCE_PREFIX = "fence/"
@@ -33,14 +34,12 @@ class FencedError(SplitRankError):
     """A restore or the loss of the store has invalidated an operation."""
 
 
-class FencedStore(Store):
+class FencedStore(StoreView):
     """A view of `store` whose commits raise FencedError once `incarnation` has ended."""
 
     def __init__(self, store: Store, incarnation: bytes) -> None:
-        self._store = store
+        super().__init__(store)
         self.incarnation = incarnation
-        self.quota_bytes = store.quota_bytes
-        self.file_holders = store.file_holders
 
     async def check_incarnation(self) -> None:
         if await self._store.get_value(INCARNATION_KEY) != self.incarnation:
@@ -62,33 +61,6 @@ class FencedStore(Store):
             return True
         await self.check_incarnation()
         return False
-
-    async def get_value(self, key: str) -> bytes | None:
-        return await self._store.get_value(key)
-
-    async def get_range(self, start_key: str, end_key: str, limit: int) -> list[tuple[str, bytes]]:
-        return await self._store.get_range(start_key, end_key, limit)
-
-    async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
-        return await self._store.wait_for_change(key, known_value, timeout)
-
-    async def get_local_value(self, key: str) -> bytes | None:
-        return await self._store.get_local_value(key)
-
-    def read_snapshot(self) -> AsyncIterator[list[tuple[str, bytes]]]:
-        return self._store.read_snapshot()
-
-    async def get_usage_fraction(self) -> float:
-        return await self._store.get_usage_fraction()
-
-    async def get_file_size_fraction(self) -> float:
-        return await self._store.get_file_size_fraction()
-
-    async def reclaim_space(self) -> bool:
-        return await self._store.reclaim_space()
-
-    async def close(self) -> None:
-        """The owner of the underlying store closes it."""
 
 
 async def _read_fence(store: Store) -> tuple[FencedStore, bool]:

@@ -1,15 +1,36 @@
 """The contract that every store implementation meets."""
 
+import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
-from typing import Self
+from typing import Generic, NamedTuple, Self, TypeVar
 
 from splitrank.config.store import DEFAULT_QUOTA_BYTES
+from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
+from splitrank.runtime.ticks import get_tick_delay
 
 MAX_COMMIT_BYTES = 1 << 20
 MAX_COMMIT_OPERATIONS = 100
+MAX_POLLED_RANGE_LENGTH = 4096
+VALUE_POLL_SECONDS = 1 / 3
+RANGE_POLL_SECONDS = 1.0
+_RANGE_POLL_PHASE_SECONDS = 2 / 3  # Heartbeats are sent at whole seconds, and have this long to commit.
+
+Entries = list[tuple[str, bytes]]
+_Content = TypeVar("_Content")
+
+
+class Poll(NamedTuple, Generic[_Content]):
+    content: _Content
+    start_time: float  # Monotonic. `content` has every change that was committed before it.
+
+
+def get_range_poll_delay() -> float:
+    return get_tick_delay(
+        RANGE_POLL_SECONDS, phase_seconds=_RANGE_POLL_PHASE_SECONDS, min_seconds=RANGE_POLL_SECONDS / 2
+    )
 
 
 class StoreUnavailableError(SplitRankError):
@@ -73,6 +94,32 @@ class Store(StoreReader):
 
         Return True once they are durable on a quorum, and False if a comparison failed.
         """
+
+    async def read_together(
+        self, keys: Sequence[str], prefixes: Sequence[str] = ()
+    ) -> tuple[dict[str, bytes | None], dict[str, Entries]]:
+        """Return the value of each key and the entries of each prefix, not necessarily of one moment."""
+        return {key: await self.get_value(key) for key in keys}, {
+            each: await self.get_range(*get_prefix_range(each), MAX_POLLED_RANGE_LENGTH) for each in prefixes
+        }
+
+    async def poll_value(self, key: str) -> Poll[bytes | None]:
+        """Wait for the next of the reads that are VALUE_POLL_SECONDS apart, which may have begun already."""
+        await asyncio.sleep(get_tick_delay(VALUE_POLL_SECONDS))
+        return await self._read_value_now(key)
+
+    async def poll_range(self, prefix: str) -> Poll[Entries]:
+        """Like `poll_value`, with RANGE_POLL_SECONDS."""
+        await asyncio.sleep(get_range_poll_delay())
+        return await self._read_range_now(prefix)
+
+    async def _read_value_now(self, key: str) -> Poll[bytes | None]:
+        start_time = get_monotonic_time()
+        return Poll(await self.get_value(key), start_time)
+
+    async def _read_range_now(self, prefix: str) -> Poll[Entries]:
+        start_time = get_monotonic_time()
+        return Poll(await self.get_range(*get_prefix_range(prefix), MAX_POLLED_RANGE_LENGTH), start_time)
 
     async def get_local_value(self, key: str) -> bytes | None:
         """Return what the nearest replica holds, which needs no quorum and may be old. None without one."""

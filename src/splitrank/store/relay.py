@@ -2,6 +2,7 @@
 
 Equal calls are merged, so the store's load does not grow with the number of workers.
 Each call has its own connection, and each of its two messages ends with the sender's side of the stream.
+Any process of the node can also subscribe to the shared reads, each of which follows its length.
 """
 
 import asyncio
@@ -9,19 +10,24 @@ import contextlib
 import functools
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 import msgspec
 
 from splitrank.errors import SplitRankError
-from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError
+from splitrank.runtime.ticks import sleep_until_tick
+from splitrank.store.interface import VALUE_POLL_SECONDS, CorruptRecordError, Store, StoreUnavailableError
 from splitrank.store.merging import CallMerger
 from splitrank.store.remote import RemoteStore
+from splitrank.store.shared_reads import ReadFeed, SharedRead, complete_read
 
 # The minimum time between the starts of equal reads.
 _READ_INTERVAL_SECONDS = {"get_value": 0.1, "get_local_value": 0.05, "get_range": 0.5}
 _VALUE_READS_PER_SECOND = 100  # A client without a token can cause these, by asking for manifests.
 _SOCKET_CHECK_INTERVAL_SECONDS = 2.0
+_SUBSCRIPTION_REQUEST = b"subscribe"
+_LENGTH_BYTES = 4
+_READ_DECODER = msgspec.msgpack.Decoder(SharedRead)
 
 
 class StoreRelay:
@@ -30,10 +36,12 @@ class StoreRelay:
         store: Store,
         get_range: Callable[..., Awaitable[object]] | None = None,
         writable_prefixes: tuple[str, ...] = (),
+        feed: ReadFeed | None = None,
     ) -> None:
         """`get_range` replaces that of `store`."""
         self._writable_prefixes = writable_prefixes
         self._store = store
+        self._feed = feed or ReadFeed()
         self._methods: dict[str, Callable[..., Awaitable[object]]] = {
             "get_value": self._get_value,
             "get_local_value": store.get_local_value,
@@ -53,13 +61,19 @@ class StoreRelay:
             await asyncio.start_unix_server(self._answer_call, socket_path, backlog=4096)
         ):
             while socket_path.exists():
-                await asyncio.sleep(_SOCKET_CHECK_INTERVAL_SECONDS)
+                await sleep_until_tick(_SOCKET_CHECK_INTERVAL_SECONDS)
         raise SplitRankError(f"{socket_path} was deleted")
 
     async def _answer_call(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         # Python 3.11 logs the cancellation of a connection's handler as an error.
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
-            if request := await reader.read():
+            if (request := await reader.read()) == _SUBSCRIPTION_REQUEST:
+                async for message in self._feed.generate_messages():
+                    if writer.is_closing():
+                        return
+                    writer.write(len(message).to_bytes(_LENGTH_BYTES) + message)
+                    await writer.drain()
+            elif request:
                 writer.write(await self._run_call(request))
 
     async def _run_call(self, request: bytes) -> bytes:
@@ -87,6 +101,22 @@ class StoreRelay:
         self._next_value_read_time = start_time + 1 / _VALUE_READS_PER_SECOND
         await asyncio.sleep(start_time - now)
         return await self._store.get_value(key)
+
+
+async def subscribe_to_relay(socket_path: Path, feed: ReadFeed) -> NoReturn:
+    """Publish the relay's shared reads to `feed`. The processes of a machine have one monotonic clock."""
+    while True:
+        with contextlib.suppress(OSError, EOFError):
+            reader, writer = await asyncio.open_unix_connection(str(socket_path))
+            with contextlib.closing(writer):
+                writer.write(_SUBSCRIPTION_REQUEST)
+                writer.write_eof()
+                read = None
+                while True:
+                    length = int.from_bytes(await reader.readexactly(_LENGTH_BYTES))
+                    read = complete_read(read, _READ_DECODER.decode(await reader.readexactly(length)))
+                    feed.publish_read(read)
+        await sleep_until_tick(VALUE_POLL_SECONDS)
 
 
 class RelayedStore(RemoteStore):

@@ -56,6 +56,7 @@ from splitrank.membership.lost_nodes import add_lost_names, get_lost_names
 from splitrank.membership.placement import get_client_url, get_files_directory
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.events import discard_future
+from splitrank.runtime.ticks import sleep_until_tick
 from splitrank.store.etcd_client import (
     REQUEST_TIMEOUT_SECONDS,
     DivergedCopyError,
@@ -84,6 +85,7 @@ _STOP_PREPARATION_SECONDS = 15.0
 # whose machine is silent.
 _JOIN_SECONDS = 60.0
 _SLOW_POLL_SECONDS = 1.0
+_ALIGNED_DELAYS = (_MONITOR_INTERVAL_SECONDS, _SLOW_POLL_SECONDS, _PROBE_INTERVAL_SECONDS)
 _RECENT_CHANGE_SECONDS = 10.0  # After etcd's start, or a change of the members.
 _VERSION_RANGE = get_record_key(0), get_record_key(MAX_VERSION + 1)
 _LOG_RANGE = get_prefix_range("shards/")
@@ -491,7 +493,7 @@ class MemberSupervisor:
         """Stop the member once a volume hides its directory, or its files would be written to that volume."""
         with self._process.hold_directory() as is_same_directory:
             while not self._process.directory.exists() or is_same_directory():
-                await asyncio.sleep(_MONITOR_INTERVAL_SECONDS)
+                await sleep_until_tick(_MONITOR_INTERVAL_SECONDS)
         self._set_state("stop: the data directory was replaced", logging.ERROR)
 
     async def _kill_when_hung(self) -> float:
@@ -515,7 +517,9 @@ class MemberSupervisor:
         """Call `run_task` after the delay that it last returned, until it returns None to stop the member."""
         delay: float | None = first_delay
         while delay is not None:
-            await asyncio.sleep(delay)
+            # Integrity checks are apart, because two corrupt members that check at once both wait.
+            is_aligned = self._has_leader and delay in _ALIGNED_DELAYS and run_task != self._check_integrity
+            await (sleep_until_tick if is_aligned else asyncio.sleep)(delay)
             try:
                 delay = await run_task()
             except _TRANSIENT_ERRORS as error:
@@ -558,7 +562,8 @@ class MemberSupervisor:
         finally:
             timer.cancel()
         self._probe_time = request_time
-        return _PROBE_INTERVAL_SECONDS - (get_monotonic_time() - request_time)
+        elapsed_seconds = get_monotonic_time() - request_time
+        return _PROBE_INTERVAL_SECONDS - elapsed_seconds * (elapsed_seconds > SLOW_COMMIT_SECONDS)
 
     async def _leave_slow_disk(self) -> float:
         await self._has_slow_commit.wait()

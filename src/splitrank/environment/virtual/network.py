@@ -33,6 +33,7 @@ class Host:
     monotonic_offset_seconds: float = 0.0
     clock_skew_seconds: float = 0.0  # Of its Unix time.
     is_connected: bool = True
+    distance_seconds: float = 0.0  # It is added to the delay of each packet to or from another host.
     disk: VirtualDisk = field(default_factory=VirtualDisk)
 
 
@@ -66,7 +67,10 @@ class Network:
 
     def draw_delay(self, source: Host, destination: Host) -> float:
         mean_seconds = _LOCAL_DELAY_SECONDS if source is destination else self.mean_delay_seconds
-        return mean_seconds * (0.2 + 1.6 * self.random.random())
+        distance_seconds = (
+            0.0 if source is destination else source.distance_seconds + destination.distance_seconds
+        )
+        return distance_seconds + mean_seconds * (0.2 + 1.6 * self.random.random())
 
     async def complete_handshake(self, source: Host, destination: Host) -> None:
         while not (self.can_deliver(source, destination) and self.can_deliver(destination, source)):
