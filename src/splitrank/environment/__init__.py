@@ -28,7 +28,7 @@ class Environment:
     disk: Disk = field(default_factory=Disk)  # For the store's files.
     # Locks a file until it is closed or the process exits. Raises BlockingIOError if another holds the lock.
     lock_file: Callable[[IO[Any]], None] = _lock_file
-    # gRPC bypasses the event loop, so a simulation supplies the channel to a URL.
+    # A simulated etcd exchanges messages without HTTP/2, so a simulation supplies the channel to a URL.
     open_virtual_channel: Callable[[str], Any] | None = None
 
     @property

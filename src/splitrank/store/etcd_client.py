@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-import os
+import ssl
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeVar
 
@@ -14,12 +14,8 @@ from splitrank.errors import SplitRankError
 from splitrank.runtime.events import discard_future
 from splitrank.runtime.files import get_file_stamp
 from splitrank.runtime.secrets import SecretFiles, read_secret
+from splitrank.store.grpc_channel import GrpcChannel
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
-
-# gRPC reads this at its first channel. Its fork handlers stall and log at each subprocess start, for no gain.
-os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
-# Its own log lines are not JSON, and each failure also reaches the caller as an RpcError.
-os.environ.setdefault("GRPC_VERBOSITY", "NONE")
 
 REQUEST_TIMEOUT_SECONDS = 5.0
 STATUS_TIMEOUT_SECONDS = 1.0
@@ -34,17 +30,6 @@ _MIN_REPLICATED_MEMBER_COUNT = 3
 PROBE_KEY = b"splitrank-internal/probe"
 # The first release of each series in which a paused leader cannot serve a stale read (etcd issue 20418).
 _FIXED_PATCH_VERSIONS = {"3.4": 42, "3.5": 28, "3.6": 9}
-_CHANNEL_OPTIONS = (
-    ("grpc.max_receive_message_length", -1),
-    ("grpc.initial_reconnect_backoff_ms", 200),
-    ("grpc.min_reconnect_backoff_ms", 2000),  # Despite its name, the timeout of a connection attempt.
-    ("grpc.max_reconnect_backoff_ms", 500),
-    ("grpc.keepalive_time_ms", 10_000),
-    ("grpc.keepalive_timeout_ms", 5000),
-    ("grpc.enable_http_proxy", 0),
-    ("grpc.enable_retries", 0),
-    ("grpc.use_local_subchannel_pool", 1),
-)
 
 RpcError = grpc.aio.AioRpcError
 _Result = TypeVar("_Result")
@@ -63,6 +48,22 @@ def has_read_defect(etcd_version: str) -> bool:
     return not (patch.isdigit() and int(patch) >= _FIXED_PATCH_VERSIONS.get(series, math.inf))
 
 
+def _create_tls_context(files: SecretFiles) -> ssl.SSLContext:
+    """It allows TLS 1.2, the highest version of etcd 3.4."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.set_alpn_protocols(["h2"])
+    for path in (files.ca_certificate, files.node_key, files.node_certificate):
+        read_secret(path)  # Its error names the file and the remedy.
+    try:
+        context.load_verify_locations(files.ca_certificate)
+        context.load_cert_chain(files.node_certificate, files.node_key)
+    except OSError as error:
+        raise SplitRankError(
+            f"cannot load the certificates and the key in {files.directory}: {error}"
+        ) from error
+    return context
+
+
 class MemberConnection:
     """The stubs of one member, at an `https://`, `http://` or `unix://` URL."""
 
@@ -70,17 +71,10 @@ class MemberConnection:
         self.url = url
         if open_virtual_channel := get_environment().open_virtual_channel:
             self.channel = open_virtual_channel(url)
-        elif url.startswith("https://"):
-            credentials = grpc.ssl_channel_credentials(
-                read_secret(secret_files.ca_certificate),
-                read_secret(secret_files.node_key),
-                read_secret(secret_files.node_certificate),
-            )
-            self.channel = grpc.aio.secure_channel(
-                url.removeprefix("https://"), credentials, _CHANNEL_OPTIONS
-            )
         else:
-            self.channel = grpc.aio.insecure_channel(url.removeprefix("http://"), _CHANNEL_OPTIONS)
+            self.channel = GrpcChannel(
+                url, _create_tls_context(secret_files) if url.startswith("https://") else None
+            )
         self.kv = rpc.KVStub(self.channel)
         self.watch = rpc.WatchStub(self.channel)
         self.lease = rpc.LeaseStub(self.channel)

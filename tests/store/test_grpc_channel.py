@@ -1,0 +1,203 @@
+"""The channel against grpcio's server, and against servers that stall or send other bytes.
+
+The tests of `EtcdStore` cover it against etcd, with TLS.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+from random import Random
+
+import grpc
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from fixtures.waiting import wait_until
+from splitrank.store import grpc_channel
+from splitrank.store.etcd_client import RpcError
+from splitrank.store.grpc_channel import GrpcChannel
+from splitrank.store.http2 import Http2Connection, Request
+
+EMPTY_SETTINGS = bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
+
+
+class Service:
+    def __init__(self):
+        self.open_count = self.call_count = 0
+        self.may_answer = asyncio.Event()
+
+    async def echo(self, request, context):
+        return hashlib.sha256(request).digest() + request
+
+    async def fail(self, request, context):
+        await context.abort(
+            grpc.StatusCode.INTERNAL, dict(context.invocation_metadata())["name"] + request.decode()
+        )
+
+    async def wait(self, request, context):
+        self.call_count += 1
+        self.open_count += 1
+        try:
+            await self.may_answer.wait()
+        finally:
+            self.open_count -= 1
+        return request
+
+    async def count(self, requests, context):
+        async for request in requests:
+            for byte in request:
+                yield bytes([byte])
+        await self.wait(b"", context)
+
+
+async def start_server(service, port=0):
+    server = grpc.aio.server(options=[("grpc.max_concurrent_streams", 3), ("grpc.http2.bdp_probe", 0)])
+    handlers = {
+        name: grpc.unary_unary_rpc_method_handler(getattr(service, name)) for name in ("echo", "fail", "wait")
+    }
+    handlers["count"] = grpc.stream_stream_rpc_method_handler(service.count)
+    server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("test", handlers)])
+    port = server.add_insecure_port(f"127.0.0.1:{port}")
+    await server.start()
+    return server, port
+
+
+@pytest.fixture
+async def service():
+    service = Service()
+    service.server, service.port = await start_server(service)
+    service.channel = GrpcChannel(f"http://127.0.0.1:{service.port}")
+    service.call = lambda name, message, **options: call_method(service.channel, name, message, **options)
+    yield service
+    await service.channel.close()
+    await service.server.stop(None)
+
+
+def call_method(channel, name, message, **options):
+    return asyncio.ensure_future(channel.unary_unary(f"/test/{name}", bytes, bytes)(message, **options))
+
+
+async def test_concurrent_messages_of_any_size_arrive_whole(service):
+    messages = [Random(size).randbytes(size) for size in (0, 1, 16379, 16380, 65535, 1 << 20, 3 << 20) * 2]
+    responses = await asyncio.gather(*(service.call("echo", each) for each in messages))
+    assert responses == [hashlib.sha256(each).digest() + each for each in messages]
+
+
+async def test_error_has_the_details_of_the_server(service):
+    details = "100% größer " * 100
+    with pytest.raises(RpcError) as error:
+        await service.call("fail", details.encode(), metadata=(("name", "value"),))
+    assert error.value.details() == "value" + details
+    with pytest.raises(RpcError, match="Method not found"):
+        await service.call("absent", bytes(1 << 20))
+    assert await service.call("echo", b"")
+
+
+async def test_call_that_times_out_before_it_has_a_stream_is_never_sent(service):
+    calls = [service.call("wait", bytes([index])) for index in range(3)]
+    await wait_until(lambda: service.call_count == 3)
+    with pytest.raises(RpcError, match="Deadline Exceeded"):
+        await service.call("wait", b"", timeout=0.01)
+    calls.append(service.call("wait", bytes([3])))
+    service.may_answer.set()
+    assert await asyncio.gather(*calls) == [bytes([index]) for index in range(4)]
+    assert service.call_count == 4
+
+
+async def test_cancelled_call_ends_on_the_server(service):
+    call = service.call("wait", b"")
+    await wait_until(lambda: service.open_count)
+    call.cancel()
+    await wait_until(lambda: not service.open_count)
+
+
+async def test_streamed_responses_arrive_before_the_end_of_their_call(service):
+    call = service.channel.stream_stream("/test/count", bytes, bytes)(iter([b"abc"]))
+    assert [await anext(call) for _ in range(3)] == [b"a", b"b", b"c"]
+    await wait_until(lambda: service.open_count)
+    call.cancel()
+    await wait_until(lambda: not service.open_count)
+
+
+async def test_stopping_server_finishes_its_calls_and_a_later_one_gets_no_repetition(service):
+    call = service.call("wait", b"first")
+    await wait_until(lambda: service.open_count)
+    stop = asyncio.create_task(service.server.stop(600))
+    await wait_until(lambda: service.channel.get_state() != grpc.ChannelConnectivity.READY)
+    with pytest.raises(RpcError, match="failed to connect"):
+        await service.call("wait", b"second")
+    service.may_answer.set()
+    assert await call == b"first"
+    await stop
+    service.server, _ = await start_server(service, service.port)
+
+    async def is_connected():
+        with contextlib.suppress(RpcError):
+            return await service.call("echo", b"")
+
+    await wait_until(is_connected)
+    assert service.call_count == 1
+
+
+@pytest.mark.parametrize(
+    ("response", "details"),
+    [
+        (b"", "timeout"),
+        (b"HTTP/1.1 400 Bad Request\r\n", "failed to connect"),
+        (EMPTY_SETTINGS, "answer a ping"),
+    ],
+)
+async def test_call_to_a_server_that_stalls_fails(monkeypatch, response, details):
+    monkeypatch.setattr(grpc_channel, "_CONNECT_TIMEOUT_SECONDS", 600 if response else 0.1)
+    monkeypatch.setattr(grpc_channel, "_KEEPALIVE_SECONDS", 0.05)
+
+    async def read_requests(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
+            writer.write(response)
+            await reader.read()
+
+    async with await asyncio.start_server(read_requests, "127.0.0.1", 0) as server:
+        channel = GrpcChannel(f"http://localhost:{server.sockets[0].getsockname()[1]}")
+        with pytest.raises(RpcError, match=details):
+            await call_method(channel, "echo", b"")
+        await channel.close()
+
+
+class Recorder:
+    """A transport, and the handler of one request."""
+
+    def __init__(self):
+        self.end_count = 0
+        self.write = self.receive_data = self.abort = self.is_closing = lambda *_: None
+
+    def end_response(self, headers, error):
+        self.end_count += 1
+
+
+frames = st.builds(
+    lambda frame_type, flags, stream_id, payload: (
+        len(payload).to_bytes(3) + bytes([frame_type, flags]) + stream_id.to_bytes(4) + payload
+    ),
+    st.integers(0, 10),
+    st.sampled_from([0, 1, 4, 5, 8, 0x2D]),
+    st.integers(0, 3),
+    st.sampled_from([b"", b"\x88", bytes(4), bytes(8), bytes([0, 3, 0, 0, 0, 0])]) | st.binary(max_size=12),
+)
+
+
+@given(st.lists(frames), st.integers(1, 30))
+def test_each_request_ends_once_whatever_the_server_sends(frames, chunk_bytes):
+    async def feed_frames():
+        connection, recorders = Http2Connection(), [Recorder(), Recorder()]
+        connection.connection_made(Recorder())
+        connection.data_received(EMPTY_SETTINGS)
+        for recorder, size in zip(recorders, (1, 100_000), strict=True):
+            connection.send_request(Request(b"", bytes(size), recorder))
+        content = b"".join(frames)
+        for start in range(0, len(content), chunk_bytes):
+            connection.data_received(content[start : start + chunk_bytes])
+        connection.connection_lost(None)
+        assert [recorder.end_count for recorder in recorders] == [1, 1]
+
+    asyncio.run(feed_frames())
