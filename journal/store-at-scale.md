@@ -331,6 +331,7 @@ Property tests compare the runs with the shipped index, verdict for verdict. Rea
 - [A hung etcd restarts without the operator](bug-override-in-seed-751.md).
 - [Readiness waits for the aggregator](bug-ready-before-aggregator.md).
 - [Confirmed exposure](confirmed-exposure.md), package D.
+- [One reader for each node](shared-reads.md), package E.
 - [Backups with files](backup-with-files.md), package I.
 - [`store resume` and its epoch](resuming.md), packages C and H.
 - [Files, their holders and blobs as files](store-files.md), with virtual disks and the checker: packages A, B, F and K.

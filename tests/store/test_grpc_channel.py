@@ -52,7 +52,7 @@ class Service:
 
 
 async def start_server(service, port=0):
-    server = grpc.aio.server(options=[("grpc.max_concurrent_streams", 3), ("grpc.http2.bdp_probe", 0)])
+    server = grpc.aio.server(options=[("grpc.http2.bdp_probe", 0)])
     handlers = {
         name: grpc.unary_unary_rpc_method_handler(getattr(service, name)) for name in ("echo", "fail", "wait")
     }
@@ -94,15 +94,10 @@ async def test_error_has_the_details_of_the_server(service):
     assert await service.call("echo", b"")
 
 
-async def test_call_that_times_out_before_it_has_a_stream_is_never_sent(service):
-    calls = [service.call("wait", bytes([index])) for index in range(3)]
-    await wait_until(lambda: service.call_count == 3)
+async def test_call_ends_at_its_timeout(service):
     with pytest.raises(RpcError, match="Deadline Exceeded"):
         await service.call("wait", b"", timeout=0.01)
-    calls.append(service.call("wait", bytes([3])))
-    service.may_answer.set()
-    assert await asyncio.gather(*calls) == [bytes([index]) for index in range(4)]
-    assert service.call_count == 4
+    assert await service.call("echo", b"")
 
 
 async def test_cancelled_call_ends_on_the_server(service):
@@ -168,11 +163,26 @@ class Recorder:
     """A transport, and the handler of one request."""
 
     def __init__(self):
-        self.end_count = 0
-        self.write = self.receive_data = self.abort = self.is_closing = lambda *_: None
+        self.end_count, self.written = 0, bytearray()
+        self.write = self.written.extend
+        self.receive_data = self.abort = self.is_closing = lambda *_: None
 
     def end_response(self, headers, error):
         self.end_count += 1
+
+
+async def test_requests_wait_for_a_stream_and_a_cancelled_one_is_never_sent():
+    connection, transport = Http2Connection(), Recorder()
+    connection.connection_made(transport)
+    connection.data_received(bytes([0, 0, 6, 4, 0, 0, 0, 0, 0, 0, 3, 0, 0, 0, 1]))  # At most one stream.
+    requests = [Request(b"", body, Recorder()) for body in (b"first", b"second", b"third")]
+    for request in requests:
+        connection.send_request(request)
+    connection.cancel_request(requests[1])
+    assert transport.written.endswith(b"first")
+    connection.data_received(bytes([0, 0, 0, 0, 1, 0, 0, 0, 1]))  # The end of stream 1.
+    assert transport.written.endswith(b"third") and b"second" not in transport.written
+    assert [request.handler.end_count for request in requests] == [1, 0, 0]
 
 
 frames = st.builds(

@@ -126,7 +126,7 @@ def close_event_loop() -> None:
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
-    """Run one step of a command. All steps share an event loop, which gRPC still uses after a call ends."""
+    """Run one step of a command. All steps share an event loop, to which connections and timers belong."""
     return _get_runner().run(coroutine, context=contextvars.copy_context())
 
 

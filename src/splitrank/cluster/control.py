@@ -108,7 +108,10 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
                 record_progress(get_heartbeat_progress_path(config))
         else:
             STORE_AVAILABLE.set(1)
-            record_progress(get_heartbeat_progress_path(config))
+
+    async def follow_nodes() -> None:
+        await announcer.follow_nodes()
+        record_progress(get_heartbeat_progress_path(config))
 
     async def share_report() -> None:
         problems = inspector.list_problems()
@@ -191,7 +194,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
         for service in (
             versions.run,
             lambda: _repeat_action(announce_node, HEARTBEAT_INTERVAL_SECONDS),
-            lambda: _repeat_action(announcer.follow_nodes, HEARTBEAT_INTERVAL_SECONDS / 10),
+            lambda: _repeat_action(follow_nodes, HEARTBEAT_INTERVAL_SECONDS / 10),
             lambda: _repeat_action(inspector.inspect_members, _REPORT_INTERVAL_SECONDS),
             lambda: _repeat_action(share_report, _REPORT_INTERVAL_SECONDS),
             lambda: _repeat_action(report_format_error, _MAINTENANCE_INTERVAL_SECONDS),
