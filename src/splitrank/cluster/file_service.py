@@ -34,7 +34,7 @@ async def run_file_holder(
     """Keep this node's holder of a group in `holders` until cancelled."""
 
     async with contextlib.AsyncExitStack() as stack:
-        store = control  # It follows the node's shared reads.
+        store = control  # Its periodic read of watched keys then serves the holder too.
         if group_index:
             store = await stack.enter_async_context(open_group_store(config, group_index, control))
         assert isinstance(store.file_holders, HolderSet)
