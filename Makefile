@@ -11,7 +11,7 @@ export SPLITRANK_KERNEL_CACHE ?= $(CURDIR)/src/splitrank/compilation/__pycache__
 unexport PYTHONDONTWRITEBYTECODE
 # A test needs more than one core on average. Unlike pytest's own count of the cores, nproc respects the CPU affinity.
 export PYTEST_XDIST_AUTO_NUM_WORKERS ?= $(shell echo $$((($$(env -u OMP_NUM_THREADS nproc) * 2 + 1) / 3)))
-COMPILE_KERNELS := python -m splitrank.compilation splitrank.gateway.worker splitrank.aggregation.service
+COMPILE_KERNELS := python -m splitrank.compilation splitrank.gateway.worker splitrank.aggregation.service splitrank.admin.api
 PARALLEL := --numprocesses auto --dist worksteal
 
 .PHONY: install demo example-app lowest-kernels stage-builds test test-lowest test-prerequisites test-procedures test-quick test-react-native test-seeds test-store test-typescript test-upgrade test-generator lint bench bench-setup etcd go kernels kotlin nginx promtool schema

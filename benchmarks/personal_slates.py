@@ -1,6 +1,6 @@
 """The server CPU time and the download of personal slates and product pages, on a real gateway node.
 
-    python -m benchmarks.personal_slates [--items 200000] [--devices 1000]
+    python -m benchmarks.personal_slates [--items 1000000] [--devices 5000]
 
 The reference shop goes through a day of changes. Each device renews a slate of 50 items in five sessions,
 and before the last one half of its list is replaced. Its backend exchanges 40 views once a day.
@@ -11,10 +11,12 @@ import argparse
 import asyncio
 import gzip
 import tempfile
+import time
 from pathlib import Path
 from random import Random
 
 import aiohttp
+import numpy as np
 
 from benchmarks.fleet.population import OperatorCommands, import_shop
 from benchmarks.fleet.shop import SHOPS
@@ -34,19 +36,23 @@ SETTLING_SECONDS = 8  # For the gateway worker to adopt a revision, which is no 
 
 
 async def measure_requests(name, nodes, send_request, count):
-    """Return the CPU seconds of each request, over all processes of `nodes`."""
-    await asyncio.sleep(SETTLING_SECONDS)
+    """Return the CPU seconds of each request, over all processes of `nodes`, beyond those of idle nodes."""
     roots, indexes = [node.list_processes()[:1] for node in nodes], iter(range(count))
+
+    async def measure_usage(awaitable):
+        """Return the duration, and then each node's CPU time."""
+        before = [time.monotonic(), *map(get_cpu_seconds, roots)]
+        await awaitable
+        return np.subtract([time.monotonic(), *map(get_cpu_seconds, roots)], before)
 
     async def send_requests():
         for index in indexes:
             await send_request(index)
 
-    before = list(map(get_cpu_seconds, roots))
-    await asyncio.gather(*(send_requests() for _ in range(CONCURRENCY)))
-    store, gateway = (
-        (get_cpu_seconds(each) - start) / count for each, start in zip(roots, before, strict=True)
-    )
+    await asyncio.sleep(SETTLING_SECONDS)
+    idle = await measure_usage(asyncio.sleep(SETTLING_SECONDS))
+    busy = await measure_usage(asyncio.gather(*(send_requests() for _ in range(CONCURRENCY))))
+    _, store, gateway = (busy - idle * busy[0] / idle[0]) / count
     print(
         f"{name}: {1e6 * gateway:.0f} µs of the gateway node, {1e6 * store:.0f} µs of the store node",
         flush=True,
@@ -124,7 +130,7 @@ async def main(item_count, device_count):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--items", type=int, default=200_000)
-    parser.add_argument("--devices", type=int, default=1000)
+    parser.add_argument("--items", type=int, default=1_000_000)
+    parser.add_argument("--devices", type=int, default=5000)
     arguments = parser.parse_args()
     asyncio.run(main(arguments.items, arguments.devices))

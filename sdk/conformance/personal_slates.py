@@ -11,17 +11,18 @@ import numpy as np
 
 from fixtures.scripted_gateway import DICTIONARY, VirtualPhone, create_items, create_overlay
 from splitrank.model.weights import create_starting_weights, encode_weights
+from splitrank.protocol.messages import PriceSchedule
 from splitrank.protocol.personal_slates import PersonalSlate, format_personal_slate
-from splitrank.protocol.tables import encode_table
+from splitrank.protocol.rows import encode_rows
 
 _FIRST_NUMBER, _ITEM_COUNT = 230, 300  # The library has the first 26, and an inline group three more.
 
 
-def _encode_items(feature_space, first_number, count):
-    table = replace(
-        create_items(feature_space, first_number, count), slots=np.arange(count), related_slots=None
+def _encode_items(feature_space, first_number, count, first_slot=0, **columns):
+    table = create_items(feature_space, first_number, count)
+    return b"".join(
+        encode_rows(replace(table, slots=first_slot + np.arange(count), related_slots=None, **columns))
     )
-    return encode_table(table)
 
 
 def create_personal_slate_case(create_response):
@@ -44,34 +45,45 @@ def create_personal_slate_case(create_response):
             create_response(gateway.model, updates, [create_items(tag, 260, 3)], **defaults | fields).hex(),
         ]
 
-    def set_slate(request_cursor, cursor, revision, tables, **fields):
+    def set_slate(request_cursor, cursor, revision, rows, **fields):
         defaults = {
             "library_id": b"library",
             "dictionary_checksum": zlib.crc32(DICTIONARY),
+            "feature_space": space,
             "is_update": False,
+            "price_schedules": (
+                PriceSchedule(235, "9 3.33 EUR   ;"),
+                PriceSchedule(277, "9 4.44 EUR   ;"),
+                PriceSchedule(281, "9 5.55 EUR   ;"),
+            ),
             "scores": bytes(255 - index // 2 for index in range(_ITEM_COUNT)),
         }
         slate = PersonalSlate(
             request_cursor=request_cursor,
             cursor=cursor,
             catalog_revision=revision,
-            tables=tables,
+            rows=rows,
             **defaults | fields,
         )
         return ["set_slate", format_personal_slate(slate)]
 
     items, tiles = _encode_items(space, _FIRST_NUMBER, _ITEM_COUNT), ["get_next_tiles", 6]
-    changes = encode_table(create_overlay(range(26, 120), prices=["7.77"] * 94))
-    changes += encode_table(create_overlay([120, 121], availabilities=np.zeros(2)))
+    changes = _encode_items(space, _FIRST_NUMBER + 26, 94, 26, prices=["7.77"] * 94)
+    changes += _encode_items(space, _FIRST_NUMBER + 120, 2, 120, displays=[b""] * 2)
     calls = [set_slate("0.", "a", 5, items), install(4), tiles]
     for index in range(3):
         calls += [["record_dwell", 2 * index], tiles]
     calls += [install(5, range(270, 290)), install(6, range(290, 350)), tiles]
     calls += [set_slate("0.", "late", 7, b""), set_slate("1.a", "earlier shopper", 7, b"")]
-    calls += [set_slate("0.a", "b", 7, changes, is_update=True, scores=b""), tiles]
+    calls += [
+        set_slate(
+            "0.a", "b", 7, changes, is_update=True, scores=b"", price_schedules=(PriceSchedule(277, ""),)
+        ),
+        tiles,
+    ]
     calls += [["set_slate", calls[0][1][:-9]], set_slate("0.b", "long", 7, items, scores=bytes(301))]
     calls += [
-        set_slate("0.b", "deep", 7, changes * 3, is_update=True),
+        set_slate("0.b", "schedule", 7, b"", price_schedules=(PriceSchedule(1, "x"),)),
         set_slate("0.b", "corrupt", 7, items[:-1]),
     ]
     calls += [

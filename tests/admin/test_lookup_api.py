@@ -91,6 +91,6 @@ async def test_gateway_node_follows_the_catalog_and_answers_without_the_store(tm
             assert (await session.put("/v1/catalog/related-items")).status == 405
             await cluster.nodes[0].kill()
             for _ in range(3):
-                await asyncio.sleep(0.3)  # The third request is after the node's copy has expired.
+                await asyncio.sleep(0.6)  # The third request is after the node's copy has expired.
                 assert await is_recalled()
             assert (await session.get("/v1/catalog/related-items?item_id=item-1")).status == 200

@@ -24,13 +24,15 @@ ITEM_IDS = [f"item-{index}" for index in INDEXES]
 def open_phone(items=None, region="", **options):
     catalog = LocalCatalog(items or create_items(ITEM_COUNT), slot_count=512)
     phone = CatalogPhone(catalog, create_claims(region=region), **options)
+    phone.slate_catalog = None
     phone.open_feed()
     phone.run_for(10)
     return phone
 
 
 def fetch_slate(phone, item_ids=ITEM_IDS, region=None):
-    slate, _ = phone.catalog.create_slate_catalog().create_slate(
+    phone.slate_catalog = phone.catalog.create_slate_catalog(phone.slate_catalog)
+    slate, _ = phone.slate_catalog.create_slate(
         [Candidate(item_id, -index) for index, item_id in enumerate(item_ids)],
         phone.claims.region.decode() if region is None else region,
         phone.device.get_personal_slate_status().cursor,
@@ -104,7 +106,7 @@ def test_no_tile_is_outdated_after_a_sync_and_none_is_missing_after_a_renewal(se
         return {item_id: tile.price for item_id, tile in list_personal_tiles(phone, item_ids).items()}
 
     renew_slate(phone, item_ids)
-    for step in range(14):
+    for step in range(40):
         index, price = random.choice(indexes), f"{100 + step}.00"
         changes = [
             {"price": price},

@@ -3,15 +3,30 @@
 import { expect, test, vi } from "vitest";
 import { PersonalSlate } from "../src/device/personal-slate.js";
 import type { DeviceOptions } from "../src/index.js";
-import { NO_BYTES, encodeFrame } from "../src/protocol/framing.js";
-import { ItemTable } from "../src/protocol/messages.js";
-import { encodeMessage } from "../src/protocol/wire.js";
-import { createItems, createRange, createSlate, selectSlots } from "./gateway.js";
+import { NO_BYTES, encodeFrame, encodeText, joinBytes } from "../src/protocol/framing.js";
+import { createRange, createSlate } from "./gateway.js";
 import { Phone, failNetwork, phone, restartClock, runFor } from "./phone.js";
 import { OTHER_TOKEN, TOKEN } from "./support.js";
 
 const NUMBERS = createRange(1000, 1010);
 const RENEWED_TOKEN = `${TOKEN.slice(0, -4)}abcd`;
+
+/** The item costs 1.00 EUR, and its number takes two bytes. */
+function encodeRow(number: number, slot: number): Uint8Array {
+  const display = encodeText(`\0${number}\tTee\tc${number % 10}\t\thttps://i.test/${number}`);
+  const [itemNumber, features] = [[128 | (number & 127), number >> 7], new Uint8Array(9)];
+  return Uint8Array.of(
+    0,
+    slot,
+    0,
+    ...itemNumber,
+    ...features,
+    100,
+    ...encodeText("EUR"),
+    display.length,
+    ...display,
+  );
+}
 
 function formatSlate(requestCursor: string, catalogRevision = 0): string {
   const slate = {
@@ -22,10 +37,9 @@ function formatSlate(requestCursor: string, catalogRevision = 0): string {
     catalogRevision,
     isUpdate: false,
     scores: new Uint8Array(NUMBERS.length).fill(255),
-    tables: encodeMessage(ItemTable, {
-      ...createItems(NUMBERS),
-      ...selectSlots(createRange(0, NUMBERS.length)),
-    }),
+    featureSpace: NO_BYTES,
+    rows: joinBytes(NUMBERS.map(encodeRow)),
+    priceSchedules: [],
   };
   return Buffer.from(encodeFrame(PersonalSlate, slate)).toString("base64url");
 }

@@ -14,7 +14,9 @@ from splitrank.candidates.personal_slates import (
     Candidate,
     SlateCatalog,
 )
+from splitrank.catalog.head import CatalogHead
 from splitrank.catalog.product_pages import describe_related_items
+from splitrank.catalog.view import CatalogView
 from splitrank.environment import get_monotonic_time
 from splitrank.protocol.personal_slates import MAX_PERSONAL_ITEM_COUNT, format_personal_slate
 from splitrank.protocol.related_item import RelatedItem
@@ -25,7 +27,7 @@ LOOKUP_ROUTES = _RELATED_ITEMS, _CANDIDATES, _PERSONAL_SLATE = (
     ("POST", "/v1/catalog/candidates"),
     ("POST", "/v1/catalog/personal-slate"),
 )
-_MAX_AGE_SECONDS = 0.5  # Of a gateway node's copy of the catalog, while the store answers.
+_MAX_AGE_SECONDS = 1.0  # Of a gateway node's copy of the catalog, while the store answers.
 _READ_TIMEOUT_SECONDS = 0.25
 
 _Region = Annotated[str, msgspec.Meta(description="The region of the device's token.")]
@@ -64,29 +66,44 @@ class CatalogLookups:
 
     def __init__(self, operator: Operator) -> None:
         self._operator = operator
-        self._catalog: SlateCatalog | None = None
-        self._shared_read = SharedCall(self._read_catalog)
-        self._refresh: asyncio.Task[SlateCatalog] | None = None
+        self._latest: tuple[CatalogHead, CatalogView] | None = None
+        self._slate_catalog: SlateCatalog | None = None
+        self._shared_read, self._shared_build = SharedCall(self._read_view), SharedCall(self._build_catalog)
+        self._refresh: asyncio.Task[None] | None = None
         self._refresh_time = -math.inf
 
-    async def _read_catalog(self) -> SlateCatalog:
+    async def _read_view(self) -> None:
         head, view = await self._operator.catalog.load_view()
-        feature_space = (*head.served_feature_spaces, *head.feature_spaces)[0]
-        self._catalog = SlateCatalog(
-            view, head.revision, feature_space, head.catalog_id, head.history_id, self._catalog
-        )
-        return self._catalog
+        if self._latest is None or head != self._latest[0]:
+            self._latest = head, view
 
-    async def get_catalog(self) -> SlateCatalog:
-        if self._catalog is None or not self._operator.config.is_gateway_node:
-            return await self._shared_read.get_result()
+    async def _build_catalog(self) -> SlateCatalog:
+        assert self._latest
+        (head, view), catalog = self._latest, self._slate_catalog
+        if catalog is None or catalog.view is not view:
+            feature_space = next(filter(head.find_space, (*head.served_feature_spaces, *head.feature_spaces)))
+            catalog = self._slate_catalog = await asyncio.to_thread(
+                SlateCatalog, view, head.revision, feature_space, head.catalog_id, head.history_id, catalog
+            )
+        return catalog
+
+    async def get_view(self) -> CatalogView:
         now = get_monotonic_time()
-        if now > self._refresh_time + _MAX_AGE_SECONDS and (self._refresh is None or self._refresh.done()):
-            self._refresh, self._refresh_time = asyncio.create_task(self._read_catalog()), now
+        if self._latest is None or not self._operator.config.is_gateway_node:
+            await self._shared_read.get_result()
+        elif now > self._refresh_time + _MAX_AGE_SECONDS and (self._refresh is None or self._refresh.done()):
+            self._refresh, self._refresh_time = asyncio.create_task(self._shared_read.get_result()), now
             self._refresh.add_done_callback(lambda task: task.cancelled() or task.exception())
         if self._refresh and not self._refresh.done():
             await asyncio.wait([self._refresh], timeout=self._refresh_time + _READ_TIMEOUT_SECONDS - now)
-        return self._catalog
+        assert self._latest
+        return self._latest[1]
+
+    async def get_catalog(self) -> SlateCatalog:
+        view = await self.get_view()
+        if self._slate_catalog and self._slate_catalog.view is view:
+            return self._slate_catalog
+        return await self._shared_build.get_result()
 
 
 def create_lookup_routes(operator: Operator) -> RouteTable:
@@ -96,7 +113,7 @@ def create_lookup_routes(operator: Operator) -> RouteTable:
     @routes.add(*_RELATED_ITEMS)
     async def get_related_items(item_id: list[str], region: str = "") -> dict[str, list[RelatedItem]]:
         """Get each item's available related items, which an app can pass to the SDK with a product page."""
-        view = (await lookups.get_catalog()).view
+        view = await lookups.get_view()
         return await asyncio.to_thread(
             lambda: {each: describe_related_items(view, each, region.strip().upper()) for each in item_id}
         )

@@ -140,8 +140,8 @@ class LocalCatalog:
             index, request, claims, model, fields, unix_time, max_bytes, gateways_field
         )
 
-    def create_slate_catalog(self) -> SlateCatalog:
-        return SlateCatalog(self.view, self.revision, self.feature_space, self._catalog_id)
+    def create_slate_catalog(self, previous: SlateCatalog | None = None) -> SlateCatalog:
+        return SlateCatalog(self.view, self.revision, self.feature_space, self._catalog_id, previous=previous)
 
     def read_pack(self, path: str) -> bytes | None:
         return self.pack_lister.packs.read_pack(path)

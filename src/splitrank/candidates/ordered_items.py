@@ -100,11 +100,15 @@ class OrderIndex:
     def list_sources(view: CatalogView) -> list[Sequence[Table]]:
         return [view.get_chain(name).tables for name in (KEYS, SKUS, REMOVALS, RELATED, RELATED + SUPPLIED)]
 
-    def find_items(self, keys: bytes) -> list[int]:
-        """Return the number of each known item once."""
+    def find_numbers(self, keys: bytes) -> list[int]:
+        """Return the number of each key's item, or -1."""
         numbers = np.zeros(len(keys) // ITEM_KEY_SIZE, np.int64)
         _search_keys(Record(_SEARCH, orders=self.record, keys=keys, item_numbers=numbers))
-        return list(dict.fromkeys(numbers[numbers >= 0].tolist()))
+        return list(numbers.tolist())
+
+    def find_items(self, keys: bytes) -> list[int]:
+        """Return the number of each known item once."""
+        return [number for number in dict.fromkeys(self.find_numbers(keys)) if number >= 0]
 
 
 @kernel

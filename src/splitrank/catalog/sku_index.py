@@ -13,12 +13,11 @@ from splitrank.catalog.identifiers import normalize_sku
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.segments import Segment, Table, create_table
 from splitrank.catalog.source import SourceEntry, compute_item_keys
-from splitrank.catalog.view import KEYS, REMOVALS, REVISION_DTYPE, SKU_DTYPE, SKUS, CatalogView
+from splitrank.catalog.view import KEYS, REMOVALS, SKU_DTYPE, SKUS, CatalogView
 
 PRODUCT_MASK = 0xFFFF
 # Precedes the SKUs of a product without a listed variant, so that only writers find it.
 UNLISTED_PREFIX = "unlisted variant:"
-_KEY_DTYPE = np.dtype([("item_number", "<u4"), *REVISION_DTYPE.descr])
 
 
 def _list_names(item: CatalogItem | None) -> Sequence[str]:
@@ -94,13 +93,3 @@ def find_item_number(view: CatalogView, name: str) -> int | None:
         numbers = SkuIndex(reversed(view.get_chain(SKUS).tables)).find_item_numbers(sku_key)
         row = numbers if len(numbers) == 1 else row
     return row[0] if row else None
-
-
-def find_item_numbers(view: CatalogView, names: Sequence[str]) -> list[int | None]:
-    """Like `find_item_number` for each, and faster for many."""
-    rows = view.get_chain(KEYS).get_rows(compute_item_keys(names), _KEY_DTYPE)
-    is_removed = view.get_chain(REMOVALS).get_rows(rows["item_number"], REVISION_DTYPE)["revision"] > 0
-    numbers: list[int | None] = rows["item_number"].tolist()
-    for index in np.flatnonzero(is_removed | (rows["revision"] == 0)).tolist():
-        numbers[index] = find_item_number(view, names[index])
-    return numbers

@@ -14,7 +14,6 @@ from splitrank.protocol.items import NO_ITEM_NUMBER
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.personal_slates import SCORE_UNIT, PersonalSlate, parse_personal_slate
 from splitrank.protocol.steps import run_steps
-from splitrank.protocol.sync_body import decode_promoted_updates
 
 PERSONAL_SLATE_KEY = "personal_slate"
 
@@ -34,14 +33,14 @@ def merge_personal_slate(held: PersonalSlate | None, cursor: str, text: str) -> 
     """Return the slate after `text`, or None if that was not requested with `cursor`."""
     try:
         slate = parse_personal_slate(text)
-        if not cursor or slate.request_cursor != cursor:
-            return None
-        if slate.is_update and held:
-            slate = msgspec.structs.replace(slate, scores=held.scores, tables=held.tables + slate.tables)
-            decode_promoted_updates(slate.tables)
     except (TypeError, ValueError, ProtocolError) as error:
         raise ValueError(f"slate must be the unchanged text from the admin API: {error}") from None
-    return slate
+    if not cursor or slate.request_cursor != cursor:
+        return None
+    if not (slate.is_update and held):
+        return slate
+    rows, schedules = held.rows + slate.rows, held.price_schedules + slate.price_schedules
+    return msgspec.structs.replace(slate, rows=rows, price_schedules=schedules, scores=held.scores)
 
 
 class PersonalItems:
@@ -86,10 +85,9 @@ class PersonalItems:
 
     def _decode_items(self, slate: PersonalSlate, cache: Cache) -> Library:
         if self._decoded is None or self._decoded[0] != cache.feature_space:
-            tables = [
-                table if table.feature_space == cache.feature_space else replace(table, vectors=None)
-                for table in decode_promoted_updates(slate.tables)
-            ]
+            tables = slate.decode_tables()
+            if slate.feature_space != cache.feature_space:
+                tables = [replace(table, vectors=None) for table in tables]
             items = create_library(cache.library.dictionary).resize_blocks(
                 -(-len(slate.scores) // BLOCK_SIZE)
             )

@@ -139,6 +139,14 @@ def decode_names(encoded: bytes, dictionary: bytes) -> list[str]:
     return line.split(FIELD_END)[2:4]
 
 
+def decode_item_id(encoded: bytes, dictionary: bytes) -> str:
+    """`encoded` must be valid display fields."""
+    line = _decode_symbols(encoded, dictionary, 1) if encoded[0] >> 7 else encoded[1:].decode()
+    item_id = line.partition(FIELD_END)[0]
+    has_reference = BRAND_REFERENCE in item_id or SLUG_REFERENCE in item_id
+    return decode_fields(encoded, dictionary)[0] if has_reference else item_id
+
+
 def split_display(encoded: bytes) -> tuple[bytes, bytes]:
     """Return the part that every release accepts, and the digits of the SKU codes after it."""
     end = encoded.rfind(CODES_PREFIX.encode()) + 1 if encoded.startswith(EXTENSIBLE_PREFIX) else len(encoded)

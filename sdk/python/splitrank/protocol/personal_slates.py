@@ -18,7 +18,10 @@ from typing import Annotated
 import msgspec
 
 from splitrank.protocol.framing import Message, UInt32, UInt53, decode_frame, encode_frame
-from splitrank.protocol.sync_body import decode_promoted_updates
+from splitrank.protocol.messages import PriceSchedule
+from splitrank.protocol.rows import decode_rows
+from splitrank.protocol.sync_body import add_schedules
+from splitrank.protocol.tables import ItemTable
 
 MAX_PERSONAL_ITEM_COUNT = 300
 SCORE_UNIT = 2
@@ -29,10 +32,16 @@ class PersonalSlate(Message, frozen=True, kw_only=True):
     cursor: str  # Opaque.
     library_id: bytes
     dictionary_checksum: UInt32  # The CRC-32 of the display dictionary.
+    feature_space: bytes  # The tag of the rows' vectors.
     catalog_revision: UInt53
-    is_update: bool  # If so, `scores` and `tables` are appended to those of the held slate.
+    is_update: bool  # If so, the held slate keeps its `scores`, and the next two fields are appended.
+    rows: bytes  # As in a response, for a third array of slots. One without display fields empties its slot.
+    price_schedules: tuple[PriceSchedule, ...]  # The last one of an item applies.
     scores: Annotated[bytes, msgspec.Meta(max_length=MAX_PERSONAL_ITEM_COUNT)]  # By slot, descending.
-    tables: bytes  # Like `promoted_updates`, for a third array of slots.
+
+    def decode_tables(self) -> list[ItemTable]:
+        schedules = {each.item_number: each.schedule for each in self.price_schedules}
+        return [add_schedules(table, schedules) for table in decode_rows(self.rows)]
 
 
 def format_personal_slate(slate: PersonalSlate) -> str:
@@ -42,5 +51,5 @@ def format_personal_slate(slate: PersonalSlate) -> str:
 def parse_personal_slate(text: str) -> PersonalSlate:
     """Raise TypeError, ValueError or ProtocolError unless `text` is intact."""
     slate = decode_frame(base64.urlsafe_b64decode(text + "=="), PersonalSlate)
-    decode_promoted_updates(slate.tables)
+    slate.decode_tables()
     return slate

@@ -111,7 +111,7 @@ def _decode_group(group: SlateGroup) -> ItemTable:
     return replace(table, score_offsets=offsets)
 
 
-def _add_schedules(table: ItemTable, schedules: Mapping[int, str]) -> ItemTable:
+def add_schedules(table: ItemTable, schedules: Mapping[int, str]) -> ItemTable:
     """`table` was decoded from rows, which have no field for a schedule. `schedules` is by item number."""
     if not schedules or table.attributes is None:
         return table
@@ -164,12 +164,12 @@ def decode_sync_body(body: bytes, packs: Sequence[bytes] = ()) -> SyncBody:
     frames = chain(*map(_iterate_frames, packs[: response.applied_pack_count]), contents)
     offers = chain.from_iterable(map(_decode_offers, response.offers))
     schedules = {each.item_number: each.schedule for each in response.price_schedules}
-    rows = (_add_schedules(table, schedules) for table in decode_rows(response.rows))
+    rows = (add_schedules(table, schedules) for table in decode_rows(response.rows))
     rows = (append_sku_codes(table, response.sku_codes) for table in rows)
     tables = chain(map(decode_table, frames), offers, rows)
     updates = _limit_tables(tables, "updates", MAX_UPDATE_COUNT, MAX_UPDATE_ROW_COUNT)
     if any(update.slots is None for update in updates):
         raise ProtocolError("a library update must have slots")
-    slate_tables = (_add_schedules(_decode_group(group), schedules) for group in response.groups)
+    slate_tables = (add_schedules(_decode_group(group), schedules) for group in response.groups)
     groups = _limit_tables(slate_tables, "groups", MAX_SLATE_GROUP_COUNT, MAX_SLATE_ITEM_COUNT)
     return SyncBody(response, updates, groups)

@@ -12,13 +12,16 @@ import {
   check,
   computeCrc32,
   decodeFrame,
+  defineList,
   defineRecord,
   joinBytes,
   text,
   uint32,
   uint53,
 } from "../protocol/framing.js";
-import { decodePromotedUpdates } from "../protocol/sync-body.js";
+import { SCHEDULE_PATTERN } from "../protocol/price-schedules.js";
+import { decodeRows } from "../protocol/rows.js";
+import { addSchedules } from "../protocol/sync-body.js";
 import { decodeBase64 } from "../protocol/token-format.js";
 
 const MAX_ITEM_COUNT = 300;
@@ -29,10 +32,12 @@ export const PersonalSlate = defineRecord({
   cursor: text,
   libraryId: bytes,
   dictionaryChecksum: uint32,
+  featureSpace: bytes,
   catalogRevision: uint53,
   isUpdate: boolean,
+  rows: bytes,
+  priceSchedules: defineList(defineRecord({ itemNumber: uint32, schedule: text })),
   scores: bytes,
-  tables: bytes,
 });
 export type PersonalSlate = Parsed<typeof PersonalSlate>;
 
@@ -52,12 +57,14 @@ export interface PersonalItems {
 export function mergePersonalSlate(held: PersonalSlate | undefined, cursor: string, encoded: string) {
   try {
     const slate = decodeFrame(PersonalSlate, decodeBase64(text.parse(encoded)));
-    if (!cursor || slate.requestCursor !== cursor) return undefined;
-    if (slate.isUpdate && held)
-      [slate.scores, slate.tables] = [held.scores, joinBytes([held.tables, slate.tables])];
     check(slate.scores.length <= MAX_ITEM_COUNT, `it has over ${MAX_ITEM_COUNT} items`);
-    runSteps(decodePromotedUpdates(slate.tables));
-    return slate;
+    for (const { schedule } of slate.priceSchedules)
+      check(SCHEDULE_PATTERN.test(schedule), "invalid PriceSchedule");
+    runSteps(decodeRows(slate.rows));
+    if (!cursor || slate.requestCursor !== cursor) return undefined;
+    if (!slate.isUpdate || !held) return slate;
+    const priceSchedules = held.priceSchedules.concat(slate.priceSchedules);
+    return { ...slate, rows: joinBytes([held.rows, slate.rows]), priceSchedules, scores: held.scores };
   } catch (error) {
     throw new TypeError(`slate must be the unchanged text from the admin API: ${error}`);
   }
@@ -82,8 +89,8 @@ export function* decodePersonalItems(
     areBytesEqual(previous.cache.featureSpace, featureSpace)
   )
     return previous.personal;
-  const tables = yield* decodePromotedUpdates(slate.tables);
-  for (const table of tables)
-    if (table.vector && !areBytesEqual(table.featureSpace!, featureSpace)) delete table.vector;
+  const schedules = new Map(slate.priceSchedules.map((each) => [each.itemNumber, each.schedule]));
+  const tables = (yield* decodeRows(slate.rows)).map((table) => addSchedules(table, schedules));
+  if (!areBytesEqual(slate.featureSpace, featureSpace)) for (const table of tables) delete table.vector;
   return { slate, blocks: yield* applyUpdates(resizeBlocks([], slate.scores.length), tables, dictionary) };
 }

@@ -135,7 +135,7 @@ function decodeGroup({ score, slots, scoreOffsets, items }: SlateGroup): Table {
 }
 
 /** `table` was decoded from rows, which have no field for a schedule. `schedules` is by item number. */
-const addSchedules = (table: Table, schedules: Map<number, string>): Table => ({
+export const addSchedules = (table: Table, schedules: Map<number, string>): Table => ({
   ...table,
   priceSchedules: table.itemNumber && Array.from(table.itemNumber, (each) => schedules.get(each) ?? ""),
 });
@@ -154,18 +154,6 @@ function convertHalfWeights(halfWeights: Uint8Array): Uint8Array {
   );
 }
 
-export function* decodePromotedUpdates(frames: Uint8Array): Steps<Table[]> {
-  const tables: Table[] = [];
-  for (const frame of iterateFrames(frames)) {
-    const table = yield* decodeTable(frame, MAX_PROMOTED_ITEM_COUNT);
-    yield check(
-      tables.push(table) <= MAX_PROMOTED_UPDATE_COUNT && table.slots,
-      `promoted_updates has at most ${MAX_PROMOTED_UPDATE_COUNT} tables, with slots`,
-    );
-  }
-  return tables;
-}
-
 /**
  * Verify every checksum and limit that needs no device state. Frames after the slate are ignored.
  * `packs` are the contents of those that the request reported as downloaded.
@@ -177,7 +165,7 @@ export function* decodeSyncBody(body: Uint8Array, packs: Uint8Array[] = []): Ste
   const { model, halfWeights, updateCount } = response;
   checkLimits(response, packs.length);
   if (model && halfWeights.length > 0) model.weights = convertHalfWeights(halfWeights);
-  const [updates, groups]: Table[][] = [[], []];
+  const [updates, groups, promotedUpdates]: Table[][] = [[], [], []];
   const addUpdate = createAppender(updates, "updates", MAX_UPDATE_COUNT, MAX_UPDATE_ROW_COUNT);
   const addGroup = createAppender(groups, "groups", MAX_GROUP_COUNT, MAX_SLATE_ROW_COUNT);
   for (const pack of packs.slice(0, response.appliedPackCount))
@@ -192,10 +180,13 @@ export function* decodeSyncBody(body: Uint8Array, packs: Uint8Array[] = []): Ste
   const rowTables = yield* decodeRows(response.rows); // QuickJS cannot compile for-of over yield*.
   for (const table of rowTables) addUpdate(appendSkuCodes(addSchedules(table, schedules), response.skuCodes));
   for (const group of response.groups) yield addGroup(addSchedules(decodeGroup(group), schedules));
+  for (const frame of iterateFrames(response.promotedUpdates)) {
+    check(promotedUpdates.length < MAX_PROMOTED_UPDATE_COUNT, "promoted_updates has too many tables");
+    yield void promotedUpdates.push(yield* decodeTable(frame, MAX_PROMOTED_ITEM_COUNT));
+  }
   check(
-    updates.every(({ slots }) => slots),
+    [...updates, ...promotedUpdates].every(({ slots }) => slots),
     "a library update must have slots",
   );
-  const promotedUpdates = yield* decodePromotedUpdates(response.promotedUpdates);
   return { response, updates, groups, promotedUpdates };
 }
