@@ -17,6 +17,7 @@ from fixtures.kernels import charge_response, verify_token
 from fixtures.overload import start_shedding_uploads
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
+from splitrank.aggregation.uploads import ROW_STRUCT
 from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.candidates.index import CandidateIndex
 from splitrank.candidates.layout import Status
@@ -499,3 +500,26 @@ async def test_each_request_of_a_large_batch_gets_its_own_reply_although_one_fai
         else each.code
         for each, label in zip(contents, expected, strict=True)
     ]
+
+
+async def test_uploads_keep_their_rows_in_a_screened_batch_that_follows_a_large_one(gateway, monkeypatch):
+    """While syncs must be screened, uploads are extracted before the syncs' answers are started."""
+    monkeypatch.setattr("splitrank.candidates.assembler._BUFFER_BYTES", 4096)
+    worker, queued_uploads = GatewayWorker(gateway.cluster.config, gateway.operator.stores), []
+    sync = encode_message(SyncRequest(token=gateway.issue_token()))
+    upload = UploadRequest(gateway.issue_token(), os.urandom(16), 1, UploadKind.DELTA, os.urandom(8))
+    async with asyncio.TaskGroup() as group:
+        services = group.create_task(worker.run_services())
+        await wait_until(lambda: not worker.get_unready_reason())
+        [reply] = worker.service.answer_batch(RequestBatch([SyncRequest], [sync], [1 << 20]), RoundBudget())
+        assert len((reply if isinstance(reply, Reply) else await reply).content) > 4096
+        monkeypatch.setattr(worker._sync_service, "is_stale", True)
+        monkeypatch.setattr(
+            worker.service._upload_client, "queue_upload", lambda *arguments: queued_uploads.append(arguments)
+        )
+        batch = RequestBatch([UploadRequest], [encode_message(upload)], [1 << 20])
+        worker.service.answer_batch(batch, RoundBudget())
+        services.cancel()
+    [(row, payload, _)] = queued_uploads
+    assert ROW_STRUCT.unpack(row) == (get_device_id(upload.token), upload.upload_id, 1, UploadKind.DELTA)
+    assert payload == upload.payload

@@ -71,6 +71,11 @@ class SyncAssembler:
         self._output_writer["buffer"] = locate_buffer(output)
         self.work.fields["scratch"]["buffer"] = locate_buffer(self._scratch)
 
+    def discard_output(self) -> None:
+        """Free the buffers that a large batch has grown. Call it only before a batch's first output."""
+        if len(self.output) > _BUFFER_BYTES:
+            self._set_buffers(_BUFFER_BYTES, 0)
+
     def start_batch(self, index: CandidateIndex, model: Model, variants: VariantSource) -> None:
         """Until the caller yields to the event loop, kernels may then use `work`."""
         checkpoint_revision = self.lister.packs.revision
@@ -85,8 +90,6 @@ class SyncAssembler:
             self._policy, self._policy_record = policy, Record(POLICY, **policy)
             self.work.fields["policy"] = self._policy_record.fields
         self.batch_fragments.clear_fragments()
-        if len(self.output) > _BUFFER_BYTES:
-            self._set_buffers(_BUFFER_BYTES, 0)
         self.work.fields["now_us"] = int(get_monotonic_time() * 1e6)
 
     def run_kernel(self, entry_point: Callable[..., int], *arguments: Any) -> int:
@@ -144,6 +147,7 @@ class SyncAssembler:
         variants: VariantSource | None = None,
     ) -> bytes:
         """Return the body for one sync, without a gateway's checks. It may raise EncodingPendingError."""
+        self.discard_output()
         self.start_batch(index, model, variants or self._single_variant)
         self.work.set_fields(
             leading_fields=leading_fields,
