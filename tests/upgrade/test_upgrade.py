@@ -480,7 +480,6 @@ async def test_uploads_move_to_files_in_a_rolling_upgrade_despite_a_crash_of_eve
             await last_upgrade
             await asyncio.to_thread(run_in_parallel, Machine.wait_until_ready, machines)
             await wait_until(is_backlog_filed, timeout=90)
-            await asyncio.to_thread(machines[0].read_json, "publish", "--json")
             upload_count = load.count_uploads()
             await wait_until(lambda: load.count_uploads() > upload_count + 1000, timeout=90)
             await load.repeat_uploads(stride=101)
