@@ -1,4 +1,4 @@
-"""An event's time, the first tile's time and the memory of a native host, with a full library.
+"""An event's time, the first tile's time and the memory of a native host, with a full library and campaigns.
 
 Run `make android-driver ios-driver`, and then: python -m benchmarks.device_native android ios
 """
@@ -17,6 +17,8 @@ from fixtures.native_app import run_app
 
 ITEM_COUNT = 30_000
 EVENT_COUNT = 600
+ACTIONS = "boost", "bury", "boost", "pin"
+CAMPAIGN_ITEM_COUNT = 125
 
 
 async def measure_host(host: str, directory: Path) -> None:
@@ -25,6 +27,10 @@ async def measure_host(host: str, directory: Path) -> None:
         cluster,
         operator,
     ):
+        for index, action in enumerate(ACTIONS):  # The boosts place one tile in six.
+            item_ids = [f"item-{number}" for number in range(index, 10_000, 10_000 // CAMPAIGN_ITEM_COUNT)]
+            placement = {"boost": {"interval": 12}, "pin": {"positions": [4, 52]}}.get(action, {})
+            await operator.set_campaign(f"campaign-{index}", item_ids=item_ids, action=action, **placement)
         gateway_urls, token = cluster.gateway_urls, operator.issue_token("phone")
         async with run_app(host, directory / "app") as app:
             await app.open_device(gateway_urls, token)

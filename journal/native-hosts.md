@@ -44,4 +44,4 @@ QuickJS seeds `Math.random` with the time. The SDK's random delays hide its work
 | Swift and JavaScriptCore | 3.4 ms | 8.1 ms | 163 ms | 39 MB | Not measured |
 | Target | | 1.5 ms | 100 ms | 40 MB | 2 MB |
 
-The JVM's figures include its class loading, its compiler and the growth of its heap. Neither rival for the event path is built yet: a compiled one, and tiles computed in idle time.
+The JVM's figures include its class loading, its compiler and the growth of its heap. [Compiled loops](native-kernels.md) came later.

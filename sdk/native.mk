@@ -8,6 +8,7 @@ KOTLIN_SOURCES := $(shell find sdk/android/src/main -name '*.kt')
 JAR_DIRECTORY := .tools/jars/usr/share/java
 KOTLIN_LIBRARIES := $(KOTLIN_PREFIX)/libexec/kotlin/lib/kotlinx-coroutines-core-jvm.jar:$(JAR_DIRECTORY)/okhttp.jar:$(JAR_DIRECTORY)/okio.jar
 SWIFT_CORE := sdk/ios/Sources/SplitRank/core.js
+SWIFT_KERNELS := sdk/ios/Sources/CKernels
 
 .PHONY: android-core ios-core android-driver ios-driver android-test-builds ios-test-builds test-android test-ios
 
@@ -27,21 +28,27 @@ test-android: kernels etcd android-test-builds
 test-ios: kernels etcd ios-test-builds
 	NATIVE_HOST=ios .venv/bin/pytest $(PARALLEL) --maxprocesses 3 tests/native $(ARGS)
 
-$(SWIFT_CORE) build/android/resources.js: $(CORE_SOURCES)
-	$(BUNDLE) sdk/typescript/native/main.ts $@
+$(SWIFT_CORE): $(CORE_SOURCES)
+	$(BUNDLE) sdk/typescript/native/main.ts $@ $(SWIFT_KERNELS)/kernels.c
+	install -D -m 644 sdk/typescript/native/kernels/kernels.h $(SWIFT_KERNELS)/include/kernels.h
 
-build/ios/conformance.js build/android/conformance.js: $(CORE_SOURCES) $(wildcard sdk/typescript/test/*) sdk/conformance/vectors.json
-	$(BUNDLE) sdk/typescript/test/native-conformance.ts $@
+build/android/resources.js: $(CORE_SOURCES)
+	$(BUNDLE) sdk/typescript/native/main.ts $@ $(@:.js=.c)
+
+# A test's script calls the kernels that the host was built with.
+build/%/conformance.js: build/android/resources.js $(wildcard sdk/typescript/test/*) sdk/conformance/vectors.json
+	$(BUNDLE) sdk/typescript/test/native-conformance.ts $@ $(@:.js=.c)
+	cmp $(<:.js=.c) $(@:.js=.c) || { rm $@; false; }
 
 build/android/%/splitrank/core.qbc: build/android/%.js build/android/compiler/compile-bytecode
 	mkdir -p $(@D)
 	build/android/compiler/compile-bytecode <$< >$@.tmp && mv $@.tmp $@
 
-build/android/compiler/compile-bytecode: sdk/android/src/main/c/compile-bytecode.c | $(QUICKJS_DIRECTORY)/quickjs.c
+build/android/compiler/compile-bytecode: sdk/android/src/main/c/compile-bytecode.c | $(QUICKJS_DIRECTORY)/quickjs.c build/android/resources.js
 	cmake --log-level=WARNING -S sdk/android/src/main/c -B $(@D) -DQUICKJS_DIRECTORY=$(QUICKJS_DIRECTORY)
 	cmake --build $(@D) --target compile-bytecode
 
-build/android/jvm/libsplitrank.so: $(wildcard sdk/android/src/main/c/*) build/android/compiler/compile-bytecode | kotlin
+build/android/jvm/libsplitrank.so: $(wildcard sdk/android/src/main/c/*) build/android/resources.js build/android/compiler/compile-bytecode | kotlin
 	cmake --log-level=WARNING -B build/android/compiler -S sdk/android/src/main/c -DJAVA_HOME=$(KOTLIN_PREFIX)/lib/jvm
 	cmake --build build/android/compiler --target splitrank
 	mkdir -p $(@D) && cp build/android/compiler/libsplitrank.so $@

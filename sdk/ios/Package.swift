@@ -13,6 +13,9 @@ let package = Package(
   platforms: [.iOS(.v16)],
   products: [.library(name: "SplitRank", targets: ["SplitRank"])],
   targets: linuxModules.map { .systemLibrary(name: $0, path: "Linux/\($0)") } + [
-    .target(name: "SplitRank", dependencies: linuxModules.map { .target(name: $0) }, resources: [.copy("core.js")])
+    .target(name: "CKernels"),  // `make ios-core` generates it, and core.js.
+    .target(
+      name: "SplitRank", dependencies: (["CKernels"] + linuxModules).map { .target(name: $0) },
+      resources: [.copy("core.js")]),
   ]
 )

@@ -15,6 +15,7 @@ from fixtures.conformance import VECTORS, approximate
 from fixtures.image_host import LOOPBACK_LIMITS, create_pictured_items, draw_photo, serve_images
 from fixtures.native_app import ROOT_DIRECTORY, HostError
 from fixtures.scripted_gateway import create_token
+from fixtures.seeds import get_seed_count
 from fixtures.waiting import wait_until
 from splitrank.previews.publishing import publish_previews
 
@@ -32,6 +33,15 @@ async def test_engine_matches_the_conformance_vectors(start_app):
         for section, cases in VECTORS.items():
             results = await app.call("evaluateVectors", path=str(script_path), text=section)
             assert results == approximate([case["expected"] for case in cases]), section
+
+
+async def test_kernels_and_interpreter_give_equal_tiles_and_scores(start_app):
+    script_path = ROOT_DIRECTORY / "build/ios/conformance.js"
+    async with start_app(resources_name="conformance") as app:
+        for seed in range(1, 1 + get_seed_count(6)):
+            interpreted, compiled = await app.call("evaluateVectors", path=str(script_path), text=str(seed))
+            assert compiled == interpreted
+            assert len(set(compiled)) == 120 and any("Sponsored" in each for each in compiled)
 
 
 async def play_scene(app):

@@ -8,7 +8,6 @@ import { PhotoCache } from "../src/device/photos.js";
 import type { RelatedItem } from "../src/device/product-page.js";
 import type { GivenItem } from "../src/index.js";
 import { formatHex } from "../src/protocol/framing.js";
-import { decodeBase64 } from "../src/protocol/token-format.js";
 import { createDatagramPlatform } from "./datagrams.js";
 import { HostFeed, type SurfaceOptions } from "./feed.js";
 import { FilePhotoStore, FileStorage } from "./storage.js";
@@ -31,6 +30,7 @@ export function emitEvent(event: DeviceEvent): void {
 export class HostApp {
   readonly feeds = new Map<number, HostFeed>();
   private readonly sessions: AppSessions;
+  private readonly readPreview: ReturnType<Device["detachPreviews"]>;
 
   private constructor(
     readonly device: Device,
@@ -42,6 +42,7 @@ export class HostApp {
       isMetered: () => state.isMetered,
     });
     device.setMetered(state.isMetered);
+    this.readPreview = device.detachPreviews();
   }
 
   static async open(options: Omit<DeviceOptions, "storage">, state: AppState): Promise<HostApp> {
@@ -132,8 +133,7 @@ export class HostApp {
   async readPicture(handle: string): Promise<Uint8Array | undefined> {
     const { image, canShowImage, preview } = importTile(handle);
     const photo = canShowImage ? await this.photos?.readPhoto(image).catch(() => undefined) : undefined;
-    if (photo || !preview) return photo?.content;
-    return decodeBase64(preview.split(",")[1].replace(/\+/g, "-").replace(/\//g, "_"));
+    return photo?.content ?? (preview ? this.readPreview(image) : undefined);
   }
 
   openFeed(feedId: number, columnCount: number, surface?: SurfaceOptions): void {

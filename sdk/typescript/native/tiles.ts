@@ -6,10 +6,10 @@ import type { Tile } from "../src/device/feed.js";
 export function exportTile(tile: Tile & { key?: string }) {
   const { itemId, title, category, brand, image, url, attributes, label, canShowImage, isReranked } = tile;
   const { price, regularPrice, salePrice, saleEndTime, currency, priceTime, key = itemId } = tile;
+  // prettier-ignore
   return {
-    ...{ key, itemId, title, category, brand, image, url, attributes, label, canShowImage, isReranked },
-    ...{ price, regularPrice, salePrice, saleEndTime, currency, priceTime },
-    handle: JSON.stringify(tile),
+    key, itemId, title, category, brand, image, url, attributes, label, canShowImage, isReranked,
+    price, regularPrice, salePrice, saleEndTime, currency, priceTime, handle: JSON.stringify(tile),
   };
 }
 

@@ -41,7 +41,11 @@ export function evaluateCompactSyncs({ responses }: any) {
     if (!installed) return null;
     Object.assign(records, runSteps(encodeCacheChanges(records, installed)));
     const pool = runSteps(createPool(runSteps(loadCache(records)), 0));
-    const rows = listServerOrder(pool, (row) => pool.isListed[row] === 1, pool.isListed.length);
+    const rows = listServerOrder(
+      pool,
+      { acceptsRow: (row) => pool.isListed[row] === 1 },
+      pool.isListed.length,
+    );
     return Array.from(rows, (row) => describeItem(pool, row));
   });
   return { states };

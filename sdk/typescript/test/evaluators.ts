@@ -56,7 +56,7 @@ function installResponse(cache: Cache, body: string): Cache {
 function listItems(cache: Cache, unixTime: number) {
   const pool = runSteps(createPool(cache, unixTime));
   return Array.from(
-    listServerOrder(pool, (row) => pool.isListed[row] === 1, pool.isListed.length),
+    listServerOrder(pool, { acceptsRow: (row) => pool.isListed[row] === 1 }, pool.isListed.length),
     (row) => {
       const tile = { ...getDisplay(pool, row), ...getOffer(pool, row, unixTime) };
       delete tile.priceChangeTime; // Only TileList needs it.
@@ -88,11 +88,9 @@ function evaluateSession(pool: Pool, input: any) {
   const selector = new TileSelector();
   input.displayed_rows.forEach((row: number) => selector.addTile(columns.category[row]));
   session.events.forEach((event) => selector.addEvent(event));
-  const rows = retrieveRows(
-    pool,
-    history.interests,
-    (row) => pool.isListed[row] === 1 && !input.displayed_rows.includes(row),
-  );
+  const rows = retrieveRows(pool, history.interests, {
+    acceptsRow: (row) => pool.isListed[row] === 1 && !input.displayed_rows.includes(row),
+  });
   const scorer = new Scorer(weights, history, pool);
   const scores = scorer.scoreRows(rows);
   scorer.release();

@@ -3,9 +3,10 @@ import { ImagePlanner } from "../src/device/images.js";
 import { type DeviceOptions, resolveSettings } from "../src/device/options.js";
 import { PreviewCache } from "../src/device/previews.js";
 import { MemoryStorage } from "../src/device/storage.js";
-import { computeDigest, formatHex } from "../src/protocol/framing.js";
+import { computeDigest, formatHex, hashText } from "../src/protocol/framing.js";
 
-const pack = new Uint8Array(Uint32Array.of(1, 7, 4, 0xabcdef).buffer); // One image, with the key 7.
+const IMAGE_URL = "/a.jpg";
+const pack = new Uint8Array(Uint32Array.of(1, hashText(IMAGE_URL), 4, 0xabcdef).buffer); // One image.
 const name = `${formatHex(computeDigest(pack, 8))}.pack`;
 
 test("a preview pack whose digest differs from its name is refused", async () => {
@@ -13,7 +14,7 @@ test("a preview pack whose digest differs from its name is refused", async () =>
   const addPack = (content: Uint8Array) =>
     images.addPreviewFile({ url: `/${name}`, name, maxBytes: pack.length }, "metered", async () => content);
   await expect(addPack(pack.slice().fill(0, 12))).rejects.toThrow("digest");
-  expect(images.previews.getPreview(7)).toBe("");
+  expect(images.previews.getPreview(IMAGE_URL)).toBe("");
   expect(await addPack(pack)).toMatchObject({ [name]: pack });
 });
 
@@ -28,7 +29,7 @@ test.each([true, false])(
         () => false,
         () => {},
       );
-      return cache.getPreview(7);
+      return cache.getPreview(IMAGE_URL);
     };
     if (hasChecksum) {
       expect(await loadPreview()).not.toBe("");

@@ -1,3 +1,4 @@
+import CKernels
 import Foundation
 
 #if canImport(JavaScriptCore)
@@ -17,6 +18,13 @@ final class Engine {
     self.onCall = onCall
     defineFunction("getMonotonicMs") { context, _, _, _, _, _ in
       JSValueMakeNumber(context, Double(DispatchTime.now().uptimeNanoseconds) / 1e6)
+    }
+    defineFunction("callKernel") { context, _, _, count, values, exception in
+      let buffers = (1..<max(count, 1)).map { Engine.getKernelBuffer(context, values![$0]) }
+      if count == 0 || splitrank_call_kernel(Int(JSValueToNumber(context, values![0], nil)), buffers, count - 1) == 0 {
+        exception?.pointee = JSObjectMakeError(context, 0, nil, nil)
+      }
+      return JSValueMakeUndefined(context)
     }
     defineFunction("callHost") { _, function, _, count, values, exception in
       let engine = Unmanaged<Engine>.fromOpaque(JSObjectGetPrivate(function)).takeUnretainedValue()
@@ -53,6 +61,15 @@ final class Engine {
     defer { JSClassRelease(functionClass) }
     let function = JSObjectMake(context, functionClass, Unmanaged.passUnretained(self).toOpaque())
     withScriptString(name) { JSObjectSetProperty(context, JSContextGetGlobalObject(context), $0, function, 0, nil) }
+  }
+
+  /// A value that is no typed array is empty. The documentation leaves open whether the array's own pointer has its offset.
+  private static func getKernelBuffer(_ context: JSContextRef?, _ array: JSValueRef?) -> KernelBuffer {
+    guard let buffer = JSObjectGetTypedArrayBuffer(context, array, nil),
+      let bytes = JSObjectGetArrayBufferBytesPtr(context, buffer, nil)
+    else { return KernelBuffer() }
+    let offset = JSObjectGetTypedArrayByteOffset(context, array, nil)
+    return KernelBuffer(bytes: bytes + offset, size: JSObjectGetTypedArrayByteLength(context, array, nil))
   }
 
   private func catchException(_ work: (UnsafeMutablePointer<JSValueRef?>) -> JSValueRef?) throws -> JSValueRef? {

@@ -3,17 +3,12 @@
 import type { ImpressionCount } from "./behaviour.js";
 import { BOOST, BURY, type CampaignRule, MAX_RULE_COUNT, PIN } from "../protocol/messages.js";
 import { type Campaign, type Pool, isWithinPeriod } from "./candidates.js";
-import { type RowFilter, filterRows } from "../model/retrieval.js";
+import { HashSet } from "../model/hash-sets.js";
+import { filterRows } from "../model/retrieval.js";
+import type { RowFilter, WithheldRows } from "../model/row-filter.js";
 
 const BOOST_CANDIDATE_COUNT = 192;
 const DAY_SECONDS = 86400;
-
-/** The rows of the campaigns `buriedBits`, and those of `pinnedBits` that wait for their positions. */
-export interface WithheldRows {
-  buriedBits: number;
-  pinnedBits: number;
-  waitingRows: Set<number>;
-}
 
 /** One tile from `rows` for `campaign`, or else up to `tileCount` tiles from the first filter that has any. */
 export type Placement = ({ campaign: Campaign; rows: Int32Array } | { tileCount: number }) & {
@@ -21,6 +16,7 @@ export type Placement = ({ campaign: Campaign; rows: Int32Array } | { tileCount:
   pinPositions: Set<number>; // Later ones.
 };
 
+const hasRow = ({ rows }: Campaign, filter: RowFilter) => rows.some((row) => filter.acceptsRow(row));
 const getDay = (serverTime: number) => Math.floor(serverTime / DAY_SECONDS);
 
 /** Return the day's number of tiles by campaign. */
@@ -90,10 +86,10 @@ export function planPlacement(
   campaigns: Campaign[],
   position: number,
   lastPositions: Map<number, number>,
-  isAvailable: RowFilter,
+  available: RowFilter,
   createFilters: (withheld: WithheldRows) => RowFilter[],
 ): Placement {
-  const withheld = { buriedBits: 0, pinnedBits: 0, waitingRows: new Set<number>() };
+  const withheld = { buriedBits: 0, pinnedBits: 0, waitingRows: new HashSet() };
   const pinPositions = new Set<number>();
   let next: Campaign | undefined;
   let nextPosition = Infinity;
@@ -101,7 +97,7 @@ export function planPlacement(
     if (campaign.action === BURY) withheld.buriedBits |= campaign.bit;
     if (campaign.action !== PIN) continue;
     const positions = campaign.positions.filter((each) => each >= position);
-    const rows = filterRows(campaign.rows, isAvailable, positions.length);
+    const rows = filterRows(campaign.rows, available, positions.length);
     if (rows.length === 0) continue;
     if (positions.includes(position))
       return { campaign, rows: rows.subarray(0, 1), filters: [], pinPositions };
@@ -116,12 +112,16 @@ export function planPlacement(
     if (
       campaign.action === BOOST &&
       duePosition < nextPosition &&
-      campaign.rows.some(filters[filters.length - 1])
+      hasRow(campaign, filters[filters.length - 1])
     )
       [next, nextPosition] = [campaign, duePosition];
   }
   if (!next || nextPosition > position) return { tileCount: nextPosition - position, filters, pinPositions };
-  const { rows } = next;
-  const filter = filters.find((each) => rows.some(each))!;
-  return { campaign: next, rows: filterRows(rows, filter, BOOST_CANDIDATE_COUNT), filters, pinPositions };
+  const filter = filters.find((each) => hasRow(next, each))!;
+  return {
+    campaign: next,
+    rows: filterRows(next.rows, filter, BOOST_CANDIDATE_COUNT),
+    filters,
+    pinPositions,
+  };
 }

@@ -53,11 +53,12 @@ export interface Relatives {
   relatedSlots: number[];
   relatedness: Map<number, number>; // By item number.
   endSlots: number[]; // Of its keys, some repeatedly.
+  endWeights: number[]; // What each of `endSlots` adds to it.
   neighbours?: Neighbours;
 }
 
 export interface Campaign extends CampaignRule {
-  rows: number[]; // The listed rows of its items, in the shop's order, without repetitions.
+  rows: Int32Array; // The listed rows of its items, in the shop's order, without repetitions.
   bit: number; // In `campaignBits`.
 }
 
@@ -69,7 +70,7 @@ export interface Pool {
   columns: Record<JoinedName | keyof Item, IntegerArray> & Pick<ItemColumns, "vector" | "vectorScale">;
   /** 0 for a row that is empty, unavailable or just ordered, or repeats an item that precedes it in server order. */
   isListed: Uint8Array;
-  slateRows: number[]; // The listed ones, in server order.
+  slateRows: Int32Array; // The listed ones, in server order.
   slateRowsByCategory: Map<number, number[]>;
   personal: PersonalItems;
   personalStart: number; // The first row of its blocks.
@@ -87,7 +88,7 @@ export function findStart({ orders, columns }: Pool, name: KeyName, key: number)
   const slots = orders[name];
   const keys = columns[name];
   let low = 0;
-  for (let high = slots.length; low < high;) {
+  compiled: for (let high = slots.length; low < high;) {
     const middle = (low + high) >> 1;
     if (keys[slots[middle]] < key) low = middle + 1;
     else high = middle;
@@ -258,7 +259,7 @@ function* findCampaignRows(
   const rowsByNumber = yield* findRowsByNumber(lists.flat(), itemNumbers, isListed);
   return rules.map((rule, index) => ({
     ...rule,
-    rows: [...new Set(lists[index])].flatMap((number) => rowsByNumber.get(number) ?? []),
+    rows: new Int32Array([...new Set(lists[index])].flatMap((number) => rowsByNumber.get(number) ?? [])),
     bit: 1 << index,
   }));
 }
@@ -374,7 +375,7 @@ export function* createPool(
     slotCount,
     columns,
     isListed,
-    slateRows,
+    slateRows: new Int32Array(slateRows),
     slateRowsByCategory,
     personal,
     personalStart,

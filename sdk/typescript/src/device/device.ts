@@ -172,6 +172,13 @@ export class Device {
     this.client.feed.invalidateTiles();
   }
 
+  /** For the native hosts. A tile's `preview` then says only whether there is one, which the result reads. */
+  detachPreviews(): (imageUrl: string) => Uint8Array | undefined {
+    const { previews } = this.client.state.images;
+    previews.isDetached = true;
+    return (imageUrl) => previews.readImage(imageUrl);
+  }
+
   /** For development: list what favours `tile` under the current history. It reveals behaviour, so never send it. */
   explainTile(tile: Tile): string[] {
     const { pool, behaviour } = this.client.feed;

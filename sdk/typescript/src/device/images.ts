@@ -54,7 +54,7 @@ export class ImagePlanner {
   getPictureFields(url: string) {
     return {
       canShowImage: url !== "" && (this.hasAnonymousPath || this.cached.has(url)),
-      preview: this.previews.hasPacks ? this.previews.getPreview(hashText(url)) : "",
+      preview: this.previews.hasPacks ? this.previews.getPreview(url) : "",
     };
   }
 
@@ -64,17 +64,20 @@ export class ImagePlanner {
     return this.previews.hasPacks ? PREVIEW_BONUS : this.cached.size && CACHED_IMAGE_BONUS;
   }
 
-  addPictureBonus(pool: Pool, rows: Int32Array, scores: { [index: number]: number }): void {
+  addPictureBonus(pool: Pool, rows: Int32Array, scores: Float64Array): void {
     const { previews, pictureBonus: bonus } = this;
     if (bonus === 0) return;
     const revision = this.revision + previews.revision;
     if (this.pictureStates?.pool !== pool || this.pictureStates.revision !== revision)
       this.pictureStates = { pool, revision, states: new Int8Array(pool.isListed.length) };
     const { states } = this.pictureStates;
-    for (let index = rows.length - 1; index >= 0; index--) {
-      const row = rows[index];
-      if ((states[row] ||= this.hasPicture(pool, row) ? 1 : -1) > 0) scores[index] += bonus;
-    }
+    let unknownCount = 0;
+    const unknownIndexes = new Int32Array(rows.length);
+    compiled: for (let index = rows.length - 1; index >= 0; index--)
+      if (states[rows[index]] > 0) scores[index] += bonus;
+      else if (states[rows[index]] === 0) unknownIndexes[unknownCount++] = index;
+    for (const index of unknownIndexes.subarray(0, unknownCount))
+      if ((states[rows[index]] = this.hasPicture(pool, rows[index]) ? 1 : -1) > 0) scores[index] += bonus;
   }
 
   recordInstall(): void {
@@ -245,7 +248,7 @@ export class ImagePlanner {
     const retained = (this.retainedHashes = new Set());
     const rows = [];
     const lists = [slateRows, ...campaigns.map((each) => (each.action === BURY ? [] : each.rows))];
-    const firstRows = lists.flatMap((list) => list.slice(0, SLATE_PREFETCH_COUNT));
+    const firstRows = lists.flatMap((list) => [...list.slice(0, SLATE_PREFETCH_COUNT)]);
     firstRows.push(...personalRows.filter((row) => isListed[row]).slice(0, PERSONAL_PREFETCH_COUNT));
     for (let index = -firstRows.length; index < isListed.length && retained.size < maxImageCount; index++) {
       const row = index < 0 ? firstRows[firstRows.length + index] : index;

@@ -6,6 +6,7 @@ import {
   check,
   computeLongDigest,
   formatHex,
+  hashText,
   readOrSkip,
 } from "../protocol/framing.js";
 import { MAX_INDEX_BYTES, decodeIndex, getPackImage, readPackKeys } from "../protocol/previews.js";
@@ -41,6 +42,7 @@ function encodeChecksum(content: Uint8Array): Uint8Array {
 
 /** Its storage is not the device's, so that previews neither displace other records nor delay the first tile. */
 export class PreviewCache {
+  isDetached = false; // See `Device.detachPreviews`.
   revision = 0; // It changes whenever the result of `findPack` may have.
   // By the low bits of an image key, and then by the others. One map would block the thread whenever it grows.
   private readonly shards = Array.from({ length: 1 << SHARD_BIT_COUNT }, () => new Map<number, Pack>());
@@ -82,11 +84,19 @@ export class PreviewCache {
     return this.getShard(imageKey).get(imageKey >>> SHARD_BIT_COUNT);
   }
 
-  getPreview(imageKey: number): string {
-    const pack = imageKey && this.findPack(imageKey);
-    if (!pack) return "";
-    const image = getPackImage(pack.content, pack.keys.indexOf(imageKey)).subarray(0, 2 ** 14);
-    return `data:image/webp;base64,${btoa(Reflect.apply(String.fromCharCode, undefined, image))}`;
+  readImage(imageUrl: string): Uint8Array | undefined {
+    const imageKey = hashText(imageUrl);
+    const pack = imageKey ? this.findPack(imageKey) : undefined;
+    return pack && getPackImage(pack.content, pack.keys.indexOf(imageKey)).subarray(0, 2 ** 14);
+  }
+
+  /** Return the `preview` of a tile. */
+  getPreview(imageUrl: string): string {
+    if (this.isDetached) return imageUrl && this.findPack(hashText(imageUrl)) ? "held" : "";
+    const image = this.readImage(imageUrl);
+    return image
+      ? `data:image/webp;base64,${btoa(Reflect.apply(String.fromCharCode, undefined, image))}`
+      : "";
   }
 
   getNextFile(indexUrl: string): PreviewFile | undefined {

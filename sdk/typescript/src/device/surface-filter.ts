@@ -23,7 +23,6 @@ import {
   formatCategoryTerm,
   listTerms,
 } from "./terms.js";
-import type { RowFilter } from "../model/retrieval.js";
 import type { DisplayFields } from "../protocol/displays.js";
 import { BLOCK_SIZE } from "../protocol/messages.js";
 import { computePriceBucket, foldCase, normalizeCategory, normalizeText } from "../protocol/items.js";
@@ -102,7 +101,7 @@ export class ItemFilter {
    * Return a filter of rows, a copy of `pool` whose popularity order may omit other rows, and the server time at which
    * both expire. A code's collision can make it differ from `matchTile`.
    */
-  matchRows(pool: Pool, serverTime: number): [RowFilter, Pool, number] {
+  matchRows(pool: Pool, serverTime: number): [isMatch: (row: number) => boolean, Pool, endTime: number] {
     const { slotCount, columns, orders } = pool;
     const { popularity } = columns;
     const prices = this.hasPriceRange ? computeCurrentPrices(pool, serverTime) : undefined;

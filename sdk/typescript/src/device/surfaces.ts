@@ -6,16 +6,17 @@ import type { ParsedItem } from "./given-items.js";
 import { checkCount } from "./options.js";
 import type { ItemFilter } from "./surface-filter.js";
 import { type History, addEvents, createEvent, isView } from "../model/history.js";
+import { createHashSlots } from "../model/hash-sets.js";
 import { TileSelector } from "../model/ranking.js";
 import {
   CANDIDATE_COUNT,
-  type RowFilter,
   computeRelatives,
   filterRows,
   listServerOrder,
   retrieveRows,
   retrieveSimilarRows,
 } from "../model/retrieval.js";
+import type { RowFilter } from "../model/row-filter.js";
 import { hashText } from "../protocol/framing.js";
 import { NO_ITEM_NUMBER, getItem } from "../protocol/items.js";
 import { BURY } from "../protocol/messages.js";
@@ -32,7 +33,7 @@ interface Query {
   selector?: TileSelector;
   shownHashes: Set<number>;
   acceptsBuried?: boolean; // After all other rows.
-  listRows(isAvailable: RowFilter, isReranked: boolean): Int32Array;
+  listRows(available: RowFilter, isReranked: boolean): Int32Array;
   getBonus?(row: number): number;
   matchTile?(content: TileContent): boolean;
 }
@@ -50,11 +51,13 @@ function selectTiles(feed: Feed, query: Query, count: number): Tile[] {
   let rejectionCount = 0;
   try {
     for (const bits of buriedBits && query.acceptsBuried ? [buriedBits, 0] : [buriedBits]) {
-      const withheld = { buriedBits: bits, pinnedBits: 0, waitingRows: new Set<number>() };
-      const isAllowed = feed.createFilter(withheld, undefined, true);
-      const isAvailable = (row: number) => isAllowed(row) && !shownHashes.has(itemIdHash[row]);
+      const withheld = { buriedBits: bits, pinnedBits: 0, waitingRows: createHashSlots([]) };
+      const allowed = feed.createFilter(withheld, undefined, true);
+      const available = {
+        acceptsRow: (row: number) => allowed.acceptsRow(row) && !shownHashes.has(itemIdHash[row]),
+      };
       while (contents.length < count && rejectionCount < MAX_REJECTION_COUNT) {
-        const rows = query.listRows(isAvailable, scorer !== undefined);
+        const rows = query.listRows(available, scorer !== undefined);
         if (rows.length === 0) break;
         const maxCount = Math.min(count - contents.length, MAX_TILES_PER_RANKING);
         const selectedRows = scorer
@@ -81,7 +84,7 @@ export class Surface {
   private selector = new TileSelector();
   private matchedPool?: Pool;
   private matchTime = 0;
-  private matches!: [RowFilter, Pool, endTime: number];
+  private matches!: ReturnType<ItemFilter["matchRows"]>;
 
   /** Use `Device.openSurface`. */
   constructor(
@@ -108,11 +111,11 @@ export class Surface {
       selector: this.selector,
       shownHashes: this.shownHashes,
       acceptsBuried: true,
-      listRows(isAvailable, isReranked) {
-        const accepts = (row: number) => isMatch(row) && isAvailable(row);
+      listRows(available, isReranked) {
+        const matching = { acceptsRow: (row: number) => isMatch(row) && available.acceptsRow(row) };
         return isReranked
-          ? retrieveRows(pool, feed.behaviour.history.interests, accepts)
-          : listServerOrder(pool, accepts, CANDIDATE_COUNT);
+          ? retrieveRows(pool, feed.behaviour.history.interests, matching)
+          : listServerOrder(pool, matching, CANDIDATE_COUNT);
       },
       matchTile: (content) => filter.matchTile(content),
     };
@@ -139,7 +142,7 @@ export function selectSimilarTiles(feed: Feed, given: ParsedItem, count: number)
     fixedFields: ["category", "department"],
     history,
     shownHashes: new Set([hashText(itemId)]),
-    listRows: (isAvailable) => retrieveSimilarRows(feed.pool, view.item, isAvailable),
+    listRows: (available) => retrieveSimilarRows(feed.pool, view.item, available),
   };
   return selectTiles(feed, query, count);
 }
@@ -175,7 +178,7 @@ export function selectComplementaryTiles(feed: Feed, cart: ParsedItem[], count: 
   const query: Query = {
     name: "complementary",
     shownHashes,
-    listRows: (isAvailable) => filterRows(slots, isAvailable, CANDIDATE_COUNT),
+    listRows: (available) => filterRows(slots, available, CANDIDATE_COUNT),
     getBonus: (row) => RELATEDNESS_WEIGHT * Math.log(sums.get(row)!),
   };
   return selectTiles(feed, query, count);

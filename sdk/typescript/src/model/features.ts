@@ -43,7 +43,7 @@ export interface Candidates {
 
 // A sum for each attribute value, and all zero between calls. Index 0 means unknown and is never written.
 const attributeSums = new Float64Array(1 << 16);
-const SQUARED_NORMS = Array.from(
+const SQUARED_NORMS = Float64Array.from(
   { length: 256 },
   (_, byte) => ((byte & 15) - LEVEL_OFFSET) ** 2 + ((byte >> 4) - LEVEL_OFFSET) ** 2,
 );
@@ -63,45 +63,44 @@ export function computeVectorScale(vector: Uint8Array, row: number): number {
   return Math.fround(1 / Math.sqrt(squaredNorm));
 }
 
-/**
- * Return a function for the dot product of `query` with the levels of a row; 0 if it has no vector. Each factor is
- * divided by the position of its level in a 32-bit word, so that a mask reads a level without a shift.
- */
-// prettier-ignore
-export function createDotProduct(query: Float64Array): (words: Int32Array, row: number) => number {
-  const f = new Float64Array(VECTOR_DIMENSION);
-  let sum = 0;
-  for (let axis = 0; axis < VECTOR_DIMENSION; axis++) {
-    sum += query[axis];
-    f[axis] = (axis & 7) === 7 ? query[axis] : query[axis] / (1 << (4 * (axis & 7)));
+/** The dot products of one query with the levels of rows. */
+export class DotProduct {
+  // Each is divided by the position of its level in a 32-bit word, so that a mask reads a level without a shift.
+  private readonly factors = new Float64Array(VECTOR_DIMENSION);
+  private offset = 0;
+
+  constructor(query: Float64Array) {
+    compiled: for (let axis = 0; axis < VECTOR_DIMENSION; axis++) {
+      this.offset += LEVEL_OFFSET * query[axis];
+      this.factors[axis] = (axis & 7) === 7 ? query[axis] : query[axis] / (1 << (4 * (axis & 7)));
+    }
   }
-  const offset = LEVEL_OFFSET * sum;
-  const a0 = f[0], a1 = f[1], a2 = f[2], a3 = f[3], a4 = f[4], a5 = f[5], a6 = f[6], a7 = f[7];
-  const b0 = f[8], b1 = f[9], b2 = f[10], b3 = f[11], b4 = f[12], b5 = f[13], b6 = f[14], b7 = f[15];
-  const c0 = f[16], c1 = f[17], c2 = f[18], c3 = f[19], c4 = f[20], c5 = f[21], c6 = f[22], c7 = f[23];
-  return (words, row) => {
-    const a = words[3 * row], b = words[3 * row + 1], c = words[3 * row + 2];
+
+  /** Return 0 if the row has no vector. */
+  // prettier-ignore
+  multiplyRow(words: Int32Array, row: number): number {
+    const a = words[3 * row], b = words[3 * row + 1], c = words[3 * row + 2], f = this.factors;
     return a === 0 && b === 0 && c === 0 ? 0 :
-      (a & 0xf) * a0 + (a & 0xf0) * a1 + (a & 0xf00) * a2 + (a & 0xf000) * a3 +
-      (a & 0xf0000) * a4 + (a & 0xf00000) * a5 + (a & 0xf000000) * a6 + (a >>> 28) * a7 +
-      (b & 0xf) * b0 + (b & 0xf0) * b1 + (b & 0xf00) * b2 + (b & 0xf000) * b3 +
-      (b & 0xf0000) * b4 + (b & 0xf00000) * b5 + (b & 0xf000000) * b6 + (b >>> 28) * b7 +
-      (c & 0xf) * c0 + (c & 0xf0) * c1 + (c & 0xf00) * c2 + (c & 0xf000) * c3 +
-      (c & 0xf0000) * c4 + (c & 0xf00000) * c5 + (c & 0xf000000) * c6 + (c >>> 28) * c7 -
-      offset;
-  };
+      (a & 0xf) * f[0] + (a & 0xf0) * f[1] + (a & 0xf00) * f[2] + (a & 0xf000) * f[3] +
+      (a & 0xf0000) * f[4] + (a & 0xf00000) * f[5] + (a & 0xf000000) * f[6] + (a >>> 28) * f[7] +
+      (b & 0xf) * f[8] + (b & 0xf0) * f[9] + (b & 0xf00) * f[10] + (b & 0xf000) * f[11] +
+      (b & 0xf0000) * f[12] + (b & 0xf00000) * f[13] + (b & 0xf000000) * f[14] + (b >>> 28) * f[15] +
+      (c & 0xf) * f[16] + (c & 0xf0) * f[17] + (c & 0xf00) * f[18] + (c & 0xf000) * f[19] +
+      (c & 0xf0000) * f[20] + (c & 0xf00000) * f[21] + (c & 0xf000000) * f[22] + (c >>> 28) * f[23] -
+      this.offset;
+  }
 }
 
-/** Add the product of each candidate's unit vector with the query of `dotProduct`. */
-export function addSimilarities(
+/** Add the product of each candidate's unit vector with `query`. */
+function addSimilarities(
   values: Float64Array,
   { columns: { vector, vectorScale }, rows }: Candidates,
-  dotProduct: ReturnType<typeof createDotProduct>,
+  query: Float64Array,
 ): void {
-  const words = new Int32Array(vector.buffer);
-  for (let index = rows.length - 1; index >= 0; index--) {
+  const [words, product] = [new Int32Array(vector.buffer), new DotProduct(query)];
+  compiled: for (let index = rows.length - 1; index >= 0; index--) {
     const row = rows[index];
-    values[index] += dotProduct(words, row) * (vectorScale[row] ||= computeVectorScale(vector, row));
+    values[index] += product.multiplyRow(words, row) * (vectorScale[row] ||= computeVectorScale(vector, row));
   }
 }
 
@@ -137,8 +136,7 @@ function addKernel(
   radius = name === "priceBucket" ? PRICE_RADIUS : 1,
 ): void {
   const { rows } = candidates;
-  if (name === "vector")
-    return addSimilarities(values, candidates, createDotProduct(sumVectors(events, factors)));
+  if (name === "vector") return addSimilarities(values, candidates, sumVectors(events, factors));
   const sums = attributeSums;
   const column = candidates.columns[name];
   for (let index = factors.length - 1; index >= 0; index--) {
@@ -218,7 +216,7 @@ function setItemFeatures(features: Float64Array[], { columns, rows }: Candidates
 function setLatestFeatures(features: Float64Array[], candidates: Candidates, latest: BehaviourEvent): void {
   const { item, strength, unitVector } = latest;
   const similarities = features[8];
-  if (unitVector) addSimilarities(similarities, candidates, createDotProduct(unitVector));
+  if (unitVector) addSimilarities(similarities, candidates, unitVector);
   candidates.rows.forEach((row, index) => {
     const square = similarities[index] > 0 ? similarities[index] * similarities[index] : 0;
     const offset = candidates.columns.identifierCode[row] - item.identifierCode;

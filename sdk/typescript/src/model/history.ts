@@ -64,6 +64,14 @@ export const addEvents = ({ interests, skips }: History, events: BehaviourEvent[
 
 export const listEvents = ({ interests, skips }: History) => interests.concat(skips);
 
+/** Return how many events both end `previous` and start `events`. */
+export function countKeptEvents(previous: BehaviourEvent[], events: BehaviourEvent[]): number {
+  const keptCount = events.lastIndexOf(previous[previous.length - 1]) + 1;
+  for (let index = 0, offset = previous.length - keptCount; index < keptCount; index++)
+    if (events[index] !== previous[offset + index]) return 0;
+  return keptCount;
+}
+
 export const dropVector = ({ item, kind, strength, position }: BehaviourEvent) =>
   createEvent({ ...item, vector: NO_VECTOR }, kind, strength, position);
 

@@ -1,6 +1,7 @@
 /** Selecting a varied set of next tiles from scored candidates. splitrank/model/ranking.py specifies it. */
 
 import { type BehaviourEvent, MIN_ANCHOR_STRENGTH } from "./history.js";
+import type { Scorer } from "./scoring.js";
 
 export const CACHED_IMAGE_BONUS = 0.25;
 export const PREVIEW_BONUS = 3;
@@ -56,51 +57,45 @@ export class TileSelector {
   }
 
   /**
-   * Return the indexes of up to `count` candidates in display order. It overwrites their `scores`. Those may be upper
-   * bounds, if `computeExcess` returns the difference to the true score. It is called only for a bound that could win.
+   * Return the indexes of up to `count` candidates in display order. It overwrites their `scores`. The first ones may be
+   * the upper bounds of `scorer` for `boundRows`. Only a bound that could win is replaced by its score.
    */
   selectTiles(
     scores: Float64Array,
     categories: ArrayLike<number>,
     count: number,
-    computeExcess = (_index: number) => 0,
+    scorer?: Scorer,
+    boundRows: ArrayLike<number> = [],
   ): number[] {
-    const isExact = new Uint8Array(scores.length);
-    const getExactScore = (index: number) =>
-      isExact[index] ? scores[index] : ((isExact[index] = 1), (scores[index] -= computeExcess(index)));
+    const isBound = new Uint8Array(scores.length).fill(1, 0, boundRows.length);
+    /** Return the best index after the diversity penalty, or -1. A `requiredCategory` of 0 allows any. */
+    const findBest = (requiredCategory: number) => {
+      const previous = this.categories;
+      let bestIndex = -1;
+      compiled: {
+        for (let age = 0; age < previous.length; age++) if (previous[age]) repeatCounts[previous[age]]++;
+        for (let index = 0, end = scores.length, bestScore = -Infinity; index < end; index++) {
+          if (scores[index] <= bestScore || (requiredCategory && categories[index] !== requiredCategory))
+            continue;
+          const repeatCount = repeatCounts[categories[index]];
+          const penalty = DIVERSITY_PENALTY * repeatCount * repeatCount;
+          if (scores[index] - penalty <= bestScore) continue;
+          if (isBound[index]) scores[index] -= scorer!.computeBoundExcess(boundRows[index]);
+          isBound[index] = 0;
+          if (scores[index] - penalty <= bestScore) continue;
+          bestIndex = index;
+          bestScore = scores[index] - penalty;
+        }
+        for (let age = 0; age < previous.length; age++) repeatCounts[previous[age]] = 0;
+      }
+      return bestIndex;
+    };
     return Array.from({ length: Math.min(count, scores.length) }, () => {
-      const reservedIndex = this.isReservedTileDue
-        ? this.findBest(scores, categories, this.reservedCategory, getExactScore)
-        : -1;
-      const index = reservedIndex >= 0 ? reservedIndex : this.findBest(scores, categories, 0, getExactScore);
+      const reservedIndex = this.isReservedTileDue ? findBest(this.reservedCategory) : -1;
+      const index = reservedIndex >= 0 ? reservedIndex : findBest(0);
       scores[index] = -Infinity;
       this.addTile(categories[index]);
       return index;
     });
-  }
-
-  /** Return the best index after the diversity penalty, or -1. A `requiredCategory` of 0 allows any. */
-  private findBest(
-    scores: Float64Array,
-    categories: ArrayLike<number>,
-    requiredCategory: number,
-    getExactScore: (index: number) => number,
-  ): number {
-    for (const category of this.categories) if (category) repeatCounts[category]++;
-    let bestIndex = -1;
-    let bestScore = -Infinity;
-    for (let index = 0, end = scores.length; index < end; index++) {
-      if (scores[index] <= bestScore || (requiredCategory && categories[index] !== requiredCategory))
-        continue;
-      const repeatCount = repeatCounts[categories[index]];
-      const penalty = DIVERSITY_PENALTY * repeatCount * repeatCount;
-      if (scores[index] - penalty <= bestScore) continue;
-      const score = getExactScore(index) - penalty;
-      if (score <= bestScore) continue;
-      bestIndex = index;
-      bestScore = score;
-    }
-    for (const category of this.categories) repeatCounts[category] = 0;
-    return bestIndex;
   }
 }

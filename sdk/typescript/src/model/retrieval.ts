@@ -5,6 +5,7 @@ import { type BehaviourEvent, MIN_ANCHOR_STRENGTH, findAnchors } from "./history
 import type { Item } from "../protocol/items.js";
 import { createRange } from "./library-index.js";
 import { type Pool, type Relatives, findSlots, findStart } from "../device/candidates.js";
+import type { RowFilter } from "./row-filter.js";
 import { MAX_SLOT_COUNT } from "../protocol/tables.js";
 
 export const MAX_CLOSENESS = 16;
@@ -22,7 +23,6 @@ const BRAND_AFFINITY = 48;
 const CLOSENESS_AFFINITY = 8;
 const AFFINITY_LIMIT = 256 + CATEGORY_AFFINITY + BRAND_AFFINITY + 2 * CLOSENESS_AFFINITY * MAX_CLOSENESS;
 const MAX_NEIGHBOUR_COUNT = CATEGORY_SCAN_COUNT + BRAND_SCAN_COUNT + 2 * IDENTIFIER_SCAN_RADIUS;
-const MAX_INSERTION_SORT_LENGTH = 32;
 const CACHED_ITEM_COUNT = 32;
 const INTEREST_CATEGORY_COUNT = 6;
 const ROWS_PER_CATEGORY = 4;
@@ -52,6 +52,7 @@ export function computeRelatives(pool: Pool, { identifierCode, itemNumber }: Ite
   const { itemNumber: numbers, itemIdHash } = pool.columns;
   const relatedSlots: number[] = [];
   const endSlots: number[] = [];
+  const endWeights: number[] = [];
   const relatedness = new Map<number, number>();
   const addRow = (slot: number, factor: number, isOwn: boolean) => {
     const values = readValues(blocks, COLUMNS.relatedSlots, slot);
@@ -61,6 +62,7 @@ export function computeRelatives(pool: Pool, { identifierCode, itemNumber }: Ite
       const weight = (factor * 9) / (6 + index);
       relatedness.set(numbers[end], (relatedness.get(numbers[end]) ?? 0) + weight);
       endSlots.push(end);
+      endWeights.push(weight);
       if (!isOwn) continue;
       relatedSlots.push(end);
       addRow(end, weight / 10, false);
@@ -68,7 +70,20 @@ export function computeRelatives(pool: Pool, { identifierCode, itemNumber }: Ite
   };
   const slot = findSlots(pool, "identifierCode", identifierCode).find((each) => numbers[each] === itemNumber);
   if (slot !== undefined) addRow(slot, 1, true);
-  return { relatedSlots, relatedness, endSlots };
+  return { relatedSlots, relatedness, endSlots, endWeights };
+}
+
+/** Shell sort, because a kernel cannot call the built-in one. */
+function sortRange(values: Uint16Array, start: number, end: number): void {
+  for (let gap = ((end - start) >> 2) | 1; gap > 0; gap = gap > 1 ? (gap / 3) | 1 : 0) {
+    for (let next = start + gap; next < end; next++) {
+      const value = values[next];
+      let index = next;
+      for (; index - gap >= start && values[index - gap] > value; index -= gap)
+        values[index] = values[index - gap];
+      values[index] = value;
+    }
+  }
 }
 
 /**
@@ -107,7 +122,8 @@ export class Neighbours {
   /** Move the entries whose price differs in `prices`. That is several times as fast as a new scan. */
   updatePrices(prices: ArrayLike<number>): void {
     const { heads, nextEntries, entrySlots, affinities, priceAffinities, prices: previous } = this;
-    for (let entry = prices === previous ? 0 : this.entryCount; entry > 0; entry--) {
+    if (prices === previous) return;
+    compiled: for (let entry = this.entryCount; entry > 0; entry--) {
       const slot = entrySlots[entry];
       if (prices[slot] === previous[slot]) continue;
       if (heads[affinities[entry]] === entry) heads[affinities[entry]] = nextEntries[entry];
@@ -130,13 +146,7 @@ export class Neighbours {
       const start = length;
       for (let entry = heads[--affinity]; entry !== 0; entry = nextEntries[entry])
         slots[length++] = entrySlots[entry];
-      if (length - start > MAX_INSERTION_SORT_LENGTH) slots.subarray(start, length).sort();
-      for (let end = start + 1; end < length; end++) {
-        const slot = slots[end];
-        let index = end;
-        for (; index > start && slots[index - 1] > slot; index--) slots[index] = slots[index - 1];
-        slots[index] = slot;
-      }
+      sortRange(slots, start, length);
     }
     this.length = length;
     this.affinity = affinity;
@@ -154,7 +164,7 @@ export class Neighbours {
     const { identifierCode } = item;
     const category = item.category || -1;
     const brand = item.brand || -1;
-    for (let entry = this.entryCount; entry > 0; entry--) {
+    compiled: for (let entry = this.entryCount; entry > 0; entry--) {
       const slot = entrySlots[entry];
       const offset = codes[slot] - identifierCode;
       const distance = offset < 0 ? -offset : offset;
@@ -179,8 +189,6 @@ export function findRelatives(pool: Pool, item: Item): Relatives {
   return relatives.get(item)!;
 }
 
-export type RowFilter = (row: number) => boolean;
-
 /** Distinct available rows. Only one list may exist until its `release`. */
 class RowList {
   readonly rows: Int32Array;
@@ -188,19 +196,19 @@ class RowList {
 
   constructor(
     capacity: number,
-    private readonly isAvailable: RowFilter,
+    private readonly available: RowFilter,
   ) {
     this.rows = new Int32Array(capacity);
   }
 
   /** Append the first `count` of `source` that are available and not yet taken. */
   takeRows(source: ArrayLike<number>, count: number, start = 0, sourceLength = source.length): void {
-    const { rows, isAvailable } = this;
+    const { rows, available } = this;
     const isTaken = takenRows;
     let { length } = this;
-    for (let index = start, end = length + count; index < sourceLength && length < end; index++) {
+    compiled: for (let index = start, end = length + count; index < sourceLength && length < end; index++) {
       const row = source[index];
-      if (isTaken[row] || !isAvailable(row)) continue;
+      if (isTaken[row] || !available.acceptsRow(row)) continue;
       isTaken[row] = 1;
       rows[length++] = row;
     }
@@ -210,12 +218,12 @@ class RowList {
   /** Append the related slots of `item`, and `count` of its neighbours. */
   takeRelatives(pool: Pool, item: Item, count: number): void {
     const relatives = findRelatives(pool, item);
-    this.takeRows(relatives.relatedSlots, Infinity);
+    if (relatives.relatedSlots.length > 0) this.takeRows(relatives.relatedSlots, Infinity);
     const neighbours = (relatives.neighbours ??= new Neighbours(pool, item));
     neighbours.updatePrices(pool.columns.priceBucket);
-    for (let start = 0, end = this.length + count; this.length < end; start = neighbours.length) {
+    compiled: for (let start = 0, end = this.length + count; this.length < end; start = neighbours.length) {
       neighbours.sortBuckets(start + count);
-      if (neighbours.length === start) return;
+      if (neighbours.length === start) break;
       this.takeRows(neighbours.slots, end - this.length, start, neighbours.length);
     }
   }
@@ -225,7 +233,7 @@ class RowList {
    * ROWS_PER_CATEGORY of their category, and then with the others.
    */
   takeDiverseRows(sources: ArrayLike<number>[], categories: ArrayLike<number>): void {
-    const { rows, isAvailable } = this;
+    const { rows, available } = this;
     const isTaken = takenRows;
     const counts = categoryCounts;
     const excess = new Int32Array(DISCOVERY_SCAN_COUNT);
@@ -233,13 +241,13 @@ class RowList {
     let excessCount = 0;
     let remainingCount = DISCOVERY_SCAN_COUNT;
     for (const source of sources) {
-      for (
+      compiled: for (
         let index = 0, end = source.length;
         index < end && remainingCount > 0 && length < CANDIDATE_COUNT;
         index++
       ) {
         const row = source[index];
-        if (isTaken[row] || !isAvailable(row)) continue;
+        if (isTaken[row] || !available.acceptsRow(row)) continue;
         const category = categories[row];
         isTaken[row] = 1;
         remainingCount--;
@@ -253,13 +261,15 @@ class RowList {
     }
     this.length = Math.min(length + excessCount, CANDIDATE_COUNT);
     rows.set(excess.subarray(0, this.length - length), length);
-    while (length > 0) counts[categories[rows[--length]]] = 0;
-    while (excessCount > 0) isTaken[excess[--excessCount]] = 0;
+    compiled: {
+      while (length > 0) counts[categories[rows[--length]]] = 0;
+      while (excessCount > 0) isTaken[excess[--excessCount]] = 0;
+    }
   }
 
   release(): Int32Array {
     const { rows } = this;
-    for (let index = this.length - 1; index >= 0; index--) takenRows[rows[index]] = 0;
+    compiled: for (let index = this.length - 1; index >= 0; index--) takenRows[rows[index]] = 0;
     return rows.subarray(0, this.length);
   }
 }
@@ -268,10 +278,10 @@ class RowList {
 export function retrieveRows(
   pool: Pool,
   interests: BehaviourEvent[],
-  isAvailable: RowFilter,
+  available: RowFilter,
   personalRows = pool.personalRows,
 ): Int32Array {
-  const list = new RowList(CANDIDATE_COUNT + PERSONAL_COUNT + PERSONAL_CATEGORY_COUNT, isAvailable);
+  const list = new RowList(CANDIDATE_COUNT + PERSONAL_COUNT + PERSONAL_CATEGORY_COUNT, available);
   const anchors = findAnchors(interests);
   anchors.forEach(({ item }, index) => {
     list.takeRelatives(pool, item, NEIGHBOUR_COUNTS[index]);
@@ -297,7 +307,7 @@ export function retrieveRows(
   return list.release();
 }
 
-export function retrieveSimilarRows(pool: Pool, item: Item, isAvailable: RowFilter): Int32Array {
+export function retrieveSimilarRows(pool: Pool, item: Item, available: RowFilter): Int32Array {
   const { category, brand, identifierCode } = pool.columns;
   const { endSlots } = findRelatives(pool, item);
   const isClose = (row: number) =>
@@ -306,15 +316,17 @@ export function retrieveSimilarRows(pool: Pool, item: Item, isAvailable: RowFilt
       : Math.abs(identifierCode[row] - item.identifierCode) < CLOSE_DISTANCE;
   const isSimilar = (row: number) =>
     item.category ? category[row] === item.category : isClose(row) || endSlots.includes(row);
-  const list = new RowList(CANDIDATE_COUNT, (row) => isSimilar(row) && isAvailable(row));
+  const list = new RowList(CANDIDATE_COUNT, {
+    acceptsRow: (row) => isSimilar(row) && available.acceptsRow(row),
+  });
   list.takeRelatives(pool, item, SIMILAR_NEIGHBOUR_COUNT);
   list.takeRows(new Uint16Array(endSlots).sort(), Infinity);
   return list.release();
 }
 
 /** Return the first `count` available rows in server order. */
-export function listServerOrder(pool: Pool, isAvailable: RowFilter, count: number): Int32Array {
-  const list = new RowList(count, isAvailable);
+export function listServerOrder(pool: Pool, available: RowFilter, count: number): Int32Array {
+  const list = new RowList(count, available);
   list.takeRows(pool.slateRows, count);
   if (list.length < count)
     list.takeRows((allSlots ??= createRange(MAX_SLOT_COUNT)), count - list.length, 0, pool.slotCount);
@@ -323,10 +335,10 @@ export function listServerOrder(pool: Pool, isAvailable: RowFilter, count: numbe
 }
 
 /** Return the first `count` available ones of `rows`. */
-export function filterRows(rows: number[], isAvailable: RowFilter, count: number): Int32Array {
-  const available = new Int32Array(count);
+export function filterRows(rows: ArrayLike<number>, available: RowFilter, count: number): Int32Array {
+  const accepted = new Int32Array(count);
   let length = 0;
-  for (let index = 0, end = rows.length; index < end && length < count; index++)
-    if (isAvailable(rows[index])) available[length++] = rows[index];
-  return available.subarray(0, length);
+  compiled: for (let index = 0, end = rows.length; index < end && length < count; index++)
+    if (available.acceptsRow(rows[index])) accepted[length++] = rows[index];
+  return accepted.subarray(0, length);
 }

@@ -3,7 +3,7 @@
  * one loop reads each candidate once. See journal/event-latency.md.
  */
 
-import { type BehaviourEvent, type History, MAX_ANCHOR_COUNT, isView, listEvents } from "./history.js";
+import { type BehaviourEvent, type History, MAX_ANCHOR_COUNT } from "./history.js";
 import {
   type Item,
   type ItemColumns,
@@ -14,6 +14,7 @@ import {
 import {
   CATEGORY_BIAS_SCALE,
   CATEGORY_SCALES,
+  DotProduct,
   FIRST_INTEREST_FEATURE,
   FIRST_SKIP_FEATURE,
   INTEREST_RATES,
@@ -26,13 +27,14 @@ import {
   SKIP_RATES,
   computeDotProduct,
   computeVectorScale,
-  createDotProduct,
   findViews,
   listRelatingAnchors,
   listRepeatedSkips,
 } from "./features.js";
 import type { Pool } from "../device/candidates.js";
 import { CLOSENESS, CLOSE_DISTANCE, MAX_CLOSENESS, findRelatives } from "./retrieval.js";
+import { EventColumns } from "./event-columns.js";
+import { ItemTerms } from "./item-terms.js";
 import { createRange } from "./library-index.js";
 import { VectorAverages } from "./vector-averages.js";
 import { CATEGORY_BIAS_COUNT, FEATURE_COUNT } from "./weights.js";
@@ -45,16 +47,12 @@ const PRICE_KERNEL = new Float32Array(511).map((_, index) =>
   Math.max(1 - Math.abs(index - 255) / PRICE_RADIUS, 0),
 );
 const BOUND_MARGIN = 1e-4; // It exceeds the rounding errors of the packed dot product and of `vectorScale`.
-const ITEM_MASK = 4095;
-const REVISIT_BIT = 1 << 15;
 
 // Working memory, which is all zero except between a scorer's construction and its `release`. Allocating it for each
 // event would cause frequent garbage collections.
 const categoryScores = new Float32Array(1 << 16);
 const brandScores = new Float32Array(1 << 16);
 const departmentScores = new Float64Array(256);
-// By the low bits of an item number: a bit for each anchor that may be related to the item, and REVISIT_BIT.
-const itemBits = new Uint16Array(ITEM_MASK + 1);
 // By a view's age and then by price bucket: the weight of the closeness to that view. Each scorer overwrites it.
 const closenessWeights = new Float32Array(256 * MAX_ANCHOR_COUNT);
 
@@ -76,7 +74,7 @@ class KernelSum {
   /** The value 0 is unknown, and matches nothing. */
   buildTable(): void {
     const { differences } = this;
-    for (let index = 0, end = POPULARITY_RADIUS + 256, slope = 0, sum = 0; index < end; index++) {
+    compiled: for (let index = 0, end = POPULARITY_RADIUS + 256, slope = 0, sum = 0; index < end; index++) {
       slope += differences[index];
       differences[index] = sum;
       sum += slope;
@@ -88,18 +86,23 @@ class KernelSum {
 const prices = new KernelSum();
 const popularities = new KernelSum();
 
-let interestAverages = new VectorAverages(INTEREST_RATES);
-let skipAverages = new VectorAverages(SKIP_RATES);
+const createSequence = (rates: number[]) => ({
+  averages: new VectorAverages(rates),
+  columns: new EventColumns(),
+});
+let interestSequence = createSequence(INTEREST_RATES);
+let skipSequence = createSequence(SKIP_RATES);
+let itemTerms = new ItemTerms();
 
 type Views = { item: Item; share: number }[];
 
 let viewScoresByColumns = new WeakMap<
   ItemColumns,
-  { weights: number[]; views: Views; scores: Float64Array }
+  { weights: Float64Array; views: Views; scores: Float64Array }
 >();
 
 /** Return a cache, by row, of the terms that only a tap, a view or an install changes. An unknown entry is 0. */
-function getViewScores(columns: ItemColumns, weights: number[], views: Views): Float64Array {
+function getViewScores(columns: ItemColumns, weights: Float64Array, views: Views): Float64Array {
   const cached = viewScoresByColumns.get(columns);
   const isCurrent =
     cached?.weights === weights &&
@@ -113,16 +116,19 @@ function getViewScores(columns: ItemColumns, weights: number[], views: Views): F
 
 /** Drop what earlier scorers have cached of the history. */
 export function clearScorerCaches(): void {
-  [interestAverages, skipAverages] = [new VectorAverages(INTEREST_RATES), new VectorAverages(SKIP_RATES)];
+  [interestSequence, skipSequence] = [createSequence(INTEREST_RATES), createSequence(SKIP_RATES)];
   viewScoresByColumns = new WeakMap();
+  itemTerms = new ItemTerms();
 }
+
+const typedWeights = new WeakMap<number[], Float64Array>(); // A kernel would copy a plain array at each call.
 
 /** Scores any number of lists of rows for one history. Only one scorer may exist until its `release`. */
 export class Scorer {
-  private readonly events: BehaviourEvent[];
+  private readonly weights: Float64Array;
   private readonly views: Views;
-  private readonly anchors: { relatedness: Map<number, number>; weight: number }[];
-  private readonly dotProduct: ReturnType<typeof createDotProduct>;
+  private readonly viewFields: Float64Array; // By age: the share, category, brand and price bucket.
+  private readonly dotProduct: DotProduct;
   private readonly latestScale: number; // From the packed dot product to one with the latest unit vector.
   readonly relatedWeight: number;
   private columns!: ItemColumns; // Of the rows to score.
@@ -131,32 +137,46 @@ export class Scorer {
   private readonly latestCode: number;
   private readonly maxDeferredScore: number; // No row's deferred terms exceed it.
 
-  constructor(
-    private readonly weights: number[],
-    private readonly history: History,
-    pool: Pool,
-  ) {
+  constructor(plainWeights: number[], history: History, pool: Pool) {
+    if (!typedWeights.has(plainWeights)) typedWeights.set(plainWeights, new Float64Array(plainWeights));
+    const weights = (this.weights = typedWeights.get(plainWeights)!);
     const { interests } = history;
     const views = findViews(interests);
     const anchors = listRelatingAnchors(interests, views);
-    this.events = listEvents(history);
     this.views = anchors.slice(0, views.length);
-    this.anchors = anchors.map(({ item, share }, anchorIndex) => {
-      const { relatedness, endSlots } = findRelatives(pool, item);
-      for (let index = endSlots.length - 1, { itemNumber } = pool.columns; index >= 0; index--)
-        itemBits[itemNumber[endSlots[index]] & ITEM_MASK] |= 1 << anchorIndex;
-      return { relatedness, weight: weights[42] * share };
-    });
-    this.views.forEach(({ item: { popularity, priceBucket }, share }, age) => {
-      popularities.addKernel(popularity, POPULARITY_RADIUS, weights[40] * share);
-      prices.addKernel(priceBucket, PRICE_RANGE_RADIUS, weights[41] * share);
+    this.viewFields = new Float64Array(4 * views.length);
+    this.views.forEach(({ item: { category, brand, popularity, priceBucket }, share }, age) => {
+      this.viewFields.set([share, category, brand, priceBucket], 4 * age);
       closenessWeights.fill((share * weights[35]) / MAX_CLOSENESS, 256 * age, 256 * (age + 1));
-      const end = priceBucket && Math.min(priceBucket + PRICE_RADIUS, 256);
-      for (let price = Math.max(priceBucket - PRICE_RADIUS, 1); price < end; price++)
-        closenessWeights[256 * age + price] +=
-          (share * weights[36] * PRICE_KERNEL[255 + price - priceBucket]) / MAX_CLOSENESS;
+      compiled: {
+        popularities.addKernel(popularity, POPULARITY_RADIUS, weights[40] * share);
+        prices.addKernel(priceBucket, PRICE_RANGE_RADIUS, weights[41] * share);
+        const end = priceBucket && Math.min(priceBucket + PRICE_RADIUS, 256);
+        for (let price = Math.max(priceBucket - PRICE_RADIUS, 1); price < end; price++)
+          closenessWeights[256 * age + price] +=
+            (share * weights[36] * PRICE_KERNEL[255 + price - priceBucket]) / MAX_CLOSENESS;
+      }
     });
-    const query = this.sumAttention();
+    const query = new Float64Array(VECTOR_DIMENSION);
+    this.addAttention(interests, interestSequence, FIRST_INTEREST_FEATURE, query);
+    this.addAttention(history.skips, skipSequence, FIRST_SKIP_FEATURE, query);
+    categoryScores[0] = departmentScores[0] = brandScores[0] = 0;
+    itemTerms.setRevisits(
+      interestSequence.columns.itemNumber,
+      interestSequence.columns.revisit,
+      interests.length,
+    );
+    for (const { item, share } of anchors) {
+      const { endSlots, endWeights } = findRelatives(pool, item);
+      if (endSlots.length > 0)
+        itemTerms.addTerms(
+          pool.columns.itemNumber,
+          endSlots,
+          endWeights,
+          endSlots.length,
+          weights[42] * share,
+        );
+    }
     listRepeatedSkips(history.skips).forEach((category) => (categoryScores[category] += weights[34]));
     prices.buildTable();
     popularities.buildTable();
@@ -168,77 +188,61 @@ export class Scorer {
     this.latestCode = latest?.item.identifierCode ?? 0;
     this.maxDeferredScore = this.computeDeferredBound(query);
     let squaredNorm = 0;
-    for (let axis = latest?.unitVector ? VECTOR_DIMENSION - 1 : -1; axis >= 0; axis--) {
+    compiled: for (let axis = latest?.unitVector ? VECTOR_DIMENSION - 1 : -1; axis >= 0; axis--) {
       const value = 4 * PACKING_FACTOR * getLevel(latest.item.vector, axis); // Levels are multiples of 0.5.
       query[axis] += value;
       squaredNorm += value * value;
     }
     this.latestScale = squaredNorm && 1 / Math.sqrt(squaredNorm);
-    this.dotProduct = createDotProduct(query);
+    this.dotProduct = new DotProduct(query);
   }
 
   release(): void {
-    const { events } = this;
-    for (let index = events.length - 1; index >= 0; index--) {
-      const { item } = events[index];
-      categoryScores[item.category] = brandScores[item.brand] = 0;
-    }
-    for (const values of [departmentScores, itemBits, prices.differences, popularities.differences])
-      values.fill(0);
+    for (const { columns } of [interestSequence, skipSequence])
+      compiled: for (let index = columns.events.length - 1; index >= 0; index--)
+        categoryScores[columns.category[index]] = brandScores[columns.brand[index]] = 0;
+    for (const values of [departmentScores, prices.differences, popularities.differences]) values.fill(0);
   }
 
-  /** Add each event's weighted attention to the tables of its attributes, and return the sum for the vectors. */
-  private sumAttention(): Float64Array {
-    const { weights } = this;
-    const { interests, skips } = this.history;
-    const query = new Float64Array(VECTOR_DIMENSION);
-    const addEvents = (events: BehaviourEvent[], averages: VectorAverages, firstFeature: number) => {
-      const { rates } = averages;
-      const getWeight = (kernel: number, rateIndex: number): number => {
-        const weight =
-          rateIndex < rates.length ? weights[firstFeature + kernel * rates.length + rateIndex] : 0;
-        return kernel === 0 && events === interests
-          ? CATEGORY_SCALES[rateIndex] * weight - getWeight(1, rateIndex)
-          : weight;
-      };
-      const getWeights = (kernel: number) => ({
-        x: getWeight(kernel, 0),
-        y: getWeight(kernel, 1),
-        z: getWeight(kernel, 2),
-      });
-      const category = getWeights(0),
-        department = getWeights(1),
-        brand = getWeights(2),
-        vector = getWeights(3),
-        price = getWeights(4);
-      averages.addWeightedSum(query, events, [vector.x, vector.y, vector.z]);
-      const rateX = rates[0],
-        rateY = rates[1],
-        rateZ = rates[2] ?? 0;
-      // The variables u, v and w are what the newer events leave of each moving average.
-      for (let index = events.length - 1, u = 1, v = 1, w = 1; index >= 0; index--) {
-        const event = events[index];
-        const { item } = event;
-        const strength = event.strength || 1;
-        const decay = strength > MIN_DECAY_STRENGTH ? strength : MIN_DECAY_STRENGTH;
-        const x = u * rateX * strength,
-          y = v * rateY * strength,
-          z = w * rateZ * strength;
-        u *= 1 - rateX * decay;
-        v *= 1 - rateY * decay;
-        w *= 1 - rateZ * decay;
-        categoryScores[item.category] += category.x * x + category.y * y + category.z * z;
-        departmentScores[item.department] += department.x * x + department.y * y + department.z * z;
-        brandScores[item.brand] += brand.x * x + brand.y * y + brand.z * z;
-        if (events !== interests) continue;
-        prices.addKernel(item.priceBucket, PRICE_RADIUS, price.x * x + price.y * y + price.z * z);
-        itemBits[item.itemNumber & ITEM_MASK] |= REVISIT_BIT;
-      }
-    };
-    addEvents(interests, interestAverages, FIRST_INTEREST_FEATURE);
-    addEvents(skips, skipAverages, FIRST_SKIP_FEATURE);
-    categoryScores[0] = departmentScores[0] = brandScores[0] = 0;
-    return query;
+  /** Add each event's weighted attention to the tables of its attributes, and that of its vector to `query`. */
+  private addAttention(
+    events: BehaviourEvent[],
+    { averages, columns }: typeof skipSequence,
+    firstFeature: number,
+    query: Float64Array,
+  ): void {
+    const { rates } = averages;
+    const areInterests = firstFeature === FIRST_INTEREST_FEATURE;
+    const factors = new Float64Array(15); // By kernel, and then by rate. The kernels are those of features.ts.
+    compiled: for (let rate = 0; rate < rates.length; rate++) {
+      for (let kernel = 0; kernel < 5; kernel++)
+        factors[3 * kernel + rate] = this.weights[firstFeature + kernel * rates.length + rate];
+      if (areInterests) factors[rate] = CATEGORY_SCALES[rate] * factors[rate] - factors[3 + rate];
+    }
+    averages.addWeightedSum(query, events, [factors[9], factors[10], factors[11]]);
+    columns.setEvents(events);
+    const { category, department, brand, priceBucket } = columns;
+    const [rateX, rateY, rateZ = 0] = rates;
+    // The variables u, v and w are what the newer events leave of each moving average.
+    compiled: for (let index = events.length - 1, u = 1, v = 1, w = 1; index >= 0; index--) {
+      const strength = columns.strength[index];
+      const decay = strength > MIN_DECAY_STRENGTH ? strength : MIN_DECAY_STRENGTH;
+      const x = u * rateX * strength,
+        y = v * rateY * strength,
+        z = w * rateZ * strength;
+      u *= 1 - rateX * decay;
+      v *= 1 - rateY * decay;
+      w *= 1 - rateZ * decay;
+      categoryScores[category[index]] += factors[0] * x + factors[1] * y + factors[2] * z;
+      departmentScores[department[index]] += factors[3] * x + factors[4] * y + factors[5] * z;
+      brandScores[brand[index]] += factors[6] * x + factors[7] * y + factors[8] * z;
+      if (areInterests)
+        prices.addKernel(
+          priceBucket[index],
+          PRICE_RADIUS,
+          factors[12] * x + factors[13] * y + factors[14] * z,
+        );
+    }
   }
 
   private setColumns(columns: ItemColumns): void {
@@ -256,7 +260,7 @@ export class Scorer {
 
   scoreRows(rows: Int32Array): Float64Array {
     const bounds = this.boundScores(rows, new Uint16Array(rows.length));
-    for (let index = rows.length - 1; index >= 0; index--)
+    compiled: for (let index = rows.length - 1; index >= 0; index--)
       bounds[index] -= this.computeBoundExcess(rows[index]);
     return bounds;
   }
@@ -274,13 +278,13 @@ export class Scorer {
     const codeA = a.identifierCode, codeB = b.identifierCode, codeC = c.identifierCode, codeD = d.identifierCode;
     const bucketA = a.category, bucketB = b.category, bucketC = c.category, bucketD = d.category;
     const byCategory = categoryScores, byBrand = brandScores, byPrice = prices.table, byPopularity = popularities.table;
-    const bits = itemBits, mask = ITEM_MASK, closeness = CLOSENESS, factors = closenessWeights, limit = CLOSE_DISTANCE;
+    const revisitWeight = weights[3], closeness = CLOSENESS, factors = closenessWeights, limit = CLOSE_DISTANCE;
     const biasScale = CATEGORY_BIAS_SCALE, firstBias = FEATURE_COUNT, biasMask = CATEGORY_BIAS_COUNT - 1;
     const serverWeight = weights[1] / SERVER_SCORE_UNIT;
     const popularityWeight = weights[0] / POPULARITY_UNIT - serverWeight;
     const cachedScores = getViewScores(this.columns, weights, this.views);
     const bounds = new Float64Array(rows.length);
-    for (let index = rows.length - 1; index >= 0; index--) {
+    compiled: for (let index = rows.length - 1; index >= 0; index--) {
       const row = rows[index], price = priceBucket[row], bucket = (categories[index] = category[row]);
       let score = cachedScores[row];
       if (score === 0) {
@@ -296,7 +300,7 @@ export class Scorer {
         if ((gap = code < codeD ? codeD - code : code - codeD) < limit) score += closeness[gap] * factors[768 + price];
         cachedScores[row] = score;
       }
-      if (bits[itemNumber[row] & mask]) score += this.computeItemScore(itemNumber[row]);
+      score += itemTerms.computeScore(itemNumber[row], revisitWeight);
       bounds[index] = score + maxDeferredScore + byCategory[bucket] + byBrand[brand[row]] + byPrice[price];
     }
     return bounds;
@@ -314,7 +318,7 @@ export class Scorer {
       if (premium > 0) score += ((weights[9] + weights[10]) / 8) * (premium < 16 ? premium : 16);
       else score += ((weights[9] - weights[10]) / 8) * (premium > -16 ? premium : -16);
     }
-    const products = this.dotProduct(this.words, row);
+    const products = this.dotProduct.multiplyRow(this.words, row);
     if (products !== 0) {
       const scale = (columns.vectorScale[row] ||= computeVectorScale(columns.vector, row));
       const latestProduct = products + ROUNDING_OFFSET - ROUNDING_OFFSET;
@@ -335,50 +339,37 @@ export class Scorer {
 
   /** Return the sum of the maxima of the terms in `computeBoundExcess`. A product with a unit vector is at most the norm. */
   private computeDeferredBound(query: Float64Array): number {
-    const { weights, events, strength } = this;
+    const { weights, strength } = this;
     const getPositive = (index: number) => Math.max(weights[index], 0);
-    let maxDepartmentScore = 0;
-    for (let index = events.length - 1; index >= 0; index--) {
-      const score = departmentScores[events[index].item.department];
-      if (score > maxDepartmentScore) maxDepartmentScore = score;
-    }
+    let [maxDepartmentScore, squaredNorm] = [0, 0];
+    for (const { columns } of [interestSequence, skipSequence])
+      compiled: for (let index = columns.events.length - 1; index >= 0; index--) {
+        const score = departmentScores[columns.department[index]];
+        if (score > maxDepartmentScore) maxDepartmentScore = score;
+      }
+    compiled: squaredNorm = computeDotProduct(query, query);
     return (
       BOUND_MARGIN +
       maxDepartmentScore +
-      Math.sqrt(computeDotProduct(query, query)) +
+      Math.sqrt(squaredNorm) +
       2 * Math.max(Math.abs(weights[9]) + weights[10], 0) +
       strength *
         (getPositive(8) + 2 * getPositive(7) + Math.max(getPositive(4) + getPositive(5), getPositive(6)))
     );
   }
 
-  /** Return the terms for revisits and related items. */
-  private computeItemScore(itemNumber: number): number {
-    const { anchors } = this;
-    const { interests } = this.history;
-    const bits = itemBits[itemNumber & ITEM_MASK];
-    let revisit = 0;
-    for (let index = bits & REVISIT_BIT ? interests.length - 1 : -1; index >= 0 && revisit >= 0; index--)
-      if (interests[index].item.itemNumber === itemNumber) revisit = isView(interests[index]) ? -2 : 2;
-    let score = this.weights[3] * revisit;
-    for (let index = 0; (bits & ~REVISIT_BIT) >> index; index++)
-      if (bits & (1 << index))
-        score += anchors[index].weight * (anchors[index].relatedness.get(itemNumber) ?? 0);
-    return score;
-  }
-
   /** Return the terms of the views that have the row's `category`. */
   private computeCategoryScore(row: number, category: number, price: number): number {
-    const { weights, views } = this;
+    const { weights, viewFields } = this;
     const { brand, popularity } = this.columns;
     const excess = popularity[row] - UNRANKED_POPULARITY;
     let score = 0;
-    for (let age = views.length - 1; age >= 0; age--) {
-      const { item, share } = views[age];
-      if (item.category !== category) continue;
-      if (item.brand === brand[row]) score += share * weights[37];
-      if (price && item.priceBucket)
-        score += share * weights[38] * PRICE_KERNEL[255 + price - item.priceBucket];
+    for (let offset = viewFields.length - 4; offset >= 0; offset -= 4) {
+      if (viewFields[offset + 1] !== category) continue;
+      const share = viewFields[offset],
+        viewPrice = viewFields[offset + 3];
+      if (viewFields[offset + 2] === brand[row]) score += share * weights[37];
+      if (price && viewPrice) score += share * weights[38] * PRICE_KERNEL[255 + price - viewPrice];
       if (excess > 0) score += (share * weights[39] * excess) / POPULARITY_UNIT;
     }
     return score;

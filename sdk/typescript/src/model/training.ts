@@ -91,7 +91,12 @@ export function* generateLists(
         .filter(isView)
         .map(({ item }) => item.itemNumber),
     );
-    const retrieved = retrieveRows(pool, earlierHistory.interests, (row) => isListed[row] === 1, []);
+    const retrieved = retrieveRows(
+      pool,
+      earlierHistory.interests,
+      { acceptsRow: (row) => isListed[row] === 1 },
+      [],
+    );
     const rows = retrieved.filter((row) => !earlierNumbers.has(columns.itemNumber[row]));
     const labels = Array.from(rows, (row) => Number(columns.itemNumber[row] === target.item.itemNumber));
     if (labels.includes(1)) yield yield* createList({ columns, rows }, earlierHistory, pool, labels);

@@ -1,7 +1,7 @@
 /** The moving averages of a sequence's unit vectors. A new event updates them without a pass over the other vectors. */
 
 import { MIN_DECAY_STRENGTH, computeAttention, sumVectors } from "./features.js";
-import type { BehaviourEvent } from "./history.js";
+import { type BehaviourEvent, countKeptEvents } from "./history.js";
 import { VECTOR_DIMENSION } from "../protocol/items.js";
 
 const ZERO_VECTOR = new Float64Array(VECTOR_DIMENSION);
@@ -24,19 +24,17 @@ export class VectorAverages {
   addWeightedSum(sum: Float64Array, events: BehaviourEvent[], weights: number[]): void {
     if (events !== this.events) this.setEvents(events);
     this.averages.forEach((average, index) => {
-      for (let axis = 0, weight = weights[index]; axis < VECTOR_DIMENSION; axis++)
-        sum[axis] += weight * average[axis];
+      const weight = weights[index];
+      compiled: for (let axis = 0; axis < VECTOR_DIMENSION; axis++) sum[axis] += weight * average[axis];
     });
   }
 
   private setEvents(events: BehaviourEvent[]): void {
     const previous = this.events;
-    const addedCount = events.length - 1 - events.lastIndexOf(previous[previous.length - 1]);
-    const droppedCount = previous.length + addedCount - events.length;
-    let keptCount = 0;
-    while (keptCount < events.length && events[keptCount] === previous[droppedCount + keptCount]) keptCount++;
+    const keptCount = countKeptEvents(previous, events);
+    const [addedCount, droppedCount] = [events.length - keptCount, previous.length - keptCount];
     this.events = events;
-    if (droppedCount < 0 || keptCount === 0 || keptCount + addedCount !== events.length) {
+    if (keptCount === 0) {
       this.averages = this.rates.map((rate) => sumVectors(events, computeAttention(events, rate)));
       this.decays = this.rates.map((rate) => events.reduce((total, each) => total * getDecay(each, rate), 1));
       return;
@@ -54,7 +52,7 @@ export class VectorAverages {
       const addedShare = newest ? rate * getStrength(newest) : 0;
       const decay = newest ? getDecay(newest, rate) : 1;
       const average = this.averages[index];
-      for (let axis = 0; axis < VECTOR_DIMENSION; axis++)
+      compiled: for (let axis = 0; axis < VECTOR_DIMENSION; axis++)
         average[axis] = decay * (average[axis] - droppedShare * dropped[axis]) + addedShare * added[axis];
       this.decays[index] = remainingShare * decay;
     });

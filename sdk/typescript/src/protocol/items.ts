@@ -65,12 +65,14 @@ export const getLevel = (vector: number[], axis: number) =>
 export function unpackVector({ vector }: Item): Float64Array | undefined {
   if (!vector.some(Boolean)) return undefined;
   const levels = new Float64Array(VECTOR_DIMENSION);
-  let squaredNorm = 0;
-  for (let axis = 0; axis < VECTOR_DIMENSION; axis++) {
-    const level = (levels[axis] = getLevel(vector, axis));
-    squaredNorm += level * level;
+  compiled: {
+    let squaredNorm = 0;
+    for (let axis = 0; axis < VECTOR_DIMENSION; axis++) {
+      const level = (levels[axis] = getLevel(vector, axis));
+      squaredNorm += level * level;
+    }
+    for (let axis = 0, norm = Math.sqrt(squaredNorm); axis < VECTOR_DIMENSION; axis++) levels[axis] /= norm;
   }
-  for (let axis = 0, norm = Math.sqrt(squaredNorm); axis < VECTOR_DIMENSION; axis++) levels[axis] /= norm;
   return levels;
 }
 

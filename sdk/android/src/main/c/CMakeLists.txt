@@ -16,7 +16,9 @@ target_include_directories(quickjs SYSTEM PUBLIC ${QUICKJS_DIRECTORY})
 target_link_libraries(quickjs PUBLIC m)
 
 if(ANDROID OR JAVA_HOME)
-  add_library(splitrank SHARED engine.c)
+  get_filename_component(root ../../../../.. ABSOLUTE)
+  add_library(splitrank SHARED engine.c ${root}/build/android/resources.c)
+  target_include_directories(splitrank PRIVATE ${root}/sdk/typescript/native/kernels)
   target_compile_options(splitrank PRIVATE -Wall -Werror)
   target_link_libraries(splitrank PRIVATE quickjs)
   # Android 15 needs pages of 16 KiB.

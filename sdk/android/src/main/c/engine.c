@@ -3,6 +3,7 @@
 #include <stdlib.h>
 #include <time.h>
 
+#include "kernels.h"
 #include "quickjs.h"
 
 #define METHOD(name) JNIEXPORT JNICALL Java_splitrank_Engine_##name
@@ -114,6 +115,22 @@ static JSValue get_monotonic_ms(JSContext *context, JSValueConst receiver, int c
   return JS_NewFloat64(context, 1e3 * time.tv_sec + time.tv_nsec / 1e6);
 }
 
+static JSValue call_kernel(JSContext *context, JSValueConst receiver, int count, JSValueConst *values) {
+  KernelBuffer buffers[MAX_KERNEL_BUFFER_COUNT];
+  uint32_t kernel_index;
+  if (count < 1 || count > MAX_KERNEL_BUFFER_COUNT || JS_ToUint32(context, &kernel_index, values[0]))
+    return JS_ThrowTypeError(context, "callKernel needs an index and typed arrays");
+  for (int index = 1; index < count; index++) {
+    size_t offset, buffer_size;
+    JSValue buffer = JS_GetTypedArrayBuffer(context, values[index], &offset, &buffers[index - 1].size, NULL);
+    if (JS_IsException(buffer)) return buffer;
+    buffers[index - 1].bytes = JS_GetArrayBuffer(context, &buffer_size, buffer) + offset;
+    JS_FreeValue(context, buffer);  // The typed array keeps it.
+  }
+  if (splitrank_call_kernel(kernel_index, buffers, count - 1)) return JS_UNDEFINED;
+  return JS_ThrowTypeError(context, "the script does not match the kernel %u", kernel_index);
+}
+
 // Run the pending promise jobs. If `result` is an exception, throw it in Kotlin.
 static void finish_call(Engine *engine, JSValue result) {
   JNIEnv *env = engine->env;
@@ -135,6 +152,7 @@ jlong METHOD(createEngine)(JNIEnv *env, jobject owner, jbyteArray bytecode) {
   JS_SetContextOpaque(context, engine);
   JSValue global = JS_GetGlobalObject(context);
   JS_SetPropertyStr(context, global, "callHost", JS_NewCFunction(context, call_host, "callHost", 0));
+  JS_SetPropertyStr(context, global, "callKernel", JS_NewCFunction(context, call_kernel, "", 0));
   JS_SetPropertyStr(context, global, "getMonotonicMs", JS_NewCFunction(context, get_monotonic_ms, "", 0));
   jbyte *content = (*env)->GetByteArrayElements(env, bytecode, NULL);
   JSValue script = JS_ReadObject(context, (uint8_t *)content, (*env)->GetArrayLength(env, bytecode),
