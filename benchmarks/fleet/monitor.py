@@ -52,7 +52,6 @@ def _read_process_seconds(process: psutil.Process) -> Iterator[tuple[str, object
     times = process.cpu_times()
     yield "user", process, times.user
     yield "system", process, times.system
-    yield "disk", process, times.iowait  # 0 without the sysctl kernel.task_delayacct.
     for path in Path(f"/proc/{process.pid}/task").iterdir():
         # A worker's other threads have a low priority, so their wait for a core delays no request.
         state = "runnable" if path.name == str(process.pid) else "threads_runnable"
