@@ -2,9 +2,10 @@
 
 import asyncio
 import math
-from collections import deque
-from collections.abc import Callable, Sequence
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -69,18 +70,41 @@ _PROVISIONAL_REFUSALS = frozenset(
 )
 
 
-DeliverResult = Callable[[bytes | RefusalError], None]  # Takes an upload's receipt or refusal.
+class QueuedUpload(msgspec.Struct, gc=False):
+    """Like a future, but one call of `receive_results` finishes all uploads of a batch that share it.
 
+    Its owner sets `receive_results` and `context` before it yields to the event loop.
+    """
 
-class _QueuedUpload(msgspec.Struct, gc=False):
     row: bytes  # ROW_STRUCT.
     payload: bytes
-    deliver_result: DeliverResult
     queued_at: float
+    receive_results: "Callable[[list[QueuedUpload]], object]" = len
+    context: Any = None
+    result: bytes | RefusalError = b""  # Its receipt or its refusal.
 
 
-def _refuse_upload(upload: _QueuedUpload, code: RefusalCode, message: str, retry_after_ms: int) -> None:
-    upload.deliver_result(RefusalError(code, message, retry_after_ms))
+def _deliver_results(uploads: Iterable[QueuedUpload]) -> None:
+    groups = defaultdict(list)
+    for upload in uploads:
+        groups[upload.receive_results].append(upload)
+    for receive_results, group in groups.items():
+        receive_results(group)
+
+
+def _refuse_uploads(
+    uploads: Sequence[QueuedUpload], code: RefusalCode, message: str, retry_after_ms: int
+) -> None:
+    for upload in uploads:
+        upload.result = RefusalError(code, message, retry_after_ms)
+    _deliver_results(uploads)
+
+
+def _resolve_futures(uploads: list[QueuedUpload]) -> None:
+    for upload in uploads:
+        if not (receipt := upload.context).cancelled():
+            result = upload.result
+            receipt.set_result(result) if isinstance(result, bytes) else receipt.set_exception(result)
 
 
 class _ShardSender:
@@ -100,22 +124,22 @@ class _ShardSender:
         self._receipt_key = receipt_key
         quota_retry_seconds = min(config.aggregation.min_publish_interval_seconds, 3600) / config.time_scale
         self._quota_retry_ms = int(quota_retry_seconds * 1000)
-        self._queue: deque[_QueuedUpload] = deque()
+        self._queue: deque[QueuedUpload] = deque()
         self._queued_bytes = 0
-        self._batch: list[_QueuedUpload] = []
+        self._batch: list[QueuedUpload] = []
         self._task: asyncio.Task[None] | None = None
         self._last_failure_time = -math.inf
         self._failure_seconds = 0.0  # Of the current run of failures.
 
-    def queue_upload(self, row: bytes, payload: bytes, deliver_result: DeliverResult) -> None:
+    def queue_upload(self, upload: QueuedUpload) -> None:
         if self._queued_bytes >= _MAX_QUEUED_BYTES:
             raise RefusalError(RefusalCode.OVERLOADED, "the upload queue is full", _BUSY_RETRY_AFTER_MS)
         if self._failure_seconds and self._batch and self._is_in_outage():
             raise RefusalError(
                 RefusalCode.UNAVAILABLE, "the upload log is unavailable", self._get_retry_after_ms()
             )
-        self._queue.append(_QueuedUpload(row, payload, deliver_result, get_monotonic_time()))
-        self._queued_bytes += ROW_OVERHEAD_BYTES + len(payload)
+        self._queue.append(upload)
+        self._queued_bytes += ROW_OVERHEAD_BYTES + len(upload.payload)
         if self._task is None or self._task.done():
             self._task = asyncio.create_task(self._send_queue())
 
@@ -161,46 +185,45 @@ class _ShardSender:
 
     def _expire_uploads(self, retry_after_ms: int) -> None:
         oldest_time = get_monotonic_time() - _UPLOAD_TIMEOUT_SECONDS
-        for upload in self._batch:
-            if upload.queued_at < oldest_time:
-                _refuse_upload(
-                    upload, RefusalCode.UNAVAILABLE, "the upload log is unavailable", retry_after_ms
-                )
+        sent, unsent = [upload for upload in self._batch if upload.queued_at < oldest_time], []
         self._batch = [upload for upload in self._batch if upload.queued_at >= oldest_time]
         while self._queue and self._queue[0].queued_at < oldest_time:
-            upload = self._queue.popleft()
+            unsent.append(upload := self._queue.popleft())
             self._queued_bytes -= ROW_OVERHEAD_BYTES + len(upload.payload)
-            _refuse_upload(upload, RefusalCode.OVERLOADED, "the upload log is unavailable", retry_after_ms)
+        _refuse_uploads(sent, RefusalCode.UNAVAILABLE, "the upload log is unavailable", retry_after_ms)
+        _refuse_uploads(unsent, RefusalCode.OVERLOADED, "the upload log is unavailable", retry_after_ms)
 
     def _resolve_batch(self, reply: AppendReply, resent_count: int) -> None:
         batch, self._batch = self._batch, []
         shard = self._route.shard
         epoch = QualifiedEpoch(reply.epoch, b"") if isinstance(reply.epoch, int) else reply.epoch
+        positions: dict[tuple[int, int], LogPosition] = {}  # Few are distinct.
         for index, (upload, verdict, sequence) in enumerate(
             zip(batch, reply.verdicts, reply.sequences, strict=True)
         ):
             device_id, upload_id, base_version, _ = ROW_STRUCT.unpack(upload.row)
             if verdict in _ACKNOWLEDGMENTS:
-                position = LogPosition(epoch.find_number(sequence), shard, sequence, base_version)
+                if not (position := positions.get(key := (sequence, base_version))):
+                    position = positions[key] = LogPosition(epoch.find_number(sequence), shard, *key)
                 is_tagged = 0 < epoch.first_tagged_version <= base_version
                 tag = compute_upload_tag(device_id, upload_id) if is_tagged else b""
-                receipt = sign_receipt(self._receipt_key, device_id, position, epoch.history_id, tag)
-                upload.deliver_result(receipt)
+                upload.result = sign_receipt(self._receipt_key, device_id, position, epoch.history_id, tag)
                 continue
             code, message = _REFUSALS[UploadStatus(verdict)]
             is_provisional = verdict in _PROVISIONAL_REFUSALS
             if is_provisional and index < resent_count:
                 code = RefusalCode.UNAVAILABLE
             is_quota = verdict in (UploadStatus.RATE_LIMITED, UploadStatus.STORE_FULL)
-            _refuse_upload(upload, code, message.format(base_version), self._quota_retry_ms * is_quota)
+            upload.result = RefusalError(code, message.format(base_version), self._quota_retry_ms * is_quota)
+        _deliver_results(batch)
 
     async def close(self) -> None:
         if self._task is not None:
             self._task.cancel()
             await asyncio.wait([self._task])
         await self._route.close()
-        for upload in (*self._batch, *self._queue):
-            _refuse_upload(upload, RefusalCode.UNAVAILABLE, "this gateway is stopping", _RETRY_AFTER_MS)
+        uploads = [*self._batch, *self._queue]
+        _refuse_uploads(uploads, RefusalCode.UNAVAILABLE, "this gateway is stopping", _RETRY_AFTER_MS)
 
 
 class UploadClient:
@@ -224,24 +247,19 @@ class UploadClient:
     def submit_upload(self, device_id: bytes, request: UploadRequest) -> asyncio.Future[bytes]:
         """Return the future receipt. A refusal is a RefusalError, raised here or by the future."""
         receipt: asyncio.Future[bytes] = asyncio.Future()
-
-        def deliver_result(result: bytes | RefusalError) -> None:
-            if not receipt.cancelled():
-                receipt.set_result(result) if isinstance(result, bytes) else receipt.set_exception(result)
-
         row = ROW_STRUCT.pack(device_id, request.upload_id, request.base_version, request.kind)
-        self.queue_upload(row, request.payload, deliver_result)
+        self.queue_upload(QueuedUpload(row, request.payload, get_monotonic_time(), _resolve_futures, receipt))
         return receipt
 
-    def queue_upload(self, row: bytes, payload: bytes, deliver_result: DeliverResult) -> None:
-        """Either raise a RefusalError, or call `deliver_result` once, later. `row` is a ROW_STRUCT."""
-        if len(payload) > MAX_REQUEST_BYTES:
+    def queue_upload(self, upload: QueuedUpload) -> None:
+        """Either raise a RefusalError, or deliver its `result` once, later."""
+        if len(upload.payload) > MAX_REQUEST_BYTES:
             raise RefusalError(
                 RefusalCode.TOO_LARGE,
-                f"payload must have at most {MAX_REQUEST_BYTES} bytes, got {len(payload)}",
+                f"payload must have at most {MAX_REQUEST_BYTES} bytes, got {len(upload.payload)}",
             )
         # The row starts with the `device_id`.
-        self._senders[compute_shard(row, len(self._senders))].queue_upload(row, payload, deliver_result)
+        self._senders[compute_shard(upload.row, len(self._senders))].queue_upload(upload)
 
     async def close(self) -> None:
         for sender in self._senders:
