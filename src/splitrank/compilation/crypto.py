@@ -146,16 +146,27 @@ def decrypt_message(cipher: Span, message: Span, nonce_offset: int, data_size: i
 
 
 @kernel
-def encrypt_message(cipher: Span, message: Span, nonce_offset: int, data_size: int) -> None:
-    """Encrypt in place what is between the nonce and the room for the tag. See `decrypt_message`."""
+def encrypt_joined_message(
+    cipher: Span, message: Span, nonce_offset: int, data_size: int, suffix: Span, offset: int, size: int
+) -> None:
+    """Like `encrypt_message`, but the last `size` bytes of the plaintext are at `offset` in `suffix`."""
     context, start = view_array(cipher, CONTEXT)[0], nonce_offset + NONCE_SIZE
     length, unused = message.length - start - TAG_SIZE, get_address(context.scratch, 0, 8)
-    text = get_address(message, start, length)
+    text, source = get_address(message, start, length - size), get_address(suffix, offset, size)
     result = _start_message(context, message, nonce_offset, data_size, _ENCRYPT)
-    result &= _update_cipher(context.address, text, unused, text, length)
+    if length > size:
+        result &= _update_cipher(context.address, text, unused, text, length - size)
+    if size:
+        result &= _update_cipher(context.address, text + length - size, unused, source, size)
     result &= _finish_cipher(context.address, text, unused)
     if result & _control_cipher(context.address, _GET_TAG, TAG_SIZE, text + length) != 1:
         raise RuntimeError("AES-GCM failed")
+
+
+@kernel
+def encrypt_message(cipher: Span, message: Span, nonce_offset: int, data_size: int) -> None:
+    """Encrypt in place what is between the nonce and the room for the tag. See `decrypt_message`."""
+    encrypt_joined_message(cipher, message, nonce_offset, data_size, message, 0, 0)
 
 
 @kernel

@@ -1,7 +1,7 @@
 """The kernels that encrypt responses into the outbox, and repeat their missing parts."""
 
 from splitrank.compilation import kernel
-from splitrank.compilation.crypto import NONCE_SIZE, TAG_SIZE, encrypt_message, set_cipher_key
+from splitrank.compilation.crypto import NONCE_SIZE, TAG_SIZE, encrypt_joined_message, set_cipher_key
 from splitrank.compilation.memory import Fields, Span, copy_bytes, set_span, view_array
 from splitrank.gateway.datagram.layout import REPAIR, Endpoint, Result
 from splitrank.gateway.datagram.outbox import (
@@ -39,6 +39,7 @@ from splitrank.protocol.datagrams import (
 MAX_REPAIR_COUNT = 4
 REPAIR_SECONDS = 2.0
 _AVERAGING_RESPONSE_COUNT = 64
+_NONCE_OFFSET = PART_HEADER_SIZE - NONCE_SIZE
 
 
 @kernel
@@ -96,9 +97,10 @@ def _write_response(
             PART_HEADER_SIZE if index else _write_tickets(endpoint, exchange, status, ticket_count, key_id)
         )
         length = endpoint.part.length - TAG_SIZE - offset
-        copy_bytes(endpoint.part, offset, message, message_offset, length)
+        encrypt_joined_message(
+            endpoint.cipher, endpoint.part, _NONCE_OFFSET, PART_HEADER_SIZE, message, message_offset, length
+        )
         message_offset += length
-        encrypt_message(endpoint.cipher, endpoint.part, PART_HEADER_SIZE - NONCE_SIZE, PART_HEADER_SIZE)
     if part_count > 1:
         _record_repair(endpoint, exchange, response_id, outbox.position, size)
     finish_transmission(outbox, exchange.route, size)
