@@ -213,7 +213,7 @@ def write_item(writer: Fields, catalog: Fields, item_number: int) -> None:
 
 
 @kernel
-def prefetch_item_lookups(queue: Fields, catalog: Fields, item_number: int, has_buckets: bool) -> None:
+def prefetch_item_lookups(queue: Fields, catalog: Fields, item_number: int) -> None:
     """It and the next two kernels prefetch, in turn, what `get_availability` and `write_item` read."""
     for chain in (
         catalog.availabilities,
@@ -224,7 +224,7 @@ def prefetch_item_lookups(queue: Fields, catalog: Fields, item_number: int, has_
         catalog.prices,
         catalog.schedules,
     ):
-        prefetch_lookup(queue, chain, item_number, has_buckets)
+        prefetch_lookup(queue, chain, item_number)
 
 
 @kernel

@@ -1,6 +1,6 @@
 """Kernels that load the rows of a sync's orders and related items into the processor's caches.
 
-An answer reads them in a chain of about ten dependent cache misses. So each stage prefetches what the next
+An answer reads them in a chain of eight dependent cache misses. So each stage prefetches what the next
 one reads, and other syncs are answered in between. No response depends on it.
 """
 
@@ -32,14 +32,12 @@ from splitrank.protocol.tables import MAX_RELATED_COUNT
 # The stages, by what they prefetch. The first three are the depths of `prefetch_ordered_items`.
 (
     _RELATED_BUCKETS,
-    _RELATED_KEYS,
     _RELATED_ROWS,
     _ITEM_BUCKETS,
-    _ITEM_KEYS,
     _ITEM_COLUMNS,
     _ITEM_CONTENT,
     PREFETCH_STAGE_COUNT,
-) = range(3, 11)
+) = range(3, 9)
 
 # One sync's state between two stages.
 PREFETCH = define_record(
@@ -91,8 +89,8 @@ def _select_inline_items(state: Fields, source: Fields, ordered_number: int) -> 
 @kernel
 def _prefetch_related_items(queue: Fields, state: Fields, source: Fields, stage: int) -> None:
     for ordered_number in state.ordered_numbers[: state.order_count]:
-        if stage < _RELATED_ROWS:
-            prefetch_lookup(queue, source.related, int(ordered_number), stage == _RELATED_KEYS)
+        if stage == _RELATED_BUCKETS:
+            prefetch_lookup(queue, source.related, int(ordered_number))
         elif stage == _RELATED_ROWS:
             table = find_table(source.related, int(ordered_number))
             start = find_key(table.index, int(ordered_number)) * MAX_RELATED_COUNT
@@ -105,8 +103,8 @@ def _prefetch_related_items(queue: Fields, state: Fields, source: Fields, stage:
 @kernel
 def _prefetch_inline_items(queue: Fields, state: Fields, catalog: Fields, stage: int) -> None:
     for item_number in state.item_numbers[: state.item_count]:
-        if stage < _ITEM_COLUMNS:
-            prefetch_item_lookups(queue, catalog, int(item_number), stage == _ITEM_KEYS)
+        if stage == _ITEM_BUCKETS:
+            prefetch_item_lookups(queue, catalog, int(item_number))
         elif stage == _ITEM_COLUMNS:
             prefetch_item_columns(queue, catalog, int(item_number))
         else:

@@ -1,6 +1,5 @@
 """The catalog's tables as records, through which kernels read single rows of the mapped segments."""
 
-from bisect import bisect_left
 from collections.abc import Sequence
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -11,6 +10,7 @@ from numpy.typing import NDArray
 from splitrank.catalog.segments import Table
 from splitrank.catalog.view import CatalogView
 from splitrank.compilation import kernel
+from splitrank.compilation.integers import count_set_bits
 from splitrank.compilation.memory import (
     INT64,
     SPAN,
@@ -26,12 +26,11 @@ from splitrank.compilation.memory import (
     view_array,
 )
 
-_MAX_BUCKET_BIT_COUNT = 14
-_MAX_CACHED_KEY_COUNT = 256  # The index of a smaller table stays in the processor's caches.
+_MIN_CELLS_PER_KEY = 64
 
-# Bucket `key >> shift` has the keys from `bucket_starts[bucket]` until the start of the next one.
-# The first `dense_count` keys equal their indexes.
-KEY_INDEX = define_record("shift", "dense_count", keys=SPAN, bucket_starts=SPAN)
+# If every key equals its index, `dense_count` is their number. Otherwise cell `key >> shift` has a bit, which
+# is set if it has a key. A bucket has the bits of 32 cells, and above them the index of their first key.
+KEY_INDEX = define_record("shift", "dense_count", keys=SPAN, buckets=SPAN)
 # A segment stores each column in the narrowest type. `item_size` is that of one integer or string.
 # `index_mask` is 0 if all values are equal, so that every read hits one cache line. Otherwise it is -1.
 COLUMN = define_record("item_size", "index_mask", values=SPAN)
@@ -53,14 +52,15 @@ _chain_records: WeakKeyDictionary[CatalogView, dict[tuple[str, str], Record]] = 
 def index_keys(keys: NDArray[np.uint32]) -> dict[str, Any]:
     """Return the fields of a KEY_INDEX. `keys` are strictly ascending."""
     last_key = int(keys[-1]) if len(keys) else 0
-    shift = max(last_key.bit_length() - min((2 * len(keys)).bit_length(), _MAX_BUCKET_BIT_COUNT), 0)
-    starts = keys.searchsorted((np.arange((last_key >> shift) + 1) << shift).astype(np.uint32))
-    return {
-        "shift": shift,
-        "dense_count": bisect_left(range(len(keys)), True, key=lambda index: keys[index] > index),
-        "keys": keys,
-        "bucket_starts": np.append(starts, len(keys)).astype(np.uint32),
-    }
+    if last_key < len(keys) or not len(keys):
+        return {"shift": 0, "dense_count": len(keys), "keys": keys, "buckets": np.zeros(0, np.int64)}
+    shift = max(last_key.bit_length() - (_MIN_CELLS_PER_KEY * len(keys)).bit_length(), 0)
+    bucket_count = (last_key >> shift + 5) + 1
+    has_key = np.zeros(32 * (bucket_count + 1), np.bool_)
+    has_key[keys >> shift] = True
+    starts = np.append(keys.searchsorted((np.arange(bucket_count) << shift + 5).astype(np.uint32)), len(keys))
+    buckets = starts << 32 | np.packbits(has_key, bitorder="little").view("<u4")
+    return {"shift": shift, "dense_count": 0, "keys": keys, "buckets": buckets}
 
 
 def _describe_column(column: NDArray[Any]) -> tuple[int, int, tuple[int, int]]:
@@ -109,13 +109,16 @@ def find_key(index: Fields, key: int) -> int:
     """Return its index in `index.keys`, or -1."""
     if 0 <= key < index.dense_count:
         return key
-    starts, shift = view_array(index.bucket_starts, UINT32), int(index.shift)
-    bucket = key >> shift
-    if bucket + 1 >= len(starts):
+    buckets, cell = view_array(index.buckets, INT64), key >> int(index.shift)
+    if (cell >> 5) + 1 >= len(buckets):
         return -1
-    start, end = int(starts[bucket]), int(starts[bucket + 1])
-    if end - start == 1 << shift:  # The bucket has every key.
-        return start + key - (bucket << shift)
+    bucket = int(buckets[cell >> 5])
+    if not bucket >> (cell & 31) & 1:
+        return -1
+    start = (bucket >> 32) + count_set_bits(bucket & (1 << (cell & 31)) - 1)
+    if not index.shift:
+        return start
+    end = int(buckets[(cell >> 5) + 1]) >> 32
     keys = view_array(index.keys, UINT32)
     while start < end:
         middle = (start + end) >> 1
@@ -175,25 +178,12 @@ def find_table(chain_span: Span, key: int) -> Fields:
 
 
 @kernel
-def _prefetch_key(queue: Fields, index: Fields, key: int, has_bucket: bool) -> None:
-    starts, bucket = view_array(index.bucket_starts, UINT32), key >> int(index.shift)
-    is_large = len(view_array(index.keys, UINT32)) > _MAX_CACHED_KEY_COUNT
-    if is_large and key >= index.dense_count and bucket + 1 < len(starts):
-        if not has_bucket:
-            prefetch_element(queue, index.bucket_starts, bucket, 4)
-        elif int(starts[bucket + 1]) - int(starts[bucket]) < 1 << int(index.shift):
-            prefetch_element(queue, index.keys, int(starts[bucket]), 4)
-
-
-@kernel
-def prefetch_lookup(queue: Fields, chain_span: Span, key: int, has_buckets: bool) -> None:
-    """Prefetch the buckets that `find_table` reads, or with `has_buckets` their keys."""
+def prefetch_lookup(queue: Fields, chain_span: Span, key: int) -> None:
+    """Prefetch the buckets that `find_table` reads. A region with overrides usually has one for each item."""
     chain = view_array(chain_span, CHAIN)[0]
-    for table in view_array(chain.overrides, TABLE):
-        _prefetch_key(queue, table.index, key, has_buckets)
-    if not chain.overrides.length:  # A region with overrides usually has one for each item.
-        for table in view_array(chain.defaults, TABLE):
-            _prefetch_key(queue, table.index, key, has_buckets)
+    for table in view_array(chain.overrides if chain.overrides.length else chain.defaults, TABLE):
+        if table.index.buckets.length:
+            prefetch_element(queue, table.index.buckets, key >> int(table.index.shift) + 5, 8)
 
 
 @kernel

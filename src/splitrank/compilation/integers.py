@@ -61,6 +61,14 @@ def count_bits(value: int) -> int:
 
 
 @kernel
+def count_set_bits(value: int) -> int:
+    """Like `int.bit_count`. `value` has at most 32 bits."""
+    value -= value >> 1 & 0x55555555
+    value = (value & 0x33333333) + (value >> 2 & 0x33333333)
+    return (value + (value >> 4) & 0x0F0F0F0F) * 0x01010101 >> 24 & 0xFF
+
+
+@kernel
 def read_little_endian(content: Span, offset: int, size: int) -> int:
     """An integer of 8 bytes is signed."""
     octets, value = view_array(content, UINT8), np.int64(0)

@@ -15,6 +15,7 @@ from splitrank.compilation.integers import (
 )
 from splitrank.compilation.memory import (
     SPAN,
+    UINT8,
     Fields,
     Record,
     Span,
@@ -42,7 +43,8 @@ PLAINTEXT_SIZE = _ORDERS_OFFSET + MAX_ORDER_COUNT * ITEM_KEY_SIZE
 _KEY_ID_OFFSET, _KEY_ID_COUNT = 1, 256
 
 # `ciphers` has a span for each key identifier. The halves of the revoked `device_id` are sorted by the first.
-AUTHENTICATOR = define_record(ciphers=SPAN, revoked_lows=SPAN, revoked_highs=SPAN)
+# `revoked_filter` has a bit for the low bits of each first half, which saves most devices the bisection.
+AUTHENTICATOR = define_record(ciphers=SPAN, revoked_lows=SPAN, revoked_highs=SPAN, revoked_filter=SPAN)
 
 
 class Authenticator:
@@ -65,14 +67,22 @@ class Authenticator:
     def set_revoked_devices(self, device_ids: Collection[bytes]) -> None:
         lows, highs = np.frombuffer(b"".join(device_ids), "<i8").reshape(-1, 2).T
         order = lows.argsort()
-        self.record.set_fields(revoked_lows=lows[order], revoked_highs=highs[order])
+        is_set = np.zeros(16 << len(lows).bit_length(), np.bool_)
+        is_set[lows & len(is_set) - 1] = True
+        self.record.set_fields(
+            revoked_lows=lows[order],
+            revoked_highs=highs[order],
+            revoked_filter=np.packbits(is_set, bitorder="little"),
+        )
 
 
 @kernel
 def _is_revoked(authenticator: Fields, device_id: Span) -> bool:
     low = read_little_endian(device_id, 0, 8)
     high = read_little_endian(device_id, 8, 8)
-    lows = authenticator.revoked_lows
+    lows, octets = authenticator.revoked_lows, view_array(authenticator.revoked_filter, UINT8)
+    if not (len(octets) and int(octets[low >> 3 & len(octets) - 1]) >> (low & 7) & 1):
+        return False
     index = bisect_right(lows, low)
     while index and get_integer(lows, index - 1) == low:
         index -= 1
