@@ -15,14 +15,16 @@ from benchmarks.fleet.results import LoadResult
 from splitrank.simulation.checker.verdict import Verdict
 
 DESCRIPTIONS = {
-    "capacity": "a feature space change, and then the loss of the busiest machine",
+    "capacity": "a feature space change, and then the loss of the busiest machine. With --surge-factor, new "
+    "sessions arrive that many times as often for 15 s from the change on",
     "steady": "no event",
     "saturation": "additional sessions in ten rising steps up to --rate, to find the most syncs a second",
-    "overload": "for 60 s, syncs are offered at three times --rate, the result of `saturation`",
+    "overload": "for 60 s, syncs are offered at --surge-factor (3) times --rate, the result of `saturation`",
     "upload-burst": "for 60 s, uploads arrive at --rate",
     "udp-blocked": "every datagram is lost from the event on",
     "power-loss": "every node loses power for 5 s",
     "site-loss": "a site is cut off from the other nodes and from the devices",
+    "zone-loss": "the nodes are in three zones, and that of the store's leader falls silent",
     "mobile": "devices have a round trip of 60 ms, and 2%% of datagrams are lost in each direction",
 }
 TRANSPORTS = {
@@ -47,6 +49,7 @@ _MAX_REFILL_MINUTES = 20
 _MAX_LAG_P99_MS = 20
 _MAX_BACKGROUND_P99_MS = 30_000
 _SURGE_SECONDS = 60
+_RELEASE_SURGE_SECONDS = 15
 _STEP_COUNT = 10
 _SYNCS_PER_DEVICE_SECOND = 4.7 / 250
 
@@ -56,6 +59,8 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True):
     device_count: int
     transport: str = "reference"
     rate: float = 0.0
+    surge_factor: float = 0.0
+    has_retry_port: bool = True
     seconds: int = 0  # Of the measured interval. Default: what the scenario needs.
 
     @property
@@ -73,7 +78,11 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True):
         match self.name:
             case "capacity":
                 plan = replace(plan, measured_seconds=600)
-            case "steady" | "power-loss" | "site-loss":
+                if self.surge_factor > 1:
+                    surge_rate = (self.surge_factor - 1) * self.device_count / plan.mean_session_seconds
+                    surge = Surge(0, _RELEASE_SURGE_SECONDS, surge_rate, follows_release=True)
+                    plan = replace(plan, surges=(surge,))
+            case "steady" | "power-loss" | "site-loss" | "zone-loss":
                 plan = replace(plan, measured_seconds=70)
             case "saturation":
                 times = [start + WINDOW_SECONDS * step for step in range(_STEP_COUNT + 1)]
@@ -82,7 +91,9 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True):
                 )
                 plan = replace(plan, surges=tuple(steps), measured_seconds=times[-1] - plan.warmup_seconds)
             case "overload":
-                surge_rate = 3 * self.rate - self.device_count * _SYNCS_PER_DEVICE_SECOND
+                surge_rate = (
+                    self.surge_factor or 3
+                ) * self.rate - self.device_count * _SYNCS_PER_DEVICE_SECOND
                 plan = replace(plan, surges=(Surge(start, end, surge_rate),), measured_seconds=190)
             case "upload-burst":
                 surge_rate = self.rate - self.device_count / plan.mean_session_seconds
@@ -100,6 +111,13 @@ def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--devices", dest="device_count", type=int, required=True, help="scrolling at once")
     parser.add_argument("--transport", choices=TRANSPORTS, default="reference")
     parser.add_argument("--rate", type=float, default=0.0, help="requests a second")
+    parser.add_argument("--surge-factor", type=float, default=0.0, help="for `capacity` and `overload`")
+    parser.add_argument(
+        "--no-retry-port",
+        dest="has_retry_port",
+        action="store_false",
+        help="on one host, leave gateway.retry_port_enabled off",
+    )
     parser.add_argument("--seconds", type=int, default=0, help="measured after the warm-up of 75 s")
 
 
@@ -136,6 +154,30 @@ def _get_recovery_seconds(result: LoadResult, seconds: range, kind: str = "sync"
     is_normal = [result.get_latency_ms(kind, range(each, each + 1)) <= MAX_SLATE_P99_MS for each in seconds]
     indexes = range(len(seconds) - WINDOW_SECONDS + 1)
     return next((index for index in indexes if all(is_normal[index : index + WINDOW_SECONDS])), math.inf)
+
+
+def _summarize_backlog(scenario: Scenario, result: LoadResult, end_second: int) -> dict[str, float]:
+    """Return how long the syncs that wait at `end_second` take, and how long the spare capacity needs."""
+    waits = sorted(
+        wait
+        for second, counts in result.latencies["sync"].items()
+        for microseconds, count in counts.items()
+        if second < end_second and (wait := second + 0.5 + microseconds / 1e6 - end_second) > 0
+        for _ in range(count)
+    ) or [0.0]
+    spare_rate = scenario.rate - scenario.device_count * _SYNCS_PER_DEVICE_SECOND
+    p50, p99, longest = (
+        round(wait) if (wait := waits[int(fraction * (len(waits) - 1))]) < 1e8 else math.inf
+        for fraction in (0.5, 0.99, 1)
+    )
+    needed_seconds = round(len(waits) / spare_rate)
+    return {
+        "sync_count": len(waits),
+        "needed_s": needed_seconds,
+        "p50_s": p50,
+        "p99_s": p99,
+        "max_s": longest,
+    }
 
 
 def _estimate_refill_minutes(result: LoadResult, seconds: range) -> float:
@@ -204,12 +246,13 @@ def _summarize_event(scenario: Scenario, result: LoadResult, seconds: range) -> 
                     result, since_event[_SURGE_SECONDS:], "udp_device_sync"
                 ),
                 "removal_p99_s": result.get_latency_ms("removal_delay", range(seconds.stop)) / 1000,
+                "backlog": _summarize_backlog(scenario, result, scenario.event_time + _SURGE_SECONDS),
             }
         case "udp-blocked":  # Every device has probed HTTPS after a minute.
             return {"fallback_syncs_per_s": round(result.get_rate("slate", since_event[_SURGE_SECONDS:]))}
         case "power-loss":
             return {"recovery_s": _get_recovery_seconds(result, since_event[POWER_LOSS_SECONDS:])}
-        case "site-loss":
+        case "site-loss" | "zone-loss":
             return {
                 "max_wait_s": {
                     kind: result.get_latency_ms(kind, since_event[:-15], 1) / 1000

@@ -36,7 +36,8 @@ class ScheduleRun:
         while attempt := scheduler.poll(**self.inputs):
             self.attempts += [attempt] * (attempt not in self.attempts)
             description = attempt.request_type.name.lower(), attempt.route.value, attempt.kind.value
-            transmissions.append([self.attempts.index(attempt), *description, attempt.gateway_index])
+            destination = attempt.gateway_index, attempt.uses_retry_url
+            transmissions.append([self.attempts.index(attempt), *description, *destination])
         states, due_time = " ".join(map(scheduler.get_state, RequestType)), scheduler.get_due_time()
         return [transmissions, states, round(due_time, 5) if due_time < math.inf else None]
 
@@ -49,8 +50,9 @@ class ScheduleRun:
                 self.clock.unix_offset += seconds
             case ["request" | "cancel" | "set_paused" as call, type_name, *arguments]:
                 getattr(scheduler, call)(RequestType[type_name.upper()], *arguments)
-            case ["record_progress", number, must_retransmit]:
-                scheduler.record_progress(self.attempts[number], must_retransmit=must_retransmit)
+            case ["record_progress", number, must_retransmit, is_restart]:
+                attempt = self.attempts[number]
+                scheduler.record_progress(attempt, must_retransmit=must_retransmit, is_restart=is_restart)
             case ["record_sync_success", number, interval_seconds, initial_ms, max_ms, margin_ms]:
                 scheduler.record_sync_success(
                     self.attempts[number],
@@ -93,7 +95,9 @@ def draw_response_calls(random, number, attempt):
         [["require_https", number]],
     ]
     calls = random.choice(results)
-    return [["record_progress", number, not calls and random.random() < 0.5], *calls]
+    fraction = 1 if calls else random.random()
+    is_restart = attempt.route is Route.DATAGRAM and fraction < 0.3
+    return [["record_progress", number, fraction < 0.5, is_restart], *calls]
 
 
 def create_schedule(seed):

@@ -5,10 +5,11 @@ from msgspec.structs import replace
 
 from fixtures.clocks import override_clock
 from splitrank.admin.operator import open_operator
+from splitrank.cluster.deployment import create_node_configs, parse_address
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import ConfigError, NodeAddress, StoreConfig
 from splitrank.membership import heartbeats
-from splitrank.membership.topology import Topology, change_nodes, get_topology, save_topology
+from splitrank.membership.topology import Topology, change_nodes, get_topology, list_zone_risks, save_topology
 
 
 def test_error_for_an_unknown_node_lists_only_existing_nodes():
@@ -18,6 +19,22 @@ def test_error_for_an_unknown_node_lists_only_existing_nodes():
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize(
+    ("locations", "expected_risks"),
+    [
+        (["", "", ""], []),
+        (["@a", "@eu/b", "@us/c"], []),
+        (["@eu/a", "@us/a", "@b"], ["Zone a holds 2 of the 3 members of group 0"]),
+        (["@a", "@a", "@b", "@b", "@c"], []),
+        (["@a", "@b", "@b", "@b", ""], ["Zone b holds 3 of the 5 members of group 0"]),
+    ],
+)
+def test_zone_that_holds_a_majority_of_a_group_is_reported(locations, expected_risks):
+    nodes = [parse_address(f"host{index}{each}", f"n{index}", 7400) for index, each in enumerate(locations)]
+    risks = list_zone_risks(create_node_configs(nodes, {})[0])
+    assert [risk.partition(",")[0] for risk in risks] == expected_risks
+
+
 async def test_status_reports_a_lost_node_but_not_a_replaced_one(tmp_path):
     config = LocalCluster.create(tmp_path).config
     save_topology(config, replace(get_topology(config), removed_names=("replaced",), revision=1))

@@ -16,7 +16,7 @@ from splitrank.protocol.wire import parse_message
 
 MAX_LAG = 2**53 - 1
 MAX_VALUES = 2**32 - 1, MAX_LAG, 2**INDEX_BITS - 1, 255, MAX_LAG, max(PackKind), MAX_LAG, 255, 255, MAX_LAG
-MAX_VALUES += (MAX_LAG,)
+MAX_VALUES += (MAX_LAG, 2**32 - 1)
 BOUNDS = [2**bit_count + offset for bit_count in (0, 7, 8, 16, INDEX_BITS, 32, 53, 63) for offset in (-1, 0)]
 
 

@@ -236,11 +236,12 @@ def test_argument_that_is_not_utf_8_gets_one_line(tmp_path):
 
 
 def test_cluster_init_writes_private_files_once(tmp_path):
-    arguments = ["cluster", "init", "a.internal=a.shop.example", "b.internal", "c.internal"]
+    arguments = ["cluster", "init", "a.internal=a.shop.example@eu/west-1", "b.internal", "c.internal"]
     run_command(tmp_path, *arguments, "--set", "aggregation.buffer_size=500", check=True)
     node_directory = tmp_path / "deployment" / "node-1"
     config = load_node_config(node_directory / "node.toml")
     assert config.get_gateway_address(config.address).url == "https://a.shop.example:7400"
+    assert (config.address.pool, config.address.zone) == ("eu", "west-1")
     assert (config.store.backend, config.aggregation.buffer_size) == ("etcd", 500)
     assert "splitrank node /etc/splitrank/node.toml" in (node_directory / "splitrank.service").read_text()
     assert "RequiresMountsFor=/var/lib/splitrank\n" in (node_directory / "splitrank.service").read_text()

@@ -140,6 +140,18 @@ def test_path_that_drops_only_full_size_parts_leads_to_https(has_udp_worked, max
     assert "probe" in sync_now(phone, max_seconds)
 
 
+def test_silence_after_an_address_validation_is_no_evidence_of_blocked_udp():
+    phone = create_phone()
+    sync_now(phone)
+    server = phone.datagram_server
+    server.statuses, server.received = [ResponseStatus.RETRY], []
+    server.transmit = lambda parts: parts if len(server.received) == 1 else []
+    phone.device.request_sync()
+    phone.run_for(4)  # A probe needs 5 s of silence.
+    routes = take_routes(phone)
+    assert len(routes) > 4 and set(routes) == {"datagram"}
+
+
 def test_only_a_new_authentic_part_is_progress():
     phone = create_phone()
     phone.device.request_sync()

@@ -42,6 +42,34 @@ def test_no_server_value_makes_a_device_flood_or_stay_away(parameters):
     assert min(gaps) >= 1 and max(gaps) <= 300 and max(each.index for each in attempts) <= 2
 
 
+@given(st.floats(0, 20), st.booleans(), st.integers(0, 100))
+def test_upload_follows_the_end_of_an_outage_within_seconds(outage_seconds, has_ticket, seed):
+    clock = VirtualClock()
+    (networks := NetworkHistory(clock)).add_round_trip(0.06)
+    networks.record_answer()
+    scheduler, end_time = Scheduler(clock, Random(seed), networks), clock.now + outage_seconds
+    scheduler.request(RequestType.UPLOAD)
+    while not (scheduler.poll(has_ticket=has_ticket, has_slate=True) and clock.now >= end_time):
+        clock.now = scheduler.get_due_time()
+        assert clock.now <= end_time + min(outage_seconds + 3.5, 10)
+
+
+def test_sync_over_https_leaves_a_silent_gateway_after_a_second_without_an_early_retry():
+    scheduler, clock = create_scheduler()
+    scheduler.networks.add_round_trip(0.02)
+    scheduler.start_session()
+    for expected_seconds in (0.1, 1.1):  # The first early retry is the last until a timely answer.
+        first = scheduler.poll(has_ticket=False, has_slate=True)
+        while not (retry := scheduler.poll(has_ticket=False, has_slate=True)):
+            clock.now = scheduler.get_due_time()
+        assert retry.start_time - first.start_time == pytest.approx(expected_seconds)
+        assert scheduler.is_open(first) and retry.gateway_index == first.gateway_index + 1
+        scheduler.record_sync_success(
+            retry, arrival_time=clock.now, interval_seconds=60, parameters=RetryParameters()
+        )
+        clock.now = scheduler.get_due_time()
+
+
 def test_pack_download_lasts_as_long_as_bytes_arrive_and_delays_no_sync():
     scheduler, clock = create_scheduler()
     scheduler.request(RequestType.PACK)

@@ -65,7 +65,7 @@ def test_retries_carry_identical_bytes_across_restarts_and_releases(phone):
     phone.restart()
     phone.open_feed()
     requests = phone.get_requests(UPLOADS_PATH)
-    assert len(requests) == 8 and len({request.body for request in requests}) == 1
+    assert len(requests) == 12 and len({request.body for request in requests}) == 1
     assert [upload.base_version for upload in phone.gateway.uploads.values()] == [1]
 
 

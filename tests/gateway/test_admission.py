@@ -72,11 +72,33 @@ def test_byte_limit_allows_one_burst_and_then_a_low_rate():
 def test_drops_and_a_queue_of_connections_raise_the_level_although_served_requests_have_no_delay():
     admission = AdmissionController()
     for expected_level in [ShedLevel.NONE] * 5 + [ShedLevel.UPLOADS]:
-        admission.record_dropped_syncs()
+        admission.record_dropped_syncs(are_urgent=True)
         assert record_window(admission, [0.0] * 10) is expected_level
     for _ in range(10):
         admission.record_accept_delay(0.5)
     assert record_window(admission, [0.0] * 10) is ShedLevel.SLATE_REFRESHES
+
+
+def test_backlog_of_delayed_syncs_sheds_nothing_and_leaves_the_retry_port_a_trickle():
+    admission = AdmissionController()
+    for index in range(20):
+        admission.record_datagram_round(index / 4, 4000, has_backlog=True)
+        assert record_window(admission, [0.0] * 10) is ShedLevel.NONE
+    budget = admission.budget
+    assert budget.filters_delayed_syncs and not (budget.answers_probes or budget.deferral_count)
+    assert budget.retry_handshake_count == 1 and budget.retry_pause_seconds > 0
+    admission.record_datagram_round(5.0, 0, has_backlog=False)
+    assert admission.budget.retry_pause_seconds == 0
+
+
+def test_each_refused_probe_allows_a_limited_number_of_deferrals():
+    admission = AdmissionController()
+    admission.record_dropped_syncs(are_urgent=False)
+    admission.record_refused_probe()
+    for _ in range(2):
+        assert admission.budget.deferral_count
+        admission.defer_syncs(32, 0.0)
+    assert not admission.budget.deferral_count
 
 
 def test_device_gets_a_small_response_after_two_downloads_of_very_large_items():
@@ -124,7 +146,8 @@ def test_budget_is_flat_always_serves_syncs_and_returns_to_idle_after_any_load(s
     observations = [
         lambda now: admission.record_requests(rng.randrange(10), rng.choice([0.0, 0.06, 0.2, 3.0])),
         lambda now: admission.record_accept_delay(rng.random()),
-        lambda now: admission.record_dropped_syncs(),
+        lambda now: admission.record_dropped_syncs(are_urgent=draw_flag()),
+        lambda now: admission.record_refused_probe(),
         lambda now: admission.record_urgent_datagrams(are_queued=draw_flag()),
         lambda now: admission.record_datagram_round(now, rng.randrange(500), has_backlog=True),
         lambda now: admission.record_connection_round(rng.randrange(3), has_backlog=draw_flag()),

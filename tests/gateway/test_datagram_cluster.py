@@ -26,6 +26,7 @@ from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup
 from splitrank.cluster.key_rotation import activate_key, add_key, retire_keys, update_key_files
 from splitrank.cluster.ports import reserve_port_block
+from splitrank.config.node import PORTS_PER_NODE
 from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY, decode_seeds
 from splitrank.protocol.datagrams import (
     TICKETS_HEADER,
@@ -125,7 +126,9 @@ class Phone:
 
 @pytest_asyncio.fixture(scope="module", loop_scope="module")
 async def running(tmp_path_factory):
-    settings = {"gateway": {"tls_enabled": True, "device_request_limit": REQUEST_LIMIT}}
+    settings = {
+        "gateway": {"tls_enabled": True, "device_request_limit": REQUEST_LIMIT, "retry_port_enabled": True}
+    }
     directory = tmp_path_factory.mktemp("cluster")
     async with run_cluster(directory, ITEMS, node_count=3, settings=settings) as running:
         for port in list_ports(running[0]):  # Each gateway has read the seeds.
@@ -236,6 +239,8 @@ def run_balancer(directory, port, ports):
     }
     nodes = [f"127.0.0.1:{each}" for each in ports]
     servers_path.write_text("".join(f"server {node};\n" for node in nodes))
+    retry_servers = (f"server 127.0.0.1:{each + PORTS_PER_NODE - 1};\n" for each in ports)
+    Path(f"{servers_path}.retries").write_text("".join(retry_servers))
     with (
         subprocess.Popen(nginx_command.split()) as nginx,
         subprocess.Popen([REPOSITORY / "deploy/nginx-check-nodes", *nodes], env=environment) as checker,
@@ -272,6 +277,15 @@ async def test_balancer_serves_everything_on_one_port_and_avoids_a_silent_node(r
         assert response.status == 200 or response.refusal.code in TEMPORARY_CODES
         return response.status == 200
 
+    async def is_retry_port_reached():
+        """Only that port closes a connection after its first response."""
+        context = ssl.create_default_context(cafile=running[0].secret_files.ca_certificate)
+        context.check_hostname = False
+        streams = await asyncio.open_connection("127.0.0.1", port, ssl=context, server_hostname="retry.test")
+        with contextlib.closing(HttpConnection(*streams)) as connection:
+            response = await connection.send_request(SYNC_PATH, phone.encode_sync())
+        return response.status == 200 and response.headers.get("connection") == "close"
+
     with reservation, run_balancer(tmp_path, port, ports) as servers_path:
         await phone.fetch_ticket(port)
         for _ in ports:
@@ -286,6 +300,9 @@ async def test_balancer_serves_everything_on_one_port_and_avoids_a_silent_node(r
         finally:
             running[0].nodes[2].send_signal(signal.SIGCONT)
         await wait_until(lambda: servers_path.read_text().count("server") == len(ports))
+        await wait_until(is_retry_port_reached)
+        retry_urls = {f"https://127.0.0.1:{node.config.address.retry_port}" for node in running[0].nodes}
+        assert phone.cursor.gateways[0].retry_url in retry_urls
 
 
 async def test_tickets_survive_a_restart_and_a_rotation_of_token_keys_until_theirs_is_retired(tmp_path):

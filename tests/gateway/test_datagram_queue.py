@@ -15,9 +15,9 @@ def queue_packets(queue, now, kinds=(*RequestKind, 0x80)):
         queue.add_datagram(bytes([1, kind]).ljust(MIN_REQUEST_BYTES + kind), ("192.0.2.1", 1), now)
 
 
-def take_packets(queue, max_count, now):
+def take_packets(queue, max_count, now, **limits):
     """Return the kind and the arrival time of each."""
-    queue.take_packets(now, RoundBudget(datagram_count=max_count, background_count=max_count // 2))
+    queue.take_packets(now, RoundBudget(datagram_count=max_count, background_count=max_count // 2, **limits))
     slots = queue.record.fields.taken_slots[: queue.count_taken_packets()]
     packets = (select_packet(queue.record.fields, slot) for slot in slots)
     return [(packet.length - MIN_REQUEST_BYTES, packet.arrival_time) for packet in packets]
@@ -50,12 +50,19 @@ def test_delayed_syncs_fill_half_a_round_and_are_not_urgent():
     assert queue and not queue.has_urgent_packets()
 
 
+def test_uploads_share_a_round_with_a_backlog_of_delayed_syncs_but_not_with_urgent_ones():
+    queue = PacketQueue()
+    queue_packets(queue, 0.0, [0, 1] * 20 + [2] * 12)
+    assert [kind for kind, _ in take_packets(queue, 8, 0.0, delayed_sync_count=4)] == [2] * 8
+    assert [kind for kind, _ in take_packets(queue, 8, 0.0, delayed_sync_count=4)] == [2] * 4 + [0, 0, 1, 1]
+
+
 @pytest.mark.parametrize("kind", [RequestKind.UPLOAD, RequestKind.FIRST_SLATE_SYNC])
 def test_full_ring_drops_only_its_own_oldest_packets(kind):
     queue = PacketQueue()
     queue_packets(queue, 0.0, [kind, RequestKind.OPENING_SYNC])
     queue_packets(queue, 0.01, [kind] * RING_LENGTH)
-    assert queue.drop_packets(0.01, RoundBudget()) == (kind != RequestKind.UPLOAD)
+    assert queue.drop_packets(0.01, RoundBudget()) == kind
     packets = []
     while queue:
         packets += take_packets(queue, 1000, 0.01)

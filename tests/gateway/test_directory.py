@@ -1,18 +1,21 @@
 import itertools
 from collections import Counter
 from pathlib import Path
+from random import Random
 
 import pytest
 from msgspec.structs import replace
 
-from fixtures.kernels import encode_gateways
+from fixtures.kernels import encode_gateways, select_pool_gateways
+from fixtures.seeds import list_seeds
 from splitrank.config.gateway import GatewayConfig
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.config.store import StoreConfig
+from splitrank.device.gateways import GatewayList
 from splitrank.gateway.directory import MAX_LISTED_GATEWAYS, GatewayDirectory
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.messages import SyncResponse
-from splitrank.protocol.wire import encode_fields
+from splitrank.protocol.wire import decode_content, encode_fields
 
 NODES = tuple(NodeAddress(name=f"server{index}", host=f"host{index}") for index in range(8))
 DEVICE_IDS = [compute_digest(b"%d" % index) for index in range(20_000)]
@@ -93,3 +96,73 @@ def test_nodes_adopted_in_steps_give_the_same_encoded_lists():
         assert encode_gateways(stepwise, device_id) == expected_field
     direct.set_live_nodes(())
     assert encode_gateways(direct, DEVICE_IDS[0]) == b""
+
+
+def test_zones_change_no_first_choice():
+    nodes = tuple(replace(node, zone=zone) for node, zone in zip(NODES, "abcbcbbb", strict=True))
+    assert list_first_choices(nodes, nodes=nodes) == list_first_choices(NODES)
+
+
+class Device:
+    """Keeps the SDK's list of gateways and the pool of its continuation."""
+
+    def __init__(self, nodes, app_urls, rng):
+        self._nodes, self._device_id = (
+            {f"https://{node.host}:7400": node for node in nodes},
+            rng.randbytes(16),
+        )
+        self._gateways, self._pool_code = GatewayList(app_urls, rng), 0
+
+    def start_session(self):
+        self._gateways.reset_order()
+
+    def list_nodes(self):
+        return [self._nodes[gateway.url] for gateway in self._gateways.ordered]
+
+    def sync_at(self, node, directories):
+        field, self._pool_code = select_pool_gateways(directories[node], self._device_id, self._pool_code)
+        current = self._gateways.ordered[self.list_nodes().index(node)]
+        self._gateways.set_listed(decode_content(field, SyncResponse).gateways, current)
+
+
+@pytest.mark.parametrize("seed", list_seeds(5))
+def test_device_retries_in_another_zone_and_leaves_its_pool_only_while_that_is_lost(seed):
+    rng = Random(seed)
+    nodes = [
+        NodeAddress(f"{pool}{index}", f"{pool}{index}", weight=rng.uniform(0.1, 2), zone=zone, pool=pool)
+        for pool in ("eu", "us", "asia")
+        for index, zone in enumerate(rng.choice(["a", "ab", "aab", "abcabc", "aaaaab"]))
+    ]
+    directories = {node: create_directory([node], nodes=tuple(nodes)) for node in nodes}
+
+    def set_live_nodes(live_nodes):
+        for directory in directories.values():
+            directory.set_live_nodes(live_nodes)
+
+    set_live_nodes(tuple(nodes))
+    home = rng.choice(nodes).pool
+    home_nodes = [node for node in nodes if node.pool == home]
+    # From an app's own gateway, a device returns to a pool of one node only with its next session.
+    app_urls = [f"https://{node.host}:7400" for node in (nodes if home_nodes[1:] else home_nodes)]
+    devices = [Device(nodes, app_urls, rng) for _ in range(30)]
+    for device in devices:
+        device.sync_at(rng.choice(home_nodes), directories)
+        device.start_session()
+        device.sync_at(device.list_nodes()[0], directories)
+        device.sync_at(device.list_nodes()[0], directories)
+        for _ in range(10):  # After failed attempts, any gateway may answer.
+            device.sync_at(rng.choice(device.list_nodes()[:5]), directories)
+            device.sync_at(device.list_nodes()[0], directories)
+            device.sync_at(device.list_nodes()[0], directories)
+            first, second, *others = device.list_nodes()
+            assert first.pool == home and {node.pool for node in (second, *others[:4])} != {home}
+            if len({node.zone for node in home_nodes}) > 1:
+                assert second.pool == home and second.zone != first.zone
+    set_live_nodes(tuple(node for node in nodes if node.pool != home))
+    for device in devices:
+        device.sync_at(next(node for node in device.list_nodes() if node.pool != home), directories)
+        assert home not in {node.pool for node in device.list_nodes()[:2]}
+    set_live_nodes(tuple(nodes))
+    for device in devices:
+        device.sync_at(device.list_nodes()[0], directories)
+        assert device.list_nodes()[0].pool == home

@@ -72,14 +72,14 @@ def test_each_source_gets_its_own_datagrams_in_batches_beyond_one_vector(
 
 
 @pytest.mark.parametrize("host", ["127.0.0.1", "::1"])
-def test_filter_drops_only_uploads_and_delayed_syncs(host):
+def test_filter_drops_only_delayed_syncs(host):
     with (
         udp.open_udp_socket(host, 0) as server,
         DatagramSocket(server.getsockname()[1], host, host) as client,
     ):
         server.settimeout(60)
-        for is_enabled, expected_kinds in [(True, [2, 3, 4]), (False, [0, 1, 2, 3, 4])]:
-            server.set_background_filter(is_enabled)
+        for is_enabled, expected_kinds in [(True, [0, 2, 3, 4]), (False, [0, 1, 2, 3, 4])]:
+            server.set_delayed_sync_filter(is_enabled)
             for kind in range(5):
                 client.send(bytes([1, kind]))
             assert sorted(server.recv(2)[1] for _ in expected_kinds) == expected_kinds

@@ -324,7 +324,7 @@ async def test_node_behind_a_balancer_keeps_no_connection_while_its_lease_has_ex
 async def test_probe_is_refused_only_while_datagrams_were_recently_dropped(gateway):
     worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)
     head, statuses = RequestHead("POST", SYNC_PATH, 0, True, query=(PROBE_QUERY,)), []
-    worker.admission.record_dropped_syncs()
+    worker.admission.record_dropped_syncs(are_urgent=True)
     for _ in range(41):
         statuses.append(worker.routes.handle_request(head, b"").head.split()[1])
         worker.admission.end_window()

@@ -144,7 +144,7 @@ func (e *streamExchange) downloadPack(c *connection) (httpResponse, error) {
 		var count int
 		count, err = io.ReadFull(response.Body, buffer[:min(int64(len(buffer)), e.offset+response.ContentLength-position)])
 		e.updateIfOpen(func(d *device) {
-			if d.recordProgress(e.attempt, false); d.download.size == position {
+			if d.recordProgress(e.attempt, false, false); d.download.size == position {
 				d.download.size += int64(must(d.download.hash.Write(buffer[:count])))
 			}
 		})
@@ -205,7 +205,7 @@ func (e *streamExchange) transmit() {
 	// Tickets and probes need a query, and packs a GET.
 	usesWebSocket := d.usesWebSocket && e.query == "" && e.requestType != packRequest
 	idle := d.idleConnections[e.getConnectionIndex()]
-	if idle != nil && idle.gateway == e.gateway && idle.isWebSocket == usesWebSocket && idle.isOpen() {
+	if idle != nil && idle.gateway == e.destination && idle.isWebSocket == usesWebSocket && idle.isOpen() {
 		d.idleConnections[e.getConnectionIndex()] = nil
 	} else {
 		idle = nil
@@ -215,7 +215,7 @@ func (e *streamExchange) transmit() {
 	go func() {
 		c, response, err := idle, httpResponse{}, error(nil)
 		if c == nil {
-			c, err = f.connect(ctx, e.gateway, e.query != "")
+			c, err = f.connect(ctx, e.destination, e.query != "")
 		}
 		var keepConnection func() bool
 		if err == nil {
@@ -233,7 +233,7 @@ func (e *streamExchange) transmit() {
 				d.setIdleConnection(e.getConnectionIndex(), c)
 			}
 			d.tickets.addTickets(response.tickets, d.now, ticket{})
-			d.recordProgress(e.attempt, false)
+			d.recordProgress(e.attempt, false, false)
 			d.handleResponse(e.request, response.isSuccess, response.body)
 		})
 	}()
@@ -249,7 +249,7 @@ func (e *streamExchange) getConnectionIndex() int {
 func (e *streamExchange) send(c *connection, usesWebSocket bool) (httpResponse, error) {
 	f := e.device.fleet
 	f.waitRoundTrips(1)
-	reportProgress := func() { e.updateIfOpen(func(d *device) { d.recordProgress(e.attempt, false) }) }
+	reportProgress := func() { e.updateIfOpen(func(d *device) { d.recordProgress(e.attempt, false, false) }) }
 	if e.requestType == packRequest {
 		return e.downloadPack(c)
 	} else if !usesWebSocket {

@@ -170,7 +170,7 @@ func (e *datagramExchange) receive(datagram []byte) {
 		}
 		e.parts[index], e.receivedMask = part, e.receivedMask|1<<index
 		if receivedCount := bits.OnesCount16(e.receivedMask); receivedCount < count {
-			d.recordProgress(e.attempt, index == count-1 && receivedCount == index)
+			d.recordProgress(e.attempt, index == count-1 && receivedCount == index, false)
 		} else {
 			e.finish(slices.Concat(e.parts[:count]...))
 		}
@@ -181,7 +181,7 @@ func (e *datagramExchange) finish(content []byte) {
 	d, status, messageStart := e.device, content[0], 2+int(content[1])*ticketSize
 	d.tickets.addTickets(content[2:messageStart], d.now, e.ticket)
 	mustRestart := status == retryStatus && content[1] > 0 && !e.hasRestarted
-	d.recordProgress(e.attempt, mustRestart)
+	d.recordProgress(e.attempt, mustRestart, mustRestart)
 	switch {
 	case mustRestart:
 		d.fleet.addCount("address_validation", 1)

@@ -6,12 +6,14 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"sync/atomic"
 )
 
 type gateway struct {
 	authority string
 	address   netip.AddrPort
 	tlsConfig *tls.Config
+	retry atomic.Pointer[gateway] // Only a device that has a list of gateways knows it.
 }
 
 // getGateway returns the same pointer for equal URLs.
@@ -25,13 +27,16 @@ func (f *fleet) getGateway(gatewayURL string) *gateway {
 		if parsed.Scheme == "http" {
 			config = nil
 		}
-		known, _ = f.gatewaysByURL.LoadOrStore(gatewayURL, &gateway{parsed.Host, address, config})
+		known, _ = f.gatewaysByURL.LoadOrStore(gatewayURL, &gateway{authority: parsed.Host, address: address, tlsConfig: config})
 	}
 	return known.(*gateway)
 }
 
 // gatewayList is a port of sdk/python/splitrank/device/gateways.py.
-type gatewayList struct{ configured, listed, ordered []*gateway }
+type gatewayList struct {
+	configured, listed, ordered []*gateway
+	hasList                     bool
+}
 
 func (l *gatewayList) setListed(listed []*gateway, current *gateway) {
 	previous := l.listed
@@ -39,7 +44,7 @@ func (l *gatewayList) setListed(listed []*gateway, current *gateway) {
 	hasNewFirst := previous != nil && (listed == nil || previous[0] != listed[0])
 	unlisted := slices.DeleteFunc(slices.Clone(l.configured), func(each *gateway) bool { return slices.Contains(listed, each) })
 	listedCount, unlistedCount := min(len(listed), 2), min(len(unlisted), 1)
-	l.listed = listed
+	l.listed, l.hasList = listed, true
 	l.ordered = slices.Concat(listed[:listedCount], unlisted[:unlistedCount], listed[listedCount:], unlisted[unlistedCount:])
 	if index := slices.Index(l.ordered, current); index > 0 && !isDropped && !hasNewFirst {
 		l.ordered = slices.Insert(slices.Delete(l.ordered, index, index+1), 0, current)

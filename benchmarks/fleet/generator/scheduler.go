@@ -44,6 +44,7 @@ const (
 const (
 	syncJitterFraction      = 0.25
 	maxBackgroundRoundCount = 6
+	maxUploadRoundCount = 10
 	maxRetransmissionCount  = 3
 	overdueRoundCount       = 5
 	freeProbeCount          = 2
@@ -65,6 +66,7 @@ type attempt struct {
 	retransmissionCount, timeoutCount     int
 	dueTime, startTime                    float64
 	hasProgress, isTimely, mustRetransmit bool
+	usesRetryURL, isLate, hasPart bool
 }
 
 func (a *attempt) isFirst() bool { return a.failureCount == 0 && a.index == 0 }
@@ -175,7 +177,8 @@ func (s *scheduler) poll(hasTicket, hasSlate bool) *attempt {
 	return nil
 }
 
-func (s *scheduler) recordProgress(a *attempt, mustRetransmit bool) {
+func (s *scheduler) recordProgress(a *attempt, mustRetransmit, isRestart bool) {
+	a.hasPart = a.hasPart || !isRestart
 	each := &s.schedules[a.requestType]
 	if !a.hasProgress && a.requestType == syncRequest && a.startTime >= s.quietUntil {
 		elapsedSeconds, lateSeconds := s.now-a.startTime, s.getLateSeconds(a.route)
@@ -274,14 +277,19 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 			each.lateTime = s.getRetransmissionTime(a)
 			each.deadline = max(each.deadline, each.lateTime+s.margin)
 			return a
+		} else if a.hasPart {
+			s.udp = udpObservation{expiryTime: -infinity}
 		}
-		s.udp = udpObservation{expiryTime: -infinity}
 	}
 	if s.isNeeded(each) {
-		if last.isFirst() && (len(each.openAttempts) == 0 || isSync && s.mayRetryEarly) {
+		wasLate := last.isLate
+		if last.isLate = true; last.isFirst() && (wasLate || len(each.openAttempts) == 0 || isSync && s.mayRetryEarly) {
 			s.mayRetryEarly = s.mayRetryEarly && !isSync
 			each.gatewayIndex++
 			return s.startAttempt(each, s.selectRoute(each, hasTicket), dueTime, hasSlate)
+		}
+		if last.isFirst() && isSync && last.route == httpsRoute {
+			each.lateTime = s.now + 1
 		}
 		isWorking := s.now < s.udp.expiryTime && s.udp.blockedSeconds == 0
 		if last.route == datagramRoute && (s.freeProbeCount > 0 && !isWorking || isSync && s.probeTime <= dueTime) {
@@ -298,8 +306,8 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 
 func (s *scheduler) startAttempt(each *schedule, r route, dueTime float64, hasSlate bool) *attempt {
 	a := &attempt{
-		requestType: each.requestType, route: r, kind: s.getKind(each, hasSlate), gatewayIndex: each.gatewayIndex,
-		failureCount: each.failureCount, dueTime: dueTime, startTime: s.now,
+		requestType: each.requestType, route: r, kind: s.getKind(each, hasSlate, len(each.openAttempts) > 0), gatewayIndex: each.gatewayIndex,
+		failureCount: each.failureCount, dueTime: dueTime, startTime: s.now, usesRetryURL: r != datagramRoute && s.isBacklog(each, hasSlate),
 	}
 	each.lateTime = s.now + s.getLateSeconds(r)
 	if each.lastAttempt != nil {
@@ -319,7 +327,9 @@ func (s *scheduler) startAttempt(each *schedule, r route, dueTime float64, hasSl
 
 func (s *scheduler) extendDeadline(each *schedule, a *attempt) {
 	seconds := 1.0
-	if a.route != datagramRoute {
+	if a.route != datagramRoute && a.requestType == uploadRequest {
+		seconds = 3 * float64(min(each.failureCount/3+1, 10))
+	} else if a.route != datagramRoute {
 		seconds = 3 * float64(min(each.failureCount+1, 10))
 	} else if a.requestType == uploadRequest {
 		seconds = 2
@@ -332,7 +342,18 @@ func (s *scheduler) failRound(each *schedule) {
 	each.dueTime = max(each.dueTime, s.now)
 	each.failureCount++
 	each.gatewayIndex++
-	each.isRequested = each.isRequested && each.failureCount < maxBackgroundRoundCount
+	maxRoundCount := maxBackgroundRoundCount
+	if each.requestType == uploadRequest {
+		maxRoundCount = maxUploadRoundCount
+	}
+	each.isRequested = each.isRequested && each.failureCount < maxRoundCount
+}
+
+func (s *scheduler) isBacklog(each *schedule, hasSlate bool) bool {
+	if each.requestType == uploadRequest {
+		return each.failureCount > 0 && each.failureCount < maxUploadRoundCount
+	}
+	return each.failureCount > 0 && s.getKind(each, hasSlate, false) == delayedSyncKind
 }
 
 func (s *scheduler) selectRoute(each *schedule, hasTicket bool) route {
@@ -343,14 +364,14 @@ func (s *scheduler) selectRoute(each *schedule, hasTicket bool) route {
 	return httpsRoute
 }
 
-func (s *scheduler) getKind(each *schedule, hasSlate bool) requestKind {
+func (s *scheduler) getKind(each *schedule, hasSlate, isBesideOpen bool) requestKind {
 	isOverdue := s.hasSessionSync && each.failureCount >= overdueRoundCount
 	switch {
 	case each.requestType != syncRequest:
 		return uploadKind
 	case !hasSlate:
 		return firstSlateSyncKind
-	case each.failureCount > 0 && !isOverdue || len(each.openAttempts) > 0 || !s.isInSession:
+	case each.failureCount > 0 && !isOverdue || isBesideOpen || !s.isInSession:
 		return delayedSyncKind
 	case s.hasSessionSync:
 		return refreshSyncKind
@@ -396,11 +417,13 @@ func (s *scheduler) getRetransmissionTime(a *attempt) float64 {
 }
 
 func (s *scheduler) drawBackoffEnd(each *schedule, hasSlate bool) float64 {
-	maxSeconds := s.maxBackoff
-	if each.requestType == syncRequest && !hasSlate {
+	factor, maxSeconds := 3.0, s.maxBackoff
+	if each.requestType == uploadRequest {
+		factor, maxSeconds = 1.5, maxSeconds/3
+	} else if each.requestType == syncRequest && !hasSlate {
 		maxSeconds = 4
 	}
-	seconds := s.initialBackoff * math.Pow(3, float64(min(each.failureCount, 8)))
+	seconds := s.initialBackoff * math.Pow(factor, float64(each.failureCount))
 	return s.now + min(seconds, maxSeconds)*s.drawUniform(1.0/3, 1)
 }
 

@@ -78,7 +78,7 @@ func (r *scheduleRun) makeCall(call string, arguments []any) {
 			r.shortenBackoff()
 		}
 	case "record_progress":
-		r.recordProgress(getAttempt(), arguments[1].(bool))
+		r.recordProgress(getAttempt(), arguments[1].(bool), arguments[2].(bool))
 	case "record_success":
 		r.recordSuccess(getAttempt())
 	case "record_sync_success":
@@ -110,7 +110,7 @@ func (r *scheduleRun) runStep(step []any) string {
 			r.attempts = append(r.attempts, a)
 		}
 		transmissions = append(transmissions, []any{
-			slices.Index(r.attempts, a), requestTypeNames[a.requestType], routeNames[a.route], a.kind, a.gatewayIndex,
+			slices.Index(r.attempts, a), requestTypeNames[a.requestType], routeNames[a.route], a.kind, a.gatewayIndex, a.usesRetryURL,
 		})
 	}
 	var states []string

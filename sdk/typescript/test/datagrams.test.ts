@@ -43,6 +43,17 @@ test.each([
   expect(await syncNow()).toEqual(["udp"]);
 });
 
+test("silence after an address validation is no evidence of blocked UDP", async () => {
+  await syncNow();
+  let responseCount = 0;
+  phone.datagramServer!.replacements = [[2, ""]];
+  phone.datagramServer!.transmit = (parts) => (responseCount++ === 0 ? parts : []);
+  phone.device.requestSync();
+  await runFor(4); // A probe needs 5 s of silence.
+  expect(responseCount).toBeGreaterThan(4);
+  expect(phone.sent.filter(({ url }) => url.includes("probe"))).toEqual([]);
+});
+
 test("refusals in datagrams have their usual effect", async () => {
   await phone.runSession();
   phone.datagramServer!.replacements = ["invalid_token", "stale"].map((code) => [

@@ -22,7 +22,7 @@ test("an upload is retried with the same bytes across restarts, and its outcome 
   await phone.restart();
   phone.device.startSession();
   await runFor(100);
-  expect(phone.uploads).toHaveLength(8);
+  expect(phone.uploads).toHaveLength(12);
   expect(new Set(phone.uploads).size).toBe(1);
   expect(phone.events).toContainEqual(
     expect.objectContaining({ type: "outcome", status: "counted", version: 9 }),
@@ -74,10 +74,27 @@ test("a device moves to a gateway that becomes first in its list", async () => {
     url,
     firstSlatePort: 0,
     backgroundPort: 0,
+    retryUrl: "",
   }));
   phone.slate = createSlate({ gateways });
   await phone.runSession(160);
   expect(phone.sent.slice(1, 3).map(({ url }) => new URL(url).host)).toEqual(["a.test", "new.test"]);
+});
+
+test("a sync that has backed off uses the retry URL", async () => {
+  const gateway = {
+    url: "https://a.test",
+    firstSlatePort: 0,
+    backgroundPort: 0,
+    retryUrl: "https://retry.test",
+  };
+  phone.slate = createSlate({ gateways: [gateway] });
+  await (await phone.restart(false, { gateways: [gateway.url] })).runSession();
+  phone.answer = failNetwork;
+  phone.device.requestSync();
+  await runFor(3);
+  const hosts = phone.sent.slice(1, 4).map(({ url }) => new URL(url).host);
+  expect(hosts).toEqual(["a.test", "a.test", "retry.test"]);
 });
 
 test("a sync to a silent gateway is retried early, but only once if every gateway is silent", async () => {

@@ -15,6 +15,7 @@ const GATEWAYS = ["https://a.test", "https://b.test"].map((url) => ({
   url,
   firstSlatePort: 0,
   backgroundPort: 0,
+  retryUrl: "",
 }));
 
 /** `intercept` runs before each commit, and may throw. */

@@ -318,7 +318,7 @@ test("a dwell brings its category even if the previous session showed all of it,
 
 test("requests use only the main port, although a gateway of 0.2.0 lists others", async () => {
   phone.slate = createSlate({
-    gateways: [{ url: "https://[::1]:1/feed", firstSlatePort: 2, backgroundPort: 3 }],
+    gateways: [{ url: "https://[::1]:1/feed", firstSlatePort: 2, backgroundPort: 3, retryUrl: "" }],
   });
   await phone.restart(true, { gateways: [{ url: "https://a.test" }] });
   await phone.runSession(80);

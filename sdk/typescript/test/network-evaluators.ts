@@ -22,13 +22,16 @@ export function evaluateSchedule({ fraction, quiet_seconds, steps }: any) {
       scheduler.recordSyncSuccess(attempts[first], now, intervalSeconds, parameters);
     } else {
       const name = call.replace(/_./g, (match: string) => match[1].toUpperCase());
-      (scheduler as any)[name](typeof first === "number" ? attempts[first] : first, others[0] ?? undefined);
+      (scheduler as any)[name](
+        typeof first === "number" ? attempts[first] : first,
+        ...others.map((each: any) => each ?? undefined),
+      );
     }
     const transmissions = [];
     for (let attempt; (attempt = scheduler.poll(input));) {
       if (!attempts.includes(attempt)) attempts.push(attempt);
-      const { requestType, route, kind, gatewayIndex } = attempt;
-      transmissions.push([attempts.indexOf(attempt), requestType, route, kind, gatewayIndex]);
+      const { requestType, route, kind, gatewayIndex, usesRetryUrl } = attempt;
+      transmissions.push([attempts.indexOf(attempt), requestType, route, kind, gatewayIndex, usesRetryUrl]);
     }
     const [states, dueTime] = [REQUEST_TYPES.map((type) => scheduler.getState(type)), scheduler.getDueTime()];
     return [transmissions, states.join(" "), dueTime < Infinity ? dueTime : null];

@@ -37,6 +37,7 @@ const GATEWAYS = ["https://a.test", "https://b.test"].map((url) => ({
   url,
   firstSlatePort: 0,
   backgroundPort: 0,
+  retryUrl: "",
 }));
 
 export class Phone {

@@ -30,11 +30,12 @@ class Cursor(IntEnum):
     PACK_BLOCK_COUNT = 8
     FILLED_LAG = 9  # The distance of `get_filled_revision` below the details' revision.
     SYNC_MINUTE = 10  # When the response was written; see withdrawals.py.
+    POOL_CODE = 11  # Of the device's pool of gateways; see gateway/directory.py.
 
 
 _MAX_VALUES = np.full(len(Cursor), MAX_UINT53)
 _MAX_VALUES[[Cursor.SHOWN_BLOCK_COUNT, Cursor.PACK_FIRST_BLOCK, Cursor.PACK_BLOCK_COUNT]] = MAX_BLOCK_COUNT
-_MAX_VALUES[Cursor.DIRECTORY_CODE] = MAX_UINT32
+_MAX_VALUES[[Cursor.DIRECTORY_CODE, Cursor.POOL_CODE]] = MAX_UINT32
 _MAX_VALUES[Cursor.DETAIL_INDEX] = (1 << INDEX_BITS) - 1
 _MAX_VALUES[Cursor.PACK_KIND] = max(PackKind)
 # MessagePack's markers: an array of up to 15 elements, and integers of 1, 2, 4 and 8 bytes in turn.

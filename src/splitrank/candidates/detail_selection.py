@@ -138,7 +138,7 @@ def _write_cursor(work: Workspace, library: Library, filled_revision: int) -> No
         successor[Cursor.DETAIL_INDEX] = update.row_index
     if detail_lag:
         successor[Cursor.FILLED_LAG] = max(get_detail_revision(update) - filled_revision, 0)
-    successor[Cursor.SYNC_MINUTE] = get_sync_minute(work)
+    successor[Cursor.SYNC_MINUTE], successor[Cursor.POOL_CODE] = get_sync_minute(work), work.pool_code
     write_continuation(writer, successor)
     write_integer_field(writer, ResponseField.HIDDEN_BLOCK_COUNT, update.block_count - update.shown_count)
     write_integer_field(writer, ResponseField.DETAIL_LAG, detail_lag)

@@ -192,8 +192,8 @@ UPDATE = define_record(
     "has_successor",  # Whether `successor` describes hidden blocks or packs.
     "frame_count",
     "frame_bytes",
-    sent=(INT64, 11),  # The continuations of the request and of the response, by `Cursor`.
-    successor=(INT64, 11),
+    sent=(INT64, 12),  # The continuations of the request and of the response, by `Cursor`.
+    successor=(INT64, 12),
     frames=(SPAN, MAX_BLOCK_COUNT + 2),
 )
 SLATE = define_record(
@@ -214,6 +214,7 @@ WORKSPACE = define_record(
     "checkpoint_revision",
     "region_index",  # Of the response in progress.
     "directory_code",
+    "pool_code",
     leading_fields=SPAN,
     gateways_field=SPAN,
     snapshot=SPAN,

@@ -9,7 +9,7 @@ from splitrank.compilation.fragments import find_fragment, report_miss
 from splitrank.compilation.integers import MAX_INT64, bisect_left, bisect_right, get_integer
 from splitrank.compilation.memory import Fields, Span, view_array
 
-CURSOR_BYTES = 100  # The most that the frame, the cursor's fields and the prefix of the rows take.
+CURSOR_BYTES = 105  # The most that the frame, the cursor's fields and the prefix of the rows take.
 _MAX_LATER_CHANGE_BITS = 2  # An overlay is encoded again when it lacks over 2**-bits of the changes.
 
 

@@ -189,6 +189,12 @@ def start_gateway_node(
     public_host: Annotated[
         str, typer.Option(envvar="SPLITRANK_PUBLIC_HOST", help="Where devices reach it, if not at --host.")
     ] = "",
+    zone: Annotated[
+        str, typer.Option(envvar="SPLITRANK_ZONE", help="A device's retry goes to another zone.")
+    ] = "",
+    pool: Annotated[
+        str, typer.Option(envvar="SPLITRANK_POOL", help="A device stays in one pool, such as a continent.")
+    ] = "",
     base_port: Annotated[int, typer.Option(envvar="SPLITRANK_BASE_PORT")] = DEFAULT_BASE_PORT,
     directory: Annotated[
         Path, typer.Option(envvar="SPLITRANK_DIRECTORY", help="For its files, none of which need to be kept.")
@@ -214,7 +220,7 @@ def start_gateway_node(
         directory,
         store_nodes,
         join_credential,
-        parse_address(f"{host}={public_host}", f"gateway-{host}-{base_port}", base_port),
+        parse_address(f"{host}={public_host}@{pool}/{zone}", f"gateway-{host}-{base_port}", base_port),
         core_count=get_core_count(),
         settings=parse_settings(settings or ()),
         tls_directory=tls_directory,
@@ -280,7 +286,10 @@ def upgrade_cluster_files(
 def initialize_cluster(
     hosts: Annotated[
         list[str],
-        typer.Argument(help="Each machine as HOST, or as HOST=PUBLIC_HOST if devices use another name."),
+        typer.Argument(
+            help="Each machine as HOST, or as HOST=PUBLIC_HOST if devices use another name. "
+            "Append @ZONE or @POOL/ZONE."
+        ),
     ],
     output_directory: Annotated[Path, typer.Option("--output")] = Path("deployment"),
     base_port: int = DEFAULT_BASE_PORT,

@@ -25,7 +25,12 @@ from splitrank.errors import SplitRankError
 
 _RECOVERY_TIMEOUT_SECONDS = 120.0
 
-HostArgument = Annotated[str, typer.Argument(help="The new machine, as HOST[:BASE_PORT][=PUBLIC_HOST].")]
+HostArgument = Annotated[
+    str,
+    typer.Argument(
+        help="The new machine, as HOST[:BASE_PORT][=PUBLIC_HOST], with an optional @ZONE or @POOL/ZONE."
+    ),
+]
 NameArgument = Annotated[str, typer.Argument(help="A node's name from `splitrank store status`.")]
 OutputOption = Annotated[Path, typer.Option("--output", help="Receives a directory with the node's name.")]
 
@@ -51,6 +56,7 @@ def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONF
     from splitrank.cluster.etcd.status import check_group, fetch_member_statuses
     from splitrank.config.node import load_node_config
     from splitrank.membership.connections import open_stores
+    from splitrank.membership.topology import list_zone_risks
 
     async def check_uploads() -> None:
         async with await open_stores(node_config) as stores:
@@ -67,6 +73,8 @@ def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONF
         print_table(["group", "node", "state"], rows)
     else:
         console.print("This cluster uses SQLite or an external etcd, so it supervises no member.")
+    for risk in list_zone_risks(node_config):
+        typer.echo(risk, err=True)
     if not all(status.is_voting and not status.is_leaving for status in statuses):
         raise typer.Exit(1)
     for group_index in sorted({status.group_index for status in statuses}):

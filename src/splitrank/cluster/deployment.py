@@ -57,20 +57,24 @@ def convert_settings(settings: Mapping[str, Any]) -> NodeConfig:
 
 
 def parse_address(entry: str, name: str, default_base_port: int) -> NodeAddress:
-    """Parse `HOST[:BASE_PORT][=PUBLIC_HOST]`."""
-    endpoint, _, public_host = entry.strip().partition("=")
+    """Parse `HOST[:BASE_PORT][=PUBLIC_HOST][@[POOL/]ZONE]`."""
+    hosts, _, location = entry.strip().partition("@")
+    endpoint, _, public_host = hosts.partition("=")
+    pool, _, zone = location.rpartition("/")
     host, _, base_port = endpoint.partition(":")
     fields = {
         "name": name,
         "host": host,
         "base_port": base_port or default_base_port,
         "public_host": public_host,
+        "zone": zone,
+        "pool": pool,
     }
     try:
         return msgspec.convert(fields, NodeAddress, strict=False)
     except msgspec.ValidationError as error:
         raise ConfigError(
-            f"the host {entry!r} must have the form HOST[:BASE_PORT][=PUBLIC_HOST]: {error}"
+            f"the host {entry!r} must have the form HOST[:BASE_PORT][=PUBLIC_HOST][@[POOL/]ZONE]: {error}"
         ) from error
 
 

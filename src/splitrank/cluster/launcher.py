@@ -165,12 +165,14 @@ class LocalCluster:
         node_count: int = 1,
         base_port: int | None = None,
         hosts: Sequence[str] = (),
+        locations: Sequence[tuple[str, str]] = (("", ""),),
         settings: Mapping[str, Any] | None = None,
     ) -> Self:
         """Write a new cluster, on free ports unless `base_port` is given.
 
         `settings` holds keys and tables of the configuration file. Unless it says otherwise, each node has
         one gateway worker, without TLS. `hosts` replaces the loopback address of each node.
+        The nodes take the pools and zones of `locations` in turn.
         """
         blocks = [reserve_port_block() for _ in range(node_count if base_port is None else 0)]
         addresses = [
@@ -178,6 +180,8 @@ class LocalCluster:
                 name=get_node_name(index),
                 host=hosts[index] if hosts else "127.0.0.1",
                 base_port=blocks[index][0] if base_port is None else base_port + index * PORTS_PER_NODE,
+                pool=locations[index % len(locations)][0],
+                zone=locations[index % len(locations)][1],
             )
             for index in range(node_count)
         ]

@@ -95,7 +95,7 @@ async def add_store_node(
     """Add a node at `address` under an unused name, and return the path of `directory/NAME/node.toml`.
 
     If a store node has that address already, its files are written, so the call can be repeated. That node
-    takes the `public_host` of `address`, if there is one.
+    takes the `public_host`, `zone` and `pool` that `address` has.
     """
 
     def add_node(topology: Topology) -> Topology:
@@ -111,7 +111,8 @@ async def add_store_node(
             raise ConfigError(
                 f"{existing.name} has that address; use `splitrank store remove-node {replaced_name}`"
             )
-        updated = replace(existing, public_host=address.public_host or existing.public_host)
+        changes = {name: getattr(address, name) for name in ("public_host", "zone", "pool")}
+        updated = replace(existing, **{name: value for name, value in changes.items() if value})
         return replace(
             topology, nodes=tuple(updated if node == existing else node for node in topology.nodes)
         )
@@ -130,7 +131,7 @@ async def add_store_node(
     node_config = replace(config, name=node.name, nodes=topology.nodes, data_directory=data_directory)
     if (
         not path.exists()
-        or load_node_config(path).address.public_host != node.public_host
+        or replace(load_node_config(path).address, weight=node.weight) != node
         or not _has_current_secrets(SecretFiles(secrets_directory), cluster_secrets)
     ):
         write_node_secrets(cluster_secrets, node, secrets_directory)

@@ -19,6 +19,9 @@ PORTS_PER_NODE = 20
 MIN_WEIGHT, MAX_WEIGHT = 0.001, 1000.0
 
 
+LocationName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._-]*$", max_length=63)]
+
+
 class ConfigError(SplitRankError):
     """A configuration that cannot be used."""
 
@@ -36,6 +39,9 @@ class NodeAddress(Section, frozen=True):
         str, msgspec.Meta(pattern=r"^([A-Za-z0-9._-]*|[0-9A-Fa-f]*(:[0-9A-Fa-f]*){2,7})$")
     ] = ""
     weight: Annotated[float, msgspec.Meta(ge=MIN_WEIGHT, le=MAX_WEIGHT)] = 1.0  # Its share of the devices.
+    # A node of release 0.4.0 cannot read these two.
+    zone: LocationName = ""  # Nodes that may fail together. A device's retry goes to another zone.
+    pool: LocationName = ""  # A device keeps to the nodes of one pool, while any of them is live.
 
     @property
     def gateway_port(self) -> int:
@@ -56,6 +62,10 @@ class NodeAddress(Section, frozen=True):
     @property
     def store_report_port(self) -> int:
         return self.base_port + 4
+
+    @property
+    def retry_port(self) -> int:
+        return self.base_port + PORTS_PER_NODE - 1
 
     def get_etcd_client_port(self, group_index: int) -> int:
         return self.base_port + 5 + 2 * group_index
@@ -151,7 +161,9 @@ class NodeConfig(Section, frozen=True):
 
     def get_gateway_address(self, node: NodeAddress) -> GatewayAddress:
         host = f"[{node.public_host}]" if ":" in node.public_host else node.public_host or node.host
-        return GatewayAddress(f"{self.gateway_scheme}://{host}:{node.gateway_port}")
+        origin = f"{self.gateway_scheme}://{host}"
+        retry_url = f"{origin}:{node.retry_port}" if self.gateway.retry_port_enabled else ""
+        return GatewayAddress(f"{origin}:{node.gateway_port}", retry_url=retry_url)
 
     def list_gateway_addresses(self) -> list[GatewayAddress]:
         return list(map(self.get_gateway_address, self.nodes))

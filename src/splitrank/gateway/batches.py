@@ -184,7 +184,7 @@ def _answer_job(work: Workspace, batch: Batch, table: Jobs, index: int) -> int:
     limiter = view_array(batch.limiter, RATE_LIMITER)[0]
     usage = get_usage(limiter, job.claims.device_id)
     _write_leading_fields(work, batch, index)
-    select_gateways(work, batch.directory, job.claims.device_id)
+    select_gateways(work, batch.directory, job.claims.device_id, request.continuation)
     work.output.end = batch.output_end
     status = write_answer(work, request, job.claims, limit_response_size(limiter, usage, max_bytes))
     if status != Status.ANSWERED:

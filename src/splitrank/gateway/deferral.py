@@ -26,8 +26,10 @@ class RetrySchedule:
     def has_backlog(self, now: float) -> bool:
         return self._last_retry_time - now > _MIN_BACKLOG_SECONDS
 
-    def create_refusal(self, now: float) -> Refusal:
-        wait_seconds = max(self._last_retry_time - now, 0) + self.request_seconds / _RETRY_CAPACITY_FRACTION
+    def create_refusal(self, sync_count: int, now: float) -> Refusal:
+        """The syncs share one wait, which each device's own jitter spreads."""
+        wait_seconds = max(self._last_retry_time - now, 0)
+        wait_seconds += sync_count * self.request_seconds / _RETRY_CAPACITY_FRACTION
         if wait_seconds <= _MAX_WAIT_SECONDS:
             self._last_retry_time = now + wait_seconds
         else:

@@ -6,6 +6,7 @@ copied to a file on every node, because a node needs it to find the store.
 
 import functools
 import logging
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
@@ -85,6 +86,21 @@ def get_topology(config: NodeConfig) -> Topology:
     stamp = get_file_stamp(path)
     topology = _load_topology(path, stamp) if stamp else None
     return topology or _create_initial_topology(config.nodes, config.store)
+
+
+def list_zone_risks(config: NodeConfig) -> list[str]:
+    """Describe each zone without which a group has no majority."""
+    topology, risks = get_topology(config), []
+    zones = {node.name: node.zone for node in (*topology.nodes, *config.nodes) if node.zone}
+    for group_index in range(len(topology.groups)):
+        names = topology.list_active_members(group_index)
+        risks += [
+            f"Zone {zone} holds {count} of the {len(names)} members of group {group_index}, "
+            "so its loss stops that group."
+            for zone, count in Counter(zones[name] for name in names if name in zones).items()
+            if 2 * count >= len(names)
+        ]
+    return risks
 
 
 def save_topology(config: NodeConfig, topology: Topology) -> None:

@@ -283,7 +283,9 @@ class ProtocolClient:
         """A part of the response arrived, which extends the request's timeout."""
         if self.is_in_flight(request):
             must_retransmit = bool(request.datagram and request.datagram.must_transmit)
-            self.scheduler.record_progress(self._sent[request].attempt, must_retransmit=must_retransmit)
+            is_restart = bool(request.datagram and request.datagram.is_restarting)
+            attempt = self._sent[request].attempt
+            self.scheduler.record_progress(attempt, must_retransmit=must_retransmit, is_restart=is_restart)
             self._handle_change()
 
     def handle_response(self, request: Request, response: Response) -> None:

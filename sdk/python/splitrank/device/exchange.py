@@ -64,6 +64,11 @@ class DatagramAttempt:
         self.may_reuse_ticket = tickets.has_exposed()
         self._start_exchange(is_newest=kind is not RequestKind.UPLOAD)
 
+    @property
+    def is_restarting(self) -> bool:
+        """Whether the gateway has asked for a new exchange, and no part of that has arrived."""
+        return self._has_restarted and not self._exchange.received_part_count
+
     def create_datagram(self) -> bytes:
         """Return the next datagram to send."""
         self.must_transmit = False
@@ -135,4 +140,4 @@ class Request:
 
     def get_url(self, gateway: GatewayAddress) -> str:
         """Return the URL that precedes `path`."""
-        return gateway.url
+        return (gateway.retry_url if self.attempt and self.attempt.uses_retry_url else "") or gateway.url

@@ -107,7 +107,7 @@ class GatewayList:
 
     def is_usable(self, gateway: GatewayAddress) -> bool:
         try:
-            is_tls = parse_endpoint(gateway.url).is_tls
+            endpoints = parse_endpoint(gateway.url), parse_endpoint(gateway.retry_url or gateway.url)
         except ValueError:
             return False
-        return is_tls or not self._is_tls_required
+        return all(each.is_tls for each in endpoints) or not self._is_tls_required

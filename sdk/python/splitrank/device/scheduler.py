@@ -25,10 +25,12 @@ from splitrank.protocol.messages import RetryParameters
 
 SYNC_JITTER_FRACTION = 0.25
 MAX_BACKGROUND_ROUND_COUNT = 6  # After this many failed rounds, a `request` is withdrawn.
+MAX_UPLOAD_ROUND_COUNT = 10  # Instead, because an upload's rounds are closer.
 _MAX_RETRANSMISSION_COUNT = 3
 _OVERDUE_ROUND_COUNT = 5  # A scrolling device then regains its priority, so that it gets removals.
 _FREE_PROBE_COUNT = 2
 _BACKOFF_FACTOR = 3
+_UPLOAD_BACKOFF_FACTOR = 1.5  # With a third of the longest backoff, so an ended outage costs seconds.
 _OPENING_PROBE_FACTOR = 4
 
 # Device seconds.
@@ -41,7 +43,7 @@ _MAX_FIRST_SLATE_BACKOFF_SECONDS = 4.0
 _MIN_RETRY_AFTER_SECONDS = 0.25
 _MAX_RETRY_AFTER_SECONDS = 3600.0
 _DATAGRAM_TIMEOUT_SECONDS = 1.0
-_HTTPS_TIMEOUT_SECONDS = 3.0  # Times the number of the round, up to 10.
+_HTTPS_TIMEOUT_SECONDS = 3.0  # Times the number of the round, up to 10. Three of an upload count as one.
 _STALL_TIMEOUT_SECONDS = 10.0
 _ACKNOWLEDGMENT_SECONDS = 1.0  # How much longer an upload may take, for batching and replication.
 _PROBE_INTERVAL_SECONDS = 5.0, 60.0
@@ -76,6 +78,9 @@ class Attempt:
     index: int  # In its round.
     due_time: float
     start_time: float
+    uses_retry_url: bool  # If the gateway has one.
+    is_late: bool = False
+    has_part: bool = False  # Of its response, as opposed to a request to validate the address.
     is_timely: bool | None = None  # None until its response starts.
     retransmission_count: int = 0
     timeout_count: int = 0  # Retransmissions that no response prompted. Each doubles the next timeout.
@@ -166,7 +171,7 @@ class Scheduler:
         self.quiet_until = self._get_time_after(self._quiet_seconds)
 
     def request(self, request_type: RequestType) -> None:
-        """Try one request until it succeeds, or until MAX_BACKGROUND_ROUND_COUNT rounds have failed."""
+        """Try one request until it succeeds, or until its maximum number of rounds have failed."""
         schedule = self._schedules[request_type]
         if not self._is_needed(schedule):
             self._advance_to_now(schedule)
@@ -227,8 +232,14 @@ class Scheduler:
                     return attempt
         return None
 
-    def record_progress(self, attempt: Attempt, *, must_retransmit: bool = False) -> None:
-        """A part of the response arrived. Call it for the last part too, before reporting the result."""
+    def record_progress(
+        self, attempt: Attempt, *, must_retransmit: bool = False, is_restart: bool = False
+    ) -> None:
+        """A part of the response arrived. Call it for the last part too, before reporting the result.
+
+        With `is_restart`, the gateway has only asked for a new exchange.
+        """
+        attempt.has_part |= not is_restart
         schedule, now = self._schedules[attempt.request_type], self._clock.get_monotonic_time()
         if attempt.is_timely is None:
             elapsed_seconds = (now - attempt.start_time) / self._clock.time_scale
@@ -331,14 +342,20 @@ class Scheduler:
             schedule.late_time = self._get_retransmission_time(receiving)
             schedule.deadline = max(schedule.deadline, schedule.late_time + self._margin_seconds)
             return receiving
-        if receiving:  # The path may drop only large datagrams.
+        if receiving and receiving.has_part:  # The path may drop only large datagrams.
             self.networks.clear_status()
         if self._is_needed(schedule):
-            if last.is_first and (not schedule.open_attempts or (is_sync and self._may_retry_early)):
+            was_late, last.is_late = last.is_late, True
+            if last.is_first and (
+                was_late or not schedule.open_attempts or (is_sync and self._may_retry_early)
+            ):
                 self._may_retry_early &= not is_sync
                 schedule.gateway_index += 1
                 route = self._select_route(schedule, has_ticket)
                 return self._start_attempt(schedule, route, due_time, has_slate)
+            if last.is_first and is_sync and last.route is Route.HTTPS:
+                # It leaves a silent gateway as soon as a datagram's round would.
+                schedule.late_time = self._get_time_after(_DATAGRAM_TIMEOUT_SECONDS)
             is_free = self._free_probe_count > 0 and self.networks.get_status() is not UdpStatus.WORKING
             if last.route is Route.DATAGRAM and (is_free or (is_sync and self._probe_time <= due_time)):
                 self._free_probe_count -= 1
@@ -352,12 +369,13 @@ class Scheduler:
         attempt = schedule.last_attempt = Attempt(
             request_type=schedule.request_type,
             route=route,
-            kind=self._get_kind(schedule, has_slate),
+            kind=self._get_kind(schedule, has_slate, is_beside_open=bool(schedule.open_attempts)),
             gateway_index=schedule.gateway_index,
             failure_count=schedule.failure_count,
             index=schedule.last_attempt.index + 1 if schedule.last_attempt else 0,
             due_time=due_time,
             start_time=self._clock.get_monotonic_time(),
+            uses_retry_url=route is not Route.DATAGRAM and self._is_backlog(schedule, has_slate),
         )
         schedule.state = State.SENT
         schedule.open_attempts.append(attempt)
@@ -372,11 +390,11 @@ class Scheduler:
 
     def _extend_deadline(self, schedule: _Schedule, attempt: Attempt) -> None:
         seconds = self._get_late_seconds(attempt.route)
+        is_upload = schedule.request_type is RequestType.UPLOAD
         if attempt.route is Route.DATAGRAM:
-            seconds += _DATAGRAM_TIMEOUT_SECONDS
-            seconds += _ACKNOWLEDGMENT_SECONDS * (schedule.request_type is RequestType.UPLOAD)
+            seconds += _DATAGRAM_TIMEOUT_SECONDS + _ACKNOWLEDGMENT_SECONDS * is_upload
         else:
-            seconds += _HTTPS_TIMEOUT_SECONDS * min(schedule.failure_count + 1, 10)
+            seconds += _HTTPS_TIMEOUT_SECONDS * min(schedule.failure_count // (3 if is_upload else 1) + 1, 10)
         schedule.deadline = max(schedule.deadline, self._get_time_after(seconds))
 
     def _end_round(self, schedule: _Schedule) -> None:
@@ -389,21 +407,30 @@ class Scheduler:
         self._advance_to_now(schedule)
         schedule.failure_count += 1
         schedule.gateway_index += 1
-        schedule.is_requested &= schedule.failure_count < MAX_BACKGROUND_ROUND_COUNT
+        is_upload = schedule.request_type is RequestType.UPLOAD
+        max_round_count = MAX_UPLOAD_ROUND_COUNT if is_upload else MAX_BACKGROUND_ROUND_COUNT
+        schedule.is_requested &= schedule.failure_count < max_round_count
+
+    def _is_backlog(self, schedule: _Schedule, has_slate: bool) -> bool:
+        """Return whether the request has backed off, and must not displace a new one over HTTPS."""
+        if schedule.request_type is RequestType.UPLOAD:  # Each later round follows a successful sync.
+            return 0 < schedule.failure_count < MAX_UPLOAD_ROUND_COUNT
+        is_delayed = self._get_kind(schedule, has_slate, is_beside_open=False) is RequestKind.DELAYED_SYNC
+        return is_delayed and schedule.failure_count > 0
 
     def _select_route(self, schedule: _Schedule, has_ticket: bool) -> Route:
         is_possible = has_ticket and not schedule.needs_https and schedule.request_type != RequestType.PACK
         is_blocked = self.networks.get_status() is UdpStatus.BLOCKED
         return Route.DATAGRAM if is_possible and not is_blocked else Route.HTTPS
 
-    def _get_kind(self, schedule: _Schedule, has_slate: bool) -> RequestKind:
+    def _get_kind(self, schedule: _Schedule, has_slate: bool, *, is_beside_open: bool) -> RequestKind:
         if schedule is not self._syncs:
             return RequestKind.UPLOAD
         if not has_slate:
             return RequestKind.FIRST_SLATE_SYNC
         is_overdue = self._has_session_sync and schedule.failure_count >= _OVERDUE_ROUND_COUNT
         # An attempt that joins an open one may be a duplicate, and must not displace another device's first.
-        if (schedule.failure_count and not is_overdue) or schedule.open_attempts or not self.is_in_session:
+        if (schedule.failure_count and not is_overdue) or is_beside_open or not self.is_in_session:
             return RequestKind.DELAYED_SYNC
         return RequestKind.REFRESH_SYNC if self._has_session_sync else RequestKind.OPENING_SYNC
 
@@ -432,9 +459,12 @@ class Scheduler:
         return self._get_time_after(gap_seconds * (1 << attempt.timeout_count))
 
     def _draw_backoff_end(self, schedule: _Schedule, has_slate: bool) -> float:
-        is_first_slate = schedule is self._syncs and not has_slate
-        max_seconds = _MAX_FIRST_SLATE_BACKOFF_SECONDS if is_first_slate else self._max_backoff_seconds
-        seconds = self._initial_backoff_seconds * _BACKOFF_FACTOR ** min(schedule.failure_count, 8)
+        factor, max_seconds = float(_BACKOFF_FACTOR), self._max_backoff_seconds
+        if schedule.request_type is RequestType.UPLOAD:
+            factor, max_seconds = _UPLOAD_BACKOFF_FACTOR, max_seconds / _BACKOFF_FACTOR
+        elif schedule is self._syncs and not has_slate:
+            max_seconds = _MAX_FIRST_SLATE_BACKOFF_SECONDS
+        seconds = self._initial_backoff_seconds * factor ** min(schedule.failure_count, 16)
         return self._get_time_after(min(seconds, max_seconds) * self._random.uniform(1 / _BACKOFF_FACTOR, 1))
 
     def _draw_probe_time(self) -> float:

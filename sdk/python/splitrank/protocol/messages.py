@@ -78,6 +78,7 @@ class GatewayAddress(Message, frozen=True):
     url: str
     first_slate_port: Port = 0
     background_port: Port = 0
+    retry_url: str = ""
 
 
 class RetryParameters(Message, frozen=True, kw_only=True):

@@ -42,6 +42,11 @@ export class DatagramAttempt {
     this.startExchange(kind !== RequestKind.upload);
   }
 
+  /** Whether the gateway has asked for a new exchange, and no part of that has arrived. */
+  get isRestarting(): boolean {
+    return this.hasRestarted && this.exchange.receivedPartCount === 0;
+  }
+
   /** Return the next datagram to send. */
   createDatagram(): Uint8Array {
     this.mustTransmit = false;

@@ -190,7 +190,10 @@ export class Runner {
     if (isDatagram && !(body.length <= MAX_REQUEST_MESSAGE_BYTES && tickets.hasTicket()))
       return scheduler.requireHttps(attempt);
     const [gatewayUrl] = this.gateways.rotate(attempt.gatewayIndex);
-    const [baseUrl, query] = [gatewayUrl.replace(/\/$/, ""), isDatagram ? "" : this.formatQuery(attempt)];
+    const { retryUrl = "" } = this.state.cache.cursor.gateways.find((each) => each.url === gatewayUrl) ?? {};
+    const usesRetryUrl = attempt.usesRetryUrl && this.gateways.isUsable(retryUrl);
+    const baseUrl = (usesRetryUrl ? retryUrl : gatewayUrl).replace(/\/$/, "");
+    const query = isDatagram ? "" : this.formatQuery(attempt);
     // A load balancer may choose another node for a new connection.
     if (this.gateways.stale.some((each) => each.url === gatewayUrl)) transport.closeIdleConnection();
     const path = attempt.requestType === "sync" ? SYNC_PATH : UPLOADS_PATH;
@@ -218,7 +221,8 @@ export class Runner {
     const { scheduler, transport } = this;
     const { url, datagram } = fields;
     const recordProgress = () =>
-      scheduler.isOpen(attempt) && scheduler.recordProgress(attempt, datagram?.mustTransmit);
+      scheduler.isOpen(attempt) &&
+      scheduler.recordProgress(attempt, datagram?.mustTransmit, datagram?.isRestarting);
     const controller = new AbortController();
     const onProgress = () => (recordProgress(), this.onChange());
     const request = { ...fields, signal: controller.signal, onProgress };

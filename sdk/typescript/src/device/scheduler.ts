@@ -10,10 +10,12 @@ import { RetryParameters } from "../protocol/messages.js";
 
 const SYNC_JITTER_FRACTION = 0.25;
 const MAX_BACKGROUND_ROUND_COUNT = 6; // After this many failed rounds, a `request` is withdrawn.
+const MAX_UPLOAD_ROUND_COUNT = 10; // Instead, because an upload's rounds are closer.
 const MAX_RETRANSMISSION_COUNT = 3;
 const OVERDUE_ROUND_COUNT = 5; // A scrolling device then regains its priority, so that it gets removals.
 const FREE_PROBE_COUNT = 2;
 const BACKOFF_FACTOR = 3;
+const UPLOAD_BACKOFF_FACTOR = 1.5; // With a third of the longest backoff, so an ended outage costs seconds.
 const OPENING_PROBE_FACTOR = 4;
 const MAX_SYNC_INTERVAL_SECONDS = 3600;
 const TOKEN_RETRY_SECONDS = 60;
@@ -22,7 +24,7 @@ const MAX_FIRST_SLATE_BACKOFF_SECONDS = 4;
 const MIN_RETRY_AFTER_SECONDS = 0.25;
 const MAX_RETRY_AFTER_SECONDS = 3600;
 const DATAGRAM_TIMEOUT_SECONDS = 1;
-const HTTPS_TIMEOUT_SECONDS = 3; // Times the number of the round, up to 10.
+const HTTPS_TIMEOUT_SECONDS = 3; // Times the number of the round, up to 10. Three of an upload count as one.
 const STALL_TIMEOUT_SECONDS = 10;
 const ACKNOWLEDGMENT_SECONDS = 1; // How much longer an upload may take, for batching and replication.
 const PROBE_INTERVAL_SECONDS = [5, 60] as const;
@@ -41,6 +43,9 @@ export interface Attempt {
   failureCount: number; // Earlier rounds of this request.
   index: number; // In its round.
   startTime: number;
+  usesRetryUrl: boolean; // If the gateway has one.
+  isLate?: boolean;
+  hasPart?: boolean; // Of its response, as opposed to a request to validate the address.
   isTimely?: boolean; // Undefined until its response starts.
   retransmissionCount: number;
   timeoutCount: number; // Retransmissions that no response prompted. Each doubles the next timeout.
@@ -149,7 +154,7 @@ export class Scheduler {
     this.quietUntil = Math.max(this.quietUntil, this.getTimeAfter(this.quietSeconds));
   }
 
-  /** Try one request until it succeeds, or until MAX_BACKGROUND_ROUND_COUNT rounds have failed. */
+  /** Try one request until it succeeds, or until its maximum number of rounds have failed. */
   request(type: RequestType): void {
     const schedule = this.getSchedule(type);
     if (!this.isNeeded(schedule)) this.advanceToNow(schedule);
@@ -220,8 +225,12 @@ export class Scheduler {
     return undefined;
   }
 
-  /** A part of the response arrived. Call it for the last part too, before reporting the result. */
-  recordProgress(attempt: Attempt, mustRetransmit = false): void {
+  /**
+   * A part of the response arrived. Call it for the last part too, before reporting the result.
+   * With `isRestart`, the gateway has only asked for a new exchange.
+   */
+  recordProgress(attempt: Attempt, mustRetransmit = false, isRestart = false): void {
+    attempt.hasPart ||= !isRestart;
     const [schedule, now] = [this.getSchedule(attempt.requestType), this.getTimeAfter(0)];
     if (attempt.isTimely === undefined) {
       const [elapsedSeconds, lateSeconds] = [now - attempt.startTime, this.getLateSeconds(attempt.route)];
@@ -322,13 +331,18 @@ export class Scheduler {
       schedule.deadline = Math.max(schedule.deadline, schedule.lateTime + this.parameters.marginSeconds);
       return receiving;
     }
-    if (receiving) this.networks.clearStatus(); // The path may drop only large datagrams.
+    if (receiving && receiving.hasPart) this.networks.clearStatus(); // The path may drop only large datagrams.
     if (this.isNeeded(schedule)) {
-      if (isFirst(last) && (openAttempts.length === 0 || (isSync && this.mayRetryEarly))) {
+      const wasLate = last.isLate;
+      last.isLate = true;
+      if (isFirst(last) && (wasLate || openAttempts.length === 0 || (isSync && this.mayRetryEarly))) {
         if (isSync) this.mayRetryEarly = false;
         schedule.gatewayIndex++;
         return this.startAttempt(schedule, this.selectRoute(schedule, input), input);
       }
+      // It leaves a silent gateway as soon as a datagram's round would.
+      if (isFirst(last) && isSync && last.route === "https")
+        schedule.lateTime = this.getTimeAfter(DATAGRAM_TIMEOUT_SECONDS);
       const isFree = this.freeProbeCount > 0 && this.networks.getStatus() !== "working";
       if (last.route === "datagram" && (isFree || (isSync && this.probeTime <= dueTime))) {
         this.freeProbeCount--;
@@ -342,7 +356,8 @@ export class Scheduler {
 
   private startAttempt(schedule: Schedule, route: Route, input: PollInput): Attempt {
     const { requestType, gatewayIndex, failureCount, lastAttempt } = schedule;
-    const [kind, startTime] = [this.getKind(schedule, input), this.getTimeAfter(0)];
+    const kind = this.getKind(schedule, input, schedule.openAttempts.length > 0);
+    const startTime = this.getTimeAfter(0);
     const index = lastAttempt ? lastAttempt.index + 1 : 0;
     const position = { gatewayIndex, failureCount, index };
     const attempt = {
@@ -351,6 +366,7 @@ export class Scheduler {
       kind,
       ...position,
       startTime,
+      usesRetryUrl: route !== "datagram" && this.isBacklog(schedule, input),
       retransmissionCount: 0,
       timeoutCount: 0,
     };
@@ -369,7 +385,8 @@ export class Scheduler {
     const seconds =
       route === "datagram"
         ? DATAGRAM_TIMEOUT_SECONDS + (requestType === "upload" ? ACKNOWLEDGMENT_SECONDS : 0)
-        : HTTPS_TIMEOUT_SECONDS * Math.min(schedule.failureCount + 1, 10);
+        : HTTPS_TIMEOUT_SECONDS *
+          Math.min(Math.floor(schedule.failureCount / (requestType === "upload" ? 3 : 1)) + 1, 10);
     schedule.deadline = Math.max(schedule.deadline, this.getTimeAfter(this.getLateSeconds(route) + seconds));
   }
 
@@ -377,7 +394,17 @@ export class Scheduler {
     schedule.endRound();
     this.advanceToNow(schedule);
     schedule.gatewayIndex++;
-    if (++schedule.failureCount >= MAX_BACKGROUND_ROUND_COUNT) schedule.isRequested = false;
+    const maxRoundCount =
+      schedule.requestType === "upload" ? MAX_UPLOAD_ROUND_COUNT : MAX_BACKGROUND_ROUND_COUNT;
+    if (++schedule.failureCount >= maxRoundCount) schedule.isRequested = false;
+  }
+
+  /** Return whether the request has backed off, and must not displace a new one over HTTPS. */
+  private isBacklog(schedule: Schedule, input: PollInput): boolean {
+    const { failureCount, requestType } = schedule;
+    if (failureCount === 0) return false;
+    if (requestType === "upload") return failureCount < MAX_UPLOAD_ROUND_COUNT; // Each later round follows a successful sync.
+    return this.getKind(schedule, input, false) === RequestKind.delayedSync;
   }
 
   private selectRoute({ needsHttps, requestType }: Schedule, { hasTicket }: PollInput): Route {
@@ -385,12 +412,12 @@ export class Scheduler {
     return isPossible && this.networks.getStatus() !== "blocked" ? "datagram" : "https";
   }
 
-  private getKind(schedule: Schedule, { hasSlate }: PollInput): RequestKind {
+  private getKind(schedule: Schedule, { hasSlate }: PollInput, isBesideOpen: boolean): RequestKind {
     if (schedule !== this.syncs) return RequestKind.upload;
     if (!hasSlate) return RequestKind.firstSlateSync;
     const isOverdue = this.hasSessionSync && schedule.failureCount >= OVERDUE_ROUND_COUNT;
     // An attempt that joins an open one may be a duplicate, and must not displace another device's first.
-    if (schedule.openAttempts.length > 0) return RequestKind.delayedSync;
+    if (isBesideOpen) return RequestKind.delayedSync;
     if ((schedule.failureCount > 0 && !isOverdue) || !this.isInSession) return RequestKind.delayedSync;
     return this.hasSessionSync ? RequestKind.refreshSync : RequestKind.openingSync;
   }
@@ -421,10 +448,11 @@ export class Scheduler {
 
   private drawBackoffEnd(schedule: Schedule, { hasSlate }: PollInput): number {
     const { initialBackoffSeconds, maxBackoffSeconds } = this.parameters;
-    const seconds = Math.min(
-      initialBackoffSeconds * BACKOFF_FACTOR ** schedule.failureCount,
-      schedule === this.syncs && !hasSlate ? MAX_FIRST_SLATE_BACKOFF_SECONDS : maxBackoffSeconds,
-    );
+    let [factor, maxSeconds] = [BACKOFF_FACTOR, maxBackoffSeconds];
+    if (schedule.requestType === "upload")
+      [factor, maxSeconds] = [UPLOAD_BACKOFF_FACTOR, maxSeconds / BACKOFF_FACTOR];
+    else if (schedule === this.syncs && !hasSlate) maxSeconds = MAX_FIRST_SLATE_BACKOFF_SECONDS;
+    const seconds = Math.min(initialBackoffSeconds * factor ** schedule.failureCount, maxSeconds);
     return this.getTimeAfter(seconds * this.drawBetween(1 / BACKOFF_FACTOR, 1));
   }
 

@@ -64,6 +64,7 @@ export const GatewayAddress = defineMessage("GatewayAddress", {
   url: [1, STRING],
   firstSlatePort: [2, UINT32],
   backgroundPort: [3, UINT32],
+  retryUrl: [4, STRING],
 });
 
 export const RetryParameters = defineMessage("RetryParameters", {

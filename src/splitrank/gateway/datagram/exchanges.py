@@ -154,6 +154,17 @@ def seal_answers(endpoint: Endpoint, table: Jobs) -> None:
 
 
 @entry_point
+def seal_refusals(endpoint: Endpoint, table: Jobs) -> None:
+    """Answer every job with `endpoint.refusal`."""
+    set_span(endpoint.message, endpoint.refusal, 0, endpoint.refusal.length)
+    while endpoint.next_index < table.job_count:
+        exchange = view_array(endpoint.exchanges, EXCHANGE)[endpoint.next_index]
+        endpoint.next_index += 1
+        write_short_response(endpoint, exchange, ResponseStatus.REFUSED)
+        endpoint.result_counts[Result.DEFERRED.value] += 1
+
+
+@entry_point
 def seal_replies(endpoint: Endpoint, batch: Replies) -> None:
     """Write the responses that the interpreter has encoded."""
     replies = view_array(batch.replies, REPLY)
@@ -166,10 +177,6 @@ def seal_replies(endpoint: Endpoint, batch: Replies) -> None:
         set_span(
             endpoint.message, batch.messages, reply.message_start, reply.message_end - reply.message_start
         )
-        if reply.is_deferral:
-            write_short_response(endpoint, exchange, reply.status)
-            result = Result.DEFERRED
-        else:
-            _count_refusal(endpoint, exchange, reply.is_admitted != 0)
-            result = write_reply(endpoint, exchange, reply.status, reply.is_authenticated != 0)
+        _count_refusal(endpoint, exchange, reply.is_admitted != 0)
+        result = write_reply(endpoint, exchange, reply.status, reply.is_authenticated != 0)
         endpoint.result_counts[result.value] += 1

@@ -36,9 +36,7 @@ EXCHANGE = define_record(
     route=ROUTE,
 )
 # The interpreter's reply to an exchange.
-REPLY = define_record(
-    "status", "is_authenticated", "is_admitted", "is_deferral", "message_start", "message_end"
-)
+REPLY = define_record("status", "is_authenticated", "is_admitted", "message_start", "message_end")
 REPLIES = define_record(exchanges=SPAN, replies=SPAN, messages=SPAN)
 # A response of several parts, at the index of the low bits of its random `response_id`.
 REPAIR = define_record(
@@ -66,6 +64,7 @@ ENDPOINT = define_record(
     shake=SPAN,
     key_input=SPAN,
     key=SPAN,
+    refusal=SPAN,  # The message of `seal_refusals`.
     plaintext=SPAN,  # These three refer to the bytes in progress.
     message=SPAN,
     part=SPAN,

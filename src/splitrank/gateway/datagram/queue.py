@@ -34,7 +34,7 @@ PACKET = define_record("length", arrival_time="f8", route=ROUTE)
 QUEUE = define_record(
     "taken_count",
     "invalid_count",
-    "has_dropped_syncs",  # Since the last `_drop_packets`.
+    "max_dropped_kind",  # Since the last `_drop_packets`.
     "first_source",  # Identifies the sender of the first taken packet.
     starts=(INT64, _KIND_COUNT),
     lengths=(INT64, _KIND_COUNT),
@@ -72,7 +72,7 @@ def _pop_slot(queue: Queue, kind: int, is_newest: bool) -> int:
 def _drop_oldest(queue: Queue, kind: int) -> None:
     _pop_slot(queue, kind, False)
     queue.shed_counts[kind] += 1
-    queue.has_dropped_syncs |= kind != _UPLOAD
+    queue.max_dropped_kind = max(queue.max_dropped_kind, kind)
 
 
 @kernel
@@ -111,15 +111,15 @@ def _add_arrival(queue: Queue, arrival: Annotated[Fields, _ARRIVAL], now: float)
 
 
 @entry_point
-def _drop_packets(queue: Queue, now: float, sheds_uploads: bool) -> bool:
+def _drop_packets(queue: Queue, now: float, sheds_uploads: bool) -> int:
     for kind in range(_KIND_COUNT):
         is_shed = sheds_uploads and kind == _UPLOAD
         while queue.lengths[kind] and (
             is_shed or _get_oldest_delay(queue, kind, now) > DATAGRAM_EXPIRY_SECONDS
         ):
             _drop_oldest(queue, kind)
-    has_dropped_syncs, queue.has_dropped_syncs = queue.has_dropped_syncs, 0
-    return bool(has_dropped_syncs)
+    max_dropped_kind, queue.max_dropped_kind = queue.max_dropped_kind, _UPLOAD
+    return int(max_dropped_kind)
 
 
 @kernel
@@ -135,18 +135,30 @@ def _take_packet(queue: Queue, kind: int, is_newest: bool) -> Fields:
     return packet
 
 
+@kernel
+def _take_kind(queue: Queue, kind: int, limit: int, now: float) -> float:
+    """Take packets until `limit` are taken in all. Return the longest time that one of them has waited."""
+    queue_delay = 0.0
+    while queue.lengths[kind] and queue.taken_count < min(limit, MAX_JOB_COUNT):
+        packet = _take_packet(queue, kind, select_queue_end(_get_oldest_delay(queue, kind, now)) < 0)
+        queue_delay = max(queue_delay, now - packet.arrival_time)
+    return queue_delay
+
+
 @entry_point
 def _take_packets(
     queue: Queue, now: float, datagram_count: int, background_count: int, delayed_sync_count: int
 ) -> float:
     queue.taken_count, queue_delay = 0, 0.0
-    for kind in range(_KIND_COUNT - 1, -1, -1):
-        limit = datagram_count if kind > _DELAYED_SYNC else background_count
-        if kind == _DELAYED_SYNC and delayed_sync_count:
-            limit = min(datagram_count, queue.taken_count + delayed_sync_count)
-        while queue.lengths[kind] and queue.taken_count < min(limit, MAX_JOB_COUNT):
-            packet = _take_packet(queue, kind, select_queue_end(_get_oldest_delay(queue, kind, now)) < 0)
-            queue_delay = max(queue_delay, now - packet.arrival_time)
+    for kind in range(_KIND_COUNT - 1, _DELAYED_SYNC, -1):
+        queue_delay = max(queue_delay, _take_kind(queue, kind, datagram_count, now))
+    limit = background_count
+    if delayed_sync_count:  # They would otherwise leave the uploads nothing until their backlog is gone.
+        upload_count = (min(datagram_count - queue.taken_count, delayed_sync_count) + 1) // 2
+        _take_kind(queue, _UPLOAD, queue.taken_count + upload_count, now)
+        limit = min(datagram_count, queue.taken_count + delayed_sync_count)
+    _take_kind(queue, _DELAYED_SYNC, limit, now)
+    _take_kind(queue, _UPLOAD, background_count, now)
     return queue_delay
 
 
@@ -195,12 +207,12 @@ class PacketQueue:
         """For a network without Linux's sockets."""
         _add_arrival(self.record, Record(_ARRIVAL, route=encode_route(address), datagram=datagram), now)
 
-    def drop_packets(self, now: float, budget: RoundBudget) -> bool:
-        """Drop the expired packets and the uploads that are shed. Return whether any sync was dropped."""
+    def drop_packets(self, now: float, budget: RoundBudget) -> int:
+        """Drop the expired packets and the uploads that are shed. Return the highest dropped kind, or 0."""
         return _drop_packets(self.record, now, budget.upload_retry_ms > 0)
 
     def take_packets(self, now: float, budget: RoundBudget) -> float:
-        """Select the packets to serve, and return the longest time that one of them has waited."""
+        """Select the packets to serve, and return the longest time that an urgent one has waited."""
         return _take_packets(
             self.record, now, budget.datagram_count, budget.background_count, budget.delayed_sync_count
         )

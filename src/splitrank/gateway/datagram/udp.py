@@ -40,9 +40,9 @@ _IP_MTU_DISCOVER, _IP_PMTUDISC_PROBE = 10, 3
 _IPV6_MTU_DISCOVER, _IPV6_RECVPKTINFO = 23, 49
 _UDP_SEGMENT = 103
 _SO_ATTACH_FILTER, _SO_DETACH_FILTER = 26, 27
-_BACKGROUND_FILTER = (  # Classic BPF: opcode, jump if true, jump if false, operand.
+_DELAYED_SYNC_FILTER = (  # Classic BPF: opcode, jump if true, jump if false, operand.
     (0x30, 0, 0, 8 + 1),  # Load `kind`, which follows the UDP header and the version.
-    (0x25, 0, 1, RequestKind.DELAYED_SYNC),  # If it is greater,
+    (0x15, 1, 0, RequestKind.DELAYED_SYNC),  # If it differs,
     (0x06, 0, 0, 0xFFFF),  # accept the datagram,
     (0x06, 0, 0, 0),  # and otherwise drop it.
 )
@@ -130,12 +130,12 @@ class UdpSocket(socket.socket):
             self.setsockopt(socket.IPPROTO_IPV6, _IPV6_MTU_DISCOVER, _IP_PMTUDISC_PROBE)
         self._set_segment_size(MAX_DATAGRAM_BYTES)
 
-    def set_background_filter(self, is_enabled: bool) -> None:
-        """Make Linux drop uploads and delayed syncs, if it can. They then fill no buffer."""
+    def set_delayed_sync_filter(self, is_enabled: bool) -> None:
+        """Make Linux drop delayed syncs, if it can. They then fill no buffer."""
         code = ctypes.create_string_buffer(
-            b"".join(struct.pack("@HBBI", *each) for each in _BACKGROUND_FILTER)
+            b"".join(struct.pack("@HBBI", *each) for each in _DELAYED_SYNC_FILTER)
         )
-        program = struct.pack("@HP", len(_BACKGROUND_FILTER), ctypes.addressof(code))
+        program = struct.pack("@HP", len(_DELAYED_SYNC_FILTER), ctypes.addressof(code))
         with contextlib.suppress(OSError):
             self.setsockopt(
                 socket.SOL_SOCKET, _SO_ATTACH_FILTER if is_enabled else _SO_DETACH_FILTER, program

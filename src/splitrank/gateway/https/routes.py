@@ -109,9 +109,11 @@ class HttpRoutes:
         self._model_reads: set[asyncio.Task[Response]] = set()
         self._loop = asyncio.get_running_loop()
 
-    def handle_requests(self, requests: Sequence[Request], queue_delay: float) -> list[PendingResponse]:
+    def handle_requests(
+        self, requests: Sequence[Request], queue_delay: float, *, is_retry_port: bool = False
+    ) -> list[PendingResponse]:
         """Answer the requests of a round, those of WebSockets included. Syncs and uploads form one batch."""
-        responses = [self._answer_locally(request.head) for request in requests]
+        responses = [self._answer_locally(request.head, is_retry_port) for request in requests]
         device_requests = [each for each, response in zip(requests, responses, strict=True) if not response]
         replies: list[PendingReply] = []
         if device_requests:
@@ -134,12 +136,14 @@ class HttpRoutes:
         """Answer the requests on `health_port`."""
         return [self._answer_check(request.head) for request in requests]
 
-    def _answer_locally(self, head: RequestHead) -> PendingResponse | None:
+    def _answer_locally(self, head: RequestHead, is_retry_port: bool) -> PendingResponse | None:
         """Return None for a request that the device service answers."""
         try:
             if head.method != "POST" or head.path not in _REQUEST_TYPES:
                 return self._handle_public_request(head)
             if PROBE_QUERY in head.query and not self._admission.budget.answers_probes:
+                if not is_retry_port:
+                    self._admission.record_refused_probe()
                 raise RefusalError(RefusalCode.OVERLOADED, "datagrams are being shed")
         except Exception as error:
             return format_refusal(convert_error(error))

@@ -219,7 +219,7 @@ class _Scenario:
                 "shard_count": rng.choice((1, 1, 2)),
                 "segment_file_bytes": draw_file_bytes(self.upload_rng),
             },
-            "gateway": {"worker_count": 1 + (rng.random() < 0.1)},
+            "gateway": {"worker_count": 1 + (rng.random() < 0.1), "retry_port_enabled": result.seed % 2 == 1},
             "store": {"log_group_count": int(rng.random() < 0.2)},
         }
         options = LocalOptions(

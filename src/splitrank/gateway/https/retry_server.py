@@ -1,0 +1,47 @@
+"""The HTTP server of the retry port, which gets only a worker's spare time. See journal/surge-backlog.md."""
+
+import socket
+
+from splitrank.gateway.admission import AdmissionController
+from splitrank.gateway.https.connection_table import ServerLimits
+from splitrank.gateway.https.listener import shed_connection
+from splitrank.gateway.https.messages import RequestHandler
+from splitrank.gateway.https.server import HttpServer
+from splitrank.gateway.https.tcp_info import has_peer_closed
+from splitrank.gateway.https.tls import TlsTerminator
+
+RETRY_BACKLOG = 32  # In a longer accept queue, connections would time out. The kernel drops further SYNs.
+
+
+class RetryServer(HttpServer):
+    """The excess stays in the kernel, where it costs the worker nothing. A connection carries one request."""
+
+    def __init__(
+        self,
+        handle_requests: RequestHandler,
+        admission: AdmissionController,
+        limits: ServerLimits,
+        tls: TlsTerminator | None,
+    ) -> None:
+        # Its queue is no load of the worker, so it reports to a controller of its own.
+        super().__init__(handle_requests, AdmissionController(), limits, tls, serves_devices=False)
+        self.table.is_draining = True
+        self._worker_admission = admission
+        self._last_accept_time = 0.0
+
+    def _get_backlog(self) -> int:
+        return RETRY_BACKLOG
+
+    def _accept_sockets(self, listening: socket.socket, now: float, max_count: int = RETRY_BACKLOG) -> int:
+        budget, queue = self._worker_admission.budget, self._queue
+        if now < self._last_accept_time + budget.retry_pause_seconds:
+            return 0
+        self._last_accept_time, pending_count = now, 0
+        for _ in range(max_count):
+            if len(queue) >= budget.retry_handshake_count:
+                break
+            if not (pending_count := super()._accept_sockets(listening, now, 1)):
+                break
+            if queue and has_peer_closed(queue[-1].socket):
+                shed_connection(queue.pop())
+        return pending_count
