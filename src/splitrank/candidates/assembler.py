@@ -26,7 +26,8 @@ PLAIN_SYNC_MESSAGE = (
     "protocol_level must be positive, because gateways since 0.5.0 answer only compact syncs; "
     "upgrade this app's SplitRank SDK to 0.5.0 or later"
 )
-_BUFFER_BYTES = 1 << 20  # Pages that no response reaches take no memory.
+# A full batch of datagrams fits, because the page faults of a larger buffer would prolong a backlog.
+_BUFFER_BYTES = 2 << 20
 _MAX_REPEAT_COUNT = 16  # Of one miss in a row. More would be an endless loop.
 _VARIANT_KINDS = {Fragment.VARIANT, Fragment.RULES, Fragment.PROMOTED_UPDATES, Fragment.PROMOTED_REFILL}
 _SLATE_KINDS = {Fragment.PAGE_SELECTION, Fragment.PAGE, Fragment.PAGE_ASSIGNMENTS, Fragment.SUPPLEMENT}

@@ -94,6 +94,7 @@ class DeviceRateLimiter:
         self._limits = {"request_limit": request_limit, "byte_limit": byte_limit}
         self._hash_seed = hash(__name__) & 0x7FFFFFFF  # As secret as that of a dict.
         entries = np.zeros(_MIN_ENTRY_COUNT, _USAGE)
+        self._entries, self._spare_entries = entries, entries.copy()
         self.record = Record(RATE_LIMITER, hash_seed=self._hash_seed, entries=entries, **self._limits)
         self._used_count = self.record.view_field("used_count")
         self._max_used_count = len(entries) // 2
@@ -108,7 +109,13 @@ class DeviceRateLimiter:
             self._rebuild_table(used_count, ends_window=True)
 
     def _rebuild_table(self, device_count: int, *, ends_window: bool) -> None:
-        entries = np.zeros(max(1 << (2 * device_count).bit_length(), _MIN_ENTRY_COUNT), _USAGE)
+        """Two arrays alternate, because the page faults of a new one would delay syncs by 15 ms."""
+        entry_count = max(1 << (2 * device_count).bit_length(), _MIN_ENTRY_COUNT)
+        if entry_count <= len(entries := self._spare_entries) <= 2 * entry_count:
+            entries.view(np.uint8).fill(0)
+        else:
+            entries = np.zeros(entry_count, _USAGE)
+        self._entries, self._spare_entries = entries, self._entries
         rebuilt = Record(RATE_LIMITER, hash_seed=self._hash_seed, entries=entries)
         _copy_entries(rebuilt, self.record, ends_window)
         self.record.set_fields(entries=entries, used_count=rebuilt.fields["used_count"])
