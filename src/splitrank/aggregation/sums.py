@@ -1,5 +1,6 @@
 """Integer totals of uploads by base version."""
 
+import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from operator import add
@@ -34,13 +35,13 @@ async def sum_uploads(uploads: UploadTable, records: RecordCache) -> list[BaseSu
         deltas = groups[base_version, UploadKind.DELTA] + training_deltas
         record = await records.require_record(base_version)
         has_reports = has_item_reports(record.shape, record.privacy)
-        integer_sum = sum_payloads(
-            deltas, record.privacy, base_version, record.weight_count, has_item_reports=has_reports
-        ).tolist()
+        # A segment takes 40 ms, and only a thread yields its core to a gateway worker.
+        arguments = deltas, record.privacy, base_version, record.weight_count
+        totals = await asyncio.to_thread(sum_payloads, *arguments, has_item_reports=has_reports)
         win_count = sum(payload[0] for _, payload in comparisons)
         counters = dict(Counter(payload for _, payload in groups[base_version, UploadKind.COUNTER]))
         counts = len(deltas), len(comparisons), win_count
-        base_sums.append(BaseSum(base_version, *counts, integer_sum, len(training_deltas), counters))
+        base_sums.append(BaseSum(base_version, *counts, totals.tolist(), len(training_deltas), counters))
         base_sums += [
             decode_versioned(total, BaseSum) for _, total in groups[base_version, ERASED_KIND] if total
         ]

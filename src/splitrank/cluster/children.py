@@ -5,6 +5,7 @@ import contextlib
 import os
 import sys
 from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from enum import StrEnum
 from pathlib import Path
 from typing import IO, NamedTuple
@@ -47,6 +48,15 @@ def set_batch_policy(config: NodeConfig, *, is_batch: bool) -> None:
     if config.gateway.niceness and sys.platform == "linux" and not get_environment().is_virtual:
         with contextlib.suppress(OSError):  # Some container runtimes have only one policy.
             os.sched_setscheduler(0, os.SCHED_BATCH if is_batch else os.SCHED_OTHER, os.sched_param(0))
+
+
+def lower_thread_priority(config: NodeConfig) -> bool:
+    """Keep the work of `asyncio.to_thread` from stalling gateways. Return whether priorities are in use."""
+    if is_enabled := bool(config.gateway.niceness) and sys.platform == "linux":
+        increment = max(config.gateway.bulk_niceness - os.nice(0), 0)
+        executor = ThreadPoolExecutor(initializer=os.nice, initargs=(increment,))
+        asyncio.get_running_loop().set_default_executor(executor)
+    return is_enabled
 
 
 def get_metrics_directory(config: NodeConfig) -> Path:

@@ -10,7 +10,6 @@ import logging
 import os
 import signal
 import sys
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -28,6 +27,7 @@ from splitrank.cluster.children import (
     get_relay_path,
     get_unsaved_keys_path,
     list_readiness_paths,
+    lower_thread_priority,
     set_batch_policy,
 )
 from splitrank.config.node import NodeConfig, load_node_config
@@ -55,15 +55,6 @@ def _get_forwarder_path(config: NodeConfig) -> Path | None:
     return get_metrics_directory(config) / "uploads.sock" if get_worker_count(config.gateway) > 1 else None
 
 
-def _lower_thread_priority(config: NodeConfig) -> bool:
-    """Keep this process's long computations from stalling gateways. Return whether priorities are in use."""
-    if is_enabled := bool(config.gateway.niceness) and sys.platform == "linux":
-        increment = max(config.gateway.bulk_niceness - os.nice(0), 0)
-        executor = ThreadPoolExecutor(initializer=os.nice, initargs=(increment,))
-        asyncio.get_running_loop().set_default_executor(executor)
-    return is_enabled
-
-
 async def _run_role(
     slot: ProcessSlot, config: NodeConfig, config_path: Path, worker_type: "type[GatewayWorker] | None"
 ) -> None:
@@ -89,11 +80,11 @@ async def _run_subscriber(
     slot: ProcessSlot, config: NodeConfig, feed: ReadFeed, worker_type: "type[GatewayWorker] | None"
 ) -> None:
     role, relay_path = slot.role, get_relay_path(config)
+    uses_priorities = lower_thread_priority(config)
     if role is Role.GATEWAY:
         from splitrank.gateway.readiness import AdminReadiness, AggregatorReadiness, SharedReadiness
         from splitrank.gateway.worker import GatewayWorker
 
-        _lower_thread_priority(config)
         while not relay_path.exists():
             await asyncio.sleep(0.05)
         readiness_paths = list_readiness_paths(config)
@@ -127,7 +118,7 @@ async def _run_subscriber(
         from splitrank.catalog.blobs import BlobStore
         from splitrank.cluster.control import run_control
 
-        if _lower_thread_priority(config):
+        if uses_priorities:
             BlobStore.pace_downloads()
         return await run_control(config, stores)
 

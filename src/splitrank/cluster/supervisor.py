@@ -17,6 +17,7 @@ from splitrank.cluster.children import (
     get_metrics_directory,
     get_process_slot,
     list_process_slots,
+    lower_thread_priority,
     set_batch_policy,
     start_child,
 )
@@ -185,6 +186,7 @@ async def run_node(config: NodeConfig, config_path: Path) -> None:
     load_token_keys(SecretFiles(config.secrets_directory).token_keys)
     raise_open_file_limit()  # Inherited by etcd and the other children.
     set_batch_policy(config, is_batch=True)
+    lower_thread_priority(config)
     with lock_data_directory(config):
         config.format_error_path.unlink(missing_ok=True)
         is_etcd_node = config.store.backend == "etcd" and not config.is_gateway_node

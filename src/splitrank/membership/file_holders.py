@@ -1,6 +1,8 @@
 """A store node's connections to the holders of a group's files, on their supervisors' listeners."""
 
+import asyncio
 import contextlib
+import os
 from collections.abc import AsyncIterator, Callable, Sequence
 from http import HTTPStatus
 from typing import Any
@@ -15,6 +17,7 @@ from splitrank.files.format import Content, DamagedFileError
 from splitrank.files.holders import Holder, HolderSet, HolderStoppedError, SpacePriority
 from splitrank.membership.placement import get_files_directory
 from splitrank.membership.topology import Topology, get_topology, read_topology
+from splitrank.runtime.resources import get_core_count
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.store.compatibility import FILES_FORMAT, read_cluster_format
@@ -31,15 +34,22 @@ _CONNECTION_TIMEOUT_SECONDS = 2.0
 _PURGE_TIMEOUT_SECONDS = 30.0
 _KEEPALIVE_SECONDS = 3600.0  # aiohttp reads the system's clock for it, so it must outlast a simulation.
 _WRITE_BYTES = 256 << 10  # The event loop encrypts this much at a time.
+_PACED_BYTES_PER_CORE_SECOND = 24 << 20  # For each holder. Three cost the sender about 15% of a core.
 
 
 class _RemoteHolder(Holder):
     def __init__(
-        self, node: NodeAddress, group_index: int, get_session: Callable[[], aiohttp.ClientSession]
+        self,
+        node: NodeAddress,
+        group_index: int,
+        get_session: Callable[[], aiohttp.ClientSession],
+        *,
+        is_paced: bool,
     ) -> None:
         self.name = node.name
         self._url = f"https://{node.host}:{node.store_report_port}{FILES_PATH_PREFIX}{group_index}/"
         self._get_session = get_session
+        self._pause_seconds = _WRITE_BYTES / _PACED_BYTES_PER_CORE_SECOND / get_core_count() * is_paced
 
     async def _send_request(
         self,
@@ -76,6 +86,8 @@ class _RemoteHolder(Holder):
     async def store_copy(self, entry: FileEntry, content: Content, priority: SpacePriority) -> None:
         async def generate_body() -> AsyncIterator[bytes]:
             for offset in range(0, len(content), _WRITE_BYTES):
+                if offset and self._pause_seconds:
+                    await asyncio.sleep(self._pause_seconds)
                 yield bytes(content[offset : offset + _WRITE_BYTES])
 
         await self._send_request("POST", entry.name, {"priority": priority.value}, generate_body)
@@ -106,9 +118,11 @@ class GroupHolderSet(HolderSet):
         index = self._group_index
         names = topology.groups[index] if includes_leaving else topology.list_active_members(index)
         nodes = [node for node in topology.nodes if node.name in names]
+        # A process that outranks the gateway workers would stop them for a whole transfer.
+        is_paced = self._config.gateway.niceness > max(os.nice(0), 0)
         for node in nodes:
             if node not in self._holders:
-                self._holders[node] = _RemoteHolder(node, index, self._get_session)
+                self._holders[node] = _RemoteHolder(node, index, self._get_session, is_paced=is_paced)
         return [
             self._holders[node] for node in sorted(nodes, key=lambda node: node.name != self._config.name)
         ]
