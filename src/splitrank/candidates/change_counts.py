@@ -22,6 +22,12 @@ class ChangeCounts:
         self.record = Record(CHANGE_COUNTS)
         self._update_record()
 
+    def __copy__(self) -> "ChangeCounts":
+        counts = ChangeCounts(0)
+        counts.revisions, counts._totals = self.revisions, self._totals
+        counts._update_record()
+        return counts
+
     def add_changes(self, tally: Tally) -> None:
         revisions, counts = tally
         if (is_new := revisions > self.revisions[-1]).any():

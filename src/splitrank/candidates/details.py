@@ -49,11 +49,6 @@ def discard_rows(rows: RowCache, slots: NDArray[np.integer]) -> None:
             rows.pop(kind << 16 | slot, None)
 
 
-def list_whole_items(rows: RowCache) -> list[int]:
-    """Return their slots."""
-    return [index for index in rows if not index >> 16]
-
-
 def omit_whole_items(rows: RowCache) -> RowCache:
     """Return the rows that are valid in every feature space."""
     return {index: row for index, row in rows.items() if index >> 16}
@@ -81,10 +76,6 @@ def _encode_kind(encoder: FrameEncoder, kind: int, indexes: list[int]) -> RowCac
         encoded_rows = _encode_scheduled_rows(_ROW_KINDS[kind][1](encoder, slots))
         rows.update(zip((slots | kind << 16).tolist(), encoded_rows, strict=True))
     return rows
-
-
-def encode_whole_items(encoder: FrameEncoder, slots: list[int]) -> RowCache:
-    return _encode_kind(encoder, 0, slots)
 
 
 def encode_details(step: LibraryStep, rows: RowCache, since_revision: int, block_count: int) -> Record:

@@ -5,6 +5,7 @@ A new revision therefore invalidates nothing, and a new feature space only vecto
 journal/library-server.md has the costs.
 """
 
+from copy import copy
 from functools import lru_cache
 
 import numpy as np
@@ -50,9 +51,13 @@ class RegionLibrary:
         self._blocks: dict[int, Frames] = {}
         self._vector_blocks: dict[int, Frames] = {}
         self._offers = OverlayCache(budget)
+        self._fill_revision, self._fill_revision_expiry = 0, 0.0
+        self._create_record(step)
+        self.adopt_revision(LibraryRevision(step, None, RevisionCaches({}, np.zeros(0, np.int64), {})))
+
+    def _create_record(self, step: LibraryStep) -> None:
         self._refill = RefillFrames(step)
         self.fragments = FragmentTable(_MAX_FRAGMENT_BYTES)  # Of the current revision and feature space.
-        self._fill_revision, self._fill_revision_expiry = 0, 0.0
         self.record = Record(
             LIBRARY,
             offer_precision_bits=_OFFER_PRECISION_BITS[0],
@@ -62,7 +67,18 @@ class RegionLibrary:
             refill_frames=self._refill.table.record,
             fragments=self.fragments.record,
         )
-        self.adopt_revision(LibraryRevision(step, None, RevisionCaches({}, np.zeros(0, np.int64), {})))
+
+    def __copy__(self) -> "RegionLibrary":
+        """The copy must adopt a revision in another feature space before it is used."""
+        library = object.__new__(RegionLibrary)
+        vars(library).update(vars(self))
+        library._block_revisions = self._block_revisions.copy()
+        library._offer_counts, library._detail_counts = copy(self._offer_counts), copy(self._detail_counts)
+        library._blocks, library._vector_blocks = self._blocks.copy(), self._vector_blocks.copy()
+        library._offers = OverlayCache(self.budget)
+        library._offers.table = copy(self._offers.table)
+        library._create_record(self.current.step)
+        return library
 
     def create_revision(self, step: LibraryStep) -> LibraryRevision:
         """The result must be adopted at once, because it takes over the current caches."""

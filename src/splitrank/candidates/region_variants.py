@@ -1,6 +1,6 @@
 """The variants of one token's region as fragments, which outlast the revisions that change no campaign."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
 from splitrank.candidates.frames import FrameEncoder
@@ -52,7 +52,6 @@ class SingleVariant:
 
 
 class _Variant(NamedTuple):
-    key: FragmentKey
     variant: FeedVariant
     promoted: PromotedItems
     updates: FragmentTable
@@ -71,35 +70,19 @@ class RegionVariants:
         if kind == Fragment.VARIANT:
             self.table.add_fragment(key, self._create_variant(key, source, encoder))
             return
-        _, variant, promoted, updates = self._variants[second]
+        variant, promoted, updates = self._variants[second]
         if kind == Fragment.RULES:
             source.rules.add_fragment((kind, first, 0, 0), variant.encode_rules(self.campaigns))
         else:
             fields = promoted.encode_updates(encoder, first, refills_vectors=kind == Fragment.PROMOTED_REFILL)
             updates.add_fragment((kind, first, 0, 0), fields)
 
-    def iterate_warming(
-        self, served: "RegionVariants", source: VariantSource, encoder: FrameEncoder
-    ) -> Iterator[None]:
-        """Add what a current device of each variant of `served` needs to change to the space of `encoder`."""
-        for key in [each.key for each in served._variants if each.key not in self.table]:
-            self.add_fragment(key, source, encoder)
-            _, variant, promoted, updates = self._variants[index := len(self._variants) - 1]
-            digest = int.from_bytes(variant.get_digest(self.campaigns), "little", signed=True)
-            for table, kind, argument in (
-                (source.rules, Fragment.RULES, digest),
-                (updates, Fragment.PROMOTED_REFILL, int(promoted.counts.revisions[-1])),
-            ):
-                if (kind, argument, 0, 0) not in table:
-                    self.add_fragment((kind, argument, index, 0), source, encoder)
-            yield
-
     def _create_variant(self, key: FragmentKey, source: VariantSource, encoder: FrameEncoder) -> Record:
         _, segment, arm_digits, arm_code = key
         segment_code = source.segment_codes[segment - 1] if segment else None
         variant = source.get_variant(arm_digits, arm_code, segment_code, self.name)
         promoted = source.campaigns.get_promoted_items(encoder, self.campaigns, variant.campaign_indexes)
-        self._variants.append(_Variant(key, variant, promoted, promoted.get_updates(encoder.feature_space)))
+        self._variants.append(_Variant(variant, promoted, promoted.get_updates(encoder.feature_space)))
         return Record(
             VARIANT,
             variant_index=len(self._variants) - 1,

@@ -100,6 +100,13 @@ class FragmentTable:
         self._byte_count = 0
         self._free_count = _MIN_ENTRY_COUNT // 2  # A lower bound.
 
+    def __copy__(self) -> "FragmentTable":
+        table = FragmentTable(self.max_bytes)
+        table.record.set_fields(entries=view_array(self.record.fields["entries"], _ENTRY).copy())
+        table._fragments = self._fragments.copy()
+        table._byte_count, table._free_count = self._byte_count, self._free_count
+        return table
+
     def __contains__(self, key: FragmentKey) -> bool:
         return key in self._fragments
 
