@@ -139,6 +139,16 @@ def test_round_with_a_backlog_has_as_many_datagrams_as_fit_10_ms(request_seconds
     assert admission.budget.datagram_count == expected_count
 
 
+def test_rounds_do_not_shrink_while_a_backlog_is_served():
+    admission, counts = AdmissionController(), []
+    for request_seconds in [0.0001] + [0.001] * 20:
+        admission.record_dropped_syncs(are_urgent=False)
+        admission.record_service_time(1000, 1000 * request_seconds)
+        admission.end_window()
+        counts.append(admission.budget.delayed_sync_count)
+    assert set(counts) == {32}
+
+
 @pytest.mark.parametrize("seed", list_seeds(20))
 def test_budget_is_flat_always_serves_syncs_and_returns_to_idle_after_any_load(seed):
     admission, rng = AdmissionController(), Random(seed)

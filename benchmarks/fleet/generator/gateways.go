@@ -13,7 +13,7 @@ type gateway struct {
 	authority string
 	address   netip.AddrPort
 	tlsConfig *tls.Config
-	retry atomic.Pointer[gateway] // Only a device that has a list of gateways knows it.
+	retry     atomic.Pointer[gateway] // Every device knows it, as if the app named it.
 }
 
 // getGateway returns the same pointer for equal URLs.
@@ -33,10 +33,7 @@ func (f *fleet) getGateway(gatewayURL string) *gateway {
 }
 
 // gatewayList is a port of sdk/python/splitrank/device/gateways.py.
-type gatewayList struct {
-	configured, listed, ordered []*gateway
-	hasList                     bool
-}
+type gatewayList struct{ configured, listed, ordered []*gateway }
 
 func (l *gatewayList) setListed(listed []*gateway, current *gateway) {
 	previous := l.listed
@@ -44,7 +41,7 @@ func (l *gatewayList) setListed(listed []*gateway, current *gateway) {
 	hasNewFirst := previous != nil && (listed == nil || previous[0] != listed[0])
 	unlisted := slices.DeleteFunc(slices.Clone(l.configured), func(each *gateway) bool { return slices.Contains(listed, each) })
 	listedCount, unlistedCount := min(len(listed), 2), min(len(unlisted), 1)
-	l.listed, l.hasList = listed, true
+	l.listed = listed
 	l.ordered = slices.Concat(listed[:listedCount], unlisted[:unlistedCount], listed[listedCount:], unlisted[unlistedCount:])
 	if index := slices.Index(l.ordered, current); index > 0 && !isDropped && !hasNewFirst {
 		l.ordered = slices.Insert(slices.Delete(l.ordered, index, index+1), 0, current)

@@ -44,7 +44,7 @@ const (
 const (
 	syncJitterFraction      = 0.25
 	maxBackgroundRoundCount = 6
-	maxUploadRoundCount = 10
+	maxUploadRoundCount     = 10
 	maxRetransmissionCount  = 3
 	overdueRoundCount       = 5
 	freeProbeCount          = 2
@@ -66,7 +66,7 @@ type attempt struct {
 	retransmissionCount, timeoutCount     int
 	dueTime, startTime                    float64
 	hasProgress, isTimely, mustRetransmit bool
-	usesRetryURL, isLate, hasPart bool
+	usesRetryURL, isLate, hasPart         bool
 }
 
 func (a *attempt) isFirst() bool { return a.failureCount == 0 && a.index == 0 }
@@ -306,7 +306,7 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 
 func (s *scheduler) startAttempt(each *schedule, r route, dueTime float64, hasSlate bool) *attempt {
 	a := &attempt{
-		requestType: each.requestType, route: r, kind: s.getKind(each, hasSlate, len(each.openAttempts) > 0), gatewayIndex: each.gatewayIndex,
+		requestType: each.requestType, route: r, kind: s.getKind(each, hasSlate), gatewayIndex: each.gatewayIndex,
 		failureCount: each.failureCount, dueTime: dueTime, startTime: s.now, usesRetryURL: r != datagramRoute && s.isBacklog(each, hasSlate),
 	}
 	each.lateTime = s.now + s.getLateSeconds(r)
@@ -353,7 +353,8 @@ func (s *scheduler) isBacklog(each *schedule, hasSlate bool) bool {
 	if each.requestType == uploadRequest {
 		return each.failureCount > 0 && each.failureCount < maxUploadRoundCount
 	}
-	return each.failureCount > 0 && s.getKind(each, hasSlate, false) == delayedSyncKind
+	isOverdue := (!hasSlate || s.hasSessionSync && s.isInSession) && each.failureCount >= overdueRoundCount
+	return each.requestType == syncRequest && each.failureCount > 0 && !isOverdue
 }
 
 func (s *scheduler) selectRoute(each *schedule, hasTicket bool) route {
@@ -364,14 +365,14 @@ func (s *scheduler) selectRoute(each *schedule, hasTicket bool) route {
 	return httpsRoute
 }
 
-func (s *scheduler) getKind(each *schedule, hasSlate, isBesideOpen bool) requestKind {
+func (s *scheduler) getKind(each *schedule, hasSlate bool) requestKind {
 	isOverdue := s.hasSessionSync && each.failureCount >= overdueRoundCount
 	switch {
 	case each.requestType != syncRequest:
 		return uploadKind
 	case !hasSlate:
 		return firstSlateSyncKind
-	case each.failureCount > 0 && !isOverdue || isBesideOpen || !s.isInSession:
+	case each.failureCount > 0 && !isOverdue || len(each.openAttempts) > 0 || !s.isInSession:
 		return delayedSyncKind
 	case s.hasSessionSync:
 		return refreshSyncKind

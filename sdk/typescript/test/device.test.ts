@@ -97,6 +97,14 @@ test("a sync that has backed off uses the retry URL", async () => {
   expect(hosts).toEqual(["a.test", "a.test", "retry.test"]);
 });
 
+test("a new installation uses the app's retry URL until it is overdue", async () => {
+  phone.answer = failNetwork;
+  await phone.restart(false, { gateways: [{ url: "https://a.test", retryUrl: "https://retry.test" }] });
+  await phone.runSession(30);
+  const hosts = phone.sent.slice(0, 7).map(({ url }) => new URL(url).host);
+  expect(hosts).toEqual(["a.test", "a.test", ...Array(4).fill("retry.test"), "a.test"]);
+});
+
 test("a sync to a silent gateway is retried early, but only once if every gateway is silent", async () => {
   const stall: Answer = (_url, _body, signal) =>
     new Promise((_, reject) => signal.addEventListener("abort", reject));

@@ -59,7 +59,8 @@ class GatewayList:
         if not configured or isinstance(configured, str):
             raise ValueError(f"gateways must be a non-empty list of URLs, got {configured!r}")
         self._configured = [GatewayAddress(each) if isinstance(each, str) else each for each in configured]
-        endpoints = [parse_endpoint(each.url) for each in self._configured]
+        urls = [url for each in self._configured for url in (each.url, each.retry_url or each.url)]
+        endpoints = list(map(parse_endpoint, urls))
         self._is_tls_required = all(endpoint.is_tls for endpoint in endpoints)
         random_source.shuffle(self._configured)
         self.listed: tuple[GatewayAddress, ...] = ()

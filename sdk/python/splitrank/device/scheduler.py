@@ -369,7 +369,7 @@ class Scheduler:
         attempt = schedule.last_attempt = Attempt(
             request_type=schedule.request_type,
             route=route,
-            kind=self._get_kind(schedule, has_slate, is_beside_open=bool(schedule.open_attempts)),
+            kind=self._get_kind(schedule, has_slate),
             gateway_index=schedule.gateway_index,
             failure_count=schedule.failure_count,
             index=schedule.last_attempt.index + 1 if schedule.last_attempt else 0,
@@ -415,22 +415,23 @@ class Scheduler:
         """Return whether the request has backed off, and must not displace a new one over HTTPS."""
         if schedule.request_type is RequestType.UPLOAD:  # Each later round follows a successful sync.
             return 0 < schedule.failure_count < MAX_UPLOAD_ROUND_COUNT
-        is_delayed = self._get_kind(schedule, has_slate, is_beside_open=False) is RequestKind.DELAYED_SYNC
-        return is_delayed and schedule.failure_count > 0
+        is_urgent = not has_slate or (self._has_session_sync and self.is_in_session)
+        is_overdue = is_urgent and schedule.failure_count >= _OVERDUE_ROUND_COUNT
+        return schedule is self._syncs and schedule.failure_count > 0 and not is_overdue
 
     def _select_route(self, schedule: _Schedule, has_ticket: bool) -> Route:
         is_possible = has_ticket and not schedule.needs_https and schedule.request_type != RequestType.PACK
         is_blocked = self.networks.get_status() is UdpStatus.BLOCKED
         return Route.DATAGRAM if is_possible and not is_blocked else Route.HTTPS
 
-    def _get_kind(self, schedule: _Schedule, has_slate: bool, *, is_beside_open: bool) -> RequestKind:
+    def _get_kind(self, schedule: _Schedule, has_slate: bool) -> RequestKind:
         if schedule is not self._syncs:
             return RequestKind.UPLOAD
         if not has_slate:
             return RequestKind.FIRST_SLATE_SYNC
         is_overdue = self._has_session_sync and schedule.failure_count >= _OVERDUE_ROUND_COUNT
         # An attempt that joins an open one may be a duplicate, and must not displace another device's first.
-        if (schedule.failure_count and not is_overdue) or is_beside_open or not self.is_in_session:
+        if (schedule.failure_count and not is_overdue) or schedule.open_attempts or not self.is_in_session:
             return RequestKind.DELAYED_SYNC
         return RequestKind.REFRESH_SYNC if self._has_session_sync else RequestKind.OPENING_SYNC
 

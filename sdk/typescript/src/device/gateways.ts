@@ -15,6 +15,8 @@ export const readStaleGateways = (records: Records) =>
 
 export interface GatewayAddress {
   url: string;
+  /** Where requests that have backed off go, if the cluster has a retry port. Responses name it later. */
+  retryUrl?: string;
 }
 
 /** React Native's `URL` lacks `hostname` and `port`. Return undefined unless `url` is an HTTP or HTTPS URL. */

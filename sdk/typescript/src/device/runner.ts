@@ -8,7 +8,7 @@ import {
   splitTickets,
 } from "../protocol/datagrams.js";
 import { DatagramAttempt, type GatewayRequest, type GatewayResponse, USE_HTTPS_STATUS } from "./exchange.js";
-import { GatewayList, readStaleGateways } from "./gateways.js";
+import { type GatewayAddress, GatewayList, readStaleGateways } from "./gateways.js";
 import { SYNC_PATH, UPLOADS_PATH } from "../protocol/messages.js";
 import { decodeBase64 } from "../protocol/token-format.js";
 import { decodeRefusal } from "../protocol/refusals.js";
@@ -190,7 +190,8 @@ export class Runner {
     if (isDatagram && !(body.length <= MAX_REQUEST_MESSAGE_BYTES && tickets.hasTicket()))
       return scheduler.requireHttps(attempt);
     const [gatewayUrl] = this.gateways.rotate(attempt.gatewayIndex);
-    const { retryUrl = "" } = this.state.cache.cursor.gateways.find((each) => each.url === gatewayUrl) ?? {};
+    const addresses = [...this.state.cache.cursor.gateways, ...this.options.gateways] as GatewayAddress[];
+    const retryUrl = addresses.find((each) => each.url === gatewayUrl)?.retryUrl ?? "";
     const usesRetryUrl = attempt.usesRetryUrl && this.gateways.isUsable(retryUrl);
     const baseUrl = (usesRetryUrl ? retryUrl : gatewayUrl).replace(/\/$/, "");
     const query = isDatagram ? "" : this.formatQuery(attempt);

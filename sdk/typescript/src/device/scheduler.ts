@@ -356,8 +356,7 @@ export class Scheduler {
 
   private startAttempt(schedule: Schedule, route: Route, input: PollInput): Attempt {
     const { requestType, gatewayIndex, failureCount, lastAttempt } = schedule;
-    const kind = this.getKind(schedule, input, schedule.openAttempts.length > 0);
-    const startTime = this.getTimeAfter(0);
+    const [kind, startTime] = [this.getKind(schedule, input), this.getTimeAfter(0)];
     const index = lastAttempt ? lastAttempt.index + 1 : 0;
     const position = { gatewayIndex, failureCount, index };
     const attempt = {
@@ -400,11 +399,11 @@ export class Scheduler {
   }
 
   /** Return whether the request has backed off, and must not displace a new one over HTTPS. */
-  private isBacklog(schedule: Schedule, input: PollInput): boolean {
-    const { failureCount, requestType } = schedule;
+  private isBacklog({ failureCount, requestType }: Schedule, { hasSlate }: PollInput): boolean {
     if (failureCount === 0) return false;
     if (requestType === "upload") return failureCount < MAX_UPLOAD_ROUND_COUNT; // Each later round follows a successful sync.
-    return this.getKind(schedule, input, false) === RequestKind.delayedSync;
+    const isUrgent = !hasSlate || (this.hasSessionSync && this.isInSession);
+    return requestType === "sync" && !(isUrgent && failureCount >= OVERDUE_ROUND_COUNT);
   }
 
   private selectRoute({ needsHttps, requestType }: Schedule, { hasTicket }: PollInput): Route {
@@ -412,12 +411,12 @@ export class Scheduler {
     return isPossible && this.networks.getStatus() !== "blocked" ? "datagram" : "https";
   }
 
-  private getKind(schedule: Schedule, { hasSlate }: PollInput, isBesideOpen: boolean): RequestKind {
+  private getKind(schedule: Schedule, { hasSlate }: PollInput): RequestKind {
     if (schedule !== this.syncs) return RequestKind.upload;
     if (!hasSlate) return RequestKind.firstSlateSync;
     const isOverdue = this.hasSessionSync && schedule.failureCount >= OVERDUE_ROUND_COUNT;
     // An attempt that joins an open one may be a duplicate, and must not displace another device's first.
-    if (isBesideOpen) return RequestKind.delayedSync;
+    if (schedule.openAttempts.length > 0) return RequestKind.delayedSync;
     if ((schedule.failureCount > 0 && !isOverdue) || !this.isInSession) return RequestKind.delayedSync;
     return this.hasSessionSync ? RequestKind.refreshSync : RequestKind.openingSync;
   }
