@@ -33,6 +33,7 @@ The figures are the thread's CPU time on a host with a load average of 60 to 80,
 
 - **Wrong guess: that a kernel's call is nearly free.** Copying plain arrays through the iterator protocol took 11% of an event. The long ones are now typed, and the rest take 2%.
 - **Open addressing for the related items cost Hermes 150 µs an event**, with its three calls for each of up to 600 entries. Chaining in one loop costs about 30.
+- Compiling the stored records' checksums took the core's time to the first tile from 122 and 126 ms to 66 and 76. Hashing the photos' URLs is now the largest part, and a kernel cannot read strings.
 - **Hermes is about 10% slower than before**, mostly in the row filter, which reads properties instead of a closure's variables. It cannot use the kernels.
 
 ## What bounds it

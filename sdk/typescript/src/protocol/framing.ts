@@ -98,7 +98,7 @@ const CRC_TABLE = Int32Array.from({ length: 256 }, (_, value) => {
 
 export function computeCrc32(content: Uint8Array, previous = 0): number {
   let crc = ~previous;
-  for (let index = 0, end = content.length; index < end; index++)
+  compiled: for (let index = 0, end = content.length; index < end; index++)
     crc = CRC_TABLE[(crc ^ content[index]) & 255] ^ (crc >>> 8);
   return ~crc >>> 0;
 }
