@@ -415,6 +415,9 @@ def test_rolling_upgrade_of_three_nodes(shop):
             run_in_parallel(upload_to_shard, range(SHARD_COUNT))
             shop.check_price_change(machine, machines[-1], f"{index}.11", machine is machines[-1])
             shop.check_price_change(machines[-1], machine, f"{index}.22", True)
+            if machine is not machines[-1]:  # An earlier release would fold a counter as a delta.
+                result = machine.run_command("metrics", "set", "--fraction", 0.1, check=False)
+                assert result.returncode and "earlier release" in " ".join(result.stderr.split())
             publisher = machine
             if shop.release.version == "0.2.0" and machine is not machines[-1]:
                 versions, result = shop.list_versions(), machine.run_command("publish", check=False)
