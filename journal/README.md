@@ -1,0 +1,499 @@
+# Journal
+
+Each page records one design decision or one bug: the problem, the options that were tried, their numbers, and the choice. A page describes the code of its time. The [manual](../README.md#documentation) describes today's.
+
+## Capacity and the data plane
+
+- [Where the time goes with three million devices](where-the-time-goes.md)
+- [Capacity with the compiled transport](capacity-with-compiled-transport.md)
+- [The reference fleet's shop, and a stricter verdict](reference-shop.md)
+- [Answering syncs in kernels](compiled-answers.md)
+- [Serving datagrams in kernels](compiled-transport.md)
+- [Compiling kernels in a separate process](kernel-toolchain.md)
+- [The reference shop's fixed cost](fixed-cost.md)
+- [The CPU time of TCP, TLS and packs](connection-cpu.md)
+- [The slow refill and the stall at a release](release-stalls.md)
+- [Encoding item groups from the mapped segments](item-groups-from-segments.md)
+- [A sync in one exchange of datagrams](datagrams.md)
+- [A review of the datagram protocol](datagram-review.md)
+- [One sync format](one-sync-format.md)
+- [The HTTP server](http-server.md)
+- [TLS: what a connection costs](tls.md)
+- [The CPU time of a node, and devices per core on one host](node-cpu.md)
+- [Node processes, liveness and the operator's path](node-processes.md)
+- [Devices per core](devices-per-core.md)
+- [Three million devices on separate machines](fleet-capacity.md)
+- [Scaling from 3 to 16 machines](scaling.md)
+- [The run with three million devices](scale-run.md)
+- [The load generator](load-generator.md)
+- [Measurement runs on an idle machine](measurement-runs.md)
+- [Leads on gateways](leads-gateway.md)
+
+<details><summary>Bugs</summary>
+
+- [Devices stayed connected to a node that refused them](bug-balancer-connection-kept.md)
+- [A clock that was ahead stopped the rotation of ticket seeds](bug-clock-stops-seed-rotation.md)
+- [An update through an upgraded node wrote a field that older nodes refuse](bug-default-field-encoded.md)
+- [One gateway's clock started sales early](bug-gateway-clock-starts-sales.md)
+- [A node that missed a key rotation kept the retired key](bug-missed-key-rotation.md)
+- [The next sync lacked a confirmed recall](bug-recall-waits-for-adoption.md)
+- [A recall waited for the download of a large blob](bug-recall-waits-for-download.md)
+- [A revoked gateway node served for 60 s](bug-revoked-gateway-delay.md)
+- [A starting worker missed a new key file](bug-starting-worker-misses-keys.md)
+- [A gateway node of 0.3.0 that was stopped during an upgrade stays unready](bug-stopped-gateway-misses-upgrade.md)
+- [Bytes that were never sent used up a device's limit](bug-unsent-bytes-limit-device.md)
+- [An unsupported curve crashed the workers](bug-unsupported-curve.md)
+- [An upload's row was discarded before it was submitted](bug-upload-row-discarded.md)
+- [A start with a wrong clock replaced valid certificates](bug-wrong-clock-replaces-certificates.md)
+
+</details>
+
+## Overload and routing
+
+- [One admission controller](admission-controller.md)
+- [Overload: admission before TLS](overload.md)
+- [Overload and outages with datagrams](datagram-overload.md)
+- [Slow aggregators and many workers](upload-overload.md)
+- [One request scheduler](request-scheduler.md)
+- [Finding a silent gateway without feeding an overload](hedging.md)
+- [Weights that follow load](node-weights.md)
+- [Node health from progress](node-health.md)
+- [Starting many gateways at once](gateway-start.md)
+- [IPv6, CPU quotas, segmentation errors, RSA keys and nginx](gateway-environments.md)
+- [One lease decides whether a worker may answer](freshness-lease.md)
+
+<details><summary>Bugs</summary>
+
+- [A local cluster could get a port that browsers and Node refuse](bug-blocked-local-port.md)
+- [The SDKs kept a connection to a node that refused them](bug-device-keeps-refusing-connection.md)
+- [A device stayed on a draining node](bug-device-stays-on-draining-node.md)
+- [An overloaded node reset its health checks](bug-health-check-shed.md)
+- [An isolated node serves recalled items](bug-isolated-node-serves-recalls.md)
+- [An overload outlasted its surge](bug-overload-collapse.md)
+- [A paused gateway served a removed item](bug-paused-gateway-serves-removal.md)
+- [A rolling restart stopped both aggregators of a shard](bug-ready-before-aggregator.md)
+- [A node was ready before all of its processes were](bug-ready-before-all-workers.md)
+- [A revoked device displaced valid syncs](bug-refused-datagram-priority.md)
+- [A refused UDP port delayed the next sync](bug-refused-udp-port.md)
+- [Short sessions never left an isolated node](bug-short-sessions-keep-stale-gateway.md)
+
+</details>
+
+## The store and its recovery
+
+- [The store at 320M uploads](store-at-scale.md)
+- [Attacks on the design of the store at scale](store-at-scale-review.md)
+- [The store's files as built](store-files.md)
+- [JSON Lines, Parquet and standard input](record-files.md)
+- [Segment files, and the index in runs](segment-files.md)
+- [Backups with the store's files](backup-with-files.md)
+- [Resuming after a declared loss](resuming.md)
+- [Procedures that follow or interrupt one another](recovery.md)
+- [Fencing commands and jobs](fencing.md)
+- [An epoch is the Unix time](epochs-from-the-clock.md)
+- [One content for each version and revision, also after a recovery](confirmed-exposure.md)
+- [Recovery after the silent loss of a machine](machine-loss.md)
+- [Nodes that join and leave](membership-changes.md)
+- [Starting etcd members safely](store-supervision.md)
+- [The etcd client](store-etcd-client.md)
+- [What a node's other processes spend on polling](store-polling.md)
+- [One reader for each node, and a stream to gateway nodes](shared-reads.md)
+- [A store that cannot fill up](store-quota.md)
+- [Leadership leaves a slow disk](slow-disk-leader.md)
+- [Rolling upgrades](rolling-upgrade.md)
+- [Access control](access-control.md)
+- [What the dashboard is drawn from](dashboard.md)
+- [Leads on the store and its recovery](leads-store.md)
+
+<details><summary>Bugs</summary>
+
+- [No copy was verified while a node was absent](bug-absent-node-blocks-verification.md)
+- [A partition dropped entries of the change log](bug-change-log-outage.md)
+- [A changed `log_group_count` lost acknowledged uploads](bug-changed-log-group-count.md)
+- [A command that succeeded printed a traceback](bug-command-prints-closed-loop.md)
+- [A rolling reboot spread a corrupt branch page to every copy](bug-corrupt-branch-page.md)
+- [Two corrupt values of a record's format byte were accepted](bug-corrupt-format-byte.md)
+- [One corrupt member was believed and copied](bug-corrupt-member-believed.md)
+- [One flipped bit in `members.json` stopped the whole store](bug-corrupt-members-file.md)
+- [One node's corrupt receipt key made counted uploads read invalid](bug-corrupt-receipt-key.md)
+- [A flipped revision stopped the store while a third node was away](bug-corrupt-revision-with-two-voters.md)
+- [A delayed body outlived its credential](bug-delayed-request-body.md)
+- [Deleting `node.crt` stopped every running node](bug-deleted-node-certificate.md)
+- [One disk from before a restore blocked a restart](bug-disk-predates-restore.md)
+- [A revoked `admin` could read an empty cluster](bug-empty-cluster-reads.md)
+- [A store that awaited its restore denied published versions](bug-empty-store-denies-versions.md)
+- [A change before a restore cancelled the other switch and every campaign](bug-empty-store-resets-settings.md)
+- [An erasure during a backup succeeded while the identifiers stayed readable](bug-erasure-during-backup.md)
+- [A gateway could not follow the catalog after a restore](bug-follower-fails-after-restore.md)
+- [A graceful restart after a lost machine required `--accept-data-loss`](bug-graceful-restart-needs-override.md)
+- [A node that missed a restore did not say why it waited](bug-hidden-cause-of-waiting.md)
+- [`store replace-node` at the old address ignored a new public host](bug-ignored-public-host.md)
+- [An interrupted restore cut devices off for good](bug-interrupted-restore.md)
+- [An outdated gateway turned re-ranking and training on again](bug-isolated-node-undoes-switches.md)
+- [A terminated backup left a hidden copy of the store](bug-killed-backup-leaves-copy.md)
+- [A busy node could keep the catalog's lease from the others](bug-lease-starves-waiters.md)
+- [A file that no node can read](bug-lost-files.md)
+- [A replacement could not join while a lost machine's name did not resolve](bug-lost-host-name-blocks-replacement.md)
+- [A log group that was lost before its first fold reused receipts](bug-lost-log-group.md)
+- [A version that a recovery had lost "was never published"](bug-lost-version-called-unknown.md)
+- [A mapped blob could change after its verification](bug-mapped-blobs-change-after-verification.md)
+- [An old or empty minority formed a group](bug-minority-forms-a-group.md)
+- [A new format was written while nodes of an earlier release ran](bug-new-format-in-mixed-cluster.md)
+- [A new node refused a valid credential](bug-new-node-refuses-credential.md)
+- [A new store node gave a revoked gateway node the current keys](bug-new-store-node-shares-keys.md)
+- [An old disk that recorded one voter and a learner led its own group](bug-old-disk-with-learner.md)
+- [An old node key survived the authority's replacement](bug-old-node-key.md)
+- [Two old disks of five restarted the group of three](bug-old-quorum-after-growth.md)
+- [A node on etcd 3.4 erased its copy for a group that refused it](bug-outdated-etcd-loops.md)
+- [The store asked for an override in seed 751](bug-override-in-seed-751.md)
+- [Checks and backups of a large store took quadratic time](bug-quadratic-scan.md)
+- [A restore could start below a lost restore that had raised its floor](bug-raised-floor-forgotten.md)
+- [A recovery after a move to new keys invalidated receipts](bug-recovery-after-move.md)
+- [A recovery through a node of 0.2.0 started no epoch](bug-recovery-during-upgrade.md)
+- [`store recover` promised an epoch that never started](bug-recovery-skips-empty-log-group.md)
+- [A renewed client certificate cut every node off from an existing etcd](bug-renewed-etcd-client-key.md)
+- [With one disk lost and one old, a lost upload read `counted`](bug-replaced-batch-reads-counted.md)
+- [`store replace-node` handed out retired keys](bug-replacement-keeps-retired-keys.md)
+- [`store recover` destroyed the last copy](bug-reseed-destroys-last-copy.md)
+- [A restart during a growth waited for a machine that had been removed](bug-restart-during-growth.md)
+- [After an outage, a majority of the nodes is not enough](bug-restart-needs-every-node.md)
+- [A restore cleared the quality alert and hid earlier versions](bug-restore-clears-alert.md)
+- [A restore let a few devices raise the alert](bug-restore-forgets-reporting-devices.md)
+- [A restore ignored the quota](bug-restore-ignores-quota.md)
+- [A restore linked an erased device to its uploads again](bug-restore-undoes-ended-erasure.md)
+- [A restore into a cluster with new keys invalidated receipts](bug-restore-with-other-receipt-key.md)
+- [No restore was possible once two of three machines were gone](bug-restore-with-two-machines-gone.md)
+- [Uploads from before a restore or recovery were never deleted](bug-restored-uploads-never-deleted.md)
+- [A returning node's copy revived a revoked credential](bug-returning-copy-revives-credential.md)
+- [A second recovery or restore reused an epoch](bug-reused-epoch.md)
+- [A second stop request interrupted a graceful stop](bug-second-signal-interrupts-stop.md)
+- [A slow rebuild never finished](bug-slow-rebuild.md)
+- [Two copies of one corrupt database outvoted the intact one](bug-snapshot-copies-corruption.md)
+- [A SQLite node that restarted on a full disk served no slates](bug-sqlite-restart-on-full-disk.md)
+- [A rotation activated a leaked token key](bug-staged-key-survives-leak.md)
+- [One start without the data volumes led to the erasure of every copy](bug-start-without-data-volumes.md)
+- [The store never formed behind NAT or a Kubernetes Service](bug-store-behind-nat.md)
+- [`store status` succeeded although no node could stop](bug-store-status-too-optimistic.md)
+- [An undecodable record ended the processes that read it](bug-undecodable-record-crash.md)
+- [Five nodes never elected a leader after a growth](bug-unrecorded-removal-blocks-restart.md)
+- [A wrong clock shortened revocations, and dated commands](bug-wrong-clock-shortens-revocations.md)
+
+</details>
+
+## Uploads and versions
+
+- [The upload log: seals, segments, cluster time and the quota](upload-log.md)
+- [What an upload costs, and when batches are sent](upload-batching.md)
+- [The deduplication index](deduplication-index.md)
+- [Erasing a device](erasure.md)
+- [The update rule: step size, late deltas and poisoning](update-rule.md)
+- [Validated weights](validated-weights.md)
+- [Withheld gains](withheld-gains.md)
+- [Colluding devices](colluding-devices.md)
+- [The private quality signal](quality-signal.md)
+- [The randomizer and the budget](privacy-mechanism.md)
+- [Private metrics](private-metrics.md)
+- [Experiments and campaigns](experiments-and-campaigns.md)
+- [Leads on learning](leads-learning.md)
+
+<details><summary>Bugs</summary>
+
+- [An account switch kept the cohort](bug-account-switch-keeps-cohort.md)
+- [The alert blamed corrected weights](bug-alert-blames-later-weights.md)
+- [The alert expired with its reports](bug-alert-expires.md)
+- [Attackers can get slightly worse weights through a trial](bug-attack-on-trials.md)
+- [Twelve hostile devices decided a trial among apps of 0.2.0](bug-attackers-outvote-old-apps.md)
+- [A forward clock step ended revocations and erasures for good](bug-clock-step-ends-erasures.md)
+- [Cluster time stood still during folds](bug-cluster-time-omits-folds.md)
+- [The server refused a comparison that an app of 0.1.0 had queued](bug-comparison-of-first-release.md)
+- [The daily quota lasted up to two days](bug-daily-quota-outlasts-day.md)
+- [Erasing one device deleted the evidence of all others](bug-erasure-deletes-evidence.md)
+- [Twenty devices raised the alert in a large fold](bug-false-alert-in-a-large-fold.md)
+- [A fit replaced versions that were published during it](bug-fit-overwrites-versions.md)
+- [A fold committed a decision whose inputs had changed](bug-fold-commits-on-changed-inputs.md)
+- [With `gaussian`, 5% of the devices reverse training](bug-gaussian-hostile-devices.md)
+- [An import undid a rollback, and replaced the operator's weights](bug-import-undoes-rollback.md)
+- [`late-deltas.toml` passed one run of two](bug-late-deltas-workload.md)
+- [Late reports on replaced weights raised an alert against the new ones](bug-late-reports-raise-alert.md)
+- [After a logout, the previous shopper's arm kept re-ranking off](bug-logout-keeps-arm-switch.md)
+- [An upgrade changed the bytes of a published manifest](bug-manifest-bytes-change.md)
+- [Monitoring ended without reports](bug-monitoring-ends-without-reports.md)
+- [A fleet of 0.2.0 apps stopped improving after a day](bug-old-apps-stop-improving.md)
+- [Another experiment's arm refused the device file](bug-other-experiments-arm.md)
+- [After an outage, the attackers' early votes decided a trial](bug-outage-decides-trial.md)
+- [The validation set was copied from an unfinished import](bug-partial-validation-set.md)
+- [A re-encoding cleared the quality alert](bug-reencoding-clears-alert.md)
+- [One weight made the gate reject all training](bug-related-weight-blocks-training.md)
+- [A rollback to the same weights cleared the alert](bug-rollback-clears-alert.md)
+- [The alert ended while its weights stayed in service](bug-same-weights-clear-alert.md)
+- [A second comparison blocked the upload queue](bug-second-comparison-blocks-queue.md)
+- [A small fleet raised no quality alert](bug-small-fleet-has-no-alert.md)
+- [Stale comparisons voted](bug-stale-comparisons-vote.md)
+- [An upload read `counted` although no version tallied it](bug-training-delta-on-an-old-version.md)
+- [A trial without a usable validation set stopped retention](bug-trial-blocks-retention.md)
+- [A trial replaced weights that were validated during it](bug-trial-replaces-newer-weights.md)
+- [An interval with `--device-count` was too narrow](bug-uncounted-arm-interval.md)
+- [A campaign that no reader could decode](bug-undecodable-campaign.md)
+- [A clock that was ahead ended a campaign for good](bug-wrong-clock-ends-campaigns.md)
+
+</details>
+
+## The catalog
+
+- [A product is stored as the rows that the shop stated](catalog-rows.md)
+- [Storing and changing the catalog](catalog-storage.md)
+- [Catalog readers](catalog-readers.md)
+- [Long writes and the changes that arrive during them](catalog-concurrency.md)
+- [The cost of a region](catalog-regional-cost.md)
+- [A variant's SKU names its product on the server](catalog-sku-index.md)
+- [Changes that arrive late or twice](catalog-source-versions.md)
+- [Imports in parts](catalog-streaming-imports.md)
+- [Appending orders and views](sequence-appends.md)
+- [Item vectors without a download](item-encoder.md)
+- [Item signals](item-signals.md)
+- [The shop's vectors](shop-vectors.md)
+- [Related items](related-items.md)
+- [An independent test of the catalog and device fixes of 0.5.0](independent-shop-test.md)
+- [Leads about the catalog and its files](leads-catalog.md)
+
+<details><summary>Bugs</summary>
+
+- [An added variant had the wrong regional stock and price](bug-added-variant-regional-offers.md)
+- [A BigCommerce export's variants and images became products](bug-bigcommerce-subset-accepted.md)
+- [A clock that was ahead hid items for good](bug-clock-jump-expires-items.md)
+- [Earlier changes overrode an import if clocks differed](bug-clock-skew-overrides-import.md)
+- [The report took types of device for identifiers](bug-device-type-as-identifier.md)
+- [Devices without an experiment unit vanished from a report](bug-devices-without-a-unit.md)
+- [The report added different dollars](bug-dollar-currencies-added.md)
+- [A part of a shop's export published its drafts](bug-draft-published.md)
+- [`evaluate` scored a regional catalog 0](bug-evaluation-ignores-regions.md)
+- [Reports ignored columns that say what a row is](bug-event-columns-ignored.md)
+- [An event log lost its times](bug-event-log-loses-times.md)
+- [The report dropped part of an exchange's refund](bug-exchange-refund-dropped.md)
+- [A fallback overwrote a field whose column was absent](bug-fallback-overwrites-field.md)
+- [An XML update cleared the fields that an item omitted](bug-feed-update-clears-fields.md)
+- [A parent column of floats split and merged products](bug-float-parent-identifier.md)
+- [Scheduling a sale raised today's price](bug-future-sale-raises-price.md)
+- [A gift card's row voided a purchase](bug-gift-card-voids-purchase.md)
+- [A stock row of a hidden product sold out its other variants](bug-hiding-erases-variant-stock.md)
+- [A hung cache write held the catalog's commit lease](bug-hung-cache-holds-lease.md)
+- [An import into an erased store reused version 1 and its receipts](bug-import-before-restore.md)
+- [An import printed the counts of its file](bug-import-counts.md)
+- [An import kept the offers of a deleted region](bug-import-keeps-deleted-region.md)
+- [An import kept an ended sale for good](bug-import-keeps-ended-sale.md)
+- [An import undid a change that was confirmed while its process started](bug-import-undoes-change-at-startup.md)
+- [A simple WooCommerce product got a leftover variation's price](bug-leftover-variations.md)
+- [A line break in a value created two wrong items](bug-line-break-splits-row.md)
+- [An update of the list price replaced the selling price](bug-list-price-becomes-price.md)
+- [Extending a sale revived another variant's ended one](bug-new-dates-revive-variant-sale.md)
+- [`NULL` was not empty in every column](bug-null-cells.md)
+- [Another option value overwrote a product's only variant](bug-option-value-overwrites-variant.md)
+- [An order's total counted for each of its lines](bug-order-total-repeated.md)
+- [Cancellations after row 100, or in a second column, were ignored](bug-orders-judged-by-a-sample.md)
+- [The new reader rules misread files that 0.3.0 read](bug-ordinary-files-misread.md)
+- [An older import undid confirmed changes](bug-overlapping-imports.md)
+- [A parent row counted as a variant](bug-parent-row-counts-as-variant.md)
+- [The date 0001-01-01 expired a product](bug-placeholder-date-expires-product.md)
+- [A placeholder session joined unrelated views](bug-placeholder-session.md)
+- [A placeholder or a name voided an order](bug-placeholder-voids-order.md)
+- [A column `price_usd` was shown in EUR](bug-price-column-currency.md)
+- [A request's price gave all variants the sale of one](bug-price-copies-sale.md)
+- [Variants' prices were compared across currencies](bug-prices-compared-across-currencies.md)
+- [A draft that its own row published had no price](bug-published-draft-without-price.md)
+- [A recall hid an unrelated product](bug-recall-hides-unrelated-product.md)
+- [A recall in a file's spelling of a SKU hid nothing](bug-recall-misses-sku-spelling.md)
+- [A refund in a row of its own was not subtracted](bug-refund-rows-ignored.md)
+- [Refunds missed their orders, or voided others](bug-refunds-miss-their-orders.md)
+- [A JSON array of regions hid an item everywhere](bug-region-array-misread.md)
+- [An update offered a variant in another variant's region](bug-region-order-shares-variants.md)
+- [A regional catalog had no validation set](bug-regional-catalog-not-validated.md)
+- [Showing a product in a region restocked its variants](bug-regional-hiding-restocks-variants.md)
+- [A stock feed showed a regional product everywhere](bug-regional-product-shown-everywhere.md)
+- [A regional product stayed hidden after an import gave it a default price](bug-regional-product-stays-hidden.md)
+- [A regional row without a SKU was ignored](bug-regional-row-without-sku.md)
+- [A regional sale hid the item's sale outside its own dates](bug-regional-sale-masks-sale.md)
+- [Reinstated devices outgrew a commit](bug-reinstated-rows-accumulate.md)
+- [`import-related` kept the wrong rows](bug-related-items-lose-scores.md)
+- [A refund that each item's row repeats was subtracted several times](bug-repeated-refund.md)
+- [A repeated upsert stored other values](bug-repeated-upsert-differs.md)
+- [An import restarted an ended sale](bug-replay-revives-ended-sale.md)
+- [An item that was sent back gave all variants the lowest price](bug-resent-item-reprices-variants.md)
+- [One returned item voided the delivered ones](bug-returned-item-voids-order.md)
+- [An item that was removed and added again lost its imported relations](bug-returning-item-loses-relations.md)
+- [A sale of 69.00 USD became 69.00 JPY](bug-sale-outlives-currency.md)
+- [A sale period was misread](bug-sale-period-misread.md)
+- [A second stock column was ignored](bug-second-stock-column.md)
+- [A price increase did not reach the tile](bug-selling-price-not-updated.md)
+- [An update lost a product's only listed variant](bug-single-variant-lost.md)
+- [A change that was answered as skipped took effect](bug-skipped-change-takes-effect.md)
+- [A recall by SKU ended without being lifted](bug-sku-recall-ends.md)
+- [A sold-out row's unreadable price cleared the stored one](bug-sold-out-row-clears-price.md)
+- [Identifiers that a spreadsheet rewrote added duplicate products](bug-spreadsheet-identifiers.md)
+- [A file without a stock column restocked items](bug-status-restocks-item.md)
+- [The status "out of stock" removed an item](bug-stock-status-removes-item.md)
+- [The report ignored the time of day](bug-time-of-day-ignored.md)
+- [A truncated file was imported](bug-truncated-catalog-file.md)
+- [A product ranked by its best variant's sales alone](bug-units-sold-not-summed.md)
+- [An update's unknown variants replaced the stored ones](bug-unknown-variant-overwrites-others.md)
+- [An update ignored an unpublished row without naming it](bug-unmatched-unpublished-row.md)
+- [A variation without a price kept a sold-out product on sale](bug-unpriced-variation-on-sale.md)
+- [An update put an unpublished variation on sale](bug-unpublished-variation-on-sale.md)
+- [Readers dropped values without naming them](bug-unread-values-not-named.md)
+- [One row's currency cleared or replaced another's](bug-update-clears-currency.md)
+- [Correcting next week's sale price started the sale](bug-update-clears-sale-dates.md)
+- [An update dropped changes without naming them](bug-update-drops-changes-silently.md)
+- [An update duplicated a product, or cleared its variations' prices](bug-update-duplicates-product.md)
+- [An update with one row of a product misread it](bug-update-omits-parent-row.md)
+- [`--time-zone` shifted a column in UTC](bug-utc-column-shifted.md)
+- [A dearer variant was served for seconds after a sale's boundary](bug-variant-choice-late.md)
+- [A supplemental feed's row changed all variants](bug-variant-row-changes-product.md)
+- [An update skipped WooCommerce variations without their parent's row](bug-variation-without-parent-row.md)
+- [TypeScript did not normalize a view's category and brand](bug-view-category-not-normalized.md)
+- [A Wix price update dropped surcharges and discounts](bug-wix-price-drops-adjustments.md)
+- [Variations became products without a Type column](bug-woocommerce-export-without-type.md)
+- [12,800 JPY became 12.800 JPY](bug-yen-divided-by-1000.md)
+
+</details>
+
+## Libraries and ranking
+
+- [The wire format of the item library](library-protocol.md)
+- [Storing and serving the item library](library-server.md)
+- [Retrieving and ranking from a library](library-retrieval.md)
+- [The library on the device](device-library.md)
+- [Compact syncs and packs](packs.md)
+- [What goes on a page](page-planning.md)
+- [Previews](previews.md)
+- [How a slate is assembled](slates.md)
+- [Personal slates](personal-slates.md)
+- [Ranked product pages](ranked-product-pages.md)
+- [Surfaces](surfaces.md)
+- [The re-ranker: features, training and the prior](reranker.md)
+- [Model shapes](model-shapes.md)
+- [A model that uses 50 million uploads](sequence-model.md)
+- [Taps, views and the first weights](taps-and-views.md)
+- [Where a realistic catalog loses its hits](realistic-hit-rate.md)
+- [How a variant's SKU reaches the device](device-skus.md)
+
+<details><summary>Bugs</summary>
+
+- [A device downloaded one pack of details for ever](bug-details-pack-repeats.md)
+- [Details waited for a pack that could not come](bug-details-wait-for-pack.md)
+- [A discarded plan counted as done](bug-discarded-plan.md)
+- [A block that had been hidden showed an outdated price](bug-hidden-block-keeps-price.md)
+- [Long image URLs gave a library of under 1,024 items](bug-long-urls-shrink-library.md)
+- [A region with a non-ASCII name got no packs](bug-non-ascii-region-packs.md)
+- [A compact response could exceed 4 MiB](bug-oversized-compact-response.md)
+- [With the app's own I/O, the library ignored the metered budget](bug-own-io-ignores-metered-budget.md)
+- [With the app's own I/O, a slow link stopped all syncs](bug-own-io-slow-link.md)
+- [Packs were dropped before their ten minutes](bug-pack-retention.md)
+- [Short runs exceeded the metered budget](bug-pack-spending-not-stored.md)
+- [Without BackgroundRunner, previews stopped all photos](bug-photos-wait-for-previews.md)
+- [One image crashed every build of previews](bug-preview-image-crash.md)
+- [A build deleted the published preview index](bug-preview-index-deleted.md)
+- [Large images multiplied the memory of a build](bug-preview-memory.md)
+- [Devices kept a corrupt preview pack](bug-preview-pack-digest.md)
+- [Restocked best sellers stayed out of a full library](bug-restocked-best-sellers-wait.md)
+- [A slate was nearly empty after most best sellers had gone](bug-short-slate.md)
+- [A signed image URL got no preview](bug-signed-image-url.md)
+- [A device without room for four blocks downloaded them at every sync](bug-small-library-downloaded-again.md)
+- [One thin image crashed a build of previews](bug-thin-image.md)
+- [Unavailable items filled the library](bug-unavailable-items-fill-library.md)
+- [After an unsaved install, the Python SDK applied an old pack or a second response](bug-unsaved-install-keeps-packs.md)
+- [A cached product page lost related items after a restart](bug-withdrawals-not-stored.md)
+
+</details>
+
+## Devices and SDKs
+
+- [What the device stores, and when it takes effect](device-state.md)
+- [A second client, and keeping it equal to the first](typescript-client.md)
+- [The item library in Hermes](typescript-library.md)
+- [Side channels of the TypeScript SDK](typescript-side-channels.md)
+- [The React Native package](react-native.md)
+- [Native hosts around one core](native-hosts.md)
+- [Compiled loops in the native hosts](native-kernels.md)
+- [Event to new order, and the first tile](event-latency.md)
+- [The storefront's photos and dwells](storefront-state.md)
+- [Leads about devices](leads-devices.md)
+
+<details><summary>Bugs</summary>
+
+- [Boosts and short sessions switched off the reaction to a dwell](bug-boosts-override-dwell.md)
+- [The TypeScript checksum missed zeroed runs](bug-checksum-misses-zeroed-runs.md)
+- [A frozen tab undid a withdrawal after the storage was cleared](bug-cleared-storage-revives-consent.md)
+- [A closed device overwrote its successor's account](bug-closed-device-commits.md)
+- [An upload left while the consent switch showed off](bug-consent-changes-while-opening.md)
+- [The dashboard and the storefront showed misleading states](bug-dashboard-misleads.md)
+- [A changed clock or a sleep shifted sales](bug-device-clock-shifts-sales.md)
+- [Displayed tiles kept an ended sale, a withdrawn label or an unconfirmed price](bug-displayed-tiles-outdated.md)
+- [An eviction followed by a new tab refilled the budget](bug-eviction-before-new-tab.md)
+- [A file that was lost while the app ran did not heal](bug-file-lost-while-app-runs.md)
+- [The first list of photos took four times the metered budget](bug-first-photos-exceed-budget.md)
+- [A frozen tab stopped the installs of every other tab](bug-frozen-tab-blocks-storage.md)
+- [A kill or a full disk undid a logout](bug-interrupted-logout.md)
+- [An item's number stood for its identity](bug-item-number-as-identity.md)
+- [A killed simulated app reported an install that it had not stored](bug-killed-app-reports-install.md)
+- [A killed simulated app showed a viewport](bug-killed-app-shows-viewport.md)
+- [The React Native list lost dwells after a return, and invented some in the background](bug-list-dwell-after-return.md)
+- [A list took its tiles before the session or the shopper's sync](bug-list-fills-too-early.md)
+- [A logout during the first install kept the slate](bug-logout-during-first-install.md)
+- [An item that changed its slot lost its tile](bug-moved-item-loses-tile.md)
+- [A logout in a tab of 0.3.0 left a newer tab's history on the disk](bug-older-tab-leaves-edits.md)
+- [A tab of 0.2.0 left wrong prices and deleted an upload](bug-older-tab-misreads-storage.md)
+- [Rapid navigation lost training events and hidden items](bug-rapid-navigation-loses-edits.md)
+- [A hidden or ordered item kept its tile](bug-refresh-keeps-hidden-tile.md)
+- [A product page's related items did not lead the feed on the next page](bug-related-items-not-stored.md)
+- [A reloaded product page got none of its related items first](bug-reloaded-product-page.md)
+- [Re-ranking misses 10 ms in throttled Chromium (open)](bug-reranking-misses-10-ms.md)
+- [Over 64 changes removed every tile outside the library](bug-short-withdrawal-list.md)
+- [A corrupt SQLite page refilled the budget or stopped syncs](bug-sqlite-corruption-on-phones.md)
+- [A storage fault kept recalled items on screen](bug-storage-faults-block-syncs.md)
+- [A suspension during an install silenced the device](bug-suspension-during-install.md)
+- [Merging two tabs' histories lost impressions of campaigns](bug-tabs-lose-impressions.md)
+- [A tab showed another tab's region](bug-tabs-mix-regions.md)
+- [Tabs that saved at once overwrote each other's history](bug-tabs-overwrite-history.md)
+- [Two tabs that switched to the same shopper logged each other out](bug-tabs-switch-identity-at-once.md)
+- [Two tabs trained on the same events](bug-tabs-train-twice.md)
+- [A tile outside the library kept an old price](bug-tile-outlives-price.md)
+- [A tile outside the library outlived its recall or sale](bug-tile-outlives-recall.md)
+- [A tile outside the library kept the previous region's price](bug-tile-outlives-region.md)
+- [On a slow phone, the training pause showed whether a session had events](bug-training-pause-on-slow-phones.md)
+- [With the app's own I/O, the duration of training revealed behaviour](bug-training-time-with-own-io.md)
+- [BackgroundRunner sent an upload after a logout or a withdrawal](bug-upload-sent-after-erasure.md)
+- [A tile had the price of a sold-out or dearer variant](bug-variants-not-stored.md)
+- [The feed showed the item that the previous page had viewed](bug-view-forgotten-by-next-page.md)
+- [The session's WebSocket sent the shop's cookies](bug-websocket-sends-cookies.md)
+
+</details>
+
+## Tests and releases
+
+- [An independent check of the promises](independent-check.md)
+- [Fault runs against the fixes of 0.5.0](fault-runs-0.5.0.md)
+- [The device against a hostile server](hostile-server.md)
+- [Checks that had become weaker](restored-checks.md)
+- [Did a test or a promise become weaker in 0.5.0?](test-strictness.md)
+- [Checking 3 million devices without keeping their history](checker.md)
+- [Deterministic simulation](deterministic-simulation.md)
+- [The fault campaign](fault-campaign.md)
+- [Simulating millions of devices](fleet-simulator.md)
+- [Simulating and checking the item library](library-simulation.md)
+- [Judging a feed without real shoppers](shopper-model.md)
+- [Trying workloads that the simulator had not seen](workload-trials.md)
+- [CI in ten minutes](parallel-ci.md)
+- [Results of release 0.1.0](results-0.1.0.md)
+- [Results of release 0.2.0](results-0.2.0.md)
+
+<details><summary>Bugs</summary>
+
+- [The hostile server reported a retry that it had caused](bug-checker-blocked-websocket.md)
+- [The independent check read the final libraries before they were planned](bug-checker-final-read-before-planning.md)
+- [The independent check's client installed an older revision](bug-checker-older-revision.md)
+- [The independent check's operator queued behind its own clients](bug-checker-operator-in-busy-loop.md)
+- [The simulator's checker reported P2 for a pack that was listed under a new name](bug-checker-pack-names.md)
+- [The checker replayed a response that the device had not installed](bug-checker-replays-other-response.md)
+- [The independent check refused an old title that awaited the item's whole row](bug-checker-title-after-region-change.md)
+- [A planted violation showed only in some histories](bug-checker-uncertain-history.md)
+
+</details>
