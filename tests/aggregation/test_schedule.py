@@ -17,16 +17,15 @@ def create_config(node_count=3, time_scale=1):
     return NodeConfig("node-1", nodes, Path(), Path(), time_scale=time_scale, store=StoreConfig("etcd"))
 
 
-@given(st.floats(0, 4e9), st.floats(0, 0.6), st.integers(0, 3))
-def test_gateways_share_send_times_and_the_wait_is_bounded(arrival_time, offset, shard):
-    send_times = list(SendSchedule(create_config(), shard).generate_send_times(arrival_time))
+@given(st.floats(0, 4e9), st.floats(0, 0.6))
+def test_gateways_share_send_times_and_the_wait_is_bounded(arrival_time, offset):
+    send_times = list(SendSchedule(create_config()).generate_send_times(arrival_time))
     assert 0 < send_times[0] - arrival_time < 0.154
     assert send_times[-1] - arrival_time < 0.604
-    *_, other_time = SendSchedule(create_config(), shard).generate_send_times(arrival_time + offset)
+    *_, other_time = SendSchedule(create_config()).generate_send_times(arrival_time + offset)
     assert other_time - send_times[-1] in (0, pytest.approx(0.6, abs=1e-4))
     assert (
-        list(SendSchedule(create_config(time_scale=60), shard).generate_send_times(arrival_time))
-        == send_times[:1]
+        list(SendSchedule(create_config(time_scale=60)).generate_send_times(arrival_time)) == send_times[:1]
     )
 
 
@@ -38,7 +37,7 @@ def test_gateways_share_send_times_and_the_wait_is_bounded(arrival_time, offset,
 async def test_small_batch_is_not_held_after_a_loss(has_recent_loss, is_busy, expected_interval_count):
     await asyncio.sleep(600.05 - get_unix_time() % 600)  # Just after a send time of small batches.
     queued_at = get_monotonic_time()
-    await SendSchedule(create_config(), 0, lambda: is_busy).wait_until_due(
+    await SendSchedule(create_config(), lambda: is_busy).wait_until_due(
         queued_at, [None], lambda: has_recent_loss
     )
     assert get_monotonic_time() - queued_at == pytest.approx(0.15 * expected_interval_count - 0.05, abs=0.005)

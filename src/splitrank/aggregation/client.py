@@ -119,7 +119,7 @@ class _ShardSender:
         is_busy: Callable[[], bool],
     ) -> None:
         self._has_recent_loss = membership.has_recent_loss
-        self._schedule = SendSchedule(config, route.shard, is_busy)
+        self._schedule = SendSchedule(config, is_busy)
         self._route = route
         self._receipt_key = receipt_key
         quota_retry_seconds = min(config.aggregation.min_publish_interval_seconds, 3600) / config.time_scale

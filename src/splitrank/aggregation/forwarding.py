@@ -56,7 +56,7 @@ class _ShardForwarder:
 
     def __init__(self, config: NodeConfig, route: ShardRoute) -> None:
         self._route = route
-        self._schedule = SendSchedule(config, route.shard)
+        self._schedule = SendSchedule(config)
         self._window_seconds = _MERGE_WINDOW_FRACTION * config.aggregation.commit_interval_seconds
         self._requests: deque[QueuedRequest] = deque()
         self._has_requests = asyncio.Event()

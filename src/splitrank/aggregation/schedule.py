@@ -1,7 +1,8 @@
 """When a gateway sends a shard's batch.
 
 All gateways send at the same multiples of the commit interval on the wall clock, so that one append serves
-them all. A wrong clock only causes extra appends. See journal/upload-batching.md.
+them all, and all shards do, so that etcd writes their appends together.
+A wrong clock only causes extra appends. See journal/upload-batching.md.
 """
 
 import asyncio
@@ -16,20 +17,19 @@ _BUSY_SMALL_BATCH_SIZE = 512
 
 
 class SendSchedule:
-    def __init__(self, config: NodeConfig, shard: int, is_busy: Callable[[], bool] = bool) -> None:
+    def __init__(self, config: NodeConfig, is_busy: Callable[[], bool] = bool) -> None:
         self._is_busy = is_busy
         settings = config.aggregation
         self._interval = settings.commit_interval_seconds
-        self._phase = self._interval * shard / settings.shard_count
         small_batch_delay = settings.small_batch_delay_seconds / max(config.time_scale, 1)
         self._small_batch_stride = max(round(small_batch_delay / self._interval), 1)
 
     def generate_send_times(self, arrival_time: float) -> Iterator[float]:
         """Yield the Unix times at which an upload may be sent. A small batch waits for the last."""
         # Timers can fire early. The margin keeps an upload that just missed a batch from being sent alone.
-        first_slot = math.ceil((arrival_time - self._phase) / self._interval + 0.02)
+        first_slot = math.ceil(arrival_time / self._interval + 0.02)
         for slot in range(first_slot, first_slot + -first_slot % self._small_batch_stride + 1):
-            yield slot * self._interval + self._phase
+            yield slot * self._interval
 
     async def wait_until_due(
         self, oldest_queued_at: float, queue: Sized, has_recent_loss: Callable[[], bool]
