@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import contextlib
+import functools
 import hmac
 import logging
 import random
@@ -35,7 +36,7 @@ from splitrank.cluster.deployment import (
     merge_settings,
 )
 from splitrank.cluster.key_summaries import KEY_SUMMARY_HEADER, KeySummary, encode_key_summary
-from splitrank.cluster.peers import GATEWAY_PATH_PREFIX, PEER_TIMEOUT_SECONDS
+from splitrank.cluster.peers import GATEWAY_PATH_PREFIX, KEEPALIVE_SECONDS, PEER_TIMEOUT_SECONDS
 from splitrank.cluster.prerequisites import lock_data_directory
 from splitrank.config.node import (
     MAX_WEIGHT,
@@ -45,12 +46,12 @@ from splitrank.config.node import (
     format_node_config,
     load_node_config,
 )
-from splitrank.environment import get_monotonic_time, get_random
+from splitrank.environment import get_monotonic_time, get_random, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.gateway.certificate import find_identity_error, read_certificates
 from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key
 from splitrank.membership.topology import Topology, get_topology, save_topology
-from splitrank.runtime.files import write_atomically
+from splitrank.runtime.files import get_file_stamp, write_atomically
 from splitrank.runtime.resources import get_core_count
 from splitrank.runtime.secrets import (
     SecretFiles,
@@ -66,6 +67,8 @@ JOIN_PATH = GATEWAY_PATH_PREFIX + "join"
 JOIN_TIMEOUT_SECONDS = 60.0
 _REFRESH_INTERVAL_SECONDS = 5.0
 _RETRY_INTERVAL_SECONDS = 0.5
+_ANSWER_CACHE_SECONDS = 60
+_MAX_CACHED_ANSWER_COUNT = 512
 
 logger = logging.getLogger(__name__)
 
@@ -174,6 +177,17 @@ async def _count_receipt_key_votes(config: NodeConfig, store: Store, known_diges
 def create_join_route(config: NodeConfig, store: Store, authenticator: GatewayAuthenticator) -> web.RouteDef:
     """A node joins with the join secret, and later refreshes its files with its own credential."""
 
+    @functools.lru_cache(_MAX_CACHED_ANSWER_COUNT)
+    def admit_node(content: bytes, node_credential: bytes, inputs: object) -> _JoinResponse:
+        """Each gateway node repeats its request every few seconds, and the answer parses several keys."""
+        return _admit_node(config, msgspec.json.decode(content, type=_JoinRequest), node_credential)
+
+    def describe_inputs() -> object:
+        files = SecretFiles(config.secrets_directory)
+        paths = files.ca_certificate, files.token_keys, files.receipt_key, files.authority
+        stamps = map(get_file_stamp, (*paths, files.gateway_certificate, files.gateway_key))
+        return *stamps, get_topology(config), get_unix_time() // _ANSWER_CACHE_SECONDS
+
     async def get_node_credential(presented: bytes, address: NodeAddress) -> bytes:
         if presented.startswith(b"Node "):
             if not authenticator.has_polled:
@@ -197,7 +211,7 @@ def create_join_route(config: NodeConfig, store: Store, authenticator: GatewayAu
         try:
             join_request = msgspec.json.decode(await request.read(), type=_JoinRequest)
             node_credential = await get_node_credential(presented, join_request.address)
-            response = _admit_node(config, join_request, node_credential)
+            response = admit_node(await request.read(), node_credential, describe_inputs())
         except _UnreadRevocationsError as error:
             summary = encode_key_summary(load_token_keys(SecretFiles(config.secrets_directory).token_keys))
             raise web.HTTPForbidden(text=str(error), headers={KEY_SUMMARY_HEADER: summary}) from error
@@ -209,7 +223,15 @@ def create_join_route(config: NodeConfig, store: Store, authenticator: GatewayAu
     return web.post(JOIN_PATH, handle_request)
 
 
+def _create_session() -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(keepalive_timeout=KEEPALIVE_SECONDS),
+        timeout=aiohttp.ClientTimeout(PEER_TIMEOUT_SECONDS),
+    )
+
+
 async def _fetch_secrets(
+    session: aiohttp.ClientSession,
     files: SecretFiles,
     address: NodeAddress,
     endpoints: Sequence[str],
@@ -231,13 +253,13 @@ async def _fetch_secrets(
         compute_receipt_key_digest(files) if key_history else "",
     )
     refusal = cause = ""
-    headers, timeout = {hdrs.AUTHORIZATION: authorization}, aiohttp.ClientTimeout(PEER_TIMEOUT_SECONDS)
+    headers, content = {hdrs.AUTHORIZATION: authorization}, msgspec.json.encode(request)
 
     async def fetch_response(endpoint: str) -> _JoinResponse | None:
         nonlocal refusal, cause
         url = f"https://{endpoint}{JOIN_PATH}"
         try:
-            async with session.post(url, data=msgspec.json.encode(request), ssl=context) as http_response:
+            async with session.post(url, data=content, headers=headers, ssl=context) as http_response:
                 body = await http_response.read()
         except aiohttp.ClientConnectorCertificateError as error:
             refusal = f"{endpoint} is not of the join credential's cluster: {error.certificate_error}"
@@ -251,8 +273,7 @@ async def _fetch_secrets(
             refusal = f"{endpoint} refused this node: {body.decode(errors='replace')}"
         return None
 
-    async with aiohttp.ClientSession(headers=headers, timeout=timeout) as session:
-        responses = [each for each in await asyncio.gather(*map(fetch_response, endpoints)) if each]
+    responses = [each for each in await asyncio.gather(*map(fetch_response, endpoints)) if each]
     if not responses:
         raise (
             SplitRankError(refusal) if refusal else StoreUnavailableError(f"no store node answered ({cause})")
@@ -361,9 +382,11 @@ async def join_cluster(
     deadline = get_monotonic_time() + JOIN_TIMEOUT_SECONDS
     while True:
         try:
-            response = await _fetch_secrets(
-                files, address, get_random().sample(endpoints, len(endpoints)), context, f"Bearer {secret}"
-            )
+            shuffled_endpoints = get_random().sample(endpoints, len(endpoints))
+            async with _create_session() as session:
+                response = await _fetch_secrets(
+                    session, files, address, shuffled_endpoints, context, f"Bearer {secret}"
+                )
             break
         except StoreUnavailableError:
             if get_monotonic_time() > deadline:
@@ -390,6 +413,13 @@ async def follow_store_nodes(
 
     `restart_children` is called after a change of the receipt key, which a process reads only at its start.
     """
+    async with _create_session() as session:  # Its connections outlast the interval, which saves handshakes.
+        await _refresh_files(config, session, restart_children)
+
+
+async def _refresh_files(
+    config: NodeConfig, session: aiohttp.ClientSession, restart_children: Callable[[], None]
+) -> NoReturn:
     files, last_error = SecretFiles(config.secrets_directory), ""
     if not files.node_credential.exists():
         raise SplitRankError(f"{files.node_credential} is absent; start this node with `splitrank gateway`")
@@ -405,7 +435,14 @@ async def follow_store_nodes(
         random.Random(config.name).shuffle(endpoints)  # One source, so that certificates do not alternate.
         try:
             response = await _fetch_secrets(
-                files, config.address, endpoints, context, authorization, key_history, summaries.__setitem__
+                session,
+                files,
+                config.address,
+                endpoints,
+                context,
+                authorization,
+                key_history,
+                summaries.__setitem__,
             )
             summaries.clear()
             if (key_file := response.secret_files[files.token_keys.name]) != key_history[-1]:

@@ -17,7 +17,7 @@ from splitrank.runtime.tls import create_mutual_tls_context
 # Gateway nodes have no client certificate, so the handler of each such path authorizes its requests.
 GATEWAY_PATH_PREFIX = "/v1/gateways/"
 PEER_TIMEOUT_SECONDS = 2.0
-_KEEPALIVE_SECONDS = 3600.0  # aiohttp reads the system's clock for it, so it must outlast a simulation.
+KEEPALIVE_SECONDS = 3600.0  # aiohttp reads the system's clock for it, so it must outlast a simulation.
 
 
 @web.middleware
@@ -63,7 +63,7 @@ class PeerClient:
     def __init__(self, config: NodeConfig) -> None:
         context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=False)
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context, keepalive_timeout=_KEEPALIVE_SECONDS),
+            connector=aiohttp.TCPConnector(ssl=context, keepalive_timeout=KEEPALIVE_SECONDS),
             timeout=aiohttp.ClientTimeout(PEER_TIMEOUT_SECONDS),
             raise_for_status=True,
         )
