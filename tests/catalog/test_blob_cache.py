@@ -17,7 +17,7 @@ from splitrank.catalog.writer import CatalogWriter
 def hang_disk(monkeypatch):
     """Return a function that blocks a method of Path in a directory, and returns the blocked paths."""
     may_continue = threading.Event()
-    monkeypatch.setattr("splitrank.catalog.blobs._MIN_CACHED_BYTES", 0)
+    monkeypatch.setattr("splitrank.catalog.blobs.MIN_CACHED_BYTES", 0)
     monkeypatch.setattr("splitrank.catalog.blobs._MAX_INLINE_BYTES", 0)
     monkeypatch.setattr("splitrank.catalog.blobs._CACHE_TIMEOUT_SECONDS", 0.5, raising=False)
 

@@ -113,7 +113,7 @@ async def test_outage_lowers_the_requests_to_store_nodes_and_its_end_is_pushed(t
 
 @virtual_time
 async def test_gateway_node_polls_if_a_firewall_closes_the_stream(tmp_path, counts, monkeypatch):
-    monkeypatch.setattr("splitrank.membership.store_stream.get_stream_port", lambda config, node: 1)
+    monkeypatch.setattr("splitrank.membership.store_stream.get_stream_port", lambda node: 1)
     async with open_shop(tmp_path, gateway_node_count=1) as shop:
         revision = await shop.recall_item()
         await asyncio.sleep(LEASE_SECONDS)

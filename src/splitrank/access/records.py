@@ -68,7 +68,7 @@ def _decode_access_record(name: str, value: bytes | None) -> AccessRecord:
     return record
 
 
-def _decode_revisions(value: bytes | None) -> dict[str, int]:
+def decode_revisions(value: bytes | None) -> dict[str, int]:
     if value is None:
         return {}
     return msgspec.msgpack.decode(
@@ -90,7 +90,7 @@ def merge_records(name: str, *records: AccessRecord) -> AccessRecord:
 
 
 async def list_record_names(store: StoreReader) -> list[str]:
-    return sorted(_decode_revisions(await store.get_value(REVISIONS_KEY)))
+    return sorted(decode_revisions(await store.get_value(REVISIONS_KEY)))
 
 
 async def read_stored_record(store: StoreReader, name: str) -> AccessRecord:
@@ -167,7 +167,7 @@ class AccessRecords:
             revision = max(record.revision + 1, int(get_unix_time() * 1e6))
             content = update_content(record.content, revision)
             record = replace(record, revision=revision, content=content, confirmed_time=stored.confirmed_time)
-            revisions = msgspec.msgpack.encode(_decode_revisions(revisions_value) | {name: revision})
+            revisions = msgspec.msgpack.encode(decode_revisions(revisions_value) | {name: revision})
             puts = {
                 ACCESS_PREFIX + name: msgspec.msgpack.encode(record),
                 REVISIONS_KEY: msgspec.msgpack.encode(AccessRecord(content=revisions)),
@@ -186,7 +186,7 @@ class AccessRecords:
 
     async def reconcile_copies(self) -> None:
         """Bring the store and the node's copy to the merge of both."""
-        revisions = _decode_revisions(await self.store.get_value(REVISIONS_KEY))
+        revisions = decode_revisions(await self.store.get_value(REVISIONS_KEY))
         copy_names = {path.name for path in self.files.access_directory.glob("[a-z]*")}
         for name in sorted(revisions.keys() | copy_names):
             stamp = get_file_stamp(self._get_copy_path(name))
@@ -220,7 +220,7 @@ class AccessFollower(KeyFollower):
         self._revisions: dict[str, int] = {}
 
     async def _adopt_value(self, value: bytes | None) -> None:
-        for name, revision in _decode_revisions(value).items():
+        for name, revision in decode_revisions(value).items():
             if name.startswith(self._name_prefixes) and revision != self._revisions.get(name):
                 record = await read_stored_record(self._store, name)
                 self._apply_record(name, record)

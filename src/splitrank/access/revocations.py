@@ -7,8 +7,9 @@ import functools
 import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 
 from splitrank.access.formats import (
@@ -147,6 +148,17 @@ class RevocationFollower(AccessFollower):
         self.change_count += 1
         self._checked_at = max(self._checked_at, get_unix_time())
         self._buckets[name] = record, int(rows["expires_at"].min(initial=_NO_EXPIRY))
+
+    def list_revisions(self) -> tuple[tuple[str, int], ...]:
+        return tuple(sorted((name, record.revision) for name, (record, _) in self._buckets.items()))
+
+    def export_state(self) -> object:
+        return {name: record for name, (record, _) in self._buckets.items()}
+
+    async def import_state(self, state: Any, confirmed_at: float) -> None:
+        for name, record in msgspec.convert(state, dict[str, AccessRecord]).items():
+            self._load_bucket(name, record)
+        self.confirmed_at = confirmed_at
 
     def drop_expired_devices(self) -> None:
         """After the clock has been set back, this also restores the revocations that had seemed expired."""

@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+import msgspec
 from prometheus_client import Gauge
 
 from splitrank.candidates.encoding_budget import EncodingBudget
@@ -17,6 +18,7 @@ from splitrank.catalog.announcements import AnnouncementFollower
 from splitrank.catalog.blobs import BlobReference
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head
 from splitrank.catalog.revisions import RevisionBuilder
+from splitrank.catalog.small_blobs import SmallBlobCache
 from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.runtime.events import wait_for_event
@@ -25,6 +27,7 @@ from splitrank.store.interface import Store
 
 ADOPTION_INTERVAL_SECONDS = 6.0  # Each adopted revision costs every worker a few overlays to encode.
 _ADOPTION_BURST_COUNT = 8
+_IMPORTED_READ_AGE_SECONDS = 60.0
 _ANNOUNCEMENT_RETENTION_SECONDS = 120.0  # Of a loaded blob that no head has named yet.
 _MAX_WARMING_CPU_SECONDS = 0.5  # No further cache is warmed after this time.
 
@@ -61,6 +64,7 @@ class CatalogReplica(KeyFollower):
         super().__init__(store, HEAD_KEY)
         self.revision = 0  # Of every index.
         self.newest_space = b""  # It may await its release.
+        self.head: CatalogHead | None = None  # Of `revision`.
         self.last_read: HeadRead | None = None
         self._report_progress = report_progress
         self._poll_value = store.poll_value
@@ -68,7 +72,8 @@ class CatalogReplica(KeyFollower):
         # A token bucket: a few changes are adopted at once, and a stream of them once in an interval.
         self._next_adoption_time = 0.0
         self._has_pending_withdrawal = asyncio.Event()
-        self._builder = RevisionBuilder(store, cache_directory)
+        self._small_blobs = SmallBlobCache(store)
+        self._builder = RevisionBuilder(self._small_blobs, cache_directory)
         self._announcements = AnnouncementFollower(store, node_name, self._load_announced_blob)
         self._announced_blobs: dict[BlobReference, float] = {}  # With the time of expiry.
         self._adoption_interval = ADOPTION_INTERVAL_SECONDS / time_scale
@@ -86,6 +91,23 @@ class CatalogReplica(KeyFollower):
             group.create_task(self._poll_withdrawals())
             group.create_task(self._announcements.run())
             await super().run()
+
+    def export_state(self) -> object:
+        return self.head, dict(self._small_blobs.chunks)
+
+    async def import_state(self, state: object, confirmed_at: float) -> None:
+        """The node's cache must have the large blobs."""
+        head, chunks = msgspec.convert(state, tuple[CatalogHead, dict[str, bytes]])
+        self._small_blobs.chunks |= chunks
+        await self._adopt_head(head)
+        self.confirmed_at = confirmed_at
+        for index in self._indexes.values():
+            index.confirmed_at = confirmed_at
+        # It renews no lease, but tells other nodes which withdrawals this one has.
+        self.last_read = self.last_read or HeadRead(
+            head.withdrawal_revision, confirmed_at - _IMPORTED_READ_AGE_SECONDS
+        )
+        self._update_urgency()
 
     async def _load_announced_blob(self, blob: BlobReference) -> None:
         await self._builder.load_segment(blob)
@@ -163,6 +185,8 @@ class CatalogReplica(KeyFollower):
             index.adopt_state(state, revisions[feature_space])
         self._indexes.update(new_indexes)
         self.revision, self.newest_space = head.revision, head.feature_spaces[0]
+        self.head = head
+        self._small_blobs.keep_blobs(head.index)
         self._update_urgency()
         for feature_space in new_indexes:
             _LOADED_REPLICAS.labels(feature_space.hex()).set(1)

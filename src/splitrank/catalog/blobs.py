@@ -52,7 +52,7 @@ _CHUNKS_PER_READ = 2
 _CONCURRENT_READ_COUNT = 8
 _MIN_CONCURRENT_BYTES = 64 << 20  # Smaller blobs mostly go to serving nodes, where a burst would delay syncs.
 _MAX_INLINE_BYTES = 2048
-_MIN_CACHED_BYTES = 1 << 16  # A smaller blob is cheaper to read from the store than to share.
+MIN_CACHED_BYTES = 1 << 16  # A smaller blob is cheaper to read from the store than to share.
 _DOWNLOAD_LOCK_TIMEOUT_SECONDS = 30  # Since the last progress of its holder.
 _CACHE_TIMEOUT_SECONDS = 2  # For one operation on the cache, plus its bytes at the next rate.
 _MIN_CACHE_BYTES_PER_SECOND = 20 << 20
@@ -164,7 +164,7 @@ class BlobStore:
                 logger.warning("a catalog blob is stored in records, because %s", error)
             await _retry_call(partial(wait_for_space, self._store, len(content)))
         await self._write_chunks(reference, content)
-        if len(content) >= _MIN_CACHED_BYTES:
+        if len(content) >= MIN_CACHED_BYTES:
             await self._call_cache(self._write_cached_file, reference, content)
         return reference
 
@@ -220,7 +220,7 @@ class BlobStore:
         """Return the verified content. One process of a node downloads it, and the others map its copy."""
         if reference.content:
             return memoryview(reference.content)
-        if reference.size < _MIN_CACHED_BYTES:
+        if reference.size < MIN_CACHED_BYTES:
             return memoryview(bytes(await self._download_blob(reference)))
         lock_file = await self._lock_download(reference)
         try:

@@ -73,6 +73,11 @@ def get_relay_path(config: NodeConfig) -> Path:
     return get_metrics_directory(config) / "store.sock"
 
 
+def get_snapshot_path(config: NodeConfig) -> Path:
+    """The file is that of a worker of the supervisor's current run."""
+    return get_metrics_directory(config) / "startup-snapshot"
+
+
 def get_heartbeat_progress_path(config: NodeConfig) -> Path:
     return get_metrics_directory(config) / "heartbeat.progress"
 

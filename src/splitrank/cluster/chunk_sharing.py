@@ -7,7 +7,7 @@ A request is authorized by naming its blob, whose digest a node learns only from
 
 import asyncio
 import re
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Iterable
 
 import aiohttp
 import msgspec
@@ -49,8 +49,9 @@ class ChunkSharer:
             connector=aiohttp.TCPConnector(ssl=context), timeout=_PEER_TIMEOUT
         )
 
-    async def serve(self) -> None:
-        async with self._session, serve_peers(self._config, [web.post(_CHUNKS_PATH, self._answer_peer)]):
+    async def serve(self, other_routes: Iterable[web.RouteDef] = ()) -> None:
+        routes = [web.post(_CHUNKS_PATH, self._answer_peer), *other_routes]
+        async with self._session, serve_peers(self._config, routes):
             await asyncio.Future()
 
     async def get_range(self, start_key: str, end_key: str, limit: int) -> _Entries:

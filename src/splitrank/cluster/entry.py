@@ -25,6 +25,7 @@ from splitrank.cluster.children import (
     get_metrics_directory,
     get_process_slot,
     get_relay_path,
+    get_snapshot_path,
     get_unsaved_keys_path,
     list_readiness_paths,
     lower_thread_priority,
@@ -91,7 +92,8 @@ async def _run_subscriber(
         shared_readiness = SharedReadiness(readiness_paths, slot.role_index)
         aggregator_readiness = AggregatorReadiness(*get_aggregator_readiness_paths(config))
         follower_path = get_process_slot(config, Role.FOLLOWER, 0).progress_path
-        store = FollowedStore(RelayedStore(relay_path), feed)
+        store = FollowedStore(relayed_store := RelayedStore(relay_path), feed)
+        has_peers = config.store.backend == "etcd"
         store.file_holders = None if config.is_gateway_node else FileAccess(get_files_directory(config, 0))
         worker = (worker_type or GatewayWorker)(
             config,
@@ -104,6 +106,8 @@ async def _run_subscriber(
             aggregator_readiness=None if config.is_gateway_node else aggregator_readiness,
             unsaved_keys_path=get_unsaved_keys_path(config),
             redirections_path=get_metrics_directory(config) / "redirections",
+            snapshot_path=get_snapshot_path(config) if has_peers and not slot.role_index else None,
+            fetch_snapshot=relayed_store.fetch_snapshot if has_peers else None,
         )
         gc.freeze()  # Imported modules are permanent; excluding them shortens every full collection.
         return await worker.run()

@@ -3,6 +3,7 @@
 import asyncio
 from pathlib import Path
 
+from splitrank.access.gateway_nodes import GatewayAuthenticator
 from splitrank.access.records import REVISIONS_KEY
 from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.catalog.announcements import ANNOUNCEMENT_KEY, PROGRESS_PREFIX
@@ -10,14 +11,18 @@ from splitrank.catalog.blob_contents import ChunkReader
 from splitrank.catalog.head import HEAD_KEY
 from splitrank.catalog.maintenance import MAINTENANCE_LEASE_KEY
 from splitrank.cluster.chunk_sharing import ChunkSharer
-from splitrank.cluster.store_proxy import serve_gateway_nodes
+from splitrank.cluster.peers import serve_peers
+from splitrank.cluster.snapshot_sharing import SnapshotFetcher, SnapshotServer
+from splitrank.cluster.store_proxy import create_store_proxy_route, create_stream_route
 from splitrank.config.node import NodeConfig
 from splitrank.feed_settings.records import SETTINGS_KEY, TOKEN_ARMS_PREFIX
 from splitrank.files.entries import CHANGE_KEY
 from splitrank.membership.heartbeats import MEMBERSHIP_PREFIX, MembershipFollower
+from splitrank.membership.proxied_store import get_stream_port, has_stream_port
 from splitrank.membership.store_stream import StreamClient
 from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY
 from splitrank.membership.topology import TOPOLOGY_KEY
+from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.fencing import RESTORING_KEY
 from splitrank.store.interface import Store
 from splitrank.store.relay import RelayedStore, StoreRelay
@@ -25,6 +30,21 @@ from splitrank.store.shared_reads import FollowedStore, ReadFeed
 
 _WORKER_KEYS = (HEAD_KEY, LATEST_KEY, SETTINGS_KEY, REVISIONS_KEY, TICKET_SEEDS_KEY, ANNOUNCEMENT_KEY)
 _STORE_NODE_KEYS = (RESTORING_KEY, MAINTENANCE_LEASE_KEY, TOPOLOGY_KEY, CHANGE_KEY)
+
+
+async def _serve_other_nodes(config: NodeConfig, store: Store, feed: ReadFeed) -> None:
+    """A store node does this here, so that many gateway nodes cannot delay etcd's supervisor."""
+    authenticator, gateway_feed = (
+        GatewayAuthenticator(store, SecretFiles(config.secrets_directory)),
+        ReadFeed(),
+    )
+    routes = [
+        create_store_proxy_route(store, authenticator),
+        create_stream_route(gateway_feed, authenticator),
+        *SnapshotServer(config, store, feed, authenticator).create_routes(),
+    ]
+    async with serve_peers(config, routes, get_stream_port(config.address)):
+        await asyncio.gather(authenticator.run(), gateway_feed.copy_reads(feed, _WORKER_KEYS))
 
 
 async def run_follower(
@@ -38,16 +58,17 @@ async def run_follower(
         services.append(run_forwarder(config, membership, forwarder_path))
     if config.is_gateway_node:
         sharer = ChunkSharer(config, store, membership)
-        services += sharer.serve(), StreamClient(config, feed).run()
+        services.append(sharer.serve(SnapshotServer(config, store, feed, None).create_routes()))
+        if has_stream_port(config):
+            services.append(StreamClient(config, feed).run())
         get_range = sharer.get_range
     if services:
         services.append(membership.run())
     if not config.is_gateway_node:
         keys = _WORKER_KEYS + _STORE_NODE_KEYS
         services.append(feed.poll_store(store, keys, [MEMBERSHIP_PREFIX], config.time_scale))
-        if config.store.backend == "etcd":
-            gateway_feed = ReadFeed()
-            services.append(gateway_feed.copy_reads(feed, _WORKER_KEYS))
-            services.append(serve_gateway_nodes(config, FollowedStore(store, feed), gateway_feed))
-    relay = StoreRelay(store, get_range, (TOKEN_ARMS_PREFIX, PROGRESS_PREFIX), feed)
+        if has_stream_port(config):
+            services.append(_serve_other_nodes(config, FollowedStore(store, feed), feed))
+    fetcher = SnapshotFetcher(config, store, feed)
+    relay = StoreRelay(store, get_range, (TOKEN_ARMS_PREFIX, PROGRESS_PREFIX), feed, fetcher.fetch_snapshot)
     await asyncio.gather(relay.serve(relay_path), *services)

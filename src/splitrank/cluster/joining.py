@@ -348,6 +348,30 @@ def _mark_missed_rotation(config: NodeConfig, files: SecretFiles, summaries: Ite
         path.unlink(missing_ok=True)
 
 
+def _has_joined(config: NodeConfig, address: NodeAddress, context: ssl.SSLContext) -> bool:
+    """Return whether the files of `config` are of `address`, and of the cluster that `context` trusts."""
+    files = SecretFiles(config.secrets_directory)
+    with contextlib.suppress(SplitRankError):
+        trusted = {each.public_bytes(Encoding.DER) for each in read_certificates(files.ca_certificate)}
+        return (
+            replace(config.address, weight=address.weight) == address
+            and files.node_credential.exists()
+            and not trusted.isdisjoint(context.get_ca_certs(binary_form=True))
+        )
+    return False
+
+
+async def _are_unreachable(store_nodes: Sequence[NodeAddress]) -> bool:
+    async def is_reachable(node: NodeAddress) -> bool:
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(PEER_TIMEOUT_SECONDS):
+                (await asyncio.open_connection(node.host, node.store_report_port))[1].close()
+            return True
+        return False
+
+    return not any(await asyncio.gather(*map(is_reachable, store_nodes)))
+
+
 async def join_cluster(
     directory: Path,
     store_nodes: Sequence[NodeAddress],
@@ -368,6 +392,11 @@ async def join_cluster(
     context, secret = _parse_join_credential(credential)
     if config_path.exists():
         lock_data_directory(load_node_config(config_path)).close()
+        if _has_joined(load_node_config(config_path), address, context) and await _are_unreachable(
+            store_nodes
+        ):
+            logger.warning("no store node answers, so this node keeps the files of its last join")
+            return config_path
     files.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     # A machine image may hold the files of another node, cluster or release.
     shutil.rmtree(files.access_directory, ignore_errors=True)

@@ -16,8 +16,6 @@ from splitrank.admin.reports import NodeReport, get_report_key
 from splitrank.catalog.announcements import LOADED, LOADING, PROGRESS_PREFIX
 from splitrank.catalog.blob_contents import CHUNK_PREFIX, ChunkReader
 from splitrank.catalog.head import HEAD_KEY
-from splitrank.cluster.peers import serve_peers
-from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.records import SETTINGS_PREFIX, TOKEN_ARMS_PREFIX, read_settings
@@ -27,10 +25,8 @@ from splitrank.membership.proxied_store import (
     CHUNK_QUEUE_SECONDS,
     MAX_WAIT_SECONDS,
     STORE_PROXY_PATH,
-    get_stream_port,
 )
 from splitrank.membership.store_stream import PING_INTERVAL_SECONDS, STORE_STREAM_PATH
-from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.interface import (
     CorruptRecordError,
     Store,
@@ -251,11 +247,3 @@ def create_stream_route(feed: ReadFeed, authenticator: GatewayAuthenticator) -> 
         return socket
 
     return web.get(STORE_STREAM_PATH, handle_request)
-
-
-async def serve_gateway_nodes(config: NodeConfig, store: Store, feed: ReadFeed) -> None:
-    """Run in a store node's follower process, so that many gateway nodes cannot delay etcd's supervisor."""
-    authenticator = GatewayAuthenticator(store, SecretFiles(config.secrets_directory))
-    routes = [create_store_proxy_route(store, authenticator), create_stream_route(feed, authenticator)]
-    async with serve_peers(config, routes, get_stream_port(config, config.address)):
-        await authenticator.run()

@@ -81,7 +81,7 @@ class OutcomeTable:
 
     def follow_versions(self) -> None:
         versions = self._versions
-        if (inputs := (versions.latest_record, versions.unverified_epoch)) == self._inputs:
+        if (inputs := (versions.latest_record, versions.unverified_epoch, versions.records)) == self._inputs:
             return
         if versions.records is not self._records:
             self._pages.clear_fragments()

@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 from collections.abc import Callable, Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from splitrank.aggregation.version_records import LATEST_KEY
@@ -58,6 +59,10 @@ class SettingsFollower(KeyFollower):
         self._commit = store.commit
         self._token_arm_tasks: dict[str, asyncio.Task[None]] = {}
 
+    @property
+    def revision(self) -> int:
+        return self._stored.revision
+
     def get_settings(self, unix_time: float) -> ServedSettings | None:
         """Return the same object until the settings change or a campaign ends; None before the first read."""
         if self._served:
@@ -65,6 +70,17 @@ class SettingsFollower(KeyFollower):
             if len(settings.campaigns) != len(self._served.settings.campaigns):
                 self._served = self._served._replace(settings=settings)
         return self._served
+
+    def export_state(self) -> object:
+        return self._stored, self._served and self._served.frozen_manifests
+
+    async def import_state(self, state: Any, confirmed_at: float) -> None:
+        settings, manifests = msgspec.convert(state, tuple[FeedSettings, dict[int, Manifest]])
+        self._stored = self._complete = settings
+        self._served, self.confirmed_at = (
+            ServedSettings(settings, manifests, self._record_token_arm),
+            confirmed_at,
+        )
 
     async def _has_version(self) -> bool:
         return await self._store.get_value(LATEST_KEY) is not None

@@ -78,7 +78,7 @@ def _decode_controls(value: bytes | None) -> Controls:
     return Controls() if value is None else msgspec.msgpack.decode(value, type=Controls)
 
 
-def _decode_controls_revision(value: bytes | None) -> int:
+def decode_controls_revision(value: bytes | None) -> int:
     """Return at least 1, by which devices tell this release's gateways from earlier ones."""
     names = msgspec.msgpack.decode(value, type=dict[str, object]) if value else ()
     suffixes = [name.removeprefix(_REVISION_NAME_PREFIX) for name in names]
@@ -101,7 +101,7 @@ async def update_controls(store: Store, epoch: int = 0, /, **changes: bool) -> C
     """Set the given fields of `Controls`, keeping concurrent changes to the others."""
     while True:
         value = await store.get_value(CONTROLS_KEY)
-        revision = max(_decode_controls_revision(value) + 1, _compute_min_revision(epoch))
+        revision = max(decode_controls_revision(value) + 1, _compute_min_revision(epoch))
         switches = msgspec.structs.asdict(_decode_controls(value)) | changes
         encoded = msgspec.msgpack.encode(switches | {f"{_REVISION_NAME_PREFIX}{revision}": True})
         if await commit_after_prepared(store, expected={CONTROLS_KEY: value}, puts={CONTROLS_KEY: encoded}):
@@ -186,7 +186,7 @@ class MembershipFollower:
         self._missed_counts: dict[str, int] = {}
         self.live_nodes: tuple[NodeAddress, ...] = (config.address,)  # Ready, by name; never empty.
         self.controls = Controls()
-        self.controls_revision = _decode_controls_revision(None)
+        self.controls_revision = decode_controls_revision(None)
         self.controls_confirmed_at = -math.inf  # The monotonic time of their last read.
         self.has_polled = False  # Until then, `controls` holds the defaults and not the operator's choice.
 
@@ -289,7 +289,7 @@ class MembershipFollower:
     def _record_poll(self, entries: dict[str, bytes], poll_time: float) -> None:
         value = entries.pop(CONTROLS_KEY, None)
         # An erased store has no record, and a restore shows an older one until its epoch starts.
-        if value and (revision := _decode_controls_revision(value)) >= self.controls_revision:
+        if value and (revision := decode_controls_revision(value)) >= self.controls_revision:
             self.controls, self.controls_revision = _decode_controls(value), revision
         self.controls_confirmed_at = poll_time
         for name in [name for name in self._heartbeats if get_heartbeat_key(name) not in entries]:
@@ -321,6 +321,18 @@ class MembershipFollower:
                     logger.error("keeping the last view of the nodes and switches: %s", error)
                 last_error = str(error)
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+    def export_state(self) -> object:
+        heartbeats = dict(self._heartbeats), dict(self._missed_counts)
+        return *heartbeats, self.live_nodes, self.controls, self.controls_revision
+
+    async def import_state(self, state: object, confirmed_at: float) -> None:
+        """As in any outage, the node then has only its own clock."""
+        fields = msgspec.convert(
+            state, tuple[dict[str, Heartbeat], dict[str, int], tuple[NodeAddress, ...], Controls, int]
+        )
+        self._heartbeats, self._missed_counts, self.live_nodes, self.controls, self.controls_revision = fields
+        self.controls_confirmed_at, self.has_polled, self.clock.is_settled = confirmed_at, True, True
 
     def _record_loss(self, node_name: str) -> None:
         now = self._loss_times[node_name] = get_monotonic_time()

@@ -9,7 +9,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from splitrank.config.node import PORTS_PER_NODE, NodeAddress, NodeConfig
+from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.config.store import MAX_LOG_GROUP_COUNT
 from splitrank.environment import get_monotonic_time, get_random
 from splitrank.errors import SplitRankError
@@ -40,11 +40,14 @@ class NodeRevokedError(StoreUnavailableError):
     """A majority of the store nodes refuses this gateway node's credential."""
 
 
-def get_stream_port(config: NodeConfig, node: NodeAddress) -> int:
-    """Return the port of a store node's follower. It is in the range that firewalls open, if one is free."""
-    if config.store.log_group_count < MAX_LOG_GROUP_COUNT:
-        return node.get_etcd_client_port(MAX_LOG_GROUP_COUNT)
-    return node.base_port + PORTS_PER_NODE - 1
+def has_stream_port(config: NodeConfig) -> bool:
+    """Otherwise gateway nodes poll the supervisors, and no node starts from a snapshot."""
+    return config.store.backend == "etcd" and config.store.log_group_count < MAX_LOG_GROUP_COUNT
+
+
+def get_stream_port(node: NodeAddress) -> int:
+    """Return the port of a store node's follower. It is that of the last log group, so firewalls open it."""
+    return node.get_etcd_client_port(MAX_LOG_GROUP_COUNT)
 
 
 def list_store_nodes(config: NodeConfig) -> list[NodeAddress]:
@@ -86,7 +89,7 @@ class ProxiedStore(RemoteStore):
         return [
             (
                 node,
-                get_stream_port(self._config, node) if node.name == source_name else node.store_report_port,
+                get_stream_port(node) if node.name == source_name else node.store_report_port,
             )
             for node in sorted(nodes, key=lambda node: (node != first_node, node.name != source_name))
         ]

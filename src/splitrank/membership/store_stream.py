@@ -82,7 +82,7 @@ class StreamClient:
                 await self._feed.wait_for_read(0.0 if self._feed.get_live_read() else VALUE_POLL_SECONDS)
 
     async def _follow_node(self, session: aiohttp.ClientSession, node: NodeAddress) -> None:
-        url = f"https://{node.host}:{get_stream_port(self._config, node)}{STORE_STREAM_PATH}"
+        url = f"https://{node.host}:{get_stream_port(node)}{STORE_STREAM_PATH}"
         retry_seconds = _MIN_RETRY_SECONDS
         while True:
             with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):

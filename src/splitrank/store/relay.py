@@ -37,6 +37,7 @@ class StoreRelay:
         get_range: Callable[..., Awaitable[object]] | None = None,
         writable_prefixes: tuple[str, ...] = (),
         feed: ReadFeed | None = None,
+        fetch_snapshot: Callable[[], Awaitable[bytes | None]] | None = None,
     ) -> None:
         """`get_range` replaces that of `store`."""
         self._writable_prefixes = writable_prefixes
@@ -51,6 +52,8 @@ class StoreRelay:
             "get_usage_fraction": store.get_usage_fraction,
             "reclaim_space": store.reclaim_space,
         }
+        if fetch_snapshot:
+            self._methods["fetch_snapshot"] = fetch_snapshot
         self._merger = CallMerger()
         self._next_value_read_time = 0.0
 
@@ -141,6 +144,10 @@ class RelayedStore(RemoteStore):
 
     async def get_local_value(self, key: str) -> bytes | None:
         value: bytes | None = await self._forward_call("get_local_value", key)
+        return value
+
+    async def fetch_snapshot(self) -> bytes | None:
+        value: bytes | None = await self._forward_call("fetch_snapshot")
         return value
 
     async def close(self) -> None:

@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+from typing import Any
+
+import msgspec
 
 from splitrank.aggregation.encoding import decode_versioned
 from splitrank.aggregation.final_batches import FinalBatches, read_final_batches
@@ -15,6 +18,7 @@ from splitrank.aggregation.version_records import (
     VersionRecord,
 )
 from splitrank.errors import SplitRankError
+from splitrank.protocol.framing import decode_frame
 from splitrank.protocol.versions import Manifest
 from splitrank.store.follower import KeyFollower
 from splitrank.store.interface import StoreUnavailableError
@@ -40,6 +44,7 @@ class VersionFollower(KeyFollower):
         self.first_tagged_version = 0
         self.final_batches: FinalBatches = {}
         self._latest_frame = b""
+        self._is_imported = False  # Until the first read, `records` and `final_batches` are then empty.
         self._changed = asyncio.Event()
         self._page_loads: dict[int, asyncio.Task[None]] = {}
 
@@ -54,26 +59,43 @@ class VersionFollower(KeyFollower):
             for task in self._page_loads.values():
                 task.cancel()
 
+    def export_state(self) -> object:
+        """It omits `final_batches`, from which an erasure must remove devices. So receipts stay pending."""
+        fields = self.history_id, self.first_tagged_version, self.unverified_epoch
+        return self.latest_record, self._latest_frame, *fields
+
+    async def import_state(self, state: Any, confirmed_at: float) -> None:
+        fields = msgspec.convert(state, tuple[VersionRecord, bytes, bytes, int, int])
+        self.latest = decode_frame(fields[1], Manifest)
+        self.latest_record, self._latest_frame, self.history_id = fields[:3]
+        self.first_tagged_version, self.unverified_epoch = fields[3:]
+        self.confirmed_at, self._is_imported = confirmed_at, True
+
     async def _adopt_value(self, value: bytes | None) -> None:
         record = None if value is None else decode_versioned(value, VersionRecord)
-        if record is None or record.version <= self.latest_version:
+        if record is None or not self._is_newer(record):
             return
         history_id = await self._store.get_value(HISTORY_ID_KEY) or b""
         first_tagged_version = int(await self._store.get_value(FIRST_TAGGED_VERSION_KEY) or 0)
         manifest, frame = await require_manifest_and_frame(self._store, record.version)
         records, known_version, final_batches = self.records, self.latest_version, self.final_batches
-        if self.latest_record and (self.latest_record.epoch, self.history_id) != (record.epoch, history_id):
+        if self._is_imported or (
+            self.latest_record and (self.latest_record.epoch, self.history_id) != (record.epoch, history_id)
+        ):
             records, known_version = RecordCache(self._store), 0  # The old one may hold lost versions.
         if record.epoch and not known_version:
             self.unverified_epoch = int(await self._store.get_value(UNVERIFIED_EPOCH_KEY) or -1)
             final_batches = await read_final_batches(self._store, record.epoch)
         await self._preload_records(records, record, known_version)
-        if record.version > self.latest_version:
+        if self._is_newer(record):
             self.latest, self.latest_record, self.records = manifest, record, records
             self._latest_frame, self.history_id, self.final_batches = frame, history_id, final_batches
-            self.first_tagged_version = first_tagged_version
+            self.first_tagged_version, self._is_imported = first_tagged_version, False
             self._changed.set()
             self._changed = asyncio.Event()
+
+    def _is_newer(self, record: VersionRecord) -> bool:
+        return record.version + self._is_imported > self.latest_version
 
     async def _preload_records(self, records: RecordCache, record: VersionRecord, known_version: int) -> None:
         """Load the latest versions from `known_version` to `record`, also across the gap before an epoch."""
@@ -109,6 +131,8 @@ class VersionFollower(KeyFollower):
             return None
 
     def start_loading_page(self, page_index: int) -> None:
+        if self._is_imported:  # Without `final_batches`, a page could report a replaced upload as counted.
+            return
         if page_index not in self._page_loads and len(self._page_loads) < _MAX_PAGE_LOAD_COUNT:
             self._page_loads[page_index] = asyncio.create_task(self._load_page_in_background(page_index))
 

@@ -14,6 +14,7 @@ from typing import TextIO
 import msgspec
 
 from splitrank.admin.operator import open_operator
+from splitrank.cluster.snapshot_sharing import SNAPSHOT_START_MESSAGE
 from splitrank.config.node import NodeConfig
 from splitrank.environment.virtual.process import VirtualProcess
 from splitrank.environment.virtual.runner import get_current_process, run_in_virtual_time
@@ -37,13 +38,14 @@ from splitrank.simulation.scenarios.overrides import is_override_justified
 from splitrank.simulation.scenarios.upload_files import UploadRepeater, draw_file_bytes, draw_index_limits
 from splitrank.simulation.scenarios.workloads import draw_workload
 from splitrank.simulation.server_faults.procedures import ignore_progress
-from splitrank.simulation.virtual.machines import start_operator_process
+from splitrank.simulation.virtual.machines import VirtualFaults, start_operator_process
 from splitrank.store.stores import Stores
 
 _TIMEOUT_SECONDS = 900.0
 _COMMAND_TIMEOUT_SECONDS = 300.0  # From the repair of the last fault.
 _COMMAND_GAP_SECONDS = (0.01, 0.1, 0.5, 3.0)
 _FILE_FAULT_GAP_SECONDS = (0, 1, 5)  # With 0, there is none.
+_GATEWAY_ROUND_TRIP_SECONDS = (0.0, 0.15)
 _SETTLING_SECONDS = 4.0
 _LOSS_MARGIN_SECONDS = 8.0  # For the lag of a surviving disk, and that of the harness's observations.
 # For each fault in which the operator accepts data loss, the keys that must survive it. Nodes keep the access
@@ -68,14 +70,16 @@ class SeedResult(msgspec.Struct, kw_only=True):
 class _LogChecker(logging.Handler):
     """The nodes log a traceback only for an error that they did not expect."""
 
-    def __init__(self, ledger: Ledger, log_file: TextIO | None) -> None:
+    def __init__(self, ledger: Ledger, counts: Counter[str], log_file: TextIO | None) -> None:
         super().__init__()
-        self._ledger, self._log_file = ledger, log_file
+        self._ledger, self._counts, self._log_file = ledger, counts, log_file
 
     def emit(self, record: logging.LogRecord) -> None:
         process = get_current_process()
         if self._log_file:
             print(f"{process.scheduler.now:9.4f} {process.name}: {self.format(record)}", file=self._log_file)
+        if record.msg == SNAPSHOT_START_MESSAGE:
+            self._counts["start from a snapshot"] += 1
         if record.exc_info:
             self._ledger.expect("no unexpected exception", False, f"{process.name}: {self.format(record)}")
 
@@ -225,7 +229,7 @@ class _Scenario:
         options = LocalOptions(
             process_count=1, holdout_session_count=0, calibration_session_count=1, server_settings=settings
         )
-        root_logger, handler = logging.getLogger(), _LogChecker(self.ledger, log_file)
+        root_logger, handler = logging.getLogger(), _LogChecker(self.ledger, self.counts, log_file)
         root_logger.addHandler(handler)
         try:
             async with (
@@ -233,6 +237,9 @@ class _Scenario:
                 open_simulation(self._workload, options, ignore_progress) as self._simulation,
             ):
                 logger.info("the settings are %s", settings)
+                faults = self._simulation.faults
+                assert isinstance(faults, VirtualFaults)
+                faults.gateway_round_trip_seconds = _GATEWAY_ROUND_TRIP_SECONDS[result.seed % 2]
                 await self._check_cluster(self._simulation.faults.cluster.nodes[0].config_path.parents[1])
         except Exception:
             self.ledger.expect("the cluster recovers", False, traceback.format_exc())

@@ -116,6 +116,7 @@ class _VirtualMachine(Machine):
 class VirtualFaults(ServerFaults):
     machine_type = _VirtualMachine
     unsupported_kinds = ("disk_full", "disk_slow"), "it needs a real disk"
+    gateway_round_trip_seconds = 0.0  # Between each later gateway node and every other host.
 
     async def _create_cluster(self, stack: contextlib.AsyncExitStack) -> LocalCluster:
         get_current_process().table.start_command = start_command
@@ -127,6 +128,12 @@ class VirtualFaults(ServerFaults):
             hosts=list(map(network.get_host, range(self._node_count))),
             settings=merge_settings(self._settings, {"gateway": _GATEWAY_SETTINGS}),
         )
+
+    async def _create_machine(self, add_node: Callable[[str], Awaitable[LocalNode]]) -> Machine:
+        machine = await super()._create_machine(add_node)
+        if machine.node.config.is_gateway_node:
+            get_node_host(machine.node).distance_seconds = self.gateway_round_trip_seconds / 2
+        return machine
 
     async def _create_disks(self, machine: Machine) -> None:
         """Only the writes to its host's VirtualDisk, and etcd's commit index, can be unsynchronized."""
