@@ -254,11 +254,12 @@ class MembershipFollower:
         ]
 
     def get_loads(self) -> dict[str, NodeLoad]:
-        """Return the load of each ready node."""
+        """Return the load of each ready node of this node's pool."""
         return {
             name: heartbeat.load
             for name, heartbeat in self._heartbeats.items()
             if heartbeat.load and self.is_ready(name)
+            if heartbeat.address and heartbeat.address.pool == self._config.address.pool
         }
 
     def list_silent_names(self, min_missed_count: int) -> list[str]:

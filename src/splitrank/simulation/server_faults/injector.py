@@ -80,7 +80,7 @@ class ServerFaults:
         )
         self._directory, self._node_count, self._kinds = directory, node_count, set(kinds)
         self._settings, self._cores = dict(settings or {}), cores
-        self._rng = random.Random(seed)
+        self._seed, self._rng = seed, random.Random(seed)
         self._saved_files_rng = random.Random(f"saved files {seed}")
         self._is_topology_outdated = False
         self._network: PrivateNetwork | None = None

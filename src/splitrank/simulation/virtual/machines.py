@@ -24,6 +24,8 @@ from splitrank.store.interface import StoreUnavailableError
 
 # A process takes no CPU time and its streams are not encrypted.
 _GATEWAY_SETTINGS = {"niceness": 0, "tls_enabled": False}
+# The pools and zones that the nodes take in turn.
+_LOCATIONS = ((("", ""),), (("", "a"), ("", "a"), ("", "b")), (("east", "a"), ("east", "b"), ("west", "c")))
 _MAX_CALLBACK_COUNT = 600  # Few commands take more.
 _SUSPENSION_SECONDS = (0.05, 0.3, 1, 3, 8, 15, 40)
 _ABANDONMENT_SECONDS = 5.0
@@ -126,6 +128,7 @@ class VirtualFaults(ServerFaults):
             node_count=self._node_count,
             base_port=DEFAULT_BASE_PORT,
             hosts=list(map(network.get_host, range(self._node_count))),
+            locations=_LOCATIONS[self._seed % len(_LOCATIONS)],
             settings=merge_settings(self._settings, {"gateway": _GATEWAY_SETTINGS}),
         )
 
