@@ -214,8 +214,7 @@ async def test_recovery_from_one_node_copies_its_files_and_names_those_that_it_l
         )
 
     await wait_until(is_loss_reported)
-    # Each attempt to fetch the lost file has a temporary one.
-    await wait_until(lambda: list(map(list_copies, faults.machines[3:])) == [[entry.name]] * 2)
+    assert list(map(list_copies, faults.machines[3:])) == [[entry.name]] * 2
 
 
 async def test_single_node_deletes_garbage_and_reports_a_damaged_copy(tmp_path, monkeypatch):
