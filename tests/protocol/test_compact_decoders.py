@@ -30,7 +30,7 @@ def test_rice_list_round_trips_in_at_most_33_bits_a_value(values):
 def test_price_is_sent_as_an_integer_only_if_that_keeps_its_text(price):
     table, columns = Record(TABLE), {"price": np.array([price], "S19"), "currency": np.array(["USD"], "S3")}
     for name, column in columns.items():
-        table.fields[name] = column.itemsize, locate_buffer(column)
+        table.fields[name] = column.itemsize, -1, locate_buffer(column)
     code = _parse_price(table.fields, 0)
     units, digit_count, is_exact = code & MAX_RICE_VALUE, (code >> _UNIT_BITS + _CURRENCY_BITS) - 1, code > 0
     assert not is_exact or format_price(int(units), int(digit_count)) == price

@@ -83,12 +83,9 @@ async def test_restart_during_a_growth_that_follows_a_lost_machine(tmp_path: Pat
     async with EtcdCluster(tmp_path, settings=KEEP_ABSENT_MEMBERS) as cluster:
         await cluster.kill(2)
         await write_value(cluster, "key")
-        new_indexes = [
-            await cluster.add_node(replaced_index=2),
-            await cluster.add_node(),
-            await cluster.add_node(),
-        ]
-        await wait_until(is_removed)
+        new_indexes = [await cluster.add_node(replaced_index=2)]
+        await wait_until(is_removed)  # With five active nodes, the leader would keep it until new ones vote.
+        new_indexes += [await cluster.add_node(), await cluster.add_node()]
         await cluster.kill(1)
         cluster.start(1, *new_indexes)
         await assert_commits_resume(cluster)
