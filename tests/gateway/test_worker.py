@@ -514,12 +514,10 @@ async def test_uploads_keep_their_rows_in_a_screened_batch_that_follows_a_large_
         [reply] = worker.service.answer_batch(RequestBatch([SyncRequest], [sync], [1 << 20]), RoundBudget())
         assert len((reply if isinstance(reply, Reply) else await reply).content) > 4096
         monkeypatch.setattr(worker._sync_service, "is_stale", True)
-        monkeypatch.setattr(
-            worker.service._upload_client, "queue_upload", lambda *arguments: queued_uploads.append(arguments)
-        )
+        monkeypatch.setattr(worker.service._upload_client, "queue_upload", queued_uploads.append)
         batch = RequestBatch([UploadRequest], [encode_message(upload)], [1 << 20])
         worker.service.answer_batch(batch, RoundBudget())
         services.cancel()
-    [(row, payload, _)] = queued_uploads
+    [(row, payload)] = [(each.row, each.payload) for each in queued_uploads]
     assert ROW_STRUCT.unpack(row) == (get_device_id(upload.token), upload.upload_id, 1, UploadKind.DELTA)
     assert payload == upload.payload
