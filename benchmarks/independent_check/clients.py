@@ -12,6 +12,7 @@ from operator import attrgetter
 import aiohttp
 
 from benchmarks.independent_check import compact, wire
+from benchmarks.independent_check.counter_checks import draw_counter
 from benchmarks.independent_check.history import DAY_SECONDS, NEW_DEVICE_PREFIX, REGIONS, Exchange, Install
 from benchmarks.independent_check.transports import TIMEOUT_SECONDS, Transports
 
@@ -31,7 +32,7 @@ class Recorder:
         self._transports = Transports(self.session, history, random)
         self.receipts = {}  # By token.
         self._weights = {}  # By version and tag.
-        self.highest_version = 0
+        self.highest_version, self.sends_counters = 0, False
         self.fault_edge_count = (
             0  # Of the starts and ends of faults, so it is even while all nodes are healthy.
         )
@@ -238,12 +239,14 @@ async def run_client(recorder, name, token, tasks, is_stopping):
         kind *= recorder.is_upgraded
         win_probability = (0.5, 0.97)[base_version // 30 % 2]  # Some trials then accept their candidate.
         payload = bytes([random.random() < win_probability if kind == 1 else random.randrange(16)])
+        if recorder.sends_counters and random.random() < 0.15:
+            kind, payload = wire.COUNTER, draw_counter(random)
         upload = wire.UploadRequest(token, os.urandom(16), base_version, kind, payload)
         attempts, draw = [upload], random.random()
         if draw < 0.1:
             attempts += [upload, upload]
         elif draw < 0.15:
-            attempts.append(upload._replace(payload=bytes([payload[0] ^ 1])))
+            attempts.append(upload._replace(payload=bytes([payload[0] ^ 1]) + payload[1:]))
         elif draw < 0.3 and uploads:
             attempts.append(random.choice(uploads))
         elif draw < 0.32:

@@ -7,6 +7,7 @@ TIME_SCALE = 7200
 DAY_SECONDS = 86400 / TIME_SCALE  # The staleness limit and the budget's window, in wall time.
 MAX_UPLOADS_PER_VERSION = 4
 REGIONS = ("", "US", "DE", "FR")
+SURFACE = "similar"  # The one that has counters.
 NEW_DEVICE_PREFIX = "new-device-"
 # Every import has these items, and only probes.py changes them. The first is never out of stock.
 PROBE_ITEM_IDS = [f"probe-{index}" for index in range(9)]
@@ -29,8 +30,9 @@ CatalogWrite = namedtuple("CatalogWrite", "start end is_import revision values")
 SettingsWrite = namedtuple("SettingsWrite", "start is_confirmed frozen_version label")
 # Each of `parts` is a received datagram's size, count of parts, nonce and hash.
 DatagramExchange = namedtuple("DatagramExchange", "is_validated sent_sizes parts")
+# The command ran from `start` to `end`, and the search ended at `time`.
 # With `is_undisturbed`, no fault overlapped it, so the search included the unlisted files of every disk.
-Erasure = namedtuple("Erasure", "time clients upload_count remaining_identifiers is_undisturbed")
+Erasure = namedtuple("Erasure", "start end time clients upload_count remaining_identifiers is_undisturbed")
 
 
 @dataclass
@@ -52,6 +54,7 @@ class History:
     discarded_upload_ids: set = field(default_factory=set)  # Unsent at a restore or a consent withdrawal.
     releases: list = field(default_factory=list)  # (version, kind) as confirmed to the operator.
     catalog_writes: list = field(default_factory=list)
+    counter_totals: Counter | None = None  # At the end, by source and outcome, or None for ignored ones.
     order_import_count: int = 0
     settings_writes: list = field(default_factory=list)
     erasures: list = field(default_factory=list)

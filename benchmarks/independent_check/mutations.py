@@ -1,9 +1,11 @@
 """Planted violations: each changes a passing history in one way, and names the check that must then fail."""
 
 import math
+from collections import Counter
 from dataclasses import replace
 
 from benchmarks.independent_check import (
+    counter_checks,
     gate_checks,
     library_checks,
     rule_checks,
@@ -58,10 +60,15 @@ def _find_counted_upload(evidence):
 def list_missing_events(history):
     """Return the kinds of record that a planted violation needs, and that `history` lacks."""
     tables = [table for install in history.installs for table in install.updates]
+    evidence = Evidence(history)
     events = {
-        "counted uploads": _find_counted_upload(Evidence(history)),
+        "counted uploads": _find_counted_upload(evidence),
         "frozen weights": any(map(_has_frozen_model, history.syncs)),
         "trainings": history.trainings,
+        "counted counters": any(
+            upload.kind == wire.COUNTER and any(status == wire.COUNTED for status, _ in outcomes)
+            for upload, outcomes in evidence.outcomes.items()
+        ),
         "rankings": history.displays,
         "undisturbed erasures": any(each.is_undisturbed and each.upload_count for each in history.erasures),
         "outcomes in apps": history.app_outcomes,
@@ -320,8 +327,13 @@ def _list_mutations(history):
     yield (
         upload_checks.check_erasures,
         "remaining identifier",
-        add_records("erasures", Erasure(0, [], 1, ["00"], True)),
+        add_records("erasures", Erasure(0, 0, 0, [], 1, ["00"], True)),
     )
+    for name, totals in {
+        "counter added twice": history.counter_totals + Counter([("", 0)]),
+        "counters under another source": Counter({("other", 0): history.counter_totals.total()}),
+    }.items():
+        yield counter_checks.check_counters, name, replace(history, counter_totals=totals)
     yield serving_checks.check_versions, "missing version", change_manifest("response", lambda _: None)
     yield (
         serving_checks.check_versions,

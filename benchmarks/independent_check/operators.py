@@ -10,16 +10,19 @@ import re
 import signal
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 
 import aiohttp
 import psutil
 
 from benchmarks.independent_check import wire
-from benchmarks.independent_check.history import PROBE_ITEM_IDS, CatalogWrite, Erasure, SettingsWrite
+from benchmarks.independent_check.history import PROBE_ITEM_IDS, SURFACE, CatalogWrite, Erasure, SettingsWrite
 from benchmarks.independent_check.library_checks import DEFAULT_VALUES
 from benchmarks.independent_check.store_search import search_store
 from benchmarks.independent_check.transports import TIMEOUT_SECONDS
+from splitrank.admin.operator import open_operator
+from splitrank.versions.counters import read_daily_totals
 
 ITEM_COUNT = 4000
 WRITER_COUNT = 2  # Each changes its own items, since concurrent requests can share a revision.
@@ -53,6 +56,7 @@ class Command:
     def __init__(self, node, *arguments):
         self.name = " ".join(each for each in arguments[:2] if isinstance(each, str) and "--" not in each)
         self._arguments = [*map(str, arguments), "--config", node.config_path]
+        self._log_path = node.config_path.with_name("commands.log")
         self.is_suspended, self.may_resume = asyncio.Event(), asyncio.Event()
         self._environment = os.environ | node.environment
         self.active_seconds = self.exit_status = self.result = None
@@ -79,6 +83,9 @@ class Command:
             self.active_seconds = time.time() - start
             remainder, errors = await process.communicate()
             self.output, self.exit_status = (output + remainder + errors).decode(), await process.wait()
+            with self._log_path.open("a") as file:
+                seconds, ending = round(self.active_seconds, 1), self.output[-300:]
+                print(f"{time.time():.1f}", self.name, seconds, self.exit_status, repr(ending), file=file)
             self.result = None if self.exit_status else (output + remainder).decode()
             return self.result
         finally:
@@ -171,6 +178,22 @@ class Operators:
         result = await self._call_api("PATCH", "/v1/experiments/model/arms/frozen", body)
         self._history.settings_writes.append(SettingsWrite(start, bool(result), version, ""))
         return result
+
+    async def enable_counters(self):
+        while not await self._call_api(
+            "PATCH", "/v1/metrics/settings", {"fraction": 0.2, "surfaces": [SURFACE]}
+        ):
+            await asyncio.sleep(1)
+        self._recorder.sends_counters = True
+
+    async def record_counter_totals(self):
+        async with open_operator(self._cluster.store_nodes[0].config) as operator:
+            days = await read_daily_totals(operator.stores.control, 0, int(time.time() // 86400))
+        totals = self._history.counter_totals = Counter({None: sum(day.ignored_count for day in days)})
+        for cell, counts in (each for day in days for each in day.cells):
+            if not (cell.arm or cell.version):
+                source = "campaign" if cell.campaign else cell.surface
+                totals.update({(source, outcome): count for outcome, count in enumerate(counts)})
 
     async def run_settings_writer(self, is_stopping):
         while not is_stopping.is_set():
@@ -343,15 +366,16 @@ class Operators:
         uploads = {each.request for each in self._history.uploads if each.client in names and each.response}
         identifiers = {each.upload_id for each in uploads}
         identifiers |= set(map(wire.get_device_id, {each.token for each in uploads}))
-        fault_edge_count = self._recorder.fault_edge_count
+        fault_edge_count, start = self._recorder.fault_edge_count, time.time()
         if not (output := await Command(self._choose_node(), "device", "erase", *names, "--json").run()):
             return
+        end = time.time()
         await asyncio.sleep(self._random.uniform(0, 4))
         if found := await search_store(self._choose_node(), self._cluster.store_nodes, identifiers):
             is_undisturbed = fault_edge_count % 2 == 0 and fault_edge_count == self._recorder.fault_edge_count
             remaining, upload_count = found[0] + found[1] * is_undisturbed, json.loads(output)["upload_count"]
             self._history.erasures.append(
-                Erasure(time.time(), names, upload_count, remaining, is_undisturbed)
+                Erasure(start, end, time.time(), names, upload_count, remaining, is_undisturbed)
             )
 
     async def run_eraser(self, client_names, is_stopping):

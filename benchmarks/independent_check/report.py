@@ -5,6 +5,7 @@ from collections import Counter
 from itertools import chain
 
 from benchmarks.independent_check import (
+    counter_checks,
     gate_checks,
     library_checks,
     rule_checks,
@@ -18,7 +19,15 @@ from benchmarks.independent_check.mutations import detect_mutations, list_missin
 
 _CHECKS = [
     function
-    for module in (upload_checks, serving_checks, library_checks, rule_checks, gate_checks, transport_checks)
+    for module in (
+        upload_checks,
+        counter_checks,
+        serving_checks,
+        library_checks,
+        rule_checks,
+        gate_checks,
+        transport_checks,
+    )
     for name, function in vars(module).items()
     if name.startswith("check_")
 ]
@@ -55,6 +64,7 @@ def report_failures(history):
         f"  versions: {dict(Counter(each.kind for each in evidence.manifests.values()))}\n"
         f"  deltas on a grown model that this release folded: {converted_count}\n"
         f"  files on one node: { {kind: len(names) for kind, names in history.file_names.items()} }\n"
+        f"  counters: {(history.counter_totals or Counter()).total()}\n"
         f"  restocked ranges: {restock_count}\n"
         f"  responses: {dict(history.response_counts)}; "
         f"packs: {dict(Counter(result for _, result in history.pack_downloads))}\n"

@@ -8,8 +8,10 @@ def check_arms(evidence):
     """A device stays in its arm, and a frozen arm ranks with the chosen weights under the current tag."""
     history, arms, rules_by_client = evidence.history, {}, {}
     for client, _, end, request, _, response in evidence.syncs:
-        rules = wire.get_rules(rules_by_client.get((client, request.rules_digest)), request, response)
-        rules_by_client[client, rules.digest] = rules
+        # A digest does not cover the tag, and the client may have lost the response with a later tag.
+        held_rules = rules_by_client.get((client, request.rules_digest, request.feature_space))
+        rules = wire.get_rules(held_rules, request, response)
+        rules_by_client[client, rules.digest, wire.get_tag(request, response)] = rules
         if rules.arms and arms.setdefault(wire.get_device_id(request.token), rules.arms) != rules.arms:
             yield f"{client} moved to {rules.arms}"
         if (

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
 
 from benchmarks.independent_check import wire
+from benchmarks.independent_check.counter_checks import list_counter_suffixes
 from benchmarks.independent_check.history import DAY_SECONDS, NEW_DEVICE_PREFIX
 
 _LEASE_SECONDS = 0.9  # From docs/contributor/freshness.md.
@@ -140,6 +141,12 @@ def check_device_requests(evidence):
         (each.client, wire.get_pack_path(pack)) for each in evidence.syncs for pack in each.response.packs
     }
     rules = {(each.client, *(each.response.rules or wire.FeedRules())[:2]) for each in evidence.syncs}
+    counter_suffixes = {
+        (each.client, suffix)
+        for each in evidence.syncs
+        if each.response.rules
+        for suffix in list_counter_suffixes(each.response.rules)
+    }
     slate_counts = Counter(sync.client for sync in evidence.syncs)
     receipts = {(each.client, each.response[1]) for each in history.uploads if each.response}
     trainings = {each.upload_id: each for each in history.trainings}
@@ -160,7 +167,10 @@ def check_device_requests(evidence):
         else:
             training = trainings.get(request.upload_id)
             is_explained = training and training[3:] == (request.base_version, request.payload)
-            is_explained = is_explained and len(request.payload) == 1
+            suffix = request.payload[1:]
+            is_explained = is_explained and (
+                (client, suffix) in counter_suffixes if request.kind == wire.COUNTER else not suffix
+            )
         if not is_explained:
             yield f"{client} sent unexplained bytes to {path}"
     answered = {each.request.upload_id for each in history.uploads if each.code in ("ok", "stale", "expired")}

@@ -198,6 +198,8 @@ class Traffic:
         await self._cluster.wait_until_ready()
         try:
             async with self.recorder.session, asyncio.timeout(None) as drain_timeout:
+                if self.recorder.is_upgraded:
+                    await self.operators.enable_counters()
                 async with asyncio.TaskGroup() as tasks:
                     actors = [
                         tasks.create_task(self._run_actor(*each, is_stopping))
@@ -216,6 +218,7 @@ class Traffic:
                 await _read_final_state(self.recorder, token, self._library_clients)
                 drain_timeout.reschedule(asyncio.get_running_loop().time() + 2 * RECOVERY_TIMEOUT_SECONDS)
                 await record_probes(history, self.operators, self._create_probe_clients())
+                await self.operators.record_counter_totals()
                 await _read_manifests(self.recorder)  # The probes may have seen a later version.
         except TimeoutError:
             history.stalls.append("uploads were still unanswered or pending at the end of the drain")

@@ -54,6 +54,7 @@ class Upgrade:
         async with self._operators.slots, self._operators.slots:  # Releases would drop its feature space.
             await {"rolling": self._restart_nodes, "backup": self._restore_backup}[name]()
             await wait_for_health(self._cluster, self._recorder)
+            await self._operators.enable_counters()
             while not await self._operators.freeze_arm(released_version):
                 await asyncio.sleep(1)
             await asyncio.sleep(DAY_SECONDS)  # A rollback would make the uploads on its versions stale.

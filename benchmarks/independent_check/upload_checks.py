@@ -63,7 +63,7 @@ def check_refusals(evidence):
     published = sorted(evidence.manifests.items())
     for upload, attempts in evidence.attempts.items():
         base, name = evidence.manifests.get(upload.base_version), _describe_upload(upload)
-        is_valid = upload.payload[0] < (2 if upload.kind == 1 else 16)
+        is_valid = upload.payload[0] < {1: 2, wire.COUNTER: 4}.get(upload.kind, 16)
         if is_valid and upload.kind == 1 and base and base.model.cohort_seed:
             is_valid = wire.is_in_cohort(upload.token, base.model)
         elif (
@@ -100,8 +100,15 @@ def check_refusals(evidence):
 
 def check_erasures(evidence):
     """After a confirmed erasure, the store holds no identifier of the device or of its uploads."""
+    restore = evidence.history.restore
     for erasure in evidence.history.erasures:
-        if erasure.remaining_identifiers:
+        # The operator must repeat an erasure that a restore or recovery has lost.
+        is_lost = (
+            restore
+            and restore.backup_start < erasure.end
+            and erasure.start < restore.loss_time < erasure.time
+        )
+        if erasure.remaining_identifiers and not is_lost:
             yield f"the store holds {len(erasure.remaining_identifiers)} identifiers of {erasure.clients}"
 
 
@@ -111,11 +118,12 @@ def _count_uploads(uploads):
 
 def _count_tallies(manifest):
     counts = Counter()
-    for base, delta_count, comparison_count, win_count, training_count in manifest.tallies:
+    for base, delta_count, comparison_count, win_count, training_count, counter_count in manifest.tallies:
         counts.update(
             {
                 (base, 0, 0): delta_count - training_count,
                 (base, 2, 0): training_count,
+                (base, wire.COUNTER, 0): counter_count,
                 (base, 1, 0): comparison_count - win_count,
             }
         )
@@ -146,7 +154,9 @@ def check_weights(evidence):
         for extra in combinations(candidates, surplus.total()):
             uploads = [*reported, *extra]
             deltas = [
-                each for each in uploads if each.kind != 1 and each.base_version >= manifest.min_base_version
+                each
+                for each in uploads
+                if each.kind in (0, 2) and each.base_version >= manifest.min_base_version
             ]
             published = manifest.training_state.weights, manifest.training_state.optimizer_state
             if _count_uploads(uploads) == tallies and published == compute_weights(

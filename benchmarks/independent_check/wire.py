@@ -16,6 +16,7 @@ from google.protobuf import descriptor_pb2, message_factory
 
 SYNC_PATH, UPLOADS_PATH, MODELS_PATH, PACKS_PATH = "/v2/sync", "/v2/uploads", "/v1/models/", "/v2/packs/"
 PENDING, COUNTED, STALE, LOST = range(4)
+COUNTER = 3  # A kind of upload.
 BLOCK_SIZE = 256
 REPOSITORY = Path(__file__).parents[2]
 
@@ -131,7 +132,7 @@ def decode_manifest(body):
         state = state, model.weights, ()
     return manifest._replace(
         model=model._replace(privacy=privacy, dimensions=tuple(model.dimensions)),
-        tallies=[[*each, 0][:5] for each in manifest.tallies],
+        tallies=[[*each, 0, 0][:6] for each in manifest.tallies],
         update_rule=[*manifest.update_rule, 0, 1][:10],
         training_state=TrainingState(*state[:2], Validation(*state[2])),
     )
