@@ -58,6 +58,8 @@ class _KillingStorage(MemoryStorage):
 
 
 class Phone:
+    option_values = ()
+
     def __init__(self, recorder, name, token, region, tasks, sdk):
         self._region, self._sdk = region, sdk
         self._recorder, self._name, self._token, self._tasks = recorder, name, token, tasks
@@ -65,7 +67,7 @@ class Phone:
         self._storage, self._clock = _KillingStorage(self._random), _WrongClock()
         self._backup, self._lineage, self._offline_until = None, 0, 0.0
         self._upload_ids, self._has_consent = set(), True
-        self._options = sdk.DeviceOptions(clock=self._clock)
+        self._options = sdk.DeviceOptions(clock=self._clock, **dict(self.option_values))
         self._streams_packs = hasattr(self._options, "accepts_compact")  # As own I/O had to up to 0.4.0.
         if self._streams_packs:
             self._options = replace(self._options, accepts_compact=True)
@@ -84,6 +86,9 @@ class Phone:
                 )
         self._record_queue()
 
+    def _is_offline(self):
+        return time.time() < self._offline_until
+
     def _record_queue(self):
         for upload in self._device.client.uploader.queue.queued:
             if upload.upload_id not in self._upload_ids:
@@ -98,7 +103,7 @@ class Phone:
             self._history.device_requests.append((self._name, request.path, request.body))
             if not self._has_consent:
                 self._history.requests_without_consent.append((self._name, request.path))
-            if time.time() < self._offline_until:
+            if self._is_offline():
                 client.handle_failure(request)
                 return
             message = request.body and wire.decode_request(request.path, request.body)
@@ -129,27 +134,34 @@ class Phone:
             sale_period=(0, round(tile.sale_end_time + offset_seconds) if tile.sale_price else 0),
         )
 
+    def _record_tiles(self, tiles):
+        device = self._device
+        self._history.displays.append(
+            Display(
+                self._name,
+                self._lineage,
+                self._is_offline(),
+                device.model_version,
+                bool(tiles) and all(tile.is_reranked for tile in tiles),
+                tiles[0].feature_space if tiles else b"",
+                self._region,
+                device.client.cache.state.catalog_revision,
+                device.client.cache.state.detail_lag,
+                [self._convert_tile(tile) for tile in tiles],
+            )
+        )
+
+    async def _prepare_feed(self):
+        await self._exchange_requests()
+
     async def _run_session(self):
         device = self._device
         device.start_session()
         for _ in range(self._random.randint(1, 4)):
-            await self._exchange_requests()
+            await self._prepare_feed()
             tiles = device.get_next_tiles(4)
             if device.model_version:
-                self._history.displays.append(
-                    Display(
-                        self._name,
-                        self._lineage,
-                        time.time() < self._offline_until,
-                        device.model_version,
-                        bool(tiles) and all(tile.is_reranked for tile in tiles),
-                        tiles[0].feature_space if tiles else b"",
-                        self._region,
-                        device.client.cache.state.catalog_revision,
-                        device.client.cache.state.detail_lag,
-                        [self._convert_tile(tile) for tile in tiles],
-                    )
-                )
+                self._record_tiles(tiles)
             for tile in tiles:
                 device.record_dwell(tile, self._random.choice([0, 0, 0, 1234, 7777]))
             await asyncio.sleep(0.3)

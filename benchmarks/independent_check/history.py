@@ -55,6 +55,7 @@ class History:
     releases: list = field(default_factory=list)  # (version, kind) as confirmed to the operator.
     catalog_writes: list = field(default_factory=list)
     counter_totals: Counter | None = None  # At the end, by source and outcome, or None for ignored ones.
+    personal_tile_count: int = 0
     order_import_count: int = 0
     settings_writes: list = field(default_factory=list)
     erasures: list = field(default_factory=list)

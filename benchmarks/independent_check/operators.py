@@ -139,7 +139,7 @@ class Operators:
             ]
         )
 
-    async def _call_api(self, method, path, body, timeout=TIMEOUT_SECONDS):
+    async def call_api(self, method, path, body, timeout=TIMEOUT_SECONDS):
         """Return None unless the request is confirmed."""
         config = self._choose_node().config
         headers = {
@@ -169,18 +169,18 @@ class Operators:
             *self._random.sample(range(ITEM_COUNT), 40),
         }
         body = {"item_ids": [f"sku-{number}" for number in numbers], "label": label, "daily_cap": 100}
-        result = await self._call_api("PUT", "/v1/campaigns/promotion", body)
+        result = await self.call_api("PUT", "/v1/campaigns/promotion", body)
         self._history.settings_writes.append(SettingsWrite(start, bool(result), 0, label))
         return result
 
     async def freeze_arm(self, version):
         start, body = time.time(), {"fraction": 0.3, "frozen_version": version}
-        result = await self._call_api("PATCH", "/v1/experiments/model/arms/frozen", body)
+        result = await self.call_api("PATCH", "/v1/experiments/model/arms/frozen", body)
         self._history.settings_writes.append(SettingsWrite(start, bool(result), version, ""))
         return result
 
     async def enable_counters(self):
-        while not await self._call_api(
+        while not await self.call_api(
             "PATCH", "/v1/metrics/settings", {"fraction": 0.2, "surfaces": [SURFACE]}
         ):
             await asyncio.sleep(1)
@@ -203,7 +203,7 @@ class Operators:
                 await asyncio.wait_for(is_stopping.wait(), self._random.choice([0.5, 3, 20]))
         # A device in the frozen arm keeps its queued uploads until the experiment stops.
         while not (
-            await self._call_api("POST", "/v1/experiments/model/stop", None) and await self._set_campaign()
+            await self.call_api("POST", "/v1/experiments/model/stop", None) and await self._set_campaign()
         ):
             await asyncio.sleep(1)
 
@@ -233,7 +233,7 @@ class Operators:
 
     async def _send_changes(self, body, values, timeout=TIMEOUT_SECONDS):
         start = time.time()
-        result = await self._call_api("POST", "/v1/catalog/changes", body, timeout)
+        result = await self.call_api("POST", "/v1/catalog/changes", body, timeout)
         revision = result and result["revision"]
         self._history.catalog_writes.append(CatalogWrite(start, time.time(), False, revision, values))
         return revision

@@ -26,6 +26,7 @@ from benchmarks.independent_check.history import REGIONS, TIME_SCALE, History
 from benchmarks.independent_check.library_checks import has_missing_items
 from benchmarks.independent_check.mutations import list_missing_events
 from benchmarks.independent_check.operators import WRITER_COUNT, Command, Operators
+from benchmarks.independent_check.personal_phone import PersonalPhone
 from benchmarks.independent_check.probes import record_probes
 from splitrank.protocol.tokens import issue_token
 from splitrank.runtime.secrets import load_token_keys
@@ -171,6 +172,10 @@ class Traffic:
                 Phone(recorder, name, token, region, tasks, self._sdks[source]).run,
                 True,
             )
+        for index, region in zip(range(len(self._client_names) // 52), cycle(REGIONS[::-1])):
+            name, sdk = f"personal-phone-{index}", self._sdks[wire.REPOSITORY]
+            token = self._issue_token(name, region=region)
+            yield PersonalPhone(operators, recorder, name, token, region, tasks, sdk).run, False
         for index, (source, sdk_name) in enumerate(product(self._sources, SDK_NAMES)):
             name, region = f"{sdk_name}-app-{index}", REGIONS[index % len(REGIONS)]
             token = self._issue_token(name, region=region)
