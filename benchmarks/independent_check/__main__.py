@@ -36,7 +36,13 @@ async def record_history(
 ):
     """With `upgrade_name`, the nodes start on the first of `releases`."""
     random, settings = Random(seed), create_settings(node_count, seed)
-    cluster = LocalCluster.create(directory / "cluster", node_count=node_count, settings=settings)
+    locations = [("", "")]
+    if seed % 2 == 0 and not upgrade_name:
+        locations = [("near", "a"), ("near", "b"), ("far", "c")]
+        settings["gateway"]["retry_port_enabled"] = True
+    cluster = LocalCluster.create(
+        directory / "cluster", node_count=node_count, locations=locations, settings=settings
+    )
     for node in cluster.nodes:
         if not upgrade_name:
             files.configure_small_files(node)

@@ -22,14 +22,17 @@ _FINAL_CODES = {"ok", "stale", "expired", "conflict", "malformed", "unknown_vers
 class Recorder:
     """Sends each request to a random gateway, on a new connection so that the library never repeats one."""
 
-    def __init__(self, history, cluster, random):
+    def __init__(self, history, cluster, random, issue_token=None):
         self.history, self._cluster, self.random = history, cluster, random
+        self.issue_token = issue_token
         tls_context = ssl.create_default_context(cafile=cluster.config.secrets_directory / "ca.crt")
         self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, force_close=True, ssl=tls_context),
             timeout=aiohttp.ClientTimeout(TIMEOUT_SECONDS),
         )
-        self._transports = Transports(self.session, history, random)
+        self._transports = Transports(
+            self.session, history, random, cluster.config.gateway.retry_port_enabled
+        )
         self.receipts = {}  # By token.
         self._weights = {}  # By version and tag.
         self.highest_version, self.sends_counters = 0, False

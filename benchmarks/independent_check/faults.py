@@ -6,6 +6,7 @@ As docs/operator/guarantees.md requires, only a minority of the disks is damaged
 import asyncio
 import contextlib
 import json
+import math
 import shutil
 import signal
 import time
@@ -15,7 +16,8 @@ from itertools import product
 
 import psutil
 
-from benchmarks.independent_check import files, partitions
+from benchmarks.independent_check import files, partitions, wire
+from benchmarks.independent_check.clients import create_first_request
 from benchmarks.independent_check.history import Restore
 from benchmarks.independent_check.operators import Command
 from splitrank.admin.operator import open_operator
@@ -104,6 +106,10 @@ class Nemesis:
             faults["join and lose gateway nodes"] = self._change_gateway_nodes
             faults["change store nodes: replace one"] = self._replace_store_node
             faults["change store nodes: add and remove one"] = self._add_and_remove_store_node
+            for neighbor in ("no", "a restarted", "a running"):
+                faults[f"outage with old disks beside {neighbor} node"] = partial(
+                    self._start_old_disks_in_outage, neighbor
+                )
         if self._minority_count > 1:
             faults["old disks beside a silent node"] = self._replace_disk_beside_silence
         return faults
@@ -248,6 +254,62 @@ class Nemesis:
         await self._start(others)
         await asyncio.sleep(3 * ABSENCE_SECONDS)
         await silent.start()
+
+    async def _sync_at_node(self, node, name):
+        request = create_first_request(wire.decode_token(self._recorder.issue_token(name)))
+        url = node.config.get_gateway_address(node.config.address).url
+        return (await self._recorder.send_sync(name, request, url))[0].response
+
+    async def _wait_for_revision(self, node, revision):
+        while (
+            not (response := await self._sync_at_node(node, "observer"))
+            or response.catalog_revision < revision
+        ):
+            await asyncio.sleep(0.2)
+
+    async def _probe_restarted_node(self, node, min_revision, revoked_name):
+        """Each device repeats its sync, as one that has found no other gateway does."""
+        revisions = {f"{revoked_name}-at-{node.config.name}": min_revision, revoked_name: math.inf}
+        self._history.min_revisions |= revisions
+        while True:
+            for name in revisions:
+                await self._sync_at_node(node, name)
+            await asyncio.sleep(0.2)
+
+    async def _start_old_disks_in_outage(self, neighbor):
+        """A store node and a gateway node start with disks from before a removal and a revocation."""
+        await self._start([gateway := await self._cluster.add_gateway_node()])
+        await self._cluster.wait_until_ready(2 * RECOVERY_TIMEOUT_SECONDS)
+        old, intact, *others = self._choose_nodes(len(self._cluster.store_nodes))
+        revoked_name = f"revoked-{len(self._history.faults)}"
+        async with self._operators.slots, self._operators.slots:  # An import would remove the item earlier.
+            await self._operators.change_extra_item(revoked_name, is_present=True)
+            await asyncio.sleep(ABSENCE_SECONDS)  # Lets the nodes save their state.
+            for node in (old, gateway):
+                await self._copy_disk(node, path := self._directory / f"{node.config.name}-outage-copy")
+                await _run_command(
+                    "cp", "--archive", node.config.secrets_directory / "access", path / "access"
+                )
+            await self._operators.run_until_success("device", "revoke", revoked_name)
+            min_revision = await self._operators.change_extra_item(revoked_name, is_present=False)
+        await asyncio.sleep(self._random.choice([0, 0, ABSENCE_SECONDS]))
+        if neighbor == "a running":  # The others may start from what it serves.
+            await self._wait_for_revision(intact, min_revision)
+        await self._kill([old, gateway, *others, *[intact] * (neighbor != "a running")])
+        for node in (old, gateway):
+            path = self._directory / f"{node.config.name}-outage-copy"
+            for directory in (access := node.config.secrets_directory / "access", node.config.data_directory):
+                shutil.rmtree(directory, ignore_errors=True)
+            with contextlib.suppress(FileNotFoundError):
+                (path / "access").rename(access)
+            path.rename(node.config.data_directory)
+        await self._start(restarted := [old, gateway, *[intact] * (neighbor == "a restarted")])
+        probes = (self._probe_restarted_node(node, min_revision, revoked_name) for node in restarted)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(asyncio.gather(*probes), 3 * ABSENCE_SECONDS)
+        await self._start([*others, *[intact] * (neighbor == "no")])
+        await wait_for_health(self._cluster, self._recorder)
+        await self._cluster.remove_node(gateway)
 
     async def _overlap_faults(self, disk):
         """Each node fails repeatedly and independently, so faults also hit elections and rebuilds."""

@@ -61,6 +61,8 @@ class History:
     erasures: list = field(default_factory=list)
     reinstatements: list = field(default_factory=list)  # (start, clients), after each attempted erasure.
     file_names: dict = field(default_factory=dict)  # Those seen on one node's disk, by kind.
+    # By client that syncs at nodes which started after that removal. A revoked client has infinity.
+    min_revisions: dict = field(default_factory=dict)
     faults: list = field(default_factory=list)
     suspensions: list = field(default_factory=list)  # (command, exit status) of each suspended command.
     restore: Restore | None = None

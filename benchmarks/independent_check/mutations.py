@@ -399,6 +399,11 @@ def _list_mutations(history):
     sync = _change_field(history.final_syncs[-1], "response.catalog_revision", lambda _: 1)
     sync = sync._replace(client=NEW_DEVICE_PREFIX, start=read.start, end=math.inf)
     yield serving_checks.check_freshness, "missed removal", add_records("syncs", sync)
+    yield (
+        serving_checks.check_restarts,
+        "revived device",
+        replace(history, min_revisions={"auditor": math.inf}),
+    )
     yield serving_checks.check_budget, "third upload", add_records("trainings", training, training)
     yield (
         serving_checks.check_consent,

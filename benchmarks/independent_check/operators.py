@@ -254,6 +254,16 @@ class Operators:
             await asyncio.sleep(1)
         return revision
 
+    async def change_extra_item(self, item_id, is_present):
+        """Add or remove an item that no import has. Return the revision that confirms it."""
+        fields = self._describe_item(0, 0)
+        body, values = {"removed_item_ids": [item_id]}, DEFAULT_VALUES
+        if is_present:
+            body, values = {"upserts": [{"item_id": item_id, **fields}]}, {"is_present": True, **fields}
+        while not (revision := await self._send_changes(body, {item_id: values}, timeout=None)):
+            await asyncio.sleep(1)
+        return revision
+
     async def run_catalog_writer(self, writer_index, is_stopping):
         while not is_stopping.is_set():
             await self._change_catalog(writer_index)

@@ -54,6 +54,7 @@ def report_failures(history):
     restock_count = sum(
         any(each.restocked_end_block for each in install.response.offers) for install in history.installs
     )
+    restart_codes = Counter(each.code for each in history.syncs if each.client in history.min_revisions)
     lost_answer_count = sum(each.code == "lost" for each in chain(*evidence.attempts.values()))
     print(f"  upload answers: {dict(Counter(each.code for each in history.uploads).most_common())}")
     print(
@@ -66,6 +67,7 @@ def report_failures(history):
         f"  files on one node: { {kind: len(names) for kind, names in history.file_names.items()} }\n"
         f"  counters: {(history.counter_totals or Counter()).total()}; "
         f"personal tiles: {history.personal_tile_count}\n"
+        f"  syncs at nodes that started in an outage: {dict(restart_codes)}\n"
         f"  restocked ranges: {restock_count}\n"
         f"  responses: {dict(history.response_counts)}; "
         f"packs: {dict(Counter(result for _, result in history.pack_downloads))}\n"

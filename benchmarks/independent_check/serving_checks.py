@@ -97,6 +97,13 @@ def check_freshness(evidence):
             yield f"{client} got revision {response.catalog_revision} at {start:.1f}, expected {revision}"
 
 
+def check_restarts(evidence):
+    """A node that starts in an outage answers with no catalog or revocations from before it stopped."""
+    for sync in evidence.syncs:
+        if sync.response.catalog_revision < (expected := evidence.history.min_revisions.get(sync.client, 0)):
+            yield f"{sync.client} got revision {sync.response.catalog_revision}, expected {expected}"
+
+
 def check_ranking(evidence):
     """A device's versions increase, it re-ranks only compatible inputs, and it does so offline too."""
     versions = {}

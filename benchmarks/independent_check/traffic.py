@@ -138,7 +138,7 @@ class Traffic:
             issue_token, load_token_keys(cluster.config.secrets_directory / "token-keys.json")
         )
         self._sdks = {source: import_sdk(source) for source in self._sources}
-        self.recorder = Recorder(History(), cluster, Random(seed))
+        self.recorder = Recorder(History(), cluster, Random(seed), self._issue_token)
         self.operators = Operators(cluster, self.recorder, directory)
         self._library_clients = [  # The last one of each region starts only after the faults.
             self._create_library_client(index, region)

@@ -16,12 +16,14 @@ from benchmarks.independent_check.history import DatagramExchange
 
 TIMEOUT_SECONDS = 5
 _REPAIR_DELAY_SECONDS = 0.3
+_RETRY_PORT_OFFSET = 19
 _HOST, _OTHER_HOST = "127.0.0.1", "127.0.0.2"
 _HTTP_STATUSES = {"malformed": 400, "conflict": 409, "stale": 410, "expired": 410, "rate_limited": 429}
 
 
 class Transports:
-    def __init__(self, session, history, random):
+    def __init__(self, session, history, random, has_retry_port=False):
+        self._has_retry_port = has_retry_port
         self._session, self._history, self._random = session, history, random
         self._tickets = deque(maxlen=256)  # Each with the time of its arrival, and the address that got it.
 
@@ -40,6 +42,9 @@ class Transports:
 
     async def _send_http_request(self, url, path, body):
         query = "?datagrams=1" if body and len(self._tickets) < 64 else ""
+        if self._has_retry_port and body and self._random.random() < 0.2:
+            origin, _, port = url.rpartition(":")
+            url, query = f"{origin}:{int(port) + _RETRY_PORT_OFFSET}", ""
         async with self._session.request(
             "POST" if body else "GET", url + path + query, data=body
         ) as response:
