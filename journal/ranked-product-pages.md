@@ -54,7 +54,7 @@ On `online_retail`, which did not guide the design, a device holds 92 items. Pag
 
 - Only the latest page is stored, because the history has a fixed size. A web shop that loads each page anew gets the gain of one page.
 - Training still sees only the library's related rows, so pages use a weight that was learned without them.
-- Describing a page takes 0.6 ms of a store node's control process. That is about 1,500 pages a second for a node, so a large shop must cache them. No gateway serves them yet.
+- Describing a page takes 0.6 ms of a store node's control process. That is about 1,500 pages a second for a node, so [gateway nodes now serve them too](personal-slates.md#server-cost).
 
 ## The LightGBM baseline
 

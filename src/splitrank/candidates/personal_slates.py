@@ -6,7 +6,6 @@ See journal/personal-slates.md.
 
 import re
 import zlib
-from collections import Counter
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -44,9 +43,9 @@ from splitrank.protocol.tables import DERIVED_BUCKETS, VECTOR_SIZE
 
 DEFAULT_CANDIDATE_COUNT = 50
 MAX_VIEW_COUNT = 1000
-_MAX_SEED_COUNT = 64  # The latest distinct viewed items.
+_MAX_SEED_COUNT = 64
 _SEED_WEIGHT = 6  # Of a viewed item, relative to its best related one.
-_HALF_WEIGHT_INDEX = 6  # Of a viewed item among the seeds, and of a related item in its list.
+_HALF_WEIGHT_INDEX = 6  # Of a related item in its list.
 _LIBRARY_FACTOR = 0.25  # A device retrieves the library's items by itself.
 _MAX_ROWS_PER_ITEM = 2  # A device that has accumulated more gets the whole slate again.
 # The device's part, and then the list's digest, the revision and the number of rows that it holds.
@@ -108,6 +107,14 @@ def _follow_changes(
     return revisions
 
 
+def _select_seeds(viewed_numbers: Sequence[int]) -> tuple[IndexArray, NDArray[np.number]]:
+    """Return the items with the most recent and frequent views, and their weights."""
+    numbers, indexes = np.unique(viewed_numbers, return_inverse=True)
+    weights = np.bincount(indexes, (1 + np.arange(len(indexes)) / 4) ** -0.5)
+    best = np.argsort(-weights, kind="stable")[:_MAX_SEED_COUNT]
+    return numbers[best], weights[best]
+
+
 class SlateCatalog:
     """One revision of the catalog. Creating it can take long, and only one thread uses it at a time."""
 
@@ -165,11 +172,10 @@ class SlateCatalog:
         self, views: Sequence[str], region: str = DEFAULT_REGION, count: int = DEFAULT_CANDIDATE_COUNT
     ) -> list[Candidate]:
         """Return available items for a shopper who has viewed `views`, the most recent first."""
-        seeds = [*Counter(each for each in self._find_item_numbers(views) if each >= 0).items()]
-        if not seeds:
+        viewed_numbers = [number for number in self._find_item_numbers(views) if number >= 0]
+        if not viewed_numbers:
             return []
-        seed_numbers, view_counts = np.array(seeds[:_MAX_SEED_COUNT]).T
-        seed_weights = np.sqrt(view_counts) / (1 + np.arange(len(view_counts)) / _HALF_WEIGHT_INDEX)
+        seed_numbers, seed_weights = _select_seeds(viewed_numbers)
         sources, targets = list_related_pairs(self.view, seed_numbers.astype(np.uint32))
         ranks = count_earlier_occurrences(sources)
         weights = seed_weights[sources] / (1 + ranks / _HALF_WEIGHT_INDEX) * (ranks < MAX_PAGE_ITEM_COUNT)
