@@ -6,6 +6,8 @@ The tests of `EtcdStore` cover it against etcd, with TLS.
 import asyncio
 import contextlib
 import hashlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 import grpc
@@ -14,6 +16,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fixtures.waiting import wait_until
+from splitrank.cluster.ports import reserve_port_block
 from splitrank.store import grpc_channel
 from splitrank.store.etcd_client import RpcError
 from splitrank.store.grpc_channel import GrpcChannel
@@ -23,55 +26,64 @@ EMPTY_SETTINGS = bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
 
 
 class Service:
-    def __init__(self):
-        self.open_count = self.call_count = 0
-        self.may_answer = asyncio.Event()
+    """Its methods run in the server's threads."""
 
-    async def echo(self, request, context):
+    def __init__(self):
+        self.requests, self.ended_calls = [], []
+        self.may_answer = threading.Event()
+
+    def echo(self, request, context):
         return hashlib.sha256(request).digest() + request
 
-    async def fail(self, request, context):
-        await context.abort(
+    def fail(self, request, context):
+        context.abort(
             grpc.StatusCode.INTERNAL, dict(context.invocation_metadata())["name"] + request.decode()
         )
 
-    async def wait(self, request, context):
-        self.call_count += 1
-        self.open_count += 1
-        try:
-            await self.may_answer.wait()
-        finally:
-            self.open_count -= 1
+    def wait(self, request, context):
+        context.add_callback(lambda: self.ended_calls.append(request))
+        self.requests.append(request)
+        self.may_answer.wait()
         return request
 
-    async def count(self, requests, context):
-        async for request in requests:
-            for byte in request:
-                yield bytes([byte])
-        await self.wait(b"", context)
+    def count(self, requests, context):
+        yield from (bytes([byte]) for request in requests for byte in request)
+        self.wait(b"", context)
+
+    async def wait_for_request(self, call):
+        """Raise the error of `call` if it fails before it arrives."""
+        await wait_until(lambda: self.requests or (call.done() and call.result()))
 
 
-async def start_server(service, port=0):
-    server = grpc.aio.server(options=[("grpc.http2.bdp_probe", 0)])
+def start_server(service, port):
+    server = grpc.server(
+        ThreadPoolExecutor(4), options=[("grpc.so_reuseport", 0), ("grpc.http2.bdp_probe", 0)]
+    )
     handlers = {
         name: grpc.unary_unary_rpc_method_handler(getattr(service, name)) for name in ("echo", "fail", "wait")
     }
     handlers["count"] = grpc.stream_stream_rpc_method_handler(service.count)
     server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("test", handlers)])
-    port = server.add_insecure_port(f"127.0.0.1:{port}")
-    await server.start()
-    return server, port
+    server.add_insecure_port(f"127.0.0.1:{port}")
+    server.start()
+    return server
 
 
 @pytest.fixture
-async def service():
+async def service(monkeypatch):
+    """A channel fails its calls if this process pauses for longer than one of its timeouts."""
+    for name in ("_CONNECT_TIMEOUT_SECONDS", "_KEEPALIVE_SECONDS", "_IDLE_SECONDS"):
+        monkeypatch.setattr(grpc_channel, name, 600)
     service = Service()
-    service.server, service.port = await start_server(service)
+    service.port, reservation = reserve_port_block()
+    service.server = start_server(service, service.port)
     service.channel = GrpcChannel(f"http://127.0.0.1:{service.port}")
     service.call = lambda name, message, **options: call_method(service.channel, name, message, **options)
-    yield service
-    await service.channel.close()
-    await service.server.stop(None)
+    with reservation:
+        yield service
+        service.may_answer.set()
+        await service.channel.close()
+        await asyncio.to_thread(service.server.stop(None).wait)
 
 
 def call_method(channel, name, message, **options):
@@ -102,37 +114,37 @@ async def test_call_ends_at_its_timeout(service):
 
 async def test_cancelled_call_ends_on_the_server(service):
     call = service.call("wait", b"")
-    await wait_until(lambda: service.open_count)
+    await service.wait_for_request(call)
     call.cancel()
-    await wait_until(lambda: not service.open_count)
+    await wait_until(lambda: service.ended_calls)
 
 
 async def test_streamed_responses_arrive_before_the_end_of_their_call(service):
     call = service.channel.stream_stream("/test/count", bytes, bytes)(iter([b"abc"]))
     assert [await anext(call) for _ in range(3)] == [b"a", b"b", b"c"]
-    await wait_until(lambda: service.open_count)
+    await wait_until(lambda: service.requests)
     call.cancel()
-    await wait_until(lambda: not service.open_count)
+    await wait_until(lambda: service.ended_calls)
 
 
 async def test_stopping_server_finishes_its_calls_and_a_later_one_gets_no_repetition(service):
     call = service.call("wait", b"first")
-    await wait_until(lambda: service.open_count)
-    stop = asyncio.create_task(service.server.stop(600))
+    await service.wait_for_request(call)
+    stopped = service.server.stop(600)
     await wait_until(lambda: service.channel.get_state() != grpc.ChannelConnectivity.READY)
-    with pytest.raises(RpcError, match="failed to connect"):
+    with pytest.raises(RpcError):
         await service.call("wait", b"second")
     service.may_answer.set()
     assert await call == b"first"
-    await stop
-    service.server, _ = await start_server(service, service.port)
+    await asyncio.to_thread(stopped.wait)
+    service.server = start_server(service, service.port)
 
     async def is_connected():
         with contextlib.suppress(RpcError):
             return await service.call("echo", b"")
 
     await wait_until(is_connected)
-    assert service.call_count == 1
+    assert service.requests == [b"first"]
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@ grpcio's own channel hands each call to three threads, which costs a node more t
 import asyncio
 import contextlib
 import functools
+import ipaddress
 import math
 import socket
 import ssl
@@ -219,17 +220,24 @@ class GrpcChannel:
             raise
         return connection
 
+    async def _resolve_host(self, host: str) -> list[str]:
+        with contextlib.suppress(ValueError):  # A lookup may wait for a thread of the default executor.
+            return [str(ipaddress.ip_address(host))]
+        if self._lookup is None:  # It outlives an attempt, so that a slow resolver blocks only one thread.
+            lookup = asyncio.get_running_loop().getaddrinfo(host, None, type=socket.SOCK_STREAM)
+            self._lookup = asyncio.ensure_future(lookup)
+        await asyncio.wait([self._lookup])
+        finished_lookup, self._lookup = self._lookup, None
+        return [address[0] for *_, address in finished_lookup.result()]
+
     async def _open_tcp_connection(self, host: str, port: int) -> Http2Connection:
         loop, error = asyncio.get_running_loop(), OSError(f"{host} has no address")
-        if self._lookup is None:  # It outlives an attempt, so that a slow resolver blocks only one thread.
-            self._lookup = asyncio.ensure_future(loop.getaddrinfo(host, port, type=socket.SOCK_STREAM))
-        await asyncio.wait([self._lookup])
-        lookup, self._lookup = self._lookup, None
-        for *_, address in lookup.result():
+        for address in await self._resolve_host(host):
             try:
                 transport, connection = await loop.create_connection(
                     Http2Connection,
-                    *address[:2],
+                    address,
+                    port,
                     ssl=self._tls_context,
                     server_hostname=host if self._tls_context else None,
                 )

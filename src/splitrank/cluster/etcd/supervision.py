@@ -518,7 +518,8 @@ class MemberSupervisor:
         delay: float | None = first_delay
         while delay is not None:
             # Integrity checks are apart, because two corrupt members that check at once both wait.
-            is_aligned = self._has_leader and delay in _ALIGNED_DELAYS and run_task != self._check_integrity
+            is_aligned = delay in _ALIGNED_DELAYS and run_task != self._check_integrity
+            is_aligned &= self._has_leader and not self._is_change_recent()
             await (sleep_until_tick if is_aligned else asyncio.sleep)(delay)
             try:
                 delay = await run_task()
@@ -658,12 +659,16 @@ class MemberSupervisor:
                 return 0.0
         if self._is_leader and self._group.has_write_barrier and not self._is_minority(members):
             await self._group.remove_write_barrier()
-        return _SLOW_POLL_SECONDS if len(voter_names) == len(members) else self._get_membership_poll_delay()
+        # During a recovery, each new member waits until the voters have recorded it.
+        is_settled = len(voter_names) == len(members) and not self._group.has_write_barrier
+        return _SLOW_POLL_SECONDS if is_settled else self._get_membership_poll_delay()
+
+    def _is_change_recent(self) -> bool:
+        return get_monotonic_time() - self._change_time < _RECENT_CHANGE_SECONDS
 
     def _get_membership_poll_delay(self) -> float:
         """Each poll sends Raft messages to a learner, which delay its snapshot on a slow link."""
-        is_change_recent = get_monotonic_time() - self._change_time < _RECENT_CHANGE_SECONDS
-        return _RETRY_INTERVAL_SECONDS if is_change_recent else _SLOW_POLL_SECONDS
+        return _RETRY_INTERVAL_SECONDS if self._is_change_recent() else _SLOW_POLL_SECONDS
 
     async def _evict_member(self) -> float:
         if self._is_leader:
