@@ -1,6 +1,7 @@
 """The store's load grows neither with the number of gateway nodes nor with its own delay."""
 
 import asyncio
+import contextlib
 import os
 from unittest.mock import AsyncMock
 
@@ -20,6 +21,7 @@ from splitrank.cluster.store_proxy import MAX_CONCURRENT_CHUNK_READS, create_sto
 from splitrank.membership.heartbeats import NodeLoad, get_heartbeat_key, send_heartbeat
 from splitrank.membership.proxied_store import ProxiedStore
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.store.interface import StoreUnavailableError
 
 CONTENT = os.urandom(8 << 20)
 READ_COUNT = 16  # Of a single reader.
@@ -123,6 +125,23 @@ async def test_proxy_merges_reads_of_the_catalog_head(harness):
     client = await open_proxied_store(harness, store)
     assert set(await asyncio.gather(*(client.get_value(HEAD_KEY) for _ in range(40)))) == {b"head"}
     assert store.get_value.call_count < 40
+
+
+async def test_proxy_passes_on_no_call_in_an_outage_until_its_probe_succeeds(harness):
+    store = AsyncMock(get_value=AsyncMock(side_effect=StoreUnavailableError("no quorum")))
+    client = await open_proxied_store(harness, store)
+    for key in ("versions/latest", "catalog/spaces"):
+        store.get_value.reset_mock()
+        with pytest.raises(StoreUnavailableError, match="no quorum"):
+            await client.get_value(key)
+    assert {call.args[0] for call in store.get_value.call_args_list} == {"probe"}
+    store.get_value = AsyncMock(return_value=b"spaces")
+
+    async def read_spaces():
+        with contextlib.suppress(StoreUnavailableError):
+            return await client.get_value("catalog/spaces")
+
+    assert await wait_until(read_spaces) == b"spaces"
 
 
 async def test_processes_of_a_node_wait_for_a_download_that_progresses(harness, tmp_path, monkeypatch):

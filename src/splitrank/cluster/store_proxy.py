@@ -49,6 +49,7 @@ MAX_CONCURRENT_CHUNK_READS = 4
 _BATCH_INTERVAL_SECONDS = 0.25
 _HEAD_READ_INTERVAL_SECONDS = 0.05  # Gateways read at the same times, and their leases tolerate this delay.
 _MAX_BATCH_LENGTH = 32
+_PROBE_KEY = "probe"  # It is absent, so no corrupt record can fail its read.
 _MAX_PING_BYTES = 64
 _SUBSCRIBER_TIMEOUT_SECONDS = 4 * PING_INTERVAL_SECONDS
 
@@ -62,6 +63,13 @@ class _SharedStore:
         self._merger = CallMerger()
         self._chunk_reads = asyncio.Semaphore(MAX_CONCURRENT_CHUNK_READS)
         self._pending_writes: dict[str, bytes | None] = {}
+        self.has_failed = False  # Whether a call found the store unavailable after the last probe.
+
+    async def require_quorum(self) -> None:
+        """After a failure, all calls wait for one read, because each would retry every member for 5 s."""
+        if self.has_failed:
+            await self._merger.join_current_call("probe", partial(self.direct.get_value, _PROBE_KEY))
+            self.has_failed = False
 
     async def get_value(self, key: str) -> bytes | None:
         read = partial(self.direct.get_value, key)
@@ -199,11 +207,14 @@ def create_store_proxy_route(store: Store, authenticator: GatewayAuthenticator) 
         credential = _get_credential(request)
         try:
             node_name = authenticator.verify_credential(credential).name
-            result = await _CALL_DECODER.decode(await request.read()).run(shared_store, node_name)
+            call = _CALL_DECODER.decode(await request.read())
+            await shared_store.require_quorum()
+            result = await call.run(shared_store, node_name)
             authenticator.verify_credential(credential)  # It may have been revoked during a wait.
         except NodeCredentialError as error:
             raise web.HTTPUnauthorized(text=str(error)) from error
         except StoreUnavailableError as error:
+            shared_store.has_failed = True
             raise web.HTTPServiceUnavailable(text=str(error)) from error
         except CorruptRecordError as error:
             raise web.HTTPBadGateway(text=str(error)) from error

@@ -120,7 +120,8 @@ class WitnessSurvey:
                 revision, due_time = 0, start_time + _REPLICA_READ_SECONDS
                 with suppress(SplitRankError, TimeoutError):
                     async with asyncio.timeout(_REPLICA_READ_SECONDS):
-                        if value := await self._store.get_local_value(HEAD_KEY):
+                        has_member = not self._config.is_gateway_node
+                        if has_member and (value := await self._store.get_local_value(HEAD_KEY)):
                             revision = decode_head(value).withdrawal_revision
                 self._replica_read = HeadRead(revision, start_time)
                 self._freshness.record_replica_read(revision)

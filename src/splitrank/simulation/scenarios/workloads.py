@@ -72,6 +72,11 @@ def draw_workload(rng: Random, seed: int) -> Workload:
         fault = resume_rng.choice(_DECLARED_LOSS_FAULTS)
         event = draw_faults(resume_rng, [fault], _DURATION_SECONDS, 10)[0]
         timeline.append(replace(event, at_s=resume_rng.uniform(1, _DURATION_SECONDS - 10)))
+    elif not disasters and (outage_rng := create_random("outage", seed)).random() < 0.3:
+        # A node restarts beside a silent minority, so it finds no quorum, and starts from a snapshot.
+        at_seconds = outage_rng.uniform(1, _DURATION_SECONDS - 12)
+        timeline.append(TimelineEvent(at_seconds, "process_pause", duration_s=11, fraction=0.4))
+        timeline.append(TimelineEvent(at_seconds + outage_rng.uniform(0, 3), "process_kill", duration_s=0.1))
     # The checker assumes that the timeline makes every change of an item, and that none is lost.
     has_churn = not disasters and rng.random() < 0.3
     has_churn &= all(event.kind != "declared_loss_with_old_disks" for event in timeline)
