@@ -1,3 +1,5 @@
+import asyncio
+import threading
 import time
 
 import pytest
@@ -6,6 +8,7 @@ from msgspec.structs import replace
 from fixtures.catalog import IndexClient, create_item, open_catalog, start_epoch
 from fixtures.clocks import override_clock
 from fixtures.waiting import wait_until
+from splitrank.candidates import replica as replica_module
 from splitrank.candidates.encoding_budget import EncodingPendingError
 from splitrank.candidates.replica import ADOPTION_INTERVAL_SECONDS, CatalogReplica
 from splitrank.catalog.head import HEAD_KEY, decode_head
@@ -110,3 +113,28 @@ async def test_withdrawal_does_not_wait_for_the_interval(tmp_path, monkeypatch, 
             return "item-0" not in client.get_items()
 
         await wait_until(is_withdrawn)
+
+
+async def test_withdrawal_does_not_wait_for_a_starved_thread(tmp_path, monkeypatch):
+    async with open_catalog(tmp_path, list(map(create_item, range(50)))) as catalog:
+        replica, list_checkpoints = CatalogReplica(catalog.store, tmp_path), replica_module.list_checkpoints
+        await replica.refresh()
+        has_started, may_continue = threading.Event(), threading.Event()
+
+        def block_first_call(view):
+            if not has_started.is_set():
+                has_started.set()
+                may_continue.wait()
+            return list_checkpoints(view)
+
+        monkeypatch.setattr(replica_module, "list_checkpoints", block_first_call)
+        revision = (await catalog.writer.apply_changes([ItemPatch("item-2", {"price": "9.00"})], [])).revision
+        refresh = asyncio.create_task(replica.refresh())
+        try:
+            await wait_until(has_started.is_set)
+            await catalog.writer.apply_changes([], [create_item(1).item_id])
+            await replica.check_withdrawals()
+            await wait_until(lambda: replica.revision == revision)
+        finally:
+            may_continue.set()
+            await refresh

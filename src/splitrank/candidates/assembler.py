@@ -10,6 +10,7 @@ from splitrank.candidates.index import CandidateIndex
 from splitrank.candidates.layout import CLAIMS, POLICY, WORKSPACE, Fragment, Status
 from splitrank.candidates.pack_listing import KIND_BITS, PackLister
 from splitrank.candidates.region_variants import SingleVariant, VariantSource
+from splitrank.candidates.samples import create_sample_cache
 from splitrank.candidates.snapshot import ServingSnapshot
 from splitrank.compilation.buffers import BufferFullError
 from splitrank.compilation.crypto import create_shake
@@ -57,7 +58,7 @@ class SyncAssembler:
             Fragment.PACK_LIST: self._add_pack_list,
             Fragment.FILL_REVISION: self._add_fill_revision,
         }
-        self._single_variant = SingleVariant()
+        self._single_variant, self._samples = SingleVariant(), create_sample_cache()
         self._inputs: tuple[object, ...] = ()
         self._policy: dict[str, int | bytes] = {}
         self._miss, self._output_writer = self.work.fields["miss"], self.work.fields["output"]
@@ -83,7 +84,7 @@ class SyncAssembler:
         # The snapshot keeps these objects alive, so their identities are unique.
         inputs = id(index), index.generation, id(model), id(variants), checkpoint_revision
         if inputs != self._inputs:
-            self.snapshot, self._inputs = ServingSnapshot(index, model, variants), inputs
+            self.snapshot, self._inputs = ServingSnapshot(index, model, variants, self._samples), inputs
             self.work.set_fields(snapshot=self.snapshot.record, checkpoint_revision=checkpoint_revision)
         policy = self.lister.get_policy()
         policy["is_encoding_limited"] = index.budget.is_exhausted

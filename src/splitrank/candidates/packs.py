@@ -54,6 +54,8 @@ _NAME_PATTERN = re.compile(
     r"([123])-([0-9]{1,16})-((?:[0-9a-f]{2}){1,16})-([0-9]{1,16})-([0-9]{1,3})-((?:[0-9a-f]{2}){0,16})"
 )
 
+Checkpoints = dict[int, list[Segment]]
+
 
 class PackKind(IntEnum):
     BLOCKS = 1
@@ -133,7 +135,7 @@ def _continues_revision(segment: Segment, earlier_view: CatalogView, revision: i
     return False
 
 
-def list_checkpoints(view: CatalogView) -> dict[int, list[Segment]]:
+def list_checkpoints(view: CatalogView) -> Checkpoints:
     """Return segments by revision: first the checkpoint of `view`, then those that later views may select."""
     segments, items = list(view.segments), view.segments[0].get(ITEMS)
     row_count = len(items.keys) // _ITEMS_PER_TAIL_ROW if items else 0
@@ -229,7 +231,7 @@ class PackStore:
         # Requests without a token have their own queue, so that they cannot delay the packs of syncs.
         self._queues = _EncodingQueue(), _EncodingQueue()
         self._catalog_id = b""
-        self._checkpoints: dict[int, list[Segment]] = {}
+        self._checkpoints: Checkpoints = {}
         self._retained: dict[int, tuple[float, list[Segment]]] = {}  # With the time of expiry.
         self._current: _Checkpoint | None = None  # That of `revision`.
         self._packs: dict[PackKey, Pack] = {}  # The least recently used is first.
@@ -238,7 +240,10 @@ class PackStore:
         self._downloaded_keys: set[PackKey] = set()  # The pending ones that a download awaits.
         self._regions: set[str] = set()
 
-    def adopt_view(self, catalog_id: bytes, view: CatalogView) -> None:
+    def adopt_view(
+        self, catalog_id: bytes, view: CatalogView, checkpoints: Checkpoints | None = None
+    ) -> None:
+        """`checkpoints` is the result of `list_checkpoints`, which takes 20 ms after a large segment."""
         if catalog_id != self._catalog_id:
             self._catalog_id, self._byte_count = catalog_id, 0
             self._checkpoints, self._retained, self._packs = {}, {}, {}
@@ -248,7 +253,7 @@ class PackStore:
         previous, now = self._checkpoints.get(self.revision), get_monotonic_time()
         if previous:
             self._retained[self.revision] = now + RETENTION_SECONDS, previous
-        self._checkpoints, self._regions = list_checkpoints(view), view.named_regions | {""}
+        self._checkpoints, self._regions = checkpoints or list_checkpoints(view), view.named_regions | {""}
         previous_revision, (self.revision, segments) = self.revision, next(iter(self._checkpoints.items()))
         if not (
             self._current and self.revision == previous_revision and self._current.has_segments(segments)

@@ -3,16 +3,17 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 from prometheus_client import Gauge
 
 from splitrank.candidates.encoding_budget import EncodingBudget
-from splitrank.candidates.index import CandidateIndex, CatalogState
+from splitrank.candidates.index import CandidateIndex, CatalogState, PreparedRevision
 from splitrank.candidates.ordered_items import OrderIndex
-from splitrank.candidates.packs import PackStore
+from splitrank.candidates.packs import Checkpoints, PackStore, list_checkpoints
 from splitrank.candidates.slates import CatalogCounts
 from splitrank.catalog.announcements import AnnouncementFollower
 from splitrank.catalog.blobs import BlobReference
@@ -21,7 +22,7 @@ from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.small_blobs import SmallBlobCache
 from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.errors import SplitRankError
-from splitrank.runtime.events import wait_for_event
+from splitrank.runtime.events import discard_future, wait_for_event
 from splitrank.store.follower import KeyFollower
 from splitrank.store.interface import Store
 
@@ -153,21 +154,39 @@ class CatalogReplica(KeyFollower):
             # All workers read at the same times, because each refuses a device that has a later revision.
             await wait_for_event(self._has_pending_withdrawal, -get_unix_time() % self._adoption_interval)
 
-    async def _run_in_thread(self, function: Callable[[], _Result]) -> _Result:
-        """The default threads yield to a busy event loop, which a withdrawal cannot wait for."""
-        executor = self._budget.executor if self._has_pending_withdrawal.is_set() else None
-        return await asyncio.get_running_loop().run_in_executor(executor, function)
+    async def _run_in_thread(self, create_function: Callable[[], Callable[[], _Result]]) -> _Result:
+        """The default threads yield to a busy event loop, which a withdrawal cannot wait for.
+
+        A thread's priority cannot be raised, so a withdrawal starts a second function beside the first.
+        """
+        loop = asyncio.get_running_loop()
+        if not self._has_pending_withdrawal.is_set():
+            call = loop.run_in_executor(None, create_function())
+            withdrawal = asyncio.ensure_future(self._has_pending_withdrawal.wait())
+            futures: list[asyncio.Future[Any]] = [call, withdrawal]
+            try:
+                await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
+                if call.done():
+                    return call.result()
+            finally:
+                discard_future(call)
+                discard_future(withdrawal)
+        return await loop.run_in_executor(self._budget.executor, create_function())
 
     async def _adopt_head(self, head: CatalogHead) -> None:
         view = await self._builder.load_view(head)
         if self._orders is None or self._orders.sources != OrderIndex.list_sources(view):
-            self._orders = await self._run_in_thread(lambda: OrderIndex(view))
+            self._orders = await self._run_in_thread(lambda: partial(OrderIndex, view))
         counts = CatalogCounts(head.item_count, head.new_item_numbers[0], head.next_item_number)
         state = CatalogState(
             head.history_id, head.revision, view, counts, self._orders, head.catalog_id, head.lost_revisions
         )
-        preparations = {tag: index.prepare_state(state) for tag, index in self._indexes.items()}
-        revisions = await self._run_in_thread(lambda: {tag: create() for tag, create in preparations.items()})
+
+        def prepare_revisions() -> Callable[[], tuple[Checkpoints, dict[bytes, list[PreparedRevision]]]]:
+            preparations = {tag: index.prepare_state(state) for tag, index in self._indexes.items()}
+            return lambda: (list_checkpoints(view), {tag: create() for tag, create in preparations.items()})
+
+        checkpoints, revisions = await self._run_in_thread(prepare_revisions)
         new_indexes = {
             tag: CandidateIndex(tag, state, self._budget, self._indexes.values())
             for tag in head.feature_spaces
@@ -176,7 +195,7 @@ class CatalogReplica(KeyFollower):
         if not self._budget.executor:  # The worker is not ready yet.
             await asyncio.to_thread(new_indexes[head.feature_spaces[0]].warm_caches, _MAX_WARMING_CPU_SECONDS)
             self._budget.start_enforcing()
-        self.packs.adopt_view(head.history_id, view)
+        self.packs.adopt_view(head.history_id, view, checkpoints)
         old_states = [index.state for index in self._indexes.values()]
         for feature_space in self._indexes.keys() - head.feature_spaces:
             del self._indexes[feature_space]
@@ -197,4 +216,4 @@ class CatalogReplica(KeyFollower):
         }
         self._builder.release_unused_blobs(head, self._announced_blobs)
         # Unmapping a large file takes milliseconds.
-        await asyncio.to_thread(lambda: [each.clear() for each in (revisions, preparations, old_states)])
+        await asyncio.to_thread(lambda: [each.clear() for each in (revisions, old_states)])

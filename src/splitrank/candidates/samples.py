@@ -26,6 +26,11 @@ def create_sample_cache() -> Record:
     return Record(_CACHE, generation=1, entries=entries, content=content)
 
 
+def clear_sample_cache(cache: Record) -> None:
+    """Each snapshot reuses the memory, because faulting in a huge page can delay syncs by 15 ms."""
+    cache.set_fields(generation=cache.fields["generation"] + 1, end=0)
+
+
 @kernel
 def _encode_sample(writer: Fields, slates: Fields, items: Fields, whole_count: int, turn: int) -> None:
     source, item_count = view_array(slates.items, ITEM_SOURCE)[0], int(items.end - items.start)

@@ -10,7 +10,7 @@ from splitrank.candidates.fields import encode_value
 from splitrank.candidates.index import CandidateIndex, Region
 from splitrank.candidates.layout import EXPERIMENT, REGION, SNAPSHOT
 from splitrank.candidates.region_variants import RegionVariants, VariantSource, get_region_variants
-from splitrank.candidates.samples import create_sample_cache
+from splitrank.candidates.samples import clear_sample_cache
 from splitrank.compilation.fragments import FragmentKey, FragmentTable
 from splitrank.compilation.memory import Record, locate_buffer
 from splitrank.protocol.messages import SyncResponse
@@ -24,7 +24,9 @@ class ServingSnapshot:
     It must not be used once the `generation` of its index has changed.
     """
 
-    def __init__(self, index: CandidateIndex, model: Model, variants: VariantSource) -> None:
+    def __init__(self, index: CandidateIndex, model: Model, variants: VariantSource, samples: Record) -> None:
+        """It takes over the cache `samples` from the previous snapshot."""
+        clear_sample_cache(samples)
         self.index, self.model, self.variants = index, model, variants
         self.generation = index.generation
         self.fragments = FragmentTable()
@@ -52,7 +54,7 @@ class ServingSnapshot:
             segment_codes=np.array(variants.segment_codes, np.int64),
             lost_revisions=np.array(state.lost_revisions, np.int64),
             rules=variants.rules.record,
-            samples=create_sample_cache(),
+            samples=samples,
             fragments=self.fragments.record,
         )
 
