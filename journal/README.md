@@ -13,6 +13,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [The reference shop's fixed cost](fixed-cost.md)
 - [The CPU time of TCP, TLS and packs](connection-cpu.md)
 - [The slow refill and the stall at a release](release-stalls.md)
+- [The slowest syncs around a release and a loss](sync-tail.md)
 - [Encoding item groups from the mapped segments](item-groups-from-segments.md)
 - [A sync in one exchange of datagrams](datagrams.md)
 - [A review of the datagram protocol](datagram-review.md)

@@ -21,7 +21,7 @@ run-queue wait every 100 ms, each main thread's stack every 11 ms of its CPU tim
 The [earlier warming](fixed-cost.md#the-change-of-the-feature-space) listed what a device would need, and mostly guessed wrong. The re-encoding is itself a revision, which changes priors.
 So it had discarded the variants that the list came from, and no device had the revision for which the promoted items were encoded.
 
-A worker now copies each region when it loads a space, and repeats one sync of each batch in the copy, for at most a quarter of its time. A copy shares the immutable fragments, and takes about 1 ms.
+A worker now copies each region when it loads a space, and repeats one sync of each batch in the copy, for at most a quarter of its time. A copy shares the immutable fragments.
 In the 2.5 s before the release, that builds about 500 fragments in 230 ms. The misses of the busiest half second at the release fell from 97 to 124 ms to about 40 (three nodes, 80,000 devices a core, one run each).
 
 ## A removal behind a starved thread
@@ -37,7 +37,7 @@ and the refill took 19 to 29 minutes. With a limit of 97% it took 17.1 to 17.5 m
 
 ## Runs
 
-None of these alternated, and all but the last three rows were traced. The changes were not timed apart: the table of causes has the length of each stall, and the traces after the changes lack those stalls.
+None of these alternated, and all but the last three rows were traced. The changes were not timed apart: the table of causes has the length of each stall, and no gap exceeded 120 ms in seven traces after the changes, against one to five in each of six before.
 Each cell has the p99 of the run and of its worst 10 s, in ms. Bold passed.
 
 | Server | Loads at once | Devices a core | Runs |
@@ -66,7 +66,7 @@ So a part of the gain between the rows with three loads and with two is the meas
 | A fixed rate for received files | Rejected on paper. It would slow an import and a repair on idle nodes, whereas a low priority does not |
 | Workers change their space at different times | Not built. It would let a hedged sync find a free worker, but the shadow traffic removed the stall |
 
-**Wrong guesses.** That garbage collections, loading a blob into memory or the handshakes of packs caused stalls: no collection took over 20 ms, a load already ran in a thread, and handshakes rose by at most 40% for one second.
+**Wrong guesses.** That garbage collections, loading a blob into memory or the handshakes of packs caused stalls: no long gap had a collection of over 7 ms, a load already ran in a thread, and handshakes rose by less than half for one second.
 
 ## What limits it now
 
