@@ -52,7 +52,6 @@ from splitrank.store.follower import DECODING_ERRORS
 from splitrank.store.interface import Store
 from splitrank.store.shared_reads import ReadFeed
 
-SNAPSHOT_START_MESSAGE = "starting without the store, from the snapshot of %s"
 _SNAPSHOT_PATH = GATEWAY_PATH_PREFIX + "snapshot"
 _BLOB_PATH = f"{_SNAPSHOT_PATH}/blob"
 _DISK_PATH = f"{_SNAPSHOT_PATH}/stored-revisions"
@@ -230,7 +229,7 @@ class SnapshotFetcher:
                 [await self._fetch_blob(session, offer.node, each) for each in offer.snapshot.large_blobs]
             ):
                 return None
-        logger.warning(SNAPSHOT_START_MESSAGE, offer.node.name)
+        logger.warning("starting without the store, from the snapshot of %s", offer.node.name)
         return encode_snapshot(offer.snapshot)
 
     async def _select_offer(self, send_request: _SendRequest) -> _Offer | None:

@@ -14,7 +14,6 @@ from typing import TextIO
 import msgspec
 
 from splitrank.admin.operator import open_operator
-from splitrank.cluster.snapshot_sharing import SNAPSHOT_START_MESSAGE
 from splitrank.config.node import NodeConfig
 from splitrank.environment.virtual.process import VirtualProcess
 from splitrank.environment.virtual.runner import get_current_process, run_in_virtual_time
@@ -70,16 +69,14 @@ class SeedResult(msgspec.Struct, kw_only=True):
 class _LogChecker(logging.Handler):
     """The nodes log a traceback only for an error that they did not expect."""
 
-    def __init__(self, ledger: Ledger, counts: Counter[str], log_file: TextIO | None) -> None:
+    def __init__(self, ledger: Ledger, log_file: TextIO | None) -> None:
         super().__init__()
-        self._ledger, self._counts, self._log_file = ledger, counts, log_file
+        self._ledger, self._log_file = ledger, log_file
 
     def emit(self, record: logging.LogRecord) -> None:
         process = get_current_process()
         if self._log_file:
             print(f"{process.scheduler.now:9.4f} {process.name}: {self.format(record)}", file=self._log_file)
-        if record.msg == SNAPSHOT_START_MESSAGE:
-            self._counts["start from a snapshot"] += 1
         if record.exc_info:
             self._ledger.expect("no unexpected exception", False, f"{process.name}: {self.format(record)}")
 
@@ -229,7 +226,7 @@ class _Scenario:
         options = LocalOptions(
             process_count=1, holdout_session_count=0, calibration_session_count=1, server_settings=settings
         )
-        root_logger, handler = logging.getLogger(), _LogChecker(self.ledger, self.counts, log_file)
+        root_logger, handler = logging.getLogger(), _LogChecker(self.ledger, log_file)
         root_logger.addHandler(handler)
         try:
             async with (
