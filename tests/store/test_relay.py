@@ -37,7 +37,9 @@ async def relay(tmp_path):
     with tempfile.TemporaryDirectory() as directory:  # `tmp_path` may be too long for a socket.
         async with SlowStore(tmp_path / "store", 1 << 30) as store:
             store.call_counts, store.socket_path = Counter(), Path(directory) / "socket"
-            task = asyncio.create_task(StoreRelay(store).serve(store.socket_path))
+            task = asyncio.create_task(
+                StoreRelay(store, immutable_prefixes=("chunks/",)).serve(store.socket_path)
+            )
             await wait_until(store.socket_path.exists)
             yield store, RelayedStore(store.socket_path), task
             task.cancel()
@@ -55,6 +57,16 @@ async def test_store_calls_do_not_grow_with_the_number_of_workers(relay):
     await store.commit(expected={}, puts={"key": value})
     assert await followers == [(value, [("key", value)])] * 40
     assert store.call_counts["wait_for_change"] == 1 and store.call_counts["get_range"] <= 5
+
+
+async def test_immutable_range_does_not_wait_for_the_interval_after_an_equal_read(relay, monkeypatch):
+    """Each worker of a node reads the chunk of a removal, and its syncs wait until it has."""
+    store, client, _ = relay
+    monkeypatch.setattr("splitrank.store.relay._READ_INTERVAL_SECONDS", {"get_range": 3600})
+    await store.commit(expected={}, puts={"chunks/1": b"content"})
+    async with asyncio.timeout(60):
+        for _ in range(2):
+            assert await client.get_range("chunks/", "chunks0", 1) == [("chunks/1", b"content")]
 
 
 async def test_merged_read_sees_every_commit_that_preceded_it(relay):

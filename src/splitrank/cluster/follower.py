@@ -7,7 +7,7 @@ from splitrank.access.gateway_nodes import GatewayAuthenticator
 from splitrank.access.records import REVISIONS_KEY
 from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.catalog.announcements import ANNOUNCEMENT_KEY, PROGRESS_PREFIX
-from splitrank.catalog.blob_contents import ChunkReader
+from splitrank.catalog.blob_contents import CHUNK_PREFIX, ChunkReader
 from splitrank.catalog.head import HEAD_KEY
 from splitrank.catalog.maintenance import MAINTENANCE_LEASE_KEY
 from splitrank.cluster.chunk_sharing import ChunkSharer
@@ -70,5 +70,6 @@ async def run_follower(
         if has_stream_port(config):
             services.append(_serve_other_nodes(config, FollowedStore(store, feed), feed))
     fetcher = SnapshotFetcher(config, store, feed)
-    relay = StoreRelay(store, get_range, (TOKEN_ARMS_PREFIX, PROGRESS_PREFIX), feed, fetcher.fetch_snapshot)
+    writable_prefixes = TOKEN_ARMS_PREFIX, PROGRESS_PREFIX
+    relay = StoreRelay(store, get_range, writable_prefixes, feed, fetcher.fetch_snapshot, (CHUNK_PREFIX,))
     await asyncio.gather(relay.serve(relay_path), *services)

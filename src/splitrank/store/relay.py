@@ -38,9 +38,13 @@ class StoreRelay:
         writable_prefixes: tuple[str, ...] = (),
         feed: ReadFeed | None = None,
         fetch_snapshot: Callable[[], Awaitable[bytes | None]] | None = None,
+        immutable_prefixes: tuple[str, ...] = (),
     ) -> None:
-        """`get_range` replaces that of `store`."""
-        self._writable_prefixes = writable_prefixes
+        """`get_range` replaces that of `store`.
+
+        A range under `immutable_prefixes` is read at once, because a removal may be waiting for it.
+        """
+        self._writable_prefixes, self._immutable_prefixes = writable_prefixes, immutable_prefixes
         self._store = store
         self._feed = feed or ReadFeed()
         self._methods: dict[str, Callable[..., Awaitable[object]]] = {
@@ -82,7 +86,8 @@ class StoreRelay:
     async def _run_call(self, request: bytes) -> bytes:
         method_name, *arguments = msgspec.msgpack.decode(request)
         call = functools.partial(self._methods[method_name], *arguments)
-        if interval_seconds := _READ_INTERVAL_SECONDS.get(method_name):
+        is_immutable = method_name == "get_range" and arguments[0].startswith(self._immutable_prefixes)
+        if not is_immutable and (interval_seconds := _READ_INTERVAL_SECONDS.get(method_name)):
             result = self._merger.join_next_call(request, call, interval_seconds)
         else:
             result = self._merger.join_current_call(request, call)
