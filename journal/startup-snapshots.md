@@ -35,6 +35,15 @@ So a started node is never behind what a running node could have answered. For t
 | Store nodes confirm by their own saved snapshots | One that was cut off, or whose worker hung, has an old snapshot on an intact disk. With one old disk beside it, that would confirm a disk from before a recall |
 | Confirm a disk that lacks only prices | Nothing bounds their age. The cost: under a stream of changes a disk is mostly a few revisions behind, and is not confirmed |
 
+## Results
+
+In the two runs of [many gateways](shared-reads.md#many-gateways), three gateway nodes and then the last store node were killed and started in turn while the store was down. Each answered after 5.2 to 6.4 s, with 10,000 items.
+A start from a confirmed disk ran only in virtual time, where it takes under 10 s.
+
+**The target of 15 s after a power loss of all nodes is missed, and nothing here addresses it**: the store has a leader before a disk would be confirmed. With 1M items, three idle 1-core nodes were ready 7.3 and 9.5 s after their start,
+of which 4 s are the imports of five interpreters. One run of `benchmarks.fleet local power-loss` with 120,000 devices was normal after 44 s, but its three nodes shared two cores and its generator lagged, so it is no verdict.
+The next steps are a valid run, and starting etcd and the worker before the other processes.
+
 **Found late.** The first version let a node that was stopped during a rotation of the token keys start with the retired key. Until then, such a node was safe because it could not start. That became the last part of invariant 4.
 
 **Limits.** A node that is cut off together with a stale one, and has no later disk, takes the stale one's snapshot. A revoked gateway node that still has the token keys can fetch a snapshot from gateway nodes
