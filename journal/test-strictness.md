@@ -110,3 +110,30 @@ with 200,000 items and 88 blocks, and had up to six orders. The estimate is the 
 
 So the later syncs are the right basis, and [the pooled rate](connection-cpu.md) of 46 minutes is not. The estimate omits that a session's first sync has less room, and none after a day.
 The two daily devices with the most orders missed the bound of 20. Like the earlier rule, it cannot see what happens after its interval. `test_refill_estimate.py` checks that it fails a slow or stopped refill.
+
+## Third review: surges, shared reads, counters and personal slates
+
+A third independent model-run review read each commit after 31e690df that changed an existing test, fixture, checker, load generator or promise. It did not read the new test files.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| f750b411 | The surge at 90% of the capacity lost its expected failure and its known issue | **Restored.** It passed only because it enabled the retry port, which is off by default. Without the port, the backlog still grows from 12,650 to 13,096 syncs in 90 s. Both cases now run |
+| 593d2a8f | The test of a warm feature space compared a device only with a new one | **Restored.** Both get the same cached fragments, so a stale one would pass. It again checks the changed titles, and now prices and removals too |
+| f8d5e372 | The test of scopes exempted the product's own list of lookup routes | **Restored.** It names the two read-only POST routes, so a third needs a change of the test |
+| f750b411, a231f840 | The generator's retries | As strict. They equal the SDKs' line by line, and pass the same vectors. No pair of capacity runs isolates their effect |
+| f750b411 | The overload model drops a delayed sync when it is sent, and one test first records refused probes. An upload has 12 attempts instead of 8 | As strict. A socket filter drops on arrival, only probes now allow refusals, and the bounds are unchanged |
+| 64a88070 | The freshness tests' fixture moved, and the node of 0.4.0 also lacks the stream | As strict. No assertion, lease or seed changed |
+| 6b56a38b, 773463f5 | Two more expected failures are gone | The price filter passes unchanged. The lost blob needs `--accept-data-loss`, and its tests assert more |
+| 8113aa94, 7f2ec739 | A pause follows a successful commit, a catalog is larger, and a growth waits for a removal | As strict. Each makes the test's precondition certain, and no bound changed |
+| 08c78605, da6af778 | They revert a publication before an erasure, and a wait for a file | Stricter |
+| f8da6db8, f177e95f | The gRPC channel's tests use a scripted peer for the limit of streams, and accept any error from a stopping server | As strict. They still require that the request never arrives |
+| f7b75329, c5db5bd9, 165f1025, 74c6ddfb, 727035b2 | The independent check has more faults, counters and slates | Stricter, except that it excuses the answers and erasures that a declared loss of data has lost |
+| ddae91a0, 82d08d10, a984a2be, 4edafa36, 50034da5 | The simulation tallies counters, and draws zones, distances and outages | Stricter |
+| d3322015, edcca70e | The second reverts the first and its assertion | Unchanged |
+
+| Weaker, on purpose | Effect |
+|---|---|
+| The fleet benchmark on one host enables the retry port, and every device knows its URL (f750b411, a231f840) | Its figures are those of a shop that has opened that port and named it in the app. `--no-retry-port` gives the default |
+| Three lookup routes accept any credential (f8d5e372) | A credential for metrics can read items and prices, as any device can. The routes store nothing, and the manual and the changelog say so |
+| An upgrade test may take 1,200 s instead of 600, and CI runs seven stages at once instead of eleven (4ea0b055) | Each step keeps its own timeout. Tests meet less contention |
+| The bundle's limit rose from 82,000 to 84,500 bytes (f8d5e372, afbdea2f) | It has 83,885 |

@@ -17,13 +17,13 @@ from fixtures.admin import create_headers, serve_api
 from fixtures.cluster import create_items
 from fixtures.seeds import get_seed_count
 from splitrank.access.credentials import Scope
-from splitrank.admin.lookup_api import LOOKUP_ROUTES
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
 
 pytestmark = pytest.mark.slow
 
 # Requests that succeed, for the operations whose random requests rarely do.
+READ_ONLY_POSTS = {("POST", "/v1/catalog/candidates"), ("POST", "/v1/catalog/personal-slate")}
 EXAMPLES = {
     "apply_changes": {"body": {"upserts": [{"item_id": "item-1", "price": "2.00"}]}},
     "get_items": {"item_id": ["item-1"]},
@@ -144,7 +144,7 @@ async def test_each_operation_requires_exactly_its_described_scope(operator):
         for method, path, operation in (await fetch_operations(client))[1]:
             path = re.sub("{.*?}", "1", path)
             required_scopes = operation["security"][0]["credential"]
-            is_read_only = method == "GET" or (method, path) in LOOKUP_ROUTES
+            is_read_only = method == "GET" or (method, path) in READ_ONLY_POSTS
             assert is_read_only or required_scopes not in ([], ["metrics"])
             assert (await client.request(method, path, headers=create_headers("wrong"))).status == 401
             for absent_scope, secret in secrets.items():

@@ -22,9 +22,13 @@ def list_items(phone):
     }
 
 
-def assert_items_match_new_device(shop, phone):
+def assert_items_are_current(shop, phone, changed_items, removed_ids=frozenset()):
+    """A new device gets the same cached fragments, so `phone` is also compared with the catalog's changes."""
     phone.sync_again()
     items, expected = list_items(phone), list_items(shop.open_phone())
+    assert items.keys().isdisjoint(removed_ids)
+    held_items = [item for item in changed_items if item.item_id in items]
+    assert held_items and all(items[item.item_id][:2] == (item.title, item.price) for item in held_items)
     assert len(common_ids := items.keys() & expected.keys()) > 100
     assert all(items[item_id] == expected[item_id] for item_id in common_ids)
 
@@ -64,7 +68,9 @@ def shop(caplog):
 async def test_first_sync_in_a_warm_space_encodes_no_vectors(shop, monkeypatch):
     monkeypatch.setattr(space_warming, "_SLICE_SECONDS", math.inf)
     sampled_phone, other_phone = shop.open_phone(), shop.open_phone()
-    shop.catalog.apply_changes([create_item(index, brand="Other", title="Lamp") for index in range(10)])
+    shop.catalog.apply_changes(
+        lamps := [create_item(index, brand="Other", title="Lamp") for index in range(10)]
+    )
     release_space = start_warming(shop, monkeypatch)
     sampled_phone.sync_again()
     release_space()
@@ -75,30 +81,30 @@ async def test_first_sync_in_a_warm_space_encodes_no_vectors(shop, monkeypatch):
     other_phone.sync_again()
     assert shop.responses[-1].model.feature_space == shop.model.feature_space
     assert {Fragment.REGION} <= missed_kinds <= {Fragment.REGION, Fragment.PACK_LIST, Fragment.PAGE}
-    assert_items_match_new_device(shop, other_phone)
+    assert_items_are_current(shop, other_phone, lamps)
 
 
 @pytest.mark.parametrize("seed", range(4))
 async def test_both_spaces_follow_changes_during_warming(shop, monkeypatch, seed):
     monkeypatch.setattr(space_warming, "_SLICE_SECONDS", math.inf if seed % 2 else -1)
     rng, phones, changed_indexes = Random(seed), [shop.open_phone() for _ in range(4)], set()
+    changed_items, removed_ids = [], []
 
     def change_items_and_sync():
         indexes = rng.sample(sorted({*range(200), *range(1400, 1420)} - changed_indexes), 12)
         changed_indexes.update(indexes)
-        shop.catalog.apply_changes(
-            [create_item(index, title=f"Desk {index}") for index in indexes[:4]]
-            + [create_item(index, price=f"{index + 1}.00") for index in indexes[4:8]],
-            [f"item-{index}" for index in indexes[8:]],
-        )
+        changed_items.extend(create_item(index, title=f"Desk {index}") for index in indexes[:4])
+        changed_items.extend(create_item(index, price=f"{index + 1}.00") for index in indexes[4:8])
+        removed_ids.extend(f"item-{index}" for index in indexes[8:])
+        shop.catalog.apply_changes(changed_items[-8:], removed_ids[-4:])
         rng.choice(phones[1:]).sync_again()
 
     release_space = start_warming(shop, monkeypatch)
     for _ in range(4):
         change_items_and_sync()
-    assert_items_match_new_device(shop, phones.pop())
+    assert_items_are_current(shop, phones.pop(), changed_items, removed_ids)
     change_items_and_sync()
     release_space()
     for phone in phones:
         phone.sync_again()
-        assert_items_match_new_device(shop, phone)
+        assert_items_are_current(shop, phone, changed_items, removed_ids)

@@ -27,7 +27,7 @@ def test_python_sdk_matches_the_conformance_vectors(section):
         )
 
 
-def test_bundle_is_current_and_under_83_kb_gzipped():
+def test_bundle_is_current_and_within_its_gzipped_size_limit():
     inputs = [SDK_DIRECTORY / "package-lock.json", *sorted((SDK_DIRECTORY / "src").rglob("*.ts"), key=str)]
     digest = hashlib.sha256(b"".join(path.read_bytes() for path in inputs)).hexdigest()
     assert digest in BUNDLE_PATH.read_text().partition("\n")[0], "run `npm run build` in sdk/typescript"
