@@ -31,7 +31,7 @@ A browser controls only the host and the port of a connection.
 
 **It is off by default.** `fetch` cannot tell an overloaded port from a blocked one. Returning to the main port now and then would protect against a firewall, but only at intervals of over
 four minutes does that stay below the spare capacity. Not built: each device verifies the port once, with an upload, and uses it only afterwards. That would make it a safe default.
-A device without a slate never uses the port, and a scrolling one leaves it after five rounds.
+A scrolling device, or one without a slate, leaves the port after five rounds. A new installation knows it only if the app names it, which the Kotlin and Swift SDKs cannot yet.
 
 ## Changes
 
@@ -56,7 +56,47 @@ The price is four more attempts for each upload in a long outage. A constant 3 s
 | | Backlog gone after | Probes |
 |---|--:|--:|
 | With the retry port | About 310 s | 10,480, of which almost none got a handshake |
-| Without | About 510 s | 2,971 |
+| Without, as for released apps | About 515 s | 2,971 |
+| The earlier server and model | About 495 s | 2,842 |
 
-The model at 90% of the capacity, which had been an expected failure, passes with the retry port. **Wrong guess:** one handshake in 50 ms on the retry port is negligible. It took a fifth of the model's slow
+The model at 90% of the capacity, which had been an expected failure, passes with the retry port, and still fails without it. After ten times the capacity for 60 s, none of the next 1,794 new syncs
+took over a second. The model has one seed, and no device without UDP. **Wrong guess:** one handshake in 50 ms on the retry port is negligible. It took a fifth of the model's slow
 worker, so the pause now follows the worker's speed.
+
+## Real processes
+
+```sh
+python -m benchmarks.fleet local --nodes 1 --items 100000 --slowdown 5 overload --devices 16000 --rate 1300 --seconds 330
+```
+
+The normal load is a quarter of `--rate`. At 60%, a slowed worker has no spare time, because each round's fixed cost is multiplied too. Each row is one run on four cores of a busy machine, and
+adds to the row above. The generator's devices all know the retry URL. No run broke a promise.
+
+| Code | Normal after | Sync p99 by 10 s, from 10 s on | Goodput | Removals, p99 | Uploads |
+|---|--:|---|--:|--:|---|
+| Before, with the earlier generator, which lagged by 3 s at the surge's end | Not within 100 s | 3.4 s to unanswered | 93% | 120 s | Almost none for 90 s |
+| The changes above, and a round's size is kept during a backlog. The generator lagged by 13 s | 55 s | | 82% | 89 s | |
+| New installations use the retry port too | 77 s | 130 to 330 ms for 70 s | 89% | 75 s | At the normal rate at once |
+| **No packs are listed during a backlog, and a slow worker has fewer handshakes a round.** Beside the first row | **12 s** | 34 to 170 ms | 94% | 75 s | p99 0.6 to 1.1 s from 10 s on |
+| The same, later, beside the next row | 13 s | 45 to 270 ms, once 1.2 s | 78% | 75 s | p99 0.7 to 2.9 s |
+| The same with `--no-retry-port`. The generator lagged by 1.4 s in the surge | 235 s; UDP alone 12 s | 1 to 190 s | 78% | 88 s | At the normal rate; slow over HTTPS |
+
+- **The target of 5 s is missed**, and so is that of the backlog. In the fifth row, the syncs over UDP were answered after about 255 s, and most over HTTPS still waited at the run's end, 5 s later.
+  The spare capacity needed 173 s at `--rate`, or 240 s at the 1,020 syncs a second that the worker then reached. Both goodputs of 78% are relative to a rate that was measured earlier.
+- **New installations were the largest surprise.** They are 1% of the sessions, but each downloads five packs. The capacity from `saturation` omits that work, because an overload sheds it.
+- **Rounds shrank by themselves.** A short round raises the measured cost of a request, which shortened the next ones. That fix was not measured alone.
+- In the surge's second 10 s, the earlier generator sent 295 probes a second, and the new one 11. The silence after an address validation is the only change that explains it.
+- The first runs were invalid: each session that waits for the retry port holds a socket, and the generator ran out of them. It now starts more processes.
+- At full speed, one worker served 8,700 syncs a second. With 270,000 devices and 1.4 times that, three cores lagged by 8 s, so that run gives no latencies.
+
+**Not run validly:** a normal load of 60%, a tenfold surge, released apps against the new gateway, `udp-blocked`, and a surge during a release and a loss. Two tries of the last had a generator lag of 1.8 and 13 s.
+On 32 idle cores, with `RATE` from the first command and `DEVICES` at 32 times that:
+
+```sh
+fleet="python -m benchmarks.fleet local --directory /tmp/fleet-benchmark"
+$fleet saturation --nodes 1 --devices 150000 --rate 10000
+$fleet overload --nodes 1 --devices DEVICES --rate RATE --seconds 480
+$fleet overload --nodes 1 --devices DEVICES --rate RATE --surge-factor 10  # It may need several generator machines.
+$fleet capacity --devices 200000 --surge-factor 3
+$fleet zone-loss --nodes 6 --devices 600000
+```

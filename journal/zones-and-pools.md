@@ -30,3 +30,9 @@ It adopts a device of any other. Weights are balanced within a pool.
 
 **Limits.** A shopper who moves to another continent keeps the old pool. The other pool is chosen by hash, not by distance. Behind a load balancer, the list has only that address, so DNS selects the pool.
 A device that reaches no node of its pool, although they are live, pays the failover at each session's start, or at each sync if the pool has one node.
+
+## The loss of a zone
+
+`python -m benchmarks.fleet local --nodes 5 --items 100000 --slowdown 1.01 zone-loss --devices 100000` paused the zone of the store's leader. In that one run, the longest sync took 1.1 s and the
+longest upload 6.4 s, against targets of 2 and 12 s. The sync p99 was 74 to 79 ms. The retry port was on, the generator's lag was under 8 ms at p99, and no promise was broken.
+The five nodes shared four cores with the generator, so they were far below their peak, and no delay separated the zones. The earlier code was not run in this scenario. Pools ran only in the directory's test and in the seeds.
