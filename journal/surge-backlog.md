@@ -84,8 +84,8 @@ adds to the row above. The generator's devices all know the retry URL. No run br
 - **The target of 5 s is missed**, and so is that of the backlog. In the fifth row, the syncs over UDP were answered after about 255 s, and most over HTTPS still waited at the run's end, 5 s later.
   The spare capacity needed 173 s at `--rate`, or 240 s at the 1,020 syncs a second that the worker then reached. Both goodputs of 78% are relative to a rate that was measured earlier.
 - **New installations were the largest surprise.** They are 1% of the sessions, but each downloads five packs. The capacity from `saturation` omits that work, because an overload sheds it.
-- **Rounds shrank by themselves.** A short round raises the measured cost of a request, which shortened the next ones. That fix was not measured alone.
-- In the surge's second 10 s, the earlier generator sent 295 probes a second, and the new one 11. The silence after an address validation is the only change that explains it.
+- **Rounds probably shrank by themselves.** A short round raises the measured cost of a request, which shortened the next ones. That fix was not measured alone.
+- In the surge's second 10 s, the earlier generator sent 295 probes a second, and the new one none. The silence after an address validation is the only change that explains it.
 - The first runs were invalid: each session that waits for the retry port holds a socket, and the generator ran out of them. It now starts more processes.
 - At full speed, one worker served 8,700 syncs a second. With 270,000 devices and 1.4 times that, three cores lagged by 8 s, so that run gives no latencies.
 
