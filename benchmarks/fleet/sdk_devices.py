@@ -96,7 +96,8 @@ class SdkFleet:
             # This replaces `wait_for_slate`, which would block the event loop.
             client.call_after_sync((is_current := asyncio.Event()).set)
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(is_current.wait(), MAX_SYNC_WAIT_SECONDS)
+                async with asyncio.timeout(MAX_SYNC_WAIT_SECONDS):  # `wait_for` can lose a cancellation.
+                    await is_current.wait()
             shown_item_ids, due_time = set[str](), time.time()
             while due_time < end_time:
                 tiles = device.get_next_tiles(VIEWPORT_TILE_COUNT)
