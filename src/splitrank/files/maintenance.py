@@ -36,6 +36,7 @@ REFRESH_INTERVAL_SECONDS = 60.0  # Without a new file. Deletions of entries are 
 PENDING_TIMEOUT_SECONDS = 600.0  # Plus the timeout of the file's transfer.
 _HELD_REFRESH_INTERVAL_SECONDS = 5.0
 _MIN_REFRESH_INTERVAL_SECONDS = 0.25
+_BULK_REFRESH_INTERVAL_SECONDS = 2.0  # While files arrive in quick succession, as in a restore.
 _MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.25, 5.0
 _RETRY_SECONDS_PER_ENTRY = 0.001  # Each attempt may read the whole list.
 _CONCURRENT_FETCH_COUNT = 3
@@ -78,6 +79,7 @@ class FileHolder(CopyKeeper):
         self._absent_names: set[str] = set()
         self._damaged_names: set[str] = set()
         self._receiving_counts: Counter[str] = Counter()
+        self._arrival_count = 0  # Since the start of the last refresh.
         self._fenced_state: Hashable = None  # For which earlier answers have been invalidated.
         self._refreshed_state: Hashable = None  # For which a refresh has then finished.
         self._refresh_error = self._fetch_error = ""
@@ -126,6 +128,7 @@ class FileHolder(CopyKeeper):
             await super().receive_copy(entry, parts, priority)
         finally:
             self._receiving_counts -= Counter([entry.name])
+        self._arrival_count += 1
         self._absent_names.discard(entry.name)
         self._damaged_names.discard(entry.name)
 
@@ -217,9 +220,12 @@ class FileHolder(CopyKeeper):
         while True:
             try:
                 self._is_refresh_due.clear()
+                is_bulk, self._arrival_count = self._arrival_count > 1, 0
                 change = await self.store.get_value(CHANGE_KEY)
                 is_purged, self._refresh_error = await self._refresh_copies(), ""
                 await asyncio.sleep(_MIN_REFRESH_INTERVAL_SECONDS)
+                if is_bulk:  # Otherwise each file would cost a read of the whole list.
+                    await wait_for_event(self._is_refresh_due, _BULK_REFRESH_INTERVAL_SECONDS)
                 timeout = REFRESH_INTERVAL_SECONDS if is_purged else _HELD_REFRESH_INTERVAL_SECONDS
                 await self._wait_for_change(change, timeout)
             except _ERRORS as error:
