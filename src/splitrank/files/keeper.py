@@ -1,10 +1,12 @@
 """A holder's rules for one directory: which copies it accepts, and which it may delete."""
 
 import asyncio
+import math
 from collections.abc import AsyncIterable, AsyncIterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from splitrank.environment import get_monotonic_time
 from splitrank.files.directory import FileDirectory
 from splitrank.files.entries import (
     ENTRY_PREFIX,
@@ -25,6 +27,7 @@ from splitrank.store.interface import Store, StoreUnavailableError, get_prefix_r
 # a defragmentation or a reseed needs.
 RESERVED_BYTES = {SpacePriority.LOW: 3 << 30, SpacePriority.NORMAL: 1 << 30, SpacePriority.URGENT: 256 << 20}
 _DELETIONS_PER_COMMIT = 16
+_MAX_USAGE_AGE_SECONDS = 2.0
 
 
 class FileList(NamedTuple):
@@ -60,18 +63,25 @@ async def _split_content(content: Content) -> AsyncIterator[Content]:
 
 
 class CopyKeeper(Holder):
-    """It has no state, so several processes may run one on the same directory."""
+    """Its rules need no state, so several processes may run one on the same directory."""
 
     def __init__(self, name: str, store: Store, directory: FileDirectory) -> None:
         self.name = name
         self.store = store
         self.directory = directory
+        self._record_bytes, self._usage_time = 0, -math.inf
 
     async def read_range(self, entry: FileEntry, offset: int, length: int) -> bytes:
         return await self.directory.read_range(entry, offset, length)
 
     async def store_copy(self, entry: FileEntry, content: Content, priority: SpacePriority) -> None:
         await self.receive_copy(entry, _split_content(content), priority)
+
+    async def _estimate_record_bytes(self) -> int:
+        if (now := get_monotonic_time()) > self._usage_time + _MAX_USAGE_AGE_SECONDS:
+            self._record_bytes = int(await self.store.get_usage_fraction() * self.store.quota_bytes)
+            self._usage_time = now
+        return self._record_bytes
 
     async def receive_copy(
         self, entry: FileEntry, parts: AsyncIterable[Content], priority: SpacePriority
@@ -85,7 +95,7 @@ class CopyKeeper(Holder):
 
         reserved_bytes = RESERVED_BYTES[priority]
         if priority is not SpacePriority.URGENT:
-            reserved_bytes += int(await self.store.get_usage_fraction() * self.store.quota_bytes)
+            reserved_bytes += await self._estimate_record_bytes()
         await self.directory.write_copy(entry, parts, reserved_bytes, check_entry)
 
     async def purge_copies(self) -> bool:
