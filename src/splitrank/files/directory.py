@@ -81,8 +81,11 @@ class FileDirectory(CopySource):
     def _create_file(self, writer: FileWriter, min_free_bytes: int) -> None:
         disk = get_environment().disk
         disk.create_directory(self.path)
-        for parent in self.path.parents[:3]:  # Up to the data directory. Any of them may be new.
-            disk.sync_path(parent)
+        with os.scandir(self.path) as directory_entries:  # The writer of any copy has done the next step.
+            has_copy = any(parse_name(each.name) for each in directory_entries)
+        if not has_copy:
+            for parent in self.path.parents[:3]:  # Up to the data directory. Any of them may be new.
+                disk.sync_path(parent)
         if (free_bytes := disk.get_free_bytes(self.path)) < min_free_bytes:
             raise StoreFullError(f"{self.path} has {free_bytes:,} free bytes, and needs {min_free_bytes:,}")
         writer.create_file()
@@ -105,7 +108,8 @@ class FileDirectory(CopySource):
             content_hash.add_part(part)
             writer.append_part(part)
             start_time = get_monotonic_time()
-            if writer.length % _SYNC_INTERVAL_BYTES == 0:
+            # `finish` synchronizes the last part.
+            if writer.length % _SYNC_INTERVAL_BYTES == 0 and entry.size - writer.length > PART_BYTES:
                 writer.sync_content()
             return get_monotonic_time() - start_time
 
