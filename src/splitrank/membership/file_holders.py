@@ -58,11 +58,17 @@ class _RemoteHolder(Holder):
         parameters: dict[str, int],
         create_body: Callable[[], Any] = lambda: None,
         timeout_seconds: float | None = None,
+        headers: dict[str, str] | None = None,
     ) -> bytes:
         async def send_once() -> bytes:
             timeout = aiohttp.ClientTimeout(timeout_seconds, sock_connect=_CONNECTION_TIMEOUT_SECONDS)
             async with self._get_session().request(
-                method, self._url + name, params=parameters, data=create_body(), timeout=timeout
+                method,
+                self._url + name,
+                params=parameters,
+                data=create_body(),
+                headers=headers,
+                timeout=timeout,
             ) as response:
                 body = await response.read()
             if response.status != HTTPStatus.OK:
@@ -84,13 +90,16 @@ class _RemoteHolder(Holder):
         return await self._send_request("GET", entry.name, {"offset": offset, "length": length})
 
     async def store_copy(self, entry: FileEntry, content: Content, priority: SpacePriority) -> None:
-        async def generate_body() -> AsyncIterator[bytes]:
+        async def generate_body() -> AsyncIterator[Content]:
             for offset in range(0, len(content), _WRITE_BYTES):
                 if offset and self._pause_seconds:
                     await asyncio.sleep(self._pause_seconds)
-                yield bytes(content[offset : offset + _WRITE_BYTES])
+                yield memoryview(content)[offset : offset + _WRITE_BYTES]
 
-        await self._send_request("POST", entry.name, {"priority": priority.value}, generate_body)
+        headers = {"Content-Length": str(len(content))}  # The chunked encoding would copy the content.
+        await self._send_request(
+            "POST", entry.name, {"priority": priority.value}, generate_body, headers=headers
+        )
 
     async def purge_copies(self) -> bool:
         body = await self._send_request("POST", PURGE_NAME, {}, timeout_seconds=_PURGE_TIMEOUT_SECONDS)
