@@ -31,7 +31,14 @@ from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.records import SETTINGS_KEY, merge_settings
 from splitrank.files.client import FileStore
-from splitrank.files.entries import CATALOG_KEY_PREFIX, ENTRY_PREFIX, FILES_PREFIX, PENDING_PREFIX, FileEntry
+from splitrank.files.entries import (
+    CATALOG_KEY_PREFIX,
+    ENTRY_PREFIX,
+    FILES_PREFIX,
+    PENDING_PREFIX,
+    FileEntry,
+    compute_content_digest,
+)
 from splitrank.files.local import LocalHolderSet
 from splitrank.membership.heartbeats import CONTROLS_KEY, is_node_record
 from splitrank.protocol.versions import Manifest
@@ -296,9 +303,13 @@ async def _restore_file(stores: Stores, files: BackupFiles, entry: FileEntry) ->
     restored = None
     while restored is None:
         try:
-            restored = await file_store.put_file(entry.key, content, metadata=entry.metadata)
+            restored = await file_store.put_file(
+                entry.key, content, metadata=entry.metadata, digest=entry.digest
+            )
             restored = restored or await file_store.get_entry(entry.key)  # An earlier attempt listed it.
         except StoreUnavailableError:
+            if await asyncio.to_thread(compute_content_digest, content) != entry.digest:
+                raise files.create_damage_error(entry) from None
             if get_monotonic_time() > deadline:
                 raise
             await asyncio.sleep(_RETRY_DELAY_SECONDS)

@@ -136,19 +136,21 @@ class FileStore:
         deleted_ranges: Sequence[tuple[str, str]] = (),
         priority: SpacePriority = SpacePriority.NORMAL,
         requires_all_holders: bool = False,
+        digest: str = "",
     ) -> FileEntry | None:
         """List `content` under `key` once a majority of the holders has it, together with the other writes.
 
         Return None if `key` does not have the file `replaces`, a comparison of `expected` fails or the
         pending record is deleted. `expected` is also compared before any holder gets the content.
         After a StoreUnavailableError, the file may or may not be listed. Call `is_writable` first.
+        A known `digest` is not computed again. Each holder refuses a content that does not match it.
         """
         if not KEY_PATTERN.fullmatch(key):
             raise ValueError(f"key must match {KEY_PATTERN.pattern}, got {key!r}")
         if len(metadata) > MAX_METADATA_BYTES:
             raise ValueError(f"metadata must have at most {MAX_METADATA_BYTES} bytes, got {len(metadata)}")
         content, store, rng = memoryview(content).cast("B"), self._store, get_random()
-        digest = await asyncio.to_thread(compute_content_digest, content)
+        digest = digest or await asyncio.to_thread(compute_content_digest, content)
         while (store_id := await store.get_value(STORE_ID_KEY)) is None:
             await store.commit(expected={STORE_ID_KEY: None}, puts={STORE_ID_KEY: rng.randbytes(8)})
         entry = FileEntry(key, digest, len(content), store_id.hex(), rng.randbytes(8).hex(), metadata)
