@@ -214,7 +214,8 @@ async def test_recovery_from_one_node_copies_its_files_and_names_those_that_it_l
         )
 
     await wait_until(is_loss_reported)
-    assert list(map(list_copies, faults.machines[3:])) == [[entry.name]] * 2
+    # Each repeated fetch of the lost file briefly has a temporary file.
+    await wait_until(lambda: list(map(list_copies, faults.machines[3:])) == [[entry.name]] * 2)
 
 
 async def test_single_node_deletes_garbage_and_reports_a_damaged_copy(tmp_path, monkeypatch):
