@@ -6,6 +6,7 @@ from fixtures.aggregation import DAY_SECONDS, create_upload, erase_stores, open_
 from fixtures.cluster import create_items
 from splitrank.admin.epochs import finish_recovery, repeat_due_erasures
 from splitrank.admin.operator import Operator
+from splitrank.admin.status import summarize_recent_versions
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.head import read_head
 from splitrank.protocol.digests import compute_digest
@@ -90,6 +91,10 @@ async def test_skipped_numbers_do_not_count_as_lag(harness):
         await count_versions_after(harness.stores.control, 1, folded) == 2 and folded.parent_version == epoch
     )
     assert abs(decode_training_weights(folded) - decode_training_weights(first)).max() > 1e-5
+    await harness.submit_all([create_upload(1), create_upload(folded.model.version)])
+    await harness.publish()
+    summaries = await summarize_recent_versions(harness.stores.control, 2)
+    assert [summary.counted_by_lag for summary in summaries] == [{1: 1}, {0: 1, 2: 1}]
 
 
 async def test_uploads_from_before_a_resume_expire_at_the_usual_age(harness):

@@ -8,7 +8,7 @@ from msgspec import UNSET, Meta, UnsetType
 from splitrank.access.change_log import MAX_ENTRY_COUNT, LogEntry, Stream, read_entries
 from splitrank.admin.operator import Operator
 from splitrank.admin.routes import RouteTable, Scope
-from splitrank.admin.status import VersionSummary, read_recent_manifests, summarize_version
+from splitrank.admin.status import VersionSummary, summarize_recent_versions, summarize_version
 from splitrank.aggregation.version_records import MAX_VERSION
 from splitrank.membership.heartbeats import Controls
 from splitrank.versions import audit
@@ -31,7 +31,7 @@ def create_operation_routes(operator: Operator) -> RouteTable:
     @routes.add("GET", "/v1/versions")
     async def list_versions(limit: Annotated[int, Meta(ge=1, le=1000)] = 20) -> list[VersionSummary]:
         """List the latest versions, oldest first."""
-        return list(map(summarize_version, await read_recent_manifests(operator.stores.control, limit)))
+        return await summarize_recent_versions(operator.stores.control, limit)
 
     @routes.add("GET", "/v1/versions/{version}/audit")
     async def audit_version(version: _Version) -> audit.AuditReport:
@@ -41,17 +41,17 @@ def create_operation_routes(operator: Operator) -> RouteTable:
     @routes.add("POST", "/v1/publish")
     async def publish_version() -> VersionSummary:
         """Fold the buffered uploads into a new version now."""
-        return summarize_version(await operator.publish())
+        return await summarize_version(operator.stores.control, await operator.publish())
 
     @routes.add("POST", "/v1/rollback")
     async def roll_back(body: RollbackBody) -> VersionSummary:
         """Publish an earlier version's weights under a new number."""
-        return summarize_version(await operator.roll_back(body.version))
+        return await summarize_version(operator.stores.control, await operator.roll_back(body.version))
 
     @routes.add("POST", "/v1/reencode")
     async def reencode_catalog() -> VersionSummary:
         """Build a new feature space, and publish a version in it."""
-        return summarize_version(await operator.reencode_catalog())
+        return await summarize_version(operator.stores.control, await operator.reencode_catalog())
 
     @routes.add("PATCH", "/v1/switches")
     async def set_switches(body: SwitchesBody) -> Controls:

@@ -26,7 +26,7 @@ from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.interface import Store, StoreUnavailableError
 from splitrank.store.quota import UPLOAD_QUOTA_SHARE
 from splitrank.store.stores import Stores
-from splitrank.versions.manifests import read_last_manifests
+from splitrank.versions.manifests import count_versions_after, read_last_manifests
 from splitrank.versions.quality import read_packed_reports, read_stored_alert
 from splitrank.versions.quality_trend import QualityTrend, compute_quality_trend
 
@@ -90,14 +90,15 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     warnings: tuple[str, ...] = ()
 
 
-def summarize_version(manifest: Manifest) -> VersionSummary:
+async def summarize_version(store: Store, manifest: Manifest) -> VersionSummary:
     counted_by_lag: Counter[int] = Counter()
     stale_upload_count = 0
     for tally in manifest.tallies:
         if tally.base_version < manifest.min_base_version:
             stale_upload_count += tally.upload_count
         else:
-            counted_by_lag[manifest.parent_version - tally.base_version] += tally.upload_count
+            lag = await count_versions_after(store, tally.base_version, manifest) - 1
+            counted_by_lag[lag] += tally.upload_count
     return VersionSummary(
         version=manifest.model.version,
         kind=manifest.kind,
@@ -118,6 +119,10 @@ async def read_recent_manifests(store: Store, limit: int) -> list[Manifest]:
     """Return the manifests of the last `limit` versions, oldest first."""
     record = await read_latest_record(store)
     return [] if record is None else await read_last_manifests(store, record.version, limit)
+
+
+async def summarize_recent_versions(store: Store, limit: int) -> list[VersionSummary]:
+    return [await summarize_version(store, each) for each in await read_recent_manifests(store, limit)]
 
 
 def describe_silent_node(config: NodeConfig, node: NodeAddress, state: NodeState) -> NodeStatus:
@@ -242,7 +247,10 @@ class StatusReader:
             pending_upload_count=sum(shard.pending_upload_count for shard in shards),
             shards=shards,
             store_usage_fractions=usage_fractions,
-            recent_versions=[summarize_version(manifest) for manifest in manifests[-_RECENT_VERSION_COUNT:]],
+            recent_versions=[
+                await summarize_version(self._stores.control, manifest)
+                for manifest in manifests[-_RECENT_VERSION_COUNT:]
+            ],
             experiments=[experiment.get_summary() for experiment in experiments],
             quality=assess_quality(manifests, packed_reports, stored_alert) if manifests else None,
             quality_trend=compute_quality_trend(manifests, packed_reports, stored_alert)

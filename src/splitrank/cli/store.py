@@ -21,6 +21,7 @@ from splitrank.cli.common import (
     run_operator,
     show_progress,
 )
+from splitrank.cli.versions import run_publication
 from splitrank.errors import SplitRankError
 
 _RECOVERY_TIMEOUT_SECONDS = 120.0
@@ -198,14 +199,13 @@ def restore_store(
     Example: splitrank store restore monday.backup
     """
     from splitrank.admin.backup import restore_backup
-    from splitrank.admin.status import summarize_version
 
     with show_progress() as report_progress:
-        manifest = run_operator(config, lambda operator: restore_backup(operator, file, report_progress))
+        summary = run_publication(config, lambda operator: restore_backup(operator, file, report_progress))
     print_restore_advice(_list_suspended_credentials(config))
     if as_json:
-        return print_json(summarize_version(manifest))
-    return console.print(f"Restored version {manifest.parent_version} as version {manifest.model.version}.")
+        return print_json(summary)
+    return console.print(f"Restored version {summary.parent_version} as version {summary.version}.")
 
 
 @store_app.command("resume")

@@ -1,5 +1,7 @@
 """Commands that list, publish, roll back and audit model versions."""
 
+from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -18,16 +20,23 @@ from splitrank.cli.common import (
 
 if TYPE_CHECKING:
     from splitrank.admin.operator import Operator
+    from splitrank.admin.status import VersionSummary
     from splitrank.protocol.versions import Manifest
     from splitrank.versions.audit import AuditReport
 
 app = typer.Typer()
 
 
-def _print_publication(manifest: "Manifest", as_json: bool) -> None:
+def run_publication(config: Path, publish: Callable[["Operator"], Awaitable["Manifest"]]) -> "VersionSummary":
     from splitrank.admin.status import summarize_version
 
-    summary = summarize_version(manifest)
+    async def publish_and_summarize(operator: "Operator") -> "VersionSummary":
+        return await summarize_version(operator.stores.control, await publish(operator))
+
+    return run_operator(config, publish_and_summarize)
+
+
+def _print_publication(summary: "VersionSummary", as_json: bool) -> None:
     if as_json:
         print_json(summary)
     elif summary.source_version:
@@ -49,10 +58,11 @@ def list_versions(
 
     Example: splitrank versions --limit 5
     """
-    from splitrank.admin.status import read_recent_manifests, summarize_version
+    from splitrank.admin.status import summarize_recent_versions
 
-    manifests = run_operator(config, lambda operator: read_recent_manifests(operator.stores.control, limit))
-    summaries = [summarize_version(manifest) for manifest in manifests]
+    summaries = run_operator(
+        config, lambda operator: summarize_recent_versions(operator.stores.control, limit)
+    )
     if as_json:
         return print_json(summaries)
     return print_table(
@@ -79,7 +89,7 @@ def publish_version(as_json: JsonOption = False, config: ConfigOption = DEFAULT_
 
     Example: splitrank publish
     """
-    _print_publication(run_operator(config, lambda operator: operator.publish()), as_json)
+    _print_publication(run_publication(config, lambda operator: operator.publish()), as_json)
 
 
 @app.command("rollback")
@@ -92,7 +102,7 @@ def roll_back(
 
     Example: splitrank rollback 41
     """
-    _print_publication(run_operator(config, lambda operator: operator.roll_back(version)), as_json)
+    _print_publication(run_publication(config, lambda operator: operator.roll_back(version)), as_json)
 
 
 @app.command("audit")
