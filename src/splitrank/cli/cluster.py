@@ -155,11 +155,13 @@ def start_node(config_path: Annotated[Path, typer.Argument(help="The node's TOML
 
     Example: splitrank node /etc/splitrank/node.toml
     """
+    import uvloop
+
     from splitrank.cluster.supervisor import run_node
 
     config = load_node_config(config_path)
     configure_logging(node_name=config.name, role="supervisor")
-    asyncio.run(run_until_terminated(run_node(config, config_path.resolve())))
+    uvloop.run(run_until_terminated(run_node(config, config_path.resolve())))
 
 
 def _find_local_host(peer: NodeAddress) -> str:
