@@ -14,6 +14,7 @@ from splitrank.cli.common import (
     ExecutableOption,
     JsonOption,
     console,
+    lower_priority,
     print_json,
     print_table,
     record_change,
@@ -200,6 +201,7 @@ def restore_store(
     """
     from splitrank.admin.backup import restore_backup
 
+    lower_priority(config)  # Its transfers then need no pacing.
     with show_progress() as report_progress:
         summary = run_publication(config, lambda operator: restore_backup(operator, file, report_progress))
     print_restore_advice(_list_suspended_credentials(config))
