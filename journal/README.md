@@ -88,6 +88,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [JSON Lines, Parquet and standard input](record-files.md)
 - [Segment files, and the index in runs](segment-files.md)
 - [Backups with the store's files](backup-with-files.md)
+- [The speed of a restore and of a refill](file-transfer-speed.md)
 - [Resuming after a declared loss](resuming.md)
 - [Procedures that follow or interrupt one another](recovery.md)
 - [Fencing commands and jobs](fencing.md)

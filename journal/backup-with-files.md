@@ -22,4 +22,4 @@ A backup without files has the earlier format. One with files has its summary un
 
 With three etcd nodes and the command on the same three cores, 1 GiB took 1.4 s to copy, 1.6 and 2.2 s to back up, and 15.2 and 17.6 s to restore. That is 3.6 and 4.2 copies for each node, **which misses the target of 3**.
 The cores were the limit: the command used 6.9 s of CPU time, each receiving supervisor 5.8 s, etcd 8.9 s and the other processes 10 s. Nodes with their own cores were not measured.
-Untried: writing this node's copy without TLS, running the command on uvloop, and having holders read only the changed part of their list.
+[A later entry](file-transfer-speed.md) has those, a profile and the changes since.

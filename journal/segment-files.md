@@ -56,7 +56,7 @@ With glibc's default, which raises the threshold for `mmap` to 32 MiB, the aggre
 The first run also showed that a load which met a large erasure began again with the runs that it had just built. A load now only extends its runs, and the stale ones are rebuilt afterwards.
 
 A second run with 20M uploads measured a backup at 3.1 s and its restore at 8.9 s, against 0.6 s for a copy. Uploads were acknowledged 7.0 s after the start of `store resume`, and every retry kept its batch.
-No device was listed as erased there. With one, that epoch scans every file first, as an erasure does.
+No device was listed as erased there. With one, every file is scanned, but [only after the epoch has started](resuming.md#the-epoch).
 
 ## Migration
 

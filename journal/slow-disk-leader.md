@@ -32,6 +32,9 @@ One run of three nodes on etcd 3.5.30, with real ext4 images, on four cores of a
 
 The leader handed over under 5 s after the fault began. The history checker found no violation.
 
+A later run, after the store's files and the shared reads, stalled the leader's disk three times, on two cores. Latencies were normal after about 2, 4.8 and 4.6 s, apart from one upload of 1.0 s.
+In the first 10 s, the probe got `unavailable` for 0 of 235, 15 of 223 and 13 of 234 uploads, and in the next 10 s for none. That run's history was not checked.
+
 **Limit.** A node of release 0.4.0 does not measure its disk, so it is never chosen.
 
 **Test.** `tests/cluster/etcd/test_slow_disks.py`.

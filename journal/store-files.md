@@ -29,7 +29,7 @@ To keep a nearly full disk from prolonging them, a holder fetches blobs into its
 So on this disk, chunks did not reliably delay other commits either. The gains are the time, the quota, and that no store node downloads the blob.
 
 An empty disk fetched 1.25 GiB in 6.2 to 6.8 s, which is about 200 MB/s. A local `cp` and `sync` took 1.0 to 1.2 s, so the target of three copies is missed against that, and met only where a plain copy between machines is below 600 MB/s.
-The receiver's profile is flat: 29% kernel, 26% Python and 24% TLS and SHA-256. Three files are fetched at once, and each alternates between a read and a write, so reading ahead is the next thing to try.
+The receiver's profile is flat: 29% kernel, 26% Python and 24% TLS and SHA-256. Three files are fetched at once, and each alternates between a read and a write. [Reading further ahead](file-transfer-speed.md) gained nothing measurable.
 
 ## What the seeds find
 
