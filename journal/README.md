@@ -6,6 +6,7 @@ Each page records one design decision or one bug: the problem, the options that 
 
 - [Where the time goes with three million devices](where-the-time-goes.md)
 - [Capacity with the compiled transport](capacity-with-compiled-transport.md)
+- [A worker's mean cost after a release](worker-cost.md)
 - [The reference fleet's shop, and a stricter verdict](reference-shop.md)
 - [Answering syncs in kernels](compiled-answers.md)
 - [Serving datagrams in kernels](compiled-transport.md)

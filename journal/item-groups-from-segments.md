@@ -29,4 +29,4 @@ row would save much more. The records of a region take 0.25 ms to build for know
 `tests/candidates/test_item_groups.py` compares the bytes with those of the SDK's encoders.
 
 **Prefetching, tried later.** At 150,000 devices a core, these groups were 10% of a worker's samples. `llvm.prefetch` for each order's related row and each inline item's columns gave
-16 to 37 µs a whole answer, against 18 to 38 without it, in three alternating runs on a busy machine. That is no measurable gain, so it was not kept.
+16 to 37 µs a whole answer, against 18 to 38 without it, in three alternating runs on a busy machine. That is no measurable gain, so it was not kept. [A pipeline over the batch](worker-cost.md) later gained a little.

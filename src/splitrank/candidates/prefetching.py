@@ -1,7 +1,7 @@
 """Kernels that load the rows of a sync's orders and related items into the processor's caches.
 
 An answer reads them in a chain of eight dependent cache misses. So each stage prefetches what the next
-one reads, and other syncs are answered in between. No response depends on it.
+one reads, and other syncs are answered in between. No response depends on it. See journal/worker-cost.md.
 """
 
 from splitrank.candidates.assembly import get_step, read_region_key
