@@ -55,6 +55,8 @@ HOLD_TRANSACTION = """() => {
   window.isHeld = true;
   readAgain();
 }"""
+PAUSE_COMMITS = """new Promise((markPaused) =>
+  device.client.runner.enqueue(() => new Promise((resume) => markPaused(void (resumeCommits = resume)))))"""
 # Intervals run only when the test calls `advanceSeconds`, so the machine's load causes no timeout.
 MOCK_INTERVALS = """const callbacks = new Set();
   setInterval = (callback) => (callbacks.add(callback), callback);
@@ -665,8 +667,11 @@ async def test_item_that_another_page_viewed_is_left_out_until_a_session_ends(op
 async def test_tabs_that_switch_to_one_identity_at_once_both_sync(open_tab, site):
     tabs, token = [await open_tab(isNotified=False) for _ in range(2)], site[3].issue_token("next shopper")
     await tabs[0].evaluate("device.hideItem('lamp'), device.setConsent(true)")
+    await tabs[1].evaluate(PAUSE_COMMITS)  # The commit of a sync would read the first tab's switch.
     for tab, item_id in zip(tabs, ["sofa", "desk"], strict=True):
-        await tab.evaluate("(token) => device.setToken(token)", token)
+        await tab.evaluate(
+            "(token) => Promise.all([device.setToken(token), window.resumeCommits?.()])", token
+        )
         await tab.evaluate("(id) => (device.hideItem(id), device.setConsent(true))", item_id)
     await tabs[0].evaluate("(token) => device.setToken(token)", token)
     for tab in tabs:
