@@ -108,3 +108,31 @@ after 480 s, against 12,504 and 14,101 without it. So the length of the wait is 
 **Tests.** `tests/gateway/test_overload_recovery.py` runs the datagram server against the SDK's scheduler in virtual time, and has the open case as an expected
 failure. `test_connections_do_not_expire_in_the_accept_queue_while_datagrams_overload` in `tests/gateway/test_server.py` uses real sockets.
 [results.md](../docs/results.md) has the runs on real processes.
+
+## The figures of release 0.4.0
+
+One node of 0.4.0 with one worker, slowed five times, ran on a busy AMD EPYC virtual machine, where three runs at a time shared six cores. The generator uses the SDKs' retry policy,
+and its lag stayed within 6 ms at p99.
+
+```sh
+fleet="python -m benchmarks.fleet local --directory /tmp/fleet-overload --nodes 1 --items 100000 --slowdown 5"
+$fleet saturation --devices 7000 --rate 1100              # The capacity: 604 syncs a second.
+$fleet overload --devices 7000 --rate 604 --seconds 240   # Three times that for 60 s.
+$fleet overload --devices 7000 --rate 805 --seconds 240   # Four times.
+```
+
+The 7,000 devices use almost a quarter of the capacity, like 41,100 on a core. The surge's sessions wait until they are answered. Service is **normal**
+once new syncs, over UDP and HTTPS together, have a p99 within 100 ms in each of ten consecutive seconds.
+
+| Figure, three runs each | Three times the capacity | Four times | Target at three times |
+|---|---|---|---|
+| Goodput during the surge, of 604 a second | 95%, 95%, 94% | 91%, 89%, 91% | 85% |
+| Normal after the surge's end | **69, 75, 72 s** | 113, 123, 116 s | 5 s |
+| Acknowledged uploads that were lost | 0 of 15,096 | 0 of 7,150 | 0 |
+
+The surge's own sessions take minutes longer, because they are two or three minutes of work. Until then, most uploads are refused, and the p99 of new syncs
+reached 120 ms in some later 10 s.
+
+On an idle 32-core machine, with a capacity of 623 syncs a second, three runs at three times that were normal after 80, 85 and 82 s, with a goodput of 86% to 88%.
+When that machine's capacity was only 440 (`--devices 5100 --rate 440`), one of three runs was normal after 86 s, and **two never were**: their p99 fell to 75 to 230 ms after 80 s, and stayed there.
+Their syncs over UDP were normal after 81 and 86 s, and no upload was lost.
