@@ -125,7 +125,9 @@ A third independent model-run review read each commit after 31e690df that change
 | 64a88070 | The freshness tests' fixture moved, and the node of 0.4.0 also lacks the stream | As strict. No assertion, lease or seed changed |
 | 6b56a38b, 773463f5 | Two more expected failures are gone | The price filter passes unchanged. The lost blob needs `--accept-data-loss`, and its tests assert more |
 | 8113aa94, 7f2ec739 | A pause follows a successful commit, a catalog is larger, and a growth waits for a removal | As strict. Each makes the test's precondition certain, and no bound changed |
-| 08c78605, da6af778 | They revert a publication before an erasure, and a wait for a file | Stricter |
+| 08c78605 | The upgrade test no longer publishes before its erasure | Stricter |
+| a984a2be, da6af778, c5e18344 | A test waits until a fetch's temporary file is gone | As strict. It requires the same listing, and a leaked file still fails |
+| c1533fd4 | A tab commits nothing between two tabs' switches | As strict. The assertions are unchanged, and a tab that reads the other's switch first must report a logout |
 | f8da6db8, f177e95f | The gRPC channel's tests use a scripted peer for the limit of streams, and accept any error from a stopping server | As strict. They still require that the request never arrives |
 | f7b75329, c5db5bd9, 165f1025, 74c6ddfb, 727035b2 | The independent check has more faults, counters and slates | Stricter, except that it excuses the answers and erasures that a declared loss of data has lost |
 | ddae91a0, 82d08d10, a984a2be, 4edafa36, 50034da5 | The simulation tallies counters, and draws zones, distances and outages | Stricter |
