@@ -4,8 +4,9 @@
 One 32-core host cannot answer it. At [100,000 devices a core](capacity-with-compiled-transport.md) the servers need 30 cores, and the generator needs 20 more.
 Loopback also hides the cost of packets, which [was a third of the total](fleet-capacity.md#roofline) on separate machines.
 
-**Answer for commit 31e690df: no.** On 48 cores the gateways collapsed for a minute at the switch of the feature space, before any loss, and the run exposed [a wrong answer](bug-upload-row-discarded.md).
-66 cores did not collapse, but missed the p99 too, and the generator lagged in both runs. So no size is known at which this shop is well served on these machines.
+**Answer: no.** With commit 31e690df, the gateways on 48 cores collapsed for a minute at the switch of the feature space, and the run exposed [a wrong answer](bug-upload-row-discarded.md).
+With [the later changes](#after-the-changes), 48 cores no longer collapse, and miss with a p99 of 120 and 160 ms. 66 cores met the p99 in three runs of three, at 83 to 91 ms, and each time missed only the worst window, during which a generator lagged.
+So no size has passed with this shop on these machines.
 
 ## Method
 
@@ -31,7 +32,7 @@ After the first run, the four generators with the most steal were replaced; othe
 
 The counts are measured, and the bounds are calculated from hot loops. So the cluster takes about twice the limit of these machines, and the workers five to seven times their bound.
 
-## The table
+## The first table: 31e690df
 
 Times of nodes are in seconds from the phase's start, with a resolution of 1 to 2 s; [the phases' definitions](../benchmarks/fleet/README.md) say when a node has finished. Percentages are of the gateway nodes' cores, until 90% had finished.
 *Kernel* is system and softirq time, which is nearly all sending and receiving. No phase had more than 1% of disk waits, on store nodes either. *Runnable* is the workers' wait for a core, which overlaps the other columns.
@@ -100,21 +101,70 @@ These are from the spread. In a profile of one saturated gateway, the workers ha
 
 A third attempt was stopped because its generators started late.
 
+## After the changes
+
+**Question.** Do the changes to the switch, to admission and to the store's reads prevent the collapse on 48 cores, and do two workers on three cores cost less than three?
+One host cannot answer either, because both depend on the network's threads that share the gateways' cores.
+
+The method was the same, but these VMs were Zen 5, took 0.39 to 1.12 s for the fixed loop, and had less steal. The generator had followed the SDKs' new retries. **So the difference from the first table is not the code's alone.**
+All five runs used the same machines, and every run is listed. None had a violation or a wrong answer in its 3.3 million uploads, valid tiles were 100%, and refills took under 16 minutes.
+
+| Commit | Cores | Workers on a gateway | Sync p50, p99, worst 10 s (ms) | Lag p99 (ms) | Misses |
+|---|--:|--:|--:|--:|---|
+| cd689d2e | 48 | 3 | 13, 160, 1,400 | 12 | p99, window |
+| ece399bf | 48 | 3 and 2, on half each | 13, 120, 360 | 6.9 | p99, window |
+| 50034da5, with temporary logging | 66 | 2 | 11, 91, 500 | 9.2 | Window |
+| f90e9bb5 with the fix below | 66 | 2 | 11, 85, 630 | 8.5 | Window |
+| The same, with 23 generators | 66 | 2 | 11, 83, 280 | 13 | Window |
+
+In the first, catalog changes began 42 s into the warm-up. In each worst window on 66 cores, the generators' lag reached 440 to 810 ms, so those misses do not show a fault of the servers.
+One machine had by far the highest lag in the third and fourth runs. The last run left it out, and another then lagged.
+
+| Run | Phase | Half, 90%, last | Sync p50, p99 (ms) | Upload p50, p99 (ms) | User | Kernel | Steal | Idle | Runnable | Worker µs a sync | Packets a sync | The last node |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Second, 48 | Start, with compilation | 39, 47, 60 | | | 29 | 7 | 1 | 63 | 2 | | | A store node, with two cores |
+| | Steady | | 12, 87 | 450, 940 | 25 | 27 | 13 | 35 | 16 | 197 | 5.2 | |
+| | Spread | 32, 32, 33 | 11, 120 | 440, 2,400 | 24 | 27 | 12 | 37 | 15 | 199 | 5.3 | 63% steal |
+| | Switch | 1, 2, 2 | 22, 210 | 510, 4,400 | 40 | 33 | 10 | 16 | 30 | 286 | 10.4 | More work: 5% idle |
+| | Loss of a gateway | 9, 32, 32 | 13, 170 | 480, 4,400 | 30 | 32 | 8 | 29 | 21 | 217 | 11.2 | 45% steal |
+| | Loss of the leader | 4, 8, 8 | 14, 120 | 620, 4,400 | 29 | 32 | 7 | 32 | 20 | 210 | 11.3 | More work: 1.5 times the mean |
+| | Refill | 31, 57, 78 | 14, 93 | 490, 2,800 | 29 | 31 | 10 | 30 | 20 | 211 | 10.8 | |
+| Fourth, 66 | Start, with compilation | 41, 47, 55 | | | 29 | 7 | 3 | 61 | 1 | | | A store node |
+| | Steady | | 9.6, 36 | 400, 780 | 18 | 22 | 6 | 53 | 5 | 221 | 5.3 | |
+| | Spread | 30, 30, 30 | 9.3, 55 | 390, 800 | 18 | 22 | 7 | 52 | 5 | 227 | 5.4 | No tail |
+| | Switch | 2, 2, 3 | 14, 150 | 460, 2,500 | 32 | 26 | 10 | 32 | 13 | 358 | 9.9 | No tail |
+| | Loss of a gateway | 0, 6, 6 | 13, 97 | 440, 2,700 | 28 | 27 | 10 | 35 | 12 | 298 | 11.4 | 34% steal |
+| | Loss of the leader | 3, 4, 28 | 12, 91 | 620, 3,500 | 23 | 25 | 10 | 42 | 9 | 244 | 11.4 | 28% steal |
+| | Refill | 32, 58, 78 | 11, 72 | 520, 2,700 | 20 | 24 | 11 | 45 | 7 | 226 | 10.9 | |
+
+During the refill on 48 cores, the workers took 13.1 cores and the network 11.3. All servers were busy for 25 cores, which is 1.7 times the limit of 15; the workers took 3.7 times their bound.
+
+**A removal stalled every node that had several workers.** Three times in the first run, most gateways refused hundreds of syncs at once while a third idle. The third run logged each step of a worker's adoption of the catalog.
+Reading a blob of a few KB took either 20 to 90 ms or 400 to 550 ms, each about half of the time, and independently on each node. The relay started equal ranges 0.5 s apart, so a worker that asked just after its sibling waited for that.
+With a removal in the blob, the [lease](freshness-lease.md) then expired, 512 syncs waited, and the others were told to retry in a second. The benchmark on one host has one worker a node, and cannot show this.
+Chunks are immutable, so the relay now reads them at once (875f0815). Seconds in which several nodes refused syncs like this and the p99 exceeded 250 ms fell from three in one run to none in two. A single node still did so once.
+
+**Two workers on three cores** waited for a core 12% of the time, against 26% for three in the same run, and took 200 µs a sync against 214. The latter is within the machines' differences.
+The default stays one a core, because a real network interface takes no such share.
+
+**What stands in the way of 48 cores.**
+- For 70 s after a loss, the p99 stays at 110 to 130 ms with a third of the time idle. The busiest of 14 gateways had a tenth of the devices, and each first waits for it. With one of 20, it is 85 to 110 ms. More and smaller nodes, or an earlier hedge, are untried.
+- Loading the new space and the switch take the gateways from 62% to 84% busy for 15 s, with a p99 of about 220 ms.
+- 48 cores were not run with the relay's fix, nor with two workers on every node.
+
+Fewer cores and more devices were not run, since 48 cores already miss. Neither were 16 cores on one host, nor the load without UDP.
+
 ## A sale day with 10,000,000 devices
 
-This multiplies the measurements above by 3.3. Nothing was run at that size.
+This multiplies the later measurements by 3.3. Nothing was run at that size.
 
 | Resource | Needed | What limits it |
 |---|---|---|
-| Syncs, handshakes | 200,000 and 17,000 a second | Gateway cores: 100 at one host's 100,000 devices a core, and over 200 on these VMs. Nothing is shared between gateways |
-| Bytes sent | 10 Gbit/s, and 22 during a refill | Nearly half of the 10 are packs, which a CDN can serve. **Do not change the feature space on that day** |
-| Uploads | 40,000 a second, and 55,000 in bursts | Aggregators took 34 µs for each, fixed costs included. With one of three store nodes lost, a burst takes 0.9 cores of each remaining aggregator, which is one process |
+| Syncs, handshakes | 200,000 and 17,000 a second | **Gateway cores:** about 200 on these VMs, of which 90 are busy. Gateways share nothing but the store |
+| Bytes sent | 9 Gbit/s, and 22 during a refill | Nearly half of the 9 are packs, which a CDN can serve. Do not change the feature space on that day |
+| Uploads | 40,000 a second, and 55,000 in bursts | **The first limit that more gateways do not raise.** Aggregators took 20 to 30 µs for each, fixed costs included. After the leader's loss, one held most shards, with 0.17 cores. So it would need 0.55, and 0.75 in a burst, and it is one process |
 | Stored uploads | 160 million | The quota of 4 a device bounds them, and [the default store holds them](store-at-scale.md) |
-| The store's proxy | 67 gateway nodes of 3 cores | **This is the first limit.** It took 1.0 cores for 14 nodes and 1.3 for 20 during the spread, and is one process on each store node. By that slope, three saturate at about 50 nodes, and two at 33 |
+| Reads of 67 gateway nodes | About 0.4 cores | Followers and supervisors of two store nodes took 0.12 cores for 13 gateway nodes and 0.15 for 19. With 31e690df it was 0.44 and 0.56 |
 
-So it needs gateway nodes of 8 or more cores, store nodes of 4 that no device can reach, and five of those if bursts must survive a loss.
-
-## The next question
-
-Do the changes to the switch, to admission and to the store's reads prevent the collapse on 48 cores, and do two workers on three cores cost less than three?
-One host cannot answer either, because both depend on the network's threads that share the gateways' cores.
+So it needs store nodes of at least 4 cores that no device can reach. **Unexplained:** during the spread, the store nodes' supervisors took 0.7 cores with both 14 and 20 gateways, and under 0.1 during the refill.
+I first took that for the proxy's cost, and so for the first limit.
