@@ -39,6 +39,8 @@ class FileChecker:
         self._rebuilt_loss_counts: dict[tuple[int, int], int] = {}
         self._valid_stamps: dict[Path, object] = {}
         self.damaged_paths: set[Path] = set()  # By a fault, and not yet seen to be repaired.
+        # An old disk can undo a repair. By repaired path: the `disk_loss_count` when it was last seen valid.
+        self._valid_loss_counts: dict[Path, int] = {}
 
     def has_valid_copy(self, machine: Machine, group_index: int, entry: FileEntry) -> bool:
         path = get_copy_path(machine, group_index, entry)
@@ -51,7 +53,9 @@ class FileChecker:
             except DamagedFileError:
                 return False
             self._valid_stamps[path] = stamp
+        if path in self.damaged_paths or path in self._valid_loss_counts:
             self.damaged_paths.discard(path)
+            self._valid_loss_counts[path] = machine.disk_loss_count
         return True
 
     def list_machines(self, names: Iterable[str]) -> list[Machine]:
@@ -71,10 +75,12 @@ class FileChecker:
                     ]
 
     def _is_copy_excused(self, machine: Machine, group_index: int, entry: FileEntry) -> bool:
+        path = get_copy_path(machine, group_index, entry)
         return (
             machine.is_lost
             or self._rebuilt_loss_counts.get((machine.index, group_index)) != machine.disk_loss_count
-            or get_copy_path(machine, group_index, entry) in self.damaged_paths
+            or path in self.damaged_paths
+            or self._valid_loss_counts.get(path, machine.disk_loss_count) != machine.disk_loss_count
         )
 
     def list_lacking_names(self, topology: Topology, group_index: int, entry: FileEntry) -> list[str]:
