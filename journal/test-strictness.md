@@ -138,4 +138,5 @@ A third independent model-run review read each commit after 31e690df that change
 | The fleet benchmark on one host enables the retry port, and every device knows its URL (f750b411, a231f840) | Its figures are those of a shop that has opened that port and named it in the app. `--no-retry-port` gives the default |
 | Three lookup routes accept any credential (f8d5e372) | A credential for metrics can read items and prices, as any device can. The routes store nothing, and the manual and the changelog say so |
 | An upgrade test may take 1,200 s instead of 600, and CI runs seven stages at once instead of eleven (4ea0b055) | Each step keeps its own timeout. Tests meet less contention |
+| The seeds excuse a once damaged copy after its disk is replaced, until it is seen valid (5d6eb7d0) | The checker was wrong for an old disk. The excuse also covers an empty one, but only for that copy, and the final check has no excuses |
 | The bundle's limit rose from 82,000 to 84,500 bytes (f8d5e372, afbdea2f) | It has 83,885 |
