@@ -133,6 +133,8 @@ class _Server(Listener):
             is_accepted = counters[1] > counters[0]
             feed = await self.call_app("browse_feed", is_active)
             await asyncio.sleep(request.time + _BROWSING_SECONDS - time.monotonic())
+            if barrier:  # On a busy machine, the active devices would end their sessions later.
+                await asyncio.wait_for(barrier.wait(), TIMEOUT_SECONDS)
             reaction_seconds = await self.measure_reaction_time(request)
             delays = {
                 name: next((each.time - start for each in requests if each.time > start), 0)
