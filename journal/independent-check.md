@@ -44,6 +44,9 @@ The seed fixes the order of the faults, not their timing. `arithmetic.py` reads 
 | Only the cohort gets a candidate, and a device reports once in a round | model.md | `cohorts` |
 | Datagrams keep the limits of size and amplification, and repeat no nonce or ticket | datagrams.md | `datagrams` |
 | A pack matches its digest on every gateway, also when resumed, and stays within the device's limit | packs.md | `packs` |
+| A counted counter is in the daily totals once, under its source and outcome | metrics.md | `counters` |
+| A node that starts in an outage lacks no earlier removal or revocation | freshness.md | `restarts` |
+| A personal item's tile has the offer of the later of the slate's and the device's revision | admin-api.md | `libraries` |
 | A new epoch revives no revoked credential | recovery.md | `credentials` |
 | Within the stated assumptions, the cluster recovers without the operator | guarantees.md | `recovery` |
 
@@ -68,12 +71,14 @@ Each fault begins right after an acknowledgment or the first sight of a version:
 - Lost, corrupt and old files on a minority, and runs on every node, under running processes and before a restart. Each copy must be repaired.
   Files have 25 uploads, blobs of 8 KiB are files, and filed uploads are repeated ten times a second.
 - With `--resume`, a crash of all nodes of which a minority never returns. With `--resume old`, one survivor is also rolled back while the others lag. With `--partitions`, nodes and single links are cut off.
+- A store node and a gateway node start in an outage, with disks from before a removal and a revocation: alone, beside a restarted node, and beside a running one.
+  An even seed also has zones, two pools and the retry port.
 - One process of each kind stays suspended until its supervisor replaces it.
 - SIGSTOP of a real `rollback`, `import`, `reencode` or `publish` at a random point, across two re-encodings and a publication.
 - Gateway nodes that join, drain and die. `store add-node`, `replace-node` and `remove-node`, each suspended and repeated,
   with every node killed during the change.
 
-Sensitivity is tested twice. Every passing run plants 60 violations in its own history, one at a time, and the named
+Sensitivity is tested twice. Every passing run plants 63 violations in its own history, one at a time, and the named
 check must fail. The recording [ensures the records that they need](bug-checker-uncertain-history.md). And three defects were planted once in the product:
 
 | Planted defect | Checks that failed |
