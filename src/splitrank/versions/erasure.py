@@ -55,6 +55,6 @@ async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collecti
     if not all(are_deleted):
         raise HeldHistoryError(
             "a backup keeps the old values readable; repeat the erasure once it has ended, "
-            "or two minutes after it was killed"
+            "or two minutes after both its interruption and the last election of a store leader"
         )
     return sum(eraser.upload_count for eraser in erasers.values())
