@@ -95,3 +95,47 @@ By hand, three nodes with 2M uploads and 3,000 more a second kept every receipt 
 and a resume with that node as a survivor. Afterwards, neither their files nor a backup named an erased device.
 
 The hostile server ran with one pair, so times were not compared. All 43 cases of the Python SDK and the first 13 of the TypeScript SDK passed before the run's limit of 16 minutes.
+
+## The whole schedule, the shared reads and starts in an outage
+
+A third model that wrote none of the code moved the erasure's search, the reinstatement and the import of orders into processes, and added checks of counters, personal slates, a resume from old disks
+and [starts in an outage](startup-snapshots.md). The runs had six cores, often beside another cluster or a test suite, with disks in memory. So no run tested `fsync`.
+
+| Nodes | Seed and schedule | Code | Faults | Acknowledged | Erasures | Result |
+|--:|---|---|--:|--:|--:|---|
+| 3 | 801: all | 31e690df | 3 | | | Stopped, to change the harness |
+| 3 | 801: **all**, with `store recover` | The same | 36 | 35,680 | 48 | **Failed** by false alarms 1 and 2 |
+| 3 | 804: a resume from old disks | f7b75329 | 3 | 5,884 | 7 | **Failed** by false alarm 3. Its history passes the corrected check |
+| 3 | 805: `--upgrade backup` from 0.4.0 | The same | 4 | 8,468 | 6 | Passed |
+| 5 | 803: all | c5db5bd9 | 8 | 14,797 | 18 | **Failed**: the steps of `suspend an import` timed out |
+| 3 | 806: a restore on new machines | With counters | 1 | 4,515 | 6 | **Failed**: the restore's steps timed out |
+| 5 | 803: **all**, with a restore on new machines | With the shared reads | 37 | 46,999 | 46 | Passed |
+| 1 | 807: three faults, a third of the clients | With personal slates | 3 | 774 | 5 | Passed |
+| 3 | 808: the starts in an outage, a third of the clients, zones | With startup snapshots | 3 | 4,149 | 11 | Passed |
+| 3 | 811: **all**, after a rolling upgrade from 0.4.0, with a resume from old disks | 4da99096 | 40 | 55,782 | 12 | **Failed** by false alarm 4. Its history passes the corrected check |
+| 3 | 810: nine faults with `store recover`, zones | 29fee4c3 | 9 | 15,028 | 18 | Passed |
+| 3 | 812: two resumes from intact disks and two other faults, zones | 25998b21 | 4 | 9,732 | 12 | Passed |
+
+The two timeouts came while both clusters shared the cores, and each harness got a quarter of one. Neither run had another violation, and both faults completed in the next run, alone. The commands were not logged yet, so starvation is only the likely cause.
+Each passing history detected all 60 to 63 planted violations. In seeds 808 and 811, nodes that had started in an outage answered 600 syncs, all with the removal, and never answered the revoked device.
+
+| # | False alarm | Correction |
+|--:|---|---|
+| 1 | The store held 21 identifiers after an erasure. Its search ran between a recovery and its epoch, so the erasure had probably been confirmed by the lost majority. Its own time was not recorded | An erasure that overlaps the lost period is exempt, because the manual says to repeat it |
+| 2 | Frozen weights had another tag. The device had lost a response with the same digest of the rules and a later tag | The check keeps rules by digest and tag |
+| 3 | An upload was `stale`, and then acknowledged. The resume had lost the version that made it stale | Refusals in the lost period are ignored |
+| 4 | Six devices had two comparisons in a round. All had been erased and reinstated earlier, and a resume repeats those erasures | The check counts that repetition as an erasure |
+
+| Finding | State |
+|---|---|
+| In seed 811, 78 erasures in 20 minutes failed with `a backup keeps the old values readable`. A crash had interrupted the harness's snapshot, and etcd restarts a lease at each election, so its hold ended only two minutes after the last fault | The message now names the election. The erasure reports its failure, and a filling store ignores holds |
+| A holder logs a copy as damaged if an erasure has just deleted it, until it reads the list again | Not fixed. It changes no answer |
+| Every copy of a file is lost | [Fixed](bug-lost-files.md) |
+
+**The hostile server** passed all 94 cases with one pair, on f7b75329. With five pairs, on 4da99096, **two failed**:
+
+- In Python's `privacy parameters`, the next sync of active devices was 0.15 s later in three steps, while a cluster started on the same cores. Two repetitions passed. Ending the active devices' sessions 0.3 s late
+  gave the same delay in other steps, and a barrier before the end of a session removed it. So the harness probably caused it, and it now has that barrier.
+- In `cursors and sizes` over a WebSocket, one device sent a sync by POST, at a load average of 220. The cause was not found.
+
+Both passed on 25998b21, with the barrier.
