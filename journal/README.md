@@ -6,6 +6,7 @@ Each page records one design decision or one bug: the problem, the options that 
 
 - [Where the time goes with three million devices](where-the-time-goes.md)
 - [Capacity with the compiled transport](capacity-with-compiled-transport.md)
+- [The slowest syncs around a release and a loss](sync-tail.md)
 - [A worker's mean cost after a release](worker-cost.md)
 - [The reference fleet's shop, and a stricter verdict](reference-shop.md)
 - [Answering syncs in kernels](compiled-answers.md)
@@ -14,7 +15,6 @@ Each page records one design decision or one bug: the problem, the options that 
 - [The reference shop's fixed cost](fixed-cost.md)
 - [The CPU time of TCP, TLS and packs](connection-cpu.md)
 - [The slow refill and the stall at a release](release-stalls.md)
-- [The slowest syncs around a release and a loss](sync-tail.md)
 - [Encoding item groups from the mapped segments](item-groups-from-segments.md)
 - [A sync in one exchange of datagrams](datagrams.md)
 - [A review of the datagram protocol](datagram-review.md)
@@ -52,6 +52,9 @@ Each page records one design decision or one bug: the problem, the options that 
 
 ## Overload and routing
 
+- [The backlog of a surge](surge-backlog.md)
+- [Zones and pools](zones-and-pools.md)
+- [Starting without the store](startup-snapshots.md)
 - [One admission controller](admission-controller.md)
 - [Overload: admission before TLS](overload.md)
 - [Overload and outages with datagrams](datagram-overload.md)
@@ -492,6 +495,7 @@ Each page records one design decision or one bug: the problem, the options that 
 
 - [The hostile server reported a retry that it had caused](bug-checker-blocked-websocket.md)
 - [The independent check read the final libraries before they were planned](bug-checker-final-read-before-planning.md)
+- [The checker forgot a damaged copy that an old disk brought back](bug-checker-old-disk-revives-damage.md)
 - [The independent check's client installed an older revision](bug-checker-older-revision.md)
 - [The independent check's operator queued behind its own clients](bug-checker-operator-in-busy-loop.md)
 - [The simulator's checker reported P2 for a pack that was listed under a new name](bug-checker-pack-names.md)
