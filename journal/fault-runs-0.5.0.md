@@ -115,6 +115,7 @@ and [starts in an outage](startup-snapshots.md). The runs had six cores, often b
 | 3 | 811: **all**, after a rolling upgrade from 0.4.0, with a resume from old disks | 4da99096 | 40 | 55,782 | 12 | **Failed** by false alarm 4. Its history passes the corrected check |
 | 3 | 810: nine faults with `store recover`, zones | 29fee4c3 | 9 | 15,028 | 18 | Passed |
 | 3 | 812: two resumes from intact disks and two other faults, zones | 25998b21 | 4 | 9,732 | 12 | Passed |
+| 3 | 814: a restore, lost files and an empty disk | The same | 3 | 7,708 | 13 | Passed |
 
 The two timeouts came while both clusters shared the cores, and each harness got a quarter of one. Neither run had another violation, and both faults completed in the next run, alone. The commands were not logged yet, so starvation is only the likely cause.
 Each passing history detected all 60 to 63 planted violations. In seeds 808 and 811, nodes that had started in an outage answered 600 syncs, all with the removal, and never answered the revoked device.
