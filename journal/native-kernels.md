@@ -36,6 +36,20 @@ The figures are the thread's CPU time on a host with a load average of 60 to 80,
 - Compiling the stored records' checksums took the core's time to the first tile from 122 and 126 ms to 66 and 76. Hashing the photos' URLs is now the largest part, and a kernel cannot read strings.
 - **Hermes is about 10% slower than before**, mostly in the row filter, which reads properties instead of a closure's variables. It cannot use the kernels.
 
+## In the hosts
+
+`python -m benchmarks.device_native`, now with four campaigns, ran alternately with and without kernels on an idle VM. Each event follows a pause of 16 ms. **The target of 1.5 ms is still missed.**
+
+| Host | Median (ms) | p99 (ms) | First tile (ms) |
+|---|--:|--:|--:|
+| Kotlin, before | 3.8, 3.4, 2.9 | 7.4, 5.3, 4.7 | 261, 280, 200 |
+| Kotlin, with kernels | 2.6, 2.6, 2.6 | 3.6, 3.8, 4.1 | 212, 220, 198 |
+| Swift, with `usesKernels` cleared | 4.1, 3.4 | 13.1, 10.9 | 202, 184 |
+| Swift, with kernels | 2.9, 2.6 | 8.9, 6.1 | 124, 142 |
+| The same, in three earlier runs | 3.6, 3.7, 3.5 | 14.6, 16.6, 9.0 | 152, 160, 142 |
+
+The cause of Swift's p99 was not found. Inside the core, an instrumented run had a p99 of 3.8 ms for the tiles and 0.8 ms for the event, against 8.5 ms in all.
+
 ## What bounds it
 
 The profile is now flat: no function has 7%. After a pause, an event takes 2.4 times as long, so cache misses in the interpreter's remaining work dominate.

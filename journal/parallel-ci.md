@@ -59,7 +59,10 @@ The stages now need 14,500 CPU s: the main suite 5,700, the upgrades 2,900 and t
 | The launchers of 0.1.0 and 0.2.0 probe ports that other tests have reserved | They get fixed ports, which the test replaces |
 | SIGSTOP is asynchronous, so a "suspended" etcd follower probably still acknowledged an entry | `suspend_process` waits for every thread |
 | A response's size depends on the cluster's random encoder: 3,561 to 4,121 bytes, against a bound of 3,600 | The catalog is larger |
+| A test needed a lost member's removal to precede a growth, and another needed a tab not to sync | Both now ensure that |
 | A faulty aggregator paused after a commit that a failover had fenced | It pauses after its first successful one |
+
+Beside other load, CI then took 824, 832 and 635 s. Only the last run passed; five tests failed in the first and one in the second, none of them an upgrade.
 
 ## Runs
 
