@@ -53,6 +53,17 @@ None had a wrong answer or a violation, valid tiles rounded to 100.0%, and fallb
 - **The ratio of 68 overstates the gain in CPU time**, because 0.4.0 first fails with idle workers.
 - The VM's cores waited 63, 44 and 107 s in all for the host in the three rounds of aa1e9f2b, and 54, 31 and 2 s in those of 0.4.0.
 
+## Without the retry port
+
+Commit 130e796a ran two loads at once with `--no-retry-port`, for two rounds on another VM. The first round gave no result: it was stopped after 330 s, in which the cores had waited 3,406 s for the host. This is the second.
+
+| Devices a core | p99, window (ms) | Lag (ms) | Refill (min) | CPU | Misses |
+|---|--:|--:|--:|--:|---|
+| 170,000 | 73, 90 | 3.6 | 17.2 | 41, 64 | None |
+| 50,000 without UDP | 110, 140 | 3.3 | 15.5 | 54, 71 | p99 |
+
+So the target of 50,000 without UDP is missed, by a p99 of 100 to 140 ms in each 10 s from the release until 70 s after it.
+
 ## What limits it now
 
 The missed run at 200,000 had slow seconds from 4 s before the release to 28 s after it. Its worst window began about 2 s after the loss. It was not traced, so the cause is not established.
