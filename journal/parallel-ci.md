@@ -62,7 +62,8 @@ The stages now need 14,500 CPU s: the main suite 5,700, the upgrades 2,900 and t
 | A test needed a lost member's removal to precede a growth, and another needed a tab not to sync | Both now ensure that |
 | A faulty aggregator paused after a commit that a failover had fenced | It pauses after its first successful one |
 
-Beside other load, CI then took 824, 832 and 635 s. Only the last run passed; five tests failed in the first and one in the second, none of them an upgrade.
+Beside other load, CI then took 824, 832 and 635 s. Five tests failed in the first run and one in the second, none of them an upgrade.
+A fourth, of 678 s on an idle machine, failed because a test killed a node before a restarted one voted again. It now waits for that.
 
 ## Runs
 

@@ -8,6 +8,7 @@ import pytest
 
 from fixtures.cluster import run_cluster
 from fixtures.waiting import wait_until
+from splitrank.cluster.etcd.status import fetch_member_statuses
 from splitrank.cluster.joining import _JoinResponse, _select_receipt_key, format_join_credential, join_cluster
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import NodeAddress, load_node_config
@@ -49,7 +50,11 @@ async def test_gateway_node_takes_and_keeps_the_key_of_most_store_nodes(tmp_path
                 (each.name, each.state) == (name, expected) for each in (await operator.get_status()).nodes
             )
 
+        async def is_every_member_voting() -> bool:
+            return all(status.is_voting for status in await fetch_member_statuses(cluster.config))
+
         await wait_until(lambda: has_state(corrupt_node.config.name, NodeState.FAILING))
+        await wait_until(is_every_member_voting)  # Otherwise two of the three members would be down.
         await stopped_node.kill()
         names = (f"joined-{index}" for index in itertools.count())
 
