@@ -1,6 +1,7 @@
 # Journal
 
 Each page records one design decision or one bug: the problem, the options that were tried, their numbers, and the choice. A page describes the code of its time. The [manual](../README.md#documentation) describes today's.
+[Prior art](prior-art.md) compares SplitRank with other systems.
 
 ## Capacity and the data plane
 

@@ -7,7 +7,7 @@ cluster's first node with an old or empty disk. Each time, intact copies were gi
 started disks that recorded a single voter.
 
 **Fix.** A leaving node is ignored only if the topology records that two others were voters at its removal. Voter marks identify
-a [fork](../docs/contributor/store.md#forks); cluster identifiers and log positions cannot.
+a [fork](../src/splitrank/cluster/etcd/history.py); cluster identifiers and log positions cannot.
 
 **Cost.** A one-node etcd cluster starts 4.5 s later. Restoring with files from a replacement under 0.3.0 needs `store recover`.
 

@@ -3,7 +3,7 @@
 **Problem.** With [compiled answers](compiled-answers.md), the interpreter still opened, sealed and sent each datagram, and decoded each upload. At 200,000 devices a core, a survivor of
 four nodes serves 4,444 syncs and 1,070 uploads a second, so all of its processes have about 190 µs for a sync. The worker alone took 210 to 235.
 A first compiled data plane had shown the gain, but it kept the interpreted transport beside it, evicted entries from full tables, and lacked the limit on refusals and the fallback without segmentation.
-[The manual](../docs/contributor/datagrams.md#the-gateways-round) has the result.
+[The package](../src/splitrank/gateway/datagram/__init__.py) has the result.
 
 All figures are CPU time on a shared AMD EPYC VM without hardware counters. Its load average was 25 to 200, and equal runs differed by up to a third.
 The fleet's figures are from `benchmarks.fleet local steady --nodes 1 --items 100000`, and count the uploads' cost toward the syncs.

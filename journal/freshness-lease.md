@@ -4,7 +4,7 @@
 [cut off](bug-isolated-node-serves-recalls.md). Three classes each judged a part of freshness: one a pause of the worker, one a withdrawal that was still loading, and one a follower that had
 stalled for ten heartbeats. None covered a read that simply did not return, because that is also what an outage of the store looks like, in which the feed must continue.
 
-**Design.** [The manual](../docs/contributor/freshness.md) has the rules. All three cases are now one invariant: the catalog has every withdrawal committed before a time, and a sync is answered only
+**Design.** [freshness.py](../src/splitrank/gateway/freshness.py) has the rules. All three cases are now one invariant: the catalog has every withdrawal committed before a time, and a sync is answered only
 within 0.9 s of that time. An outage advances the time like a read, because nothing commits during one.
 
 **The earlier proof still holds, and is narrower than it seemed.** A node that hears no other node cannot tell whether they are dead. But a device can: it tries them. So such a node refuses a sync once,

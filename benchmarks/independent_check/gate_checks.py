@@ -1,4 +1,4 @@
-"""The promises of "Validation" in docs/contributor/model.md. Each check yields its violations."""
+"""The promises of docs/contributor/model.md and of gate.py's docstring. Each check yields its violations."""
 
 import math
 from collections import defaultdict

@@ -1,4 +1,9 @@
-"""The records that the kernels of an answer share with the interpreter. See docs/contributor/answers.md."""
+"""The records that the kernels of an answer share with the interpreter. See docs/contributor/answers.md.
+
+WORKSPACE belongs to the `SyncAssembler`, and changes with each job. SNAPSHOT has one catalog revision, model
+and state of the settings, and is replaced whole. LIBRARY and SLATES are of one region, and change with its
+revision, between two batches. A span that a kernel sets is valid only until the next batch.
+"""
 
 from enum import IntEnum, auto
 from typing import Annotated, Any, TypeAlias

@@ -1,4 +1,24 @@
-"""The kernels that admit and answer a batch of requests. See docs/contributor/answers.md."""
+"""The kernels that admit and answer a batch of requests. See docs/contributor/answers.md.
+
+The steps of a job, with their modules in `gateway` or `candidates`:
+
+1. requests.py decodes the request.
+2. authentication.py decrypts the token, and looks up the revocation.
+3. rate_limits.py counts it against the device's limits, once even if the job is repeated. An upload ends
+   here.
+4. outcomes.py verifies the receipts, and finds their outcomes.
+5. directory.py selects the device's gateways.
+6. assembly.py selects the region, arms and campaigns, and writes the model, the rules and the orders.
+7. continuations.py and compact.py apply the cursor and the downloaded packs, and add blocks and vectors.
+8. offer_selection.py writes the offers that fit.
+9. slate_assembly.py and item_groups.py write the slate.
+10. pack_listing.py, refill.py and detail_selection.py write the packs, further vectors, the details and the
+    next cursor.
+
+A job ends with a `Status`, and the interpreter words each refusal. Without a current freshness lease, a first
+call only admits the jobs, the interpreter suspends those that must wait, and a second call answers the
+others.
+"""
 
 from enum import IntEnum
 from typing import Annotated, TypeAlias

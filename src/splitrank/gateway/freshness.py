@@ -1,4 +1,25 @@
-"""Whether a worker's catalog has every confirmed removal and recall. See journal/freshness-lease.md."""
+"""Whether a worker's catalog has every confirmed removal and recall. See journal/freshness-lease.md.
+
+The catalog's head names its last `withdrawal_revision`. The lease lasts LEASE_SECONDS from the latest of:
+
+- The start of the follower's read of a head whose `withdrawal_revision` the worker has loaded.
+- The same by another node, which the worker asks with `GET /v2/nodes/head` once its own read is 0.55 s old.
+- A time at which the store was down: a majority of the store nodes, or of all nodes, has no timely read or
+  refuses connections to its gateway. A worker asks every store node and up to six gateway nodes. A node of
+  release 0.4.0 sends no report, so it counts as silent.
+
+An outage does not count while the worker's follower process is paused, or while another node serves a
+withdrawal that the worker lacks. Reads can be late although the store commits, so a node whose read is late
+also reads its own store member, which needs no quorum. If any member has a withdrawal that the worker lacks,
+no outage counts for REPLICA_EVIDENCE_SECONDS.
+
+Without a lease, syncs wait for LOAD_TIMEOUT_SECONDS if the store is known to work, and otherwise for
+READ_TIMEOUT_SECONDS. They do not wait if the worker cannot read the store and another node serves the
+withdrawal. They are then refused with `retry_elsewhere`. If most nodes are silent, that happens once, or four
+times behind a load balancer, and probes are counted apart. A device that still repeats the sync is answered
+from the last catalog, as are its next syncs until another gateway answers one. `/readyz` then still passes,
+because the node may be the last one running.
+"""
 
 import asyncio
 import math

@@ -3,6 +3,43 @@
 A validation set decides at every fold, on the weights that it observes. A trial decides at the end of a
 round, from the comparisons of devices, on every change that a decisive set finds harmless. See
 journal/validated-weights.md and journal/withheld-gains.md.
+
+The set prefers views to orders. The value of weights on it is a smoothed hit rate, plus a quarter of the
+probability that the next item outscores a random one. Training weights are accepted if their value exceeds
+that of the validated weights by a standard error. Their gain over those, and over version 1, must also be 3
+standard errors above -0.002. If views reject training weights that lower weight 42, those are tested again
+with that weight unchanged. The feature weights are tested first, and then the category biases by themselves.
+
+A round's cohort is the devices for which the first four bytes of the digest of `cohort_seed || device_id`, as
+a little-endian integer, are below comparison_fraction * 2^32. A trial's candidate is halfway between the
+validated and the training weights, but has the category biases of the latter. After a win by 0.09 more than
+acceptance needs, the next candidate is the training weights themselves.
+
+At the end of a round with `n` reports in the trial, the net vote is (wins - losses) / n. Attackers with 5% of
+the devices can add 0.05 / s to it, where `s` is the share of the cohort that can vote. Apps of 0.2.0 cannot,
+so each of their deltas in the trial counts as one such device. A `stale` comparison has no vote.
+
+- With a net vote of at most 0.09, or at most 0.06 / s, a new trial starts.
+- Otherwise, over 0.06 / s + 3 / sqrt(n), the candidate is accepted and a new trial starts.
+- With any other, the trial continues.
+
+A set of at least 1,000 sequences of views limits the candidate, and the cohort is then a tenth of the
+devices. If the candidate fails the two tests against -0.002, it keeps the validated feature weights that the
+set observes. If it still fails, or the set has just accepted weights, it keeps the validated biases too.
+Without such a set, the cohort is a quarter, a trial covers all weights, and the set no longer decides once a
+trial was accepted. If the set accepts weights during a trial, the candidate must also be no worse than those
+on it. During a trial, orders decide only at the end of a round without votes or with `s` below a half, and
+the gain must then be 3 standard errors.
+
+A fold while training is paused cancels the trial, as do two rounds in which the set cannot be replaced. So
+does the end of a round in which a pause, an unavailable log, a full store or unready gateways refused uploads
+for over a twelfth of the time, because early voters would decide it. While training is paused, no set decides
+and no import fits weights. A fit replaces only the starting weights or an earlier fit, before the first
+counted upload.
+
+Weights that are served without the gate are compared with their reference by log likelihood. This lasts at
+least a round, and until 100 reports show no degradation. A re-encoding, a pause or a restore does not end it,
+and only other weights start without evidence.
 """
 
 import math

@@ -1,4 +1,9 @@
-"""Held-out sequences of views or orders, with all that is needed to rank them as a device would. No I/O."""
+"""Held-out sequences of views or orders, with all that is needed to rank them as a device would. No I/O.
+
+A regional catalog's set has the libraries of four regions, or of more while they total at most 100,000 slots.
+Libraries with mostly separate items may total a slot for each 10,000 bytes of `store.quota_bytes`. Each
+sequence uses one that shows the most of its items, and is left out if none shows two.
+"""
 
 from collections.abc import Iterator
 from functools import lru_cache

@@ -1,4 +1,9 @@
-"""Model shapes: the weights that each one has, and how values move from one shape to another."""
+"""Model shapes: the weights that each one has, and how values move from one shape to another.
+
+Versions of release 0.1.0 have fewer features, and those of 0.2.0 may have a small network. In a conversion, a
+weight that both shapes have keeps its value within its bounds, and a new weight starts at its prior. Uploads
+on an earlier shape still count for the weights that remain.
+"""
 
 import hashlib
 from collections.abc import Callable, Sequence

@@ -1,6 +1,30 @@
 """The server's update rule: a pure function from integer sums of uploads to the next weights.
 
 It uses only elementwise IEEE 754 double arithmetic in a fixed order, so every machine gets the same bits.
+
+Here `w` is the parent's training weights, `v` its validated weights, `w1` the priors, and `d` the parent's
+step divisor. The other parameters are in the manifest, and the randomizer defines `integer_sum` and `scale`.
+A base version's lag is the number of versions after it, through the parent.
+
+    total = 0;  n = 0;  k = 0;  c = 0;  j = 0
+    for each base version with counted deltas, by increasing lag:
+        a = min((lag_tolerance * d) / (1 + lag), 1)
+        b = min(bias_lag_factor * a, 1) for a category bias, and a for any other weight
+        total += (b * scale) * integer_sum
+        n += delta_count;  k += a * delta_count;  c += b * delta_count
+        j += b * (delta_count - training_delta_count)
+    if n == 0: the weights and the optimizer state are the parent's
+    m = max(n, buffer_size)
+    step = learning_rate * total - (weight_decay * c) * (w - w1) - (validated_decay * j) * (w - v)
+    for the linear weights with limit = max_step_size, and for a network of 0.2.0 with max_network_step_size:
+        size = the root mean square of their step / (m * d), from an exactly rounded sum
+        if size > 0: their step *= max(min(((limit * k) / n) / size, (k * d) / (1000 * max_step_divisor)), 1)
+    w = float32(clip(w + step / (m * d), bounds, and -64 to 64))
+    optimizer_state = float64le(min(d + (annealing_rate * k) / m, max_step_divisor))
+
+A client of release 0.2.0 trains from the validated weights, so its delta also pulls toward those. In the
+versions of 0.1.0, `a` is 1 / sqrt(1 + lag / d), `k` and `c` are `n`, and the limits are 0. Before 0.3.0, `b`
+is `a`.
 """
 
 import math

@@ -1,4 +1,24 @@
-"""The seeded codebook: a delta becomes the randomized index of a public pseudorandom codeword."""
+"""The seeded codebook: a delta becomes the randomized index of a public pseudorandom codeword.
+
+The device clips the delta to the Euclidean norm `clip_norm`, and divides it by `clip_norm`, which gives `u`.
+
+1. There are k = 2^min(max(floor(epsilon + 0.5), 1), 8) codewords.
+2. Row `r`, for `r` below k / 2, has one coordinate for each weight. Take that many bytes of
+   SHAKE-128("splitrank codebook 1" || u32le base_version || device_id || u8 r), and map byte `b` to round(32
+   * inverse_normal_cdf((b + 0.5) / 256)). Codeword 2r is row `r`, and codeword 2r + 1 its negation.
+3. Choose the codeword with the greatest dot product with `u`. With probability (1 - norm(u)) / 2, take its
+   negation instead. If `u` is zero, choose a uniform codeword.
+4. Send its index through randomized response over `k` values; docs/contributor/randomizers.md defines its
+   `T`.
+
+The server's `integer_sum` is the sum of the codewords, and scale = clip_norm * (1 / (32 * M * (T / 2^32))):
+
+    k  2       4       8       16      32      64      128     256
+    M  0.7979  1.1284  1.4647  1.7834  2.0772  2.3471  2.5961  2.8276
+
+On a version of release 0.2.0 whose `dimensions[3]` is 1, `integer_sum` counts a codeword 31 times if the
+first byte of `device_id` is a multiple of 4, and `scale` is divided by 8.
+"""
 
 import hashlib
 import math

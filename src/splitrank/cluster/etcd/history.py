@@ -3,6 +3,11 @@
 A node with an old or empty disk, and files from before its cluster grew, can lead a group of its own. Neither
 cluster identifiers nor log positions tell such a fork from the real group. So each member commits a key once
 it votes together with another, and then saves a VoterMark with its log. A fork lacks that key.
+
+No node gives up its disk for a group that lacks its key, and a minority that lacks an answering node's key
+stops. A disk that records a smaller quorum than the group's is rebuilt. So is a disk from before a restore,
+if a majority of the nodes has later marks. A disk that has voted in another etcd cluster is erased only once
+the store has published a later epoch than that disk's, or if that disk never held a version or an upload.
 """
 
 from collections.abc import Collection

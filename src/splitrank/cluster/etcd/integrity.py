@@ -1,4 +1,12 @@
-"""Compares the members' copies of a group, and decides which one is corrupt."""
+"""Compares the members' copies of a group, and decides which one is corrupt.
+
+A member compares periodically, whenever a client saw a difference, and after etcd replaced its database. It
+is rebuilt if its checksums fail while another's pass, or if two valid copies outvote it. A copy from a
+snapshot has no vote until it has equalled every other voter's. In a tie, a copy is rebuilt if it has a record
+that the other's history shows as deleted, otherwise if it only lacks records, or if its database contradicts
+itself about a revision. Below 70% of the quota, that history is not compacted while the numbers of records
+differ. A rebuild neither begins nor ends while the voters' copies differ.
+"""
 
 import asyncio
 import contextlib

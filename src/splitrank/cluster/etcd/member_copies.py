@@ -1,6 +1,11 @@
 """Copies of a stopped member's files. A reseed edits such a copy, because the files may be the last ones.
 
 Each `directory` argument is an etcd data directory, whose files are in its subdirectory `member`.
+
+The copy replaces the files once etcd has committed on it. If etcd exits on the copy, or a record is corrupt
+while another voter could start, the next log is used. A database that is ahead of its log is kept, and new
+members get it as a snapshot. A node that rebuilds from a single voter retains its former files until it
+votes, if it has room, and `store recover` falls back to them.
 """
 
 import contextlib
