@@ -266,6 +266,22 @@ async def test_syncs_wait_for_a_recall_that_follows_a_slow_download(tmp_path, mo
         assert not blocked_stores[0].is_urgent
 
 
+async def test_short_lapse_at_a_full_worker_refuses_no_sync(tmp_path):
+    """A full worker receives 600 syncs in about 0.1 s. Each device must get its own answer."""
+    async with open_shop(tmp_path, 1) as shop:
+        node, follower = shop.nodes[0], shop.get_process(shop.nodes[0], "follower")
+        follower.suspend()
+        revision = await shop.recall_item()
+        await asyncio.sleep(LEASE_SECONDS)
+        # The gateway refuses a device that is ahead of it only when it resumes the sync.
+        revisions = [revision + 100 if index % 7 == 0 else 0 for index in range(600)]
+        syncs = asyncio.gather(*(shop.sync(node, catalog_revision=each) for each in revisions))
+        await asyncio.sleep(0.3)
+        assert not syncs.done()
+        follower.resume()
+        assert await syncs == [RefusalCode.RETRY_ELSEWHERE if each else revision for each in revisions]
+
+
 @pytest.mark.parametrize("operation", ["reencode", "compact"])
 async def test_recall_that_follows_a_large_blob_delays_no_sync(tmp_path, monkeypatch, operation):
     """Each large blob takes a store node and a gateway node 4 s to load."""
