@@ -1,4 +1,4 @@
-"""The procedures of docs/operator/recovery.md and deployment.md, step by step."""
+"""The procedures of docs/operator/recovery.md and maintenance.md, step by step."""
 
 import asyncio
 import shutil

@@ -1,4 +1,4 @@
-"""docs/operator/deployment.md § Replace the certificate authority, step by step and under traffic."""
+"""docs/operator/maintenance.md § Replace the certificate authority, step by step and under traffic."""
 
 import asyncio
 import contextlib

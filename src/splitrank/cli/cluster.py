@@ -258,7 +258,7 @@ def revoke_gateway_node(
     run_operator(config, lambda operator: operator.revoke_gateway_node(name))
     console.print(
         f"Revoked {name}. If the machine was compromised, also replace the join secret and the token keys: "
-        'see "Revoke a gateway node" in docs/operator/deployment.md.'
+        'see "Revoke a gateway node" in docs/operator/maintenance.md.'
     )
 
 

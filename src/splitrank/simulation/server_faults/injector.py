@@ -254,7 +254,7 @@ class ServerFaults:
             await self._sleep_until_repair(event.duration_s)
             await new_machine.start_if_due()
             await self.procedures.remove_machine(old_machine)
-            if not is_replacement:  # As deployment.md says.
+            if not is_replacement:  # As maintenance.md says.
                 self._save_topologies()
             record.end_time = get_unix_time()
 
