@@ -194,6 +194,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [What an upload costs, and when batches are sent](upload-batching.md)
 - [The deduplication index](deduplication-index.md)
 - [Erasing a device](erasure.md)
+- [Repeating an erasure without touching later uploads](erasure-bounds.md)
 - [The update rule: step size, late deltas and poisoning](update-rule.md)
 - [Validated weights](validated-weights.md)
 - [Withheld gains](withheld-gains.md)

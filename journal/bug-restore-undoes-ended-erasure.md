@@ -8,6 +8,6 @@
 
 **Fix.** A restore erases every device that the list has ever held and still stores. Such a row is kept for at least 30 days from the erasure.
 
-**Cost.** A restore also erases the uploads that such a device sent after its reinstatement, which changes no sum. A full list drops these rows first.
+**Cost.** A restore also erased the uploads that such a device sent after its reinstatement, until [erasures had bounds](erasure-bounds.md). A full list drops these rows first.
 
 **Test.** `test_restore_repeats_an_erasure_whose_refusal_has_ended` in `tests/access/test_restores.py`.

@@ -125,7 +125,7 @@ Each passing history detected all 60 to 63 planted violations. In seeds 808 and 
 | 1 | The store held 21 identifiers after an erasure. Its search ran between a recovery and its epoch, so the erasure had probably been confirmed by the lost majority. Its own time was not recorded | An erasure that overlaps the lost period is exempt, because the manual says to repeat it |
 | 2 | Frozen weights had another tag. The device had lost a response with the same digest of the rules and a later tag | The check keeps rules by digest and tag |
 | 3 | An upload was `stale`, and then acknowledged. The resume had lost the version that made it stale | Refusals in the lost period are ignored |
-| 4 | Six devices had two comparisons in a round. All had been erased and reinstated earlier, and a resume repeats those erasures | The check counts that repetition as an erasure |
+| 4 | Six devices had two comparisons in a round. All had been erased and reinstated earlier, and a resume repeats those erasures | Not a false alarm, although the check excused it at first: [a bug](erasure-bounds.md), since fixed |
 
 | Finding | State |
 |---|---|

@@ -132,7 +132,7 @@ A third independent model-run review read each commit after 31e690df that change
 | f7b75329, c5db5bd9, 165f1025, 74c6ddfb, 727035b2 | The independent check has more faults, counters and slates | Stricter, except that it excuses the answers and erasures that a declared loss of data has lost |
 | ddae91a0, 82d08d10, a984a2be, 4edafa36, 50034da5 | The simulation tallies counters, and draws zones, distances and outages | Stricter |
 | f3415d54 | The hostile server's devices end their sessions together | As strict. The harness chooses when a session ends, and the requests after it are still compared |
-| d80eb28e | The quota checks allow for the erasures that a resume repeats | Weaker only for devices that were erased earlier. Their uploads must still count once |
+| d80eb28e | The quota checks allow for the erasures that a resume repeats | Weaker, and wrong: it excused [a bug](erasure-bounds.md) that reset the quotas of reinstated devices. The bug is fixed, and the exemption is removed |
 | d3322015, edcca70e | The second reverts the first and its assertion | Unchanged |
 
 | Weaker, on purpose | Effect |

@@ -397,7 +397,6 @@ class Nemesis:
         await self._start(survivors := self._cluster.store_nodes)
         arguments = ("store", "resume", "--lost", *(node.config.name for node in lost_nodes))
         self._history.resume_count += 1
-        self._history.record_repeated_erasure(time.time())
         resumption = asyncio.create_task(self._operators.run_until_success(*arguments))
         if kills_survivors:
             await asyncio.sleep(self._random.uniform(5, 15))
@@ -425,7 +424,6 @@ class Nemesis:
             self._cluster.nodes.remove(node)
         await self._damage_disks([old], "old")
         await self._start(self._cluster.store_nodes)
-        self._history.record_repeated_erasure(time.time())
         names = [node.config.name for node in lost_nodes]
         await self._operators.run_until_success("store", "resume", "--lost", *names)
         await self._record_epoch(start, end, loss_time, is_resume=True)

@@ -71,9 +71,5 @@ class History:
     final_syncs: list = field(default_factory=list)  # One for each gateway.
     stalls: list = field(default_factory=list)  # Each failure to recover.
 
-    def record_repeated_erasure(self, time):
-        """A resume erases every earlier erased device again, also if it was reinstated."""
-        self.reinstatements.append((time, [name for _, names in self.reinstatements for name in names]))
-
     def is_version_lost(self, version):
         return self.restore is not None and self.restore.backup_version < version < self.restore.epoch

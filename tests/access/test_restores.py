@@ -229,7 +229,9 @@ async def test_records_of_format_1_are_migrated_and_their_earlier_revisions_revi
         (files.access_directory / name).write_bytes(encode_record(name, earlier_records[name]))
     await (records := operator.get_access_records(operator.stores)).reconcile_copies()
     assert [credential.name for credential in await operator.list_credentials()] == ["kept", "new"]
-    assert await read_revoked_ids(operator) == await revocations.list_erased_devices(records) == {erased_id}
+    assert (
+        await read_revoked_ids(operator) == set(await revocations.list_erased_devices(records)) == {erased_id}
+    )
     assert await operator.stores.control.get_value("access/devices-0") == puts["access/devices-0"]
 
 

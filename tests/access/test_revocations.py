@@ -107,7 +107,11 @@ async def test_forward_clock_step_ends_no_revocation_or_erasure(
             await log.replace_barrier()
             await view.follow_barrier()
         follower.drop_expired_devices()
-        assert follower.device_ids == await revocations.list_erased_devices(records) == {early_id, *later_ids}
+        assert (
+            follower.device_ids
+            == set(await revocations.list_erased_devices(records))
+            == {early_id, *later_ids}
+        )
         assert await view.find_rows(create_table([create_upload(device_id=early_id)])) == [0]
 
 

@@ -1,27 +1,33 @@
 """The epoch of `store resume` expires no upload, and is safe even if a survivor's disk is old."""
 
+import asyncio
+
 import pytest
 
 from fixtures.aggregation import DAY_SECONDS, create_upload, erase_stores, open_harness
 from fixtures.cluster import create_items
+from splitrank.access.revocations import record_erasures
+from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.epochs import finish_recovery, repeat_due_erasures
 from splitrank.admin.operator import Operator
 from splitrank.admin.status import summarize_recent_versions
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.head import read_head
 from splitrank.protocol.digests import compute_digest
-from splitrank.protocol.messages import OutcomeStatus
+from splitrank.protocol.messages import OutcomeStatus, UploadKind
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.store.compatibility import ClusterFormat
 from splitrank.store.fencing import require_recovery
 from splitrank.versions.audit import audit_version
 from splitrank.versions.gated_manifests import decode_training_weights
 from splitrank.versions.manifests import count_versions_after, read_manifests
+from splitrank.versions.quality import get_reports_key
 from tests.admin.test_epochs import register_node
 
 pytestmark = pytest.mark.virtual_time
 
 COUNTED, LOST = OutcomeStatus.COUNTED, OutcomeStatus.LOST
+PHONE_ID = compute_digest(b"phone")
 
 
 @pytest.fixture(params=[1, 2], ids=["one group", "log group"])
@@ -197,3 +203,93 @@ async def test_erasure_that_an_old_survivor_lacks_is_repeated_after_the_epoch_ha
     await resume_store(harness)
     await repeat_due_erasures(harness.operator)
     assert not await is_device_in_log()
+
+
+async def submit_phone_upload(harness, **fields):
+    upload = create_upload(await harness.operator.get_latest_version(), device_id=PHONE_ID, **fields)
+    assert not isinstance(await harness.submit(upload), RefusalCode)
+    return upload
+
+
+async def find_identified_uploads(harness, uploads):
+    image = (await read_images(harness.stores.groups))[-1]
+    return [each for each in uploads if any(each[1].upload_id in value for _, value in image)]
+
+
+async def resume_and_repeat_erasures(harness):
+    await resume_store(harness)
+    await repeat_due_erasures(harness.operator)
+
+
+@pytest.mark.parametrize("cause", ["resume", "recovery", "restore"])
+@pytest.mark.parametrize("refusal_end", ["reinstatement", "expiry"])
+async def test_epoch_keeps_the_uploads_that_follow_a_refusal(harness, tmp_path, cause, refusal_end):
+    erased = await submit_phone_upload(harness)
+    await harness.operator.erase_devices(["phone"], days=30 if refusal_end == "reinstatement" else 1e-4)
+    if refusal_end == "reinstatement":
+        await harness.operator.reinstate_devices(["phone"])
+    await asyncio.sleep(20)
+    later = await submit_phone_upload(harness)
+    if cause == "resume":
+        await resume_and_repeat_erasures(harness)
+    elif cause == "recovery":
+        await require_recovery(harness.stores.groups[-1])
+        await finish_recovery(harness.operator)
+    else:
+        await create_backup(harness.operator, tmp_path / "backup", lambda *_: None)
+        await erase_stores(harness.stores)
+        await restore_backup(harness.operator, tmp_path / "backup", lambda *_: None)
+    assert await find_identified_uploads(harness, [erased, later]) == [later]
+
+
+async def test_resume_keeps_the_comparison_of_a_reinstated_device(harness, monkeypatch):
+    monkeypatch.setattr("splitrank.aggregation.verdicts.is_in_cohort", lambda *_: True)
+    comparison = {"kind": UploadKind.COMPARISON, "payload": b"\1"}
+    await submit_phone_upload(harness, **comparison)
+    await harness.operator.erase_devices(["phone"])
+    await harness.operator.reinstate_devices(["phone"])
+    later = await submit_phone_upload(harness, **comparison)
+    reports_key = get_reports_key((await harness.publish()).model.version)
+    reports = await harness.stores.control.get_value(reports_key)
+    await resume_and_repeat_erasures(harness)
+    assert await find_identified_uploads(harness, [later]) == [later]
+    assert reports and await harness.stores.control.get_value(reports_key) == reports
+
+
+async def test_resume_keeps_the_uploads_that_follow_a_failed_erasure_and_a_reinstatement(harness):
+    earlier = await submit_phone_upload(harness)
+    await record_erasures(harness.operator.get_access_records(harness.stores), [PHONE_ID], 30)
+    await harness.operator.reinstate_devices(["phone"])
+    later = await submit_phone_upload(harness)
+    await resume_and_repeat_erasures(harness)
+    assert await find_identified_uploads(harness, [earlier, later]) == [later]
+
+
+@pytest.mark.parametrize("first_lost_group", [0, -1], ids=["all groups", "last group"])
+async def test_lost_erasure_is_repeated_only_up_to_the_resume(harness, first_lost_group):
+    await harness.operator.erase_devices(["phone"])  # Its bound survives, and must not limit the next one.
+    await harness.operator.reinstate_devices(["phone"])
+    erased = await submit_phone_upload(harness)
+    images = await read_images(groups := harness.stores.groups[first_lost_group:])
+    await harness.operator.erase_devices(["phone"])
+    await harness.operator.reinstate_devices(["phone"])
+    await load_images(groups, images)
+    await resume_store(harness)
+    later = await submit_phone_upload(harness)
+    assert await find_identified_uploads(harness, [erased, later]) == [erased, later]
+    await repeat_due_erasures(harness.operator)
+    assert await find_identified_uploads(harness, [erased, later]) == [later]
+
+
+async def test_bound_of_an_erasure_moves_back_with_the_cut_of_its_log(harness):
+    images = await read_images([harness.stores.control])
+    await harness.publish()
+    for _ in range(3):
+        await submit_phone_upload(harness)
+    await harness.operator.erase_devices(["phone"])
+    await harness.operator.reinstate_devices(["phone"])
+    await load_images([harness.stores.control], images)
+    await resume_store(harness)
+    later = await submit_phone_upload(harness)
+    await repeat_due_erasures(harness.operator)
+    assert await find_identified_uploads(harness, [later]) == [later]

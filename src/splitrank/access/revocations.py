@@ -6,7 +6,7 @@ Gateway workers follow only the first. An erased device still syncs, and the agg
 import functools
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any, NamedTuple
 
 import msgspec
@@ -23,9 +23,11 @@ from splitrank.access.formats import (
     merge_devices,
 )
 from splitrank.access.records import (
+    REVISIONS_KEY,
     AccessFollower,
     AccessRecord,
     AccessRecords,
+    decode_revisions,
     list_record_names,
     merge_records,
 )
@@ -47,6 +49,15 @@ class _DeviceList(NamedTuple):
     name_prefix: str
     bucket_count: int
     max_bucket_length: int
+
+    def get_bucket_name(self, device_id: bytes) -> str:
+        return f"{self.name_prefix}{device_id[-1] % self.bucket_count}"
+
+
+class Erasure(NamedTuple):
+    bucket_name: str
+    listed_at: int  # A revision of that bucket.
+    is_in_force: bool  # False once the device may upload again.
 
 
 # 120,000 devices fill a bucket with a probability below 1%.
@@ -93,12 +104,11 @@ async def _update_list(
 
     ids_by_bucket = defaultdict(list)
     for device_id in device_ids:
-        ids_by_bucket[device_id[-1] % device_list.bucket_count].append(device_id)
-    for done_count, (index, bucket_ids) in enumerate(sorted(ids_by_bucket.items())):
+        ids_by_bucket[device_list.get_bucket_name(device_id)].append(device_id)
+    for done_count, (name, bucket_ids) in enumerate(sorted(ids_by_bucket.items())):
         if done_count % _BUCKETS_PER_SPACE_CHECK == 0:
             with allow_reserved_space():
                 await wait_for_space(records.store, 0)
-        name = f"{device_list.name_prefix}{index}"
         await records.update_record(name, functools.partial(update_bucket, bucket_ids))
 
 
@@ -117,17 +127,42 @@ async def reinstate_devices(records: AccessRecords, device_ids: Collection[bytes
         await _update_list(records, device_list, device_ids, _MIN_REINSTATEMENT_DAYS, "reinstated_at")
 
 
-async def list_erased_devices(records: AccessRecords) -> set[bytes]:
-    """Return the devices that a restore must erase again, including those that may upload again."""
-    device_ids: set[bytes] = set()
+async def read_erased_revisions(store: StoreReader) -> dict[str, int]:
+    """Return the revision of each bucket of the list of erased devices, by name."""
+    revisions = decode_revisions(await store.get_value(REVISIONS_KEY))
+    return {name: revision for name, revision in revisions.items() if name.startswith(ERASED_PREFIX)}
+
+
+def select_bucket_revisions(revisions: Mapping[str, int], device_ids: Iterable[bytes]) -> dict[str, int]:
+    names = set(map(_ERASED_LIST.get_bucket_name, device_ids))
+    return {name: revision for name, revision in revisions.items() if name in names}
+
+
+async def select_erased_devices(records: AccessRecords, device_ids: Collection[bytes]) -> set[bytes]:
+    """Return those of `device_ids` whose uploads are refused because of an erasure."""
+    refused_ids: set[bytes] = set()
+    for name in select_bucket_revisions(await read_erased_revisions(records.store), device_ids):
+        rows = decode_listed_devices((await records.read_record(name)).content)
+        refused_ids.update(rows["device_id"].tolist())
+    return refused_ids.intersection(device_ids)
+
+
+async def list_erased_devices(records: AccessRecords) -> dict[bytes, Erasure]:
+    """Return the erasures that a new epoch must repeat, including those of devices that may upload again."""
+    erasures: dict[bytes, Erasure] = {}
     for name in await list_record_names(records.store):
         if name.startswith(ERASED_PREFIX):
-            rows = np.frombuffer((await records.read_record(name)).content, DEVICE_DTYPE)
-            device_ids.update(rows["device_id"][rows["listed_at"] > 0].tolist())
+            content = (await records.read_record(name)).content
+            refused_ids = set(decode_listed_devices(content)["device_id"].tolist())
+            for device_id, listed_at in np.frombuffer(content, DEVICE_DTYPE)[
+                ["device_id", "listed_at"]
+            ].tolist():
+                if listed_at:
+                    erasures.setdefault(device_id, Erasure(name, listed_at, device_id in refused_ids))
         elif name.startswith(REVOKED_PREFIX):  # Format 1 had only this list.
             rows = decode_listed_devices((await records.read_record(name)).content)
-            device_ids.update(rows["device_id"][rows["is_erased"]].tolist())
-    return device_ids
+            erasures |= dict.fromkeys(rows["device_id"][rows["is_erased"]].tolist(), Erasure(name, 0, True))
+    return erasures
 
 
 class RevocationFollower(AccessFollower):

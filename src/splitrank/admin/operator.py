@@ -46,7 +46,7 @@ from splitrank.store.quota import StoreFullError
 from splitrank.store.stores import Stores
 from splitrank.versions import releases
 from splitrank.versions.clock import read_cluster_time
-from splitrank.versions.erasure import erase_uploads
+from splitrank.versions.erasure import erase_uploads, record_erasure_bounds
 from splitrank.versions.fitting import fit_weights
 from splitrank.versions.lineage import Version, read_parent
 from splitrank.versions.manifests import require_manifest
@@ -299,20 +299,28 @@ class Operator:
 
     async def reinstate_devices(self, devices: Sequence[str]) -> None:
         device_ids = revocations.compute_device_ids(devices)
-        async with self.run_command("device reinstate", _join_names(devices)) as (stores, _, _):
-            await revocations.reinstate_devices(self.get_access_records(stores), device_ids)
+        async with self.run_command("device reinstate", _join_names(devices)) as context:
+            records = self.get_access_records(context.stores)
+            if erased_ids := await revocations.select_erased_devices(records, device_ids):
+                await record_erasure_bounds(self.config, await self._fence_log_groups(context), erased_ids)
+            await revocations.reinstate_devices(records, device_ids)
+
+    async def _fence_log_groups(self, context: CommandContext) -> Stores:
+        stores = Stores(
+            (context.stores.control, *[await fence_store(each) for each in self.stores.groups[1:]])
+        )
+        # A restore takes the control group first, so after this check no fence is that of a restore.
+        await FencedStore(self.stores.control, context.incarnation).check_incarnation()
+        return stores
 
     async def erase_devices(
         self, devices: Sequence[str], days: float = DEFAULT_LIFETIME_DAYS
     ) -> ErasureResult:
         """Refuse the uploads of `devices` for `days`, and remove their identity from the stored uploads."""
         device_ids = revocations.compute_device_ids(devices)
-        async with self.run_command("device erase", f"count {len(device_ids)}") as (stores, _, incarnation):
-            await revocations.record_erasures(self.get_access_records(stores), device_ids, days)
-            stores = Stores((stores.control, *[await fence_store(store) for store in stores.groups[1:]]))
-            # A restore takes the control group first, so after this check no fence is that of a restore.
-            await FencedStore(self.stores.control, incarnation).check_incarnation()
-            upload_count = await erase_uploads(self.config, stores, device_ids)
+        async with self.run_command("device erase", f"count {len(device_ids)}") as context:
+            await revocations.record_erasures(self.get_access_records(context.stores), device_ids, days)
+            upload_count = await erase_uploads(self.config, await self._fence_log_groups(context), device_ids)
             return ErasureResult(len(device_ids), upload_count)
 
     async def set_campaign(self, name: str, /, **fields: object) -> CampaignResult:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -50,36 +50,43 @@ async def _erase_rows(segment: Segment, row_indices: NDArray[np.intp], records: 
 
 
 class LogEraser:
-    def __init__(self, log: ShardLog, device_ids: Collection[bytes], records: RecordCache) -> None:
+    """Erases the uploads of each device in `last_sequences` through that batch."""
+
+    def __init__(self, log: ShardLog, last_sequences: Mapping[bytes, int], records: RecordCache) -> None:
         self.upload_count = 0
         self.last_comparison_sequence = 0  # At least that of the last erased comparison report.
         self._log = log
         self._records = records
-        self._device_ids = set(device_ids)
-        self._sorted_keys = np.sort(convert_device_ids(device_ids))
+        self._last_sequences = last_sequences
+        self._sorted_keys = np.sort(convert_device_ids(last_sequences))
 
-    def _find_rows(self, rows: RowArray) -> NDArray[np.intp]:
+    def _find_device_rows(self, rows: RowArray) -> NDArray[np.intp]:
         keys = compute_device_keys(rows)
         (indices,) = (
             self._sorted_keys.take(self._sorted_keys.searchsorted(keys), mode="clip") == keys
         ).nonzero()
         return np.array(
-            [each for each in indices if rows["device_id"][each].tobytes() in self._device_ids], np.intp
+            [each for each in indices if rows["device_id"][each].tobytes() in self._last_sequences], np.intp
         )
 
+    def _find_rows(self, segment: Segment) -> NDArray[np.intp]:
+        rows = segment.uploads.rows
+        indices = self._find_device_rows(rows)
+        sequences = segment.first_sequence + np.cumsum(segment.batch_sizes).searchsorted(
+            indices, side="right"
+        )
+        return indices[
+            sequences <= [self._last_sequences[rows["device_id"][each].tobytes()] for each in indices]
+        ]
+
     async def erase_uploads(self) -> None:
-        """Erase up to the current head. Aggregators refuse the later uploads of revoked devices.
+        """Call this after `ErasureBounds.record_bound`, so that aggregators refuse the later uploads.
 
         A batch only moves from the records to a file, so the files are listed after the scan of the records.
         """
-        await self._log.replace_barrier()
         through = (await self._log.read_head()).sequence
         async for segment in self._log.read_stored_segments(through):
-            after = (
-                segment.first_sequence - 1
-                if len(self._find_rows(segment.uploads.rows))
-                else segment.last_sequence
-            )
+            after = segment.first_sequence - 1 if len(self._find_rows(segment)) else segment.last_sequence
             while after < segment.last_sequence:
                 after = await self._erase_next_segment(after, segment.last_sequence)
         for file in await self._log.files.list_files(0):
@@ -112,10 +119,12 @@ class LogEraser:
     async def _rewrite_file(self, file: SegmentFile) -> bool:
         reader = self._log.files.open_file(file)
         rows = await reader.read_rows()
-        if not len(await asyncio.to_thread(self._find_rows, rows)):
+        if not len(await asyncio.to_thread(self._find_device_rows, rows)):
             return True
         segments = await reader.read_segments()
-        found = [(segment, self._find_rows(segment.uploads.rows)) for segment in segments]
+        found = [(segment, self._find_rows(segment)) for segment in segments]
+        if not any(len(row_indices) for _, row_indices in found):
+            return True
         erased = [
             part
             for segment, row_indices in found
@@ -145,7 +154,7 @@ class LogEraser:
         barrier, rewrites = await self._log.read_barrier(), await self._log.read_rewrites()
         head = await self._log.read_head()
         segment = await self._log.read_next_segment(after)
-        if segment is None or not len(row_indices := self._find_rows(segment.uploads.rows)):
+        if segment is None or not len(row_indices := self._find_rows(segment)):
             return segment.last_sequence if segment else through
         erased = await _erase_rows(segment, row_indices, self._records)
         if len(encode_versioned(erased)) > _MAX_SEGMENT_BYTES:

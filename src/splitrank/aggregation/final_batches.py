@@ -8,7 +8,7 @@ receipt from before a cluster's upgrade has no tag, and is verified by a digest 
 
 import contextlib
 import zlib
-from collections.abc import AsyncIterator, Collection, Container, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from typing import NamedTuple
 
 from splitrank.aggregation.encoding import decode_versioned, encode_versioned
@@ -157,23 +157,31 @@ async def read_final_batches(store: StoreReader, epoch: int) -> FinalBatches:
     return batches
 
 
-async def erase_device_digests(store: Store, device_ids: Collection[bytes]) -> None:
-    await _truncate_digests(store, MAX_VERSION + 1, set(map(zlib.crc32, device_ids)))
+async def erase_device_digests(store: Store, last_sequences: Mapping[int, Mapping[bytes, int]]) -> None:
+    """Truncate each device's digests through its batch in `last_sequences`, which is by shard and device."""
+    sequences: dict[int, int] = {}  # By digest.
+    for device_id, sequence in (item for each in last_sequences.values() for item in each.items()):
+        digest = zlib.crc32(device_id)
+        sequences[digest] = max(sequence, sequences.get(digest, 0))
+    await _truncate_digests(
+        store, MAX_VERSION + 1, lambda digest, sequence: sequence <= sequences.get(digest, 0)
+    )
 
 
 async def expire_device_digests(store: Store, latest: VersionRecord) -> None:
     """Truncate every digest once the logs no longer keep the uploads of the earlier epochs."""
     if 0 < latest.epoch < latest.expiry_floor:
-        await _truncate_digests(store, latest.epoch, range(2**32))
+        await _truncate_digests(store, latest.epoch, lambda *_: True)
 
 
-async def _truncate_digests(store: Store, end_epoch: int, digests: Container[int]) -> None:
+async def _truncate_digests(store: Store, end_epoch: int, is_selected: Callable[[int, int], bool]) -> None:
+    """`is_selected` takes a digest and the sequence of its batch."""
     async for key, _ in _read_records(store, _PREFIX, _ShardBatches, end_epoch):
         while value := await store.get_value(key):
             record = decode_versioned(value, _ShardBatches)
-            for uploads in record.uploads_by_sequence.values():
+            for sequence, uploads in record.uploads_by_sequence.items():
                 uploads[:] = sorted(
-                    (version, digest & _ERASED_DIGEST_MASK if digest in digests else digest)
+                    (version, digest & _ERASED_DIGEST_MASK if is_selected(digest, sequence) else digest)
                     for version, digest in uploads
                 )
             if (encoded := encode_versioned(record)) == value:

@@ -101,15 +101,15 @@ class ShardLog:
         self.shard = shard
         self.control_store = stores.control
         self.store = self._unfenced_store = stores.get_shard_store(shard)
-        self._prefix = f"shards/{shard:04}/"
-        self._head_key = f"{self._prefix}head"
-        self._rewrites_key = f"{self._prefix}erasures"
-        self._epochs_key = f"{self._prefix}ended-epochs"
-        self._barrier_key = f"{self._prefix}barrier"
+        self.key_prefix = f"shards/{shard:04}/"
+        self._head_key = f"{self.key_prefix}head"
+        self._rewrites_key = f"{self.key_prefix}erasures"
+        self._epochs_key = f"{self.key_prefix}ended-epochs"
+        self._barrier_key = f"{self.key_prefix}barrier"
 
     @property
     def files(self) -> LogFiles:
-        return LogFiles(self.store, self._prefix)
+        return LogFiles(self.store, self.key_prefix)
 
     async def renew_fence(self) -> None:
         """Make later commits fail if the store group is erased or restored after this call."""
@@ -125,10 +125,10 @@ class ShardLog:
             await self.store.check_incarnation()
 
     def _get_segment_key(self, sequence: int) -> str:
-        return f"{self._prefix}segments/{sequence:016}"
+        return f"{self.key_prefix}segments/{sequence:016}"
 
     def _get_seal_key(self, sequence: int) -> str:
-        return f"{self._prefix}seals/{sequence:016}"
+        return f"{self.key_prefix}seals/{sequence:016}"
 
     def _get_key_ranges(self, after: int, through: int) -> list[tuple[str, str]]:
         return [(get(after + 1), get(through + 1)) for get in (self._get_segment_key, self._get_seal_key)]
@@ -266,7 +266,7 @@ class ShardLog:
 
     async def cancel_pending_files(self) -> None:
         """Make every file fail that is being sent, so that holders may delete their copies of it."""
-        await self.store.commit(expected={}, puts={}, deleted_ranges=[get_pending_range(self._prefix)])
+        await self.store.commit(expected={}, puts={}, deleted_ranges=[get_pending_range(self.key_prefix)])
 
     async def _write_segments(self, segments: Sequence[Segment]) -> None:
         for segment in segments:

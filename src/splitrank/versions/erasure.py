@@ -2,12 +2,17 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection, Iterable
+from itertools import starmap
 
+from splitrank.access.records import AccessRecords
+from splitrank.access.revocations import list_erased_devices, read_erased_revisions, select_bucket_revisions
 from splitrank.aggregation.erasure import LogEraser
+from splitrank.aggregation.erasure_bounds import ErasureBounds
 from splitrank.aggregation.final_batches import erase_device_digests
 from splitrank.aggregation.heads import check_shard_count
 from splitrank.aggregation.log import ShardLog
+from splitrank.aggregation.segments import SEQUENCE_END
 from splitrank.aggregation.version_records import RecordCache, read_latest_record
 from splitrank.config.node import NodeConfig
 from splitrank.files.client import FileStore
@@ -23,19 +28,79 @@ class HeldHistoryError(StoreUnavailableError):
     """The uploads are erased, but their old values remain until the next compaction, or in old files."""
 
 
-async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collection[bytes]) -> int:
-    """Return the number of erased uploads."""
+async def _group_by_shard(
+    config: NodeConfig, stores: Stores, device_ids: Iterable[bytes]
+) -> dict[int, list[bytes]]:
     if record := await read_latest_record(stores.control):
         check_shard_count(config.aggregation, record)
     ids_by_shard = defaultdict(list)
     for device_id in sorted(device_ids):
         ids_by_shard[compute_shard(device_id, config.aggregation.shard_count)].append(device_id)
+    return ids_by_shard
+
+
+async def record_erasure_bounds(config: NodeConfig, stores: Stores, device_ids: Collection[bytes]) -> None:
+    """Call this before a reinstatement, because the erasure may have failed before it recorded a bound."""
+    revisions = await read_erased_revisions(stores.control)
+    for shard, ids in (await _group_by_shard(config, stores, device_ids)).items():
+        await ErasureBounds(ShardLog(stores, shard)).record_bound(select_bucket_revisions(revisions, ids))
+
+
+async def bound_listed_erasures(stores: Stores, shard_count: int) -> dict[int, int]:
+    """Record a bound for every erasure that a log lacks. Return the last batch of each shard."""
+    revisions = await read_erased_revisions(stores.control)
+    return {
+        shard: await ErasureBounds(ShardLog(stores, shard)).record_bound(revisions)
+        for shard in range(shard_count)
+    }
+
+
+async def repeat_erasures(config: NodeConfig, stores: Stores, records: AccessRecords) -> None:
+    """Erase the listed devices again. One that may upload again keeps the uploads after its erasure."""
+    # Before the list is read, so that these precede the reinstatement of a device that it shows as refused.
+    head_sequences = await bound_listed_erasures(stores, config.aggregation.shard_count)
+    erasures = await list_erased_devices(records)
+
+    async def find_last_sequences(log: ShardLog, ids: list[bytes]) -> dict[bytes, int]:
+        ended = {each: erasures[each][:2] for each in ids if not erasures[each].is_in_force}
+        return dict.fromkeys(ids, head_sequences[log.shard]) | await ErasureBounds(log).find_sequences(ended)
+
+    if erasures:
+        await _erase_through(config, stores, erasures, find_last_sequences)
+
+
+async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collection[bytes]) -> int:
+    """Return the number of erased uploads."""
+    revisions = await read_erased_revisions(stores.control)
+
+    async def find_last_sequences(log: ShardLog, ids: list[bytes]) -> dict[bytes, int]:
+        bounds = ErasureBounds(log)
+        await bounds.record_bound(select_bucket_revisions(revisions, ids))
+        await bounds.merge_expired_bounds()
+        return dict.fromkeys(ids, SEQUENCE_END)
+
+    return await _erase_through(config, stores, device_ids, find_last_sequences)
+
+
+async def _erase_through(
+    config: NodeConfig,
+    stores: Stores,
+    device_ids: Collection[bytes],
+    find_last_sequences: Callable[[ShardLog, list[bytes]], Awaitable[dict[bytes, int]]],
+) -> int:
     records = RecordCache(stores.control)
-    erasers = {shard: LogEraser(ShardLog(stores, shard), ids, records) for shard, ids in ids_by_shard.items()}
+    erasers: dict[int, LogEraser] = {}
+    last_sequences: dict[int, dict[bytes, int]] = {}  # By shard and device.
+
+    async def erase_shard(shard: int, ids: list[bytes]) -> None:
+        log = ShardLog(stores, shard)
+        last_sequences[shard] = await find_last_sequences(log, ids)
+        erasers[shard] = LogEraser(log, last_sequences[shard], records)
+        await erasers[shard].erase_uploads()
+
+    ids_by_shard = await _group_by_shard(config, stores, device_ids)
     # An unavailable shard does not interrupt the others.
-    for error in await asyncio.gather(
-        *map(LogEraser.erase_uploads, erasers.values()), return_exceptions=True
-    ):
+    for error in await asyncio.gather(*starmap(erase_shard, ids_by_shard.items()), return_exceptions=True):
         if error:
             raise error
     await finish_prepared_commit(stores.control)  # It may hold reports.
@@ -44,8 +109,8 @@ async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collecti
         each.last_comparison_sequence > latest.log_ends[shard] for shard, each in erasers.items()
     ):
         await publish_now(config, stores)  # A publisher that read the report earlier can no longer list it.
-    await anonymize_reports(stores.control, device_ids)
-    await erase_device_digests(stores.control, device_ids)
+    await anonymize_reports(stores.control, last_sequences)
+    await erase_device_digests(stores.control, last_sequences)
     # etcd keeps overwritten values readable until it compacts its history.
     are_deleted = [await store.reclaim_space() for store in stores.groups]
     try:

@@ -3,7 +3,7 @@
 They are kept apart from the manifests, which are public, and only for the signal's window.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.uploads import compute_device_keys, convert_device_ids
-from splitrank.aggregation.version_records import MAX_VERSION
+from splitrank.aggregation.version_records import MAX_VERSION, RecordCache, VersionRecord
 from splitrank.environment import get_random
 from splitrank.model.quality_signal import (
     MAX_LISTED_DELTA_COUNT,
@@ -81,17 +81,38 @@ async def list_reports(stores: Stores, parent: Manifest, manifest: Manifest) -> 
     return packed_reports
 
 
-async def anonymize_reports(store: Store, device_ids: Collection[bytes]) -> None:
-    """Give the listed reports of each device one random key, which leaves the signal unchanged."""
-    random_keys = {
-        key: get_random().getrandbits(32) for key in convert_device_ids(device_ids).astype(np.uint32).tolist()
+async def _fetch_parent_record(records: RecordCache, reports_key: str) -> VersionRecord:
+    record = await records.require_record(int(reports_key.rpartition("/")[2]))
+    if record.version == record.epoch:
+        return await records.require_record(
+            (await require_manifest(records.store, record.epoch)).parent_version
+        )
+    return await records.require_record(record.version - 1)
+
+
+async def anonymize_reports(store: Store, last_sequences: Mapping[int, Mapping[bytes, int]]) -> None:
+    """Give the listed reports of each device one random key, which leaves the signal unchanged.
+
+    `last_sequences` is by shard and device. A version whose log range begins after it keeps its key.
+    """
+    replacements = {
+        key: (get_random().getrandbits(32), shard, sequence)
+        for shard, sequences in sorted(last_sequences.items())
+        for key, sequence in zip(
+            convert_device_ids(sequences).astype(np.uint32).tolist(), sequences.values(), strict=True
+        )
     }
+    records = RecordCache(store)
     key_range = get_reports_key(0), get_reports_key(MAX_VERSION + 1)
     value: bytes | None
     for key, value in await store.get_range(*key_range, 2 * _RETAINED_VERSION_COUNT):
         while value:
             reports = np.frombuffer(value, REPORT_DTYPE).copy()
-            reports["device_key"] = [random_keys.get(each, each) for each in reports["device_key"].tolist()]
+            for index, device_key in enumerate(reports["device_key"].tolist()):
+                if device_key in replacements:
+                    random_key, shard, last_sequence = replacements[device_key]
+                    if last_sequence > (await _fetch_parent_record(records, key)).log_ends[shard]:
+                        reports["device_key"][index] = random_key
             if reports.tobytes() == value or await store.commit(
                 expected={key: value}, puts={key: reports.tobytes()}
             ):
