@@ -144,6 +144,18 @@ def test_equal_training_weights_are_served_equally(sequence_count):
         assert np.array_equal(finish_round(gate, final_weights, validator, 1000, 600).weights, final_weights)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="views cannot tell this from an attack, so only a trial can"
+)
+def test_learned_weight_of_skips_is_served_before_the_first_trial():
+    validator, gate = create_validator(), open_gate(1, FIRST_WEIGHTS)
+    training_weights = FIRST_WEIGHTS + NEXT_ITEM_DELTA
+    training_weights[SKIP_INDEX] -= 1
+    for version in range(2, 12):
+        gate = advance_gate(gate, version, training_weights, (), validator, ends_round=False)
+    assert gate.weights[SKIP_INDEX] < FIRST_WEIGHTS[SKIP_INDEX]
+
+
 def test_version_that_accepts_only_the_biases_records_their_gain():
     def measure_gain(proposal, weights):
         return Gain(float((proposal - weights)[FEATURE_COUNT:].any()) / 64, 1 / 1024)
