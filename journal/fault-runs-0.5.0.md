@@ -51,7 +51,7 @@ In virtual time, the second of the two requests got the recalled item, in either
 |---|---|
 | `independent_check --nodes 3 --seed 11`, on four cores beside four other clusters | Abandoned after one fault in 5 minutes |
 | `--seed 12`, before the compiled answers and the last two fixes. The machine's disk was full for about a minute | 31 faults, 37,822 acknowledged uploads and 30,672 syncs. No violation, and 59 of 59 planted ones detected. 182 uploads read `lost` after the recovery from a lost majority |
-| `--seed 14`, with the compiled answers | Abandoned in its first fault, a restore. The tester had updated the source under the running nodes, which then compiled for 2 minutes |
+| `--seed 14`, with the compiled answers | Abandoned in its first fault, a restore. The source had been updated under the running nodes, which then compiled for 2 minutes |
 | `--seed 15 --faults 'gateway\|follower\|kill nodes\|pause nodes\|kill all\|kill etcd\|lost majority'`, with the compiled answers and all four fixes | 10 faults, 11,923 acknowledged uploads and 8,975 syncs. No violation, and 59 of 59 detected |
 | 37 reproductions of earlier bugs in the store, uploads and operations, ported to compact syncs and the new options | 36 pass. Two of them first timed out in their setup on overloaded cores, and passed when repeated. One cannot reach its trigger, because `store recover` refuses beside a node of 0.2.0 |
 | 900 connections for 20 s to each of two workers that ran a quarter of the time, with a recall each second | No answer lacked a recall, and port 7401 passed 16 of 16 checks. But 13 and 15% of those requests got `retry_elsewhere`, so recalls move load off an overloaded node. Datagrams were not overloaded |
