@@ -169,6 +169,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [A restore let a few devices raise the alert](bug-restore-forgets-reporting-devices.md)
 - [A restore ignored the quota](bug-restore-ignores-quota.md)
 - [A restore linked an erased device to its uploads again](bug-restore-undoes-ended-erasure.md)
+- [A personal slate or a product page showed a lost price after a resume](bug-lost-prices-after-resume.md)
 - [A restore into a cluster with new keys invalidated receipts](bug-restore-with-other-receipt-key.md)
 - [No restore was possible once two of three machines were gone](bug-restore-with-two-machines-gone.md)
 - [Uploads from before a restore or recovery were never deleted](bug-restored-uploads-never-deleted.md)

@@ -10,7 +10,7 @@ from fixtures.catalog import create_items
 from fixtures.catalog_phone import CatalogPhone
 from fixtures.seeds import list_seeds
 from splitrank.candidates.local import LocalCatalog
-from splitrank.candidates.withdrawals import WithdrawalList
+from splitrank.candidates.withdrawals import create_empty_withdrawals
 from splitrank.catalog import view as view_module
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.product_pages import describe_related_items
@@ -101,7 +101,7 @@ def test_both_protocol_levels_get_the_same_items(change_count):
 
 @pytest.mark.parametrize("is_release_0_4", [False, True])
 def test_list_starts_after_the_removals_that_a_compaction_dropped(monkeypatch, is_release_0_4):
-    catalog, withdrawals = LocalCatalog(create_items(1500), slot_count=1024), WithdrawalList("")
+    catalog, withdrawals = LocalCatalog(create_items(1500), slot_count=1024), create_empty_withdrawals("", 1)
     withdrawals = withdrawals.follow_view(catalog.view)
     catalog.apply_changes([], ["item-1100"])
     dropped_revision = catalog.revision

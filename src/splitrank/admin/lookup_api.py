@@ -87,7 +87,7 @@ class CatalogLookups:
             )
         return catalog
 
-    async def get_view(self) -> CatalogView:
+    async def _get_latest(self) -> tuple[CatalogHead, CatalogView]:
         now = get_monotonic_time()
         if self._latest is None or not self._operator.config.is_gateway_node:
             await self._shared_read.get_result()
@@ -97,10 +97,16 @@ class CatalogLookups:
         if self._refresh and not self._refresh.done():
             await asyncio.wait([self._refresh], timeout=self._refresh_time + _READ_TIMEOUT_SECONDS - now)
         assert self._latest
-        return self._latest[1]
+        return self._latest
+
+    async def describe_pages(self, item_ids: list[str], region: str) -> dict[str, list[RelatedItem]]:
+        head, view = await self._get_latest()
+        return await asyncio.to_thread(
+            lambda: {each: describe_related_items(view, each, region, head.revision) for each in item_ids}
+        )
 
     async def get_catalog(self) -> SlateCatalog:
-        view = await self.get_view()
+        _, view = await self._get_latest()
         if self._slate_catalog and self._slate_catalog.view is view:
             return self._slate_catalog
         return await self._shared_build.get_result()
@@ -113,10 +119,7 @@ def create_lookup_routes(operator: Operator) -> RouteTable:
     @routes.add(*_RELATED_ITEMS)
     async def get_related_items(item_id: list[str], region: str = "") -> dict[str, list[RelatedItem]]:
         """Get each item's available related items, which an app can pass to the SDK with a product page."""
-        view = await lookups.get_view()
-        return await asyncio.to_thread(
-            lambda: {each: describe_related_items(view, each, region.strip().upper()) for each in item_id}
-        )
+        return await lookups.describe_pages(item_id, region.strip().upper())
 
     @routes.add(*_CANDIDATES)
     async def list_candidates(body: CandidatesBody) -> CandidatesResult:

@@ -11,7 +11,7 @@ from splitrank.candidates.item_groups import ItemSource
 from splitrank.candidates.moved_offers import MovedOffers
 from splitrank.candidates.offer_encoding import OFFER_SOURCE
 from splitrank.candidates.steps import OFFER_CHANGES, LibraryStep
-from splitrank.candidates.withdrawals import WithdrawalList
+from splitrank.candidates.withdrawals import WithdrawalList, create_empty_withdrawals
 from splitrank.catalog.pages import SLATE_SIZE
 from splitrank.compilation.fragments import FragmentTable
 from splitrank.compilation.integers import MAX_INT64
@@ -63,7 +63,7 @@ class LibraryRevision:
         self.step: LibraryStep = step._replace(previous=None, changed_items=np.zeros(0, np.uint32))
         self.items = ItemSource(encoder)
         self.withdrawals: WithdrawalList = (
-            previous.withdrawals if previous else WithdrawalList(encoder.region)
+            previous.withdrawals if previous else create_empty_withdrawals(encoder.region, encoder.revision)
         ).follow_view(encoder.view)
         self.is_available: MaskArray = np.zeros(MAX_BLOCK_COUNT * BLOCK_SIZE, np.bool_)
         self.price_codes: NDArray[np.int64] = np.zeros(len(plan.item_numbers), np.int64)

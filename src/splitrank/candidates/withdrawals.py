@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from splitrank.candidates.fields import ResponseField
 from splitrank.candidates.layout import Fragment, Library, Request, Workspace
 from splitrank.candidates.rice_lists import write_short_slot_field
+from splitrank.catalog.head import EPOCH_SHIFT
 from splitrank.catalog.segments import TableChain
 from splitrank.catalog.view import AVAILABILITIES, PRICES, REVISION_DTYPE, Availability, CatalogView
 from splitrank.compilation import kernel
@@ -33,7 +34,6 @@ _WITHDRAWALS = define_record(
     values=(INT64, MAX_WITHDRAWAL_COUNT),  # The working memory of one call.
 )
 _MIN_RICE_COUNT = 4  # A shorter list would save nothing.
-_NO_REVISIONS, _NO_ITEMS = np.zeros(1, np.int64), np.zeros(0, "<u4")
 
 
 class WithdrawalList:
@@ -42,9 +42,9 @@ class WithdrawalList:
     def __init__(
         self,
         region: str,
-        followed_revision: int = 0,
-        revisions: NDArray[np.int64] = _NO_REVISIONS,
-        item_numbers: NDArray[np.uint32] = _NO_ITEMS,
+        followed_revision: int,
+        revisions: NDArray[np.int64],
+        item_numbers: NDArray[np.uint32],
     ) -> None:
         """`revisions` are ascending: the start revision, and then that of each of `item_numbers`."""
         self._region, self._followed_revision = region, followed_revision
@@ -69,7 +69,8 @@ class WithdrawalList:
         start_revision = int(self._revisions[0])
         if not since_revision:  # Every price has changed for a device before the oldest one.
             tables = (chain.tables[0] for chain in chains[2:] if chain.tables)
-            start_revision = min((int(table.columns["revision"].min()) for table in tables), default=0)
+            oldest_revision = min((int(table.columns["revision"].min()) for table in tables), default=0)
+            start_revision = max(start_revision, oldest_revision)
         if view.dropped_removal_revision > since_revision:
             start_revision = max(start_revision, view.dropped_removal_revision)
         start_revision = (
@@ -100,6 +101,16 @@ class WithdrawalList:
         """Return the fields for the items from `index` on. The latest may have a field of their own."""
         numbers = np.sort(self._item_numbers[index : None if includes_latest else self._latest_index])
         return _encode_earlier_fields(numbers.tobytes(), int(self._revisions[index]))
+
+
+def create_empty_withdrawals(region: str, revision: int) -> WithdrawalList:
+    """Return a list that starts with the epoch of `revision`.
+
+    A personal slate or a product page may be of a revision that was lost before this epoch, although its
+    device has never synced to one. No list could name the offers of that revision.
+    """
+    start_revision = revision >> EPOCH_SHIFT << EPOCH_SHIFT
+    return WithdrawalList(region, 0, np.array([start_revision], np.int64), np.zeros(0, "<u4"))
 
 
 def _skip_old_prices(chain: TableChain, since_revision: int) -> int:

@@ -105,15 +105,20 @@ def _list_page_items(view: CatalogView, item_number: int) -> ItemNumbers:
     return np.array([each for each in numbers if each != item_number], np.uint32)
 
 
-def describe_related_items(view: CatalogView, item_id: str, region: str = "") -> list[RelatedItem]:
-    """Return those that are available in `region`, best first. `item_id` may be a SKU, or unknown."""
+def describe_related_items(
+    view: CatalogView, item_id: str, region: str = "", head_revision: int = 0
+) -> list[RelatedItem]:
+    """Return those that are available in `region`, best first. `item_id` may be a SKU, or unknown.
+
+    They name at least `head_revision`, because devices withhold the offers from before the current epoch.
+    """
     if (number := find_item_number(view, item_id)) is None:
         return []
     item_numbers = _list_page_items(view, number)
     item_numbers = item_numbers[view.get_availabilities(region, item_numbers) == Availability.AVAILABLE]
     item_numbers = item_numbers[:MAX_PAGE_ITEM_COUNT]
     popularities = view.get_priors(item_numbers)["popularity"].tolist()
-    revision = view.get_max_revision(AVAILABILITIES, PRICES)
+    revision = max(head_revision, view.get_max_revision(AVAILABILITIES, PRICES))
     offers = view.get_regional_rows(PRICES, region, item_numbers, PRICE_DTYPE)
     contents, items = read_displays(view, item_numbers), []
     for item_number, offer, content, popularity in zip(
