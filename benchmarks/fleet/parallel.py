@@ -46,11 +46,12 @@ async def run_load(arguments: argparse.Namespace, index: int, cores: Sequence[in
         "--directory": arguments.directory,
         "--release": arguments.release,
         "--nodes": arguments.nodes,
+        "--node-cores": arguments.node_cores,
         "--items": arguments.items,
         "--run-name": name,
         "--shop": load.shop_name,
         "--transport": load.transport,
-        "--devices": load.devices_per_core * arguments.nodes,
+        "--devices": load.devices_per_core * arguments.nodes * arguments.node_cores,
     }
     command = [sys.executable, "-m", "benchmarks.fleet", "local", "capacity"]
     command += [f"{option}={value}" for option, value in options.items() if value is not None]
@@ -79,11 +80,9 @@ async def main() -> None:
     parser.add_argument("--phases", action="store_true", help="also print where each phase's time went")
     add_cluster_arguments(parser)
     arguments, cores = parser.parse_args(), get_available_cores()
-    core_count = len(cores) // len(arguments.loads)
-    if core_count < 2 * arguments.nodes and not arguments.prepare_only:
-        parser.error(
-            f"each load needs {2 * arguments.nodes} cores for its nodes and devices, got {core_count}"
-        )
+    core_count, needed_count = len(cores) // len(arguments.loads), 2 * arguments.nodes * arguments.node_cores
+    if core_count < needed_count and not arguments.prepare_only:
+        parser.error(f"each load needs {needed_count} cores for its nodes and devices, got {core_count}")
     benchmarks = (
         LocalBenchmark.from_arguments(arguments, arguments.directory, shop_name)
         for shop_name in {load.shop_name for load in arguments.loads}
