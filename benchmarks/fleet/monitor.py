@@ -47,6 +47,14 @@ def read_samples(paths: Iterable[Path]) -> list[Sample]:
     return [sample for path in paths for sample in decoder.decode_lines(path.read_bytes())]
 
 
+def _get_role(process: psutil.Process) -> str:
+    """`splitrank node` and `splitrank gateway` have the same process name as an operator's commands."""
+    role = get_process_role(process).partition("/")[0]  # Kernel threads end in their core.
+    if role == "splitrank":
+        return "supervisor" if process.cmdline()[2:3] in (["node"], ["gateway"]) else "command"
+    return role
+
+
 def _read_process_seconds(process: psutil.Process) -> Iterator[tuple[str, object, float]]:
     """Yield a state, the thread or process that is its source, and the seconds in it."""
     times = process.cpu_times()
@@ -82,7 +90,7 @@ class Monitor:
                 yield f"core.{state}", core, sum(getattr(times, field) for field in fields)
         for process in self._list_processes():
             with contextlib.suppress(psutil.Error, OSError):
-                role = get_process_role(process).partition("/")[0]  # Kernel threads end in their core.
+                role = _get_role(process)
                 for state, source, seconds in _read_process_seconds(process):
                     yield f"process.{role}.{state}", source, seconds
         for name, each in psutil.net_io_counters(pernic=True).items() if self._includes_network else ():
