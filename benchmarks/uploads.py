@@ -142,10 +142,10 @@ async def measure_flower_updates(peer_python: Path, seconds: float, client_count
         async with asyncio.timeout(seconds + 120):
             return float(await processes[0].stdout.readline())
     finally:
-        for process in reversed(processes):
+        for process in processes:  # Otherwise one would print the loss of the other as an error.
             with contextlib.suppress(ProcessLookupError):
                 process.kill()
-            await process.wait()
+        await asyncio.gather(*(process.wait() for process in processes))
 
 
 def main() -> None:
