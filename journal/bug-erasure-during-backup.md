@@ -5,5 +5,20 @@
 - **Cause.** A backup holds the compaction, and `reclaim_space` then returned as if it had compacted.
 - **Fix.** It returns whether it did. The erasure fails otherwise, and says when to repeat it. A restore or recovery, which repeats erasures, does not wait for a killed backup's hold.
 - **Rejected.** Compacting regardless, because frequent erasures would then prevent every backup.
-- **Cost.** An erasure fails during a backup, and for two minutes after one was killed. The uploads are unlinked and refused nevertheless.
+- **Cost.** An erasure fails during a backup. The uploads are unlinked and refused nevertheless.
 - **Test.** `test_erasure_fails_while_a_backup_keeps_the_old_values` in `tests/store/test_history.py`.
+
+## After an interrupted backup
+
+The holds of a killed backup lasted two minutes. etcd restarts a lease at each election, and a holder of files restarts its own timer with its process. So in one run with frequent faults, 78 erasures failed in 20 minutes.
+
+| Option | Problem |
+|---|---|
+| A shorter lease | Elections would still restart it, and every backup that stalls for that long would fail, even with no erasure waiting |
+| A deadline in the hold | It compares the clocks of two machines |
+| Watch the lease's remaining time | An election looks like a renewal |
+| A backup rewrites its holds every 2 s, and a blocked erasure deletes those that 15 reads in a row find unchanged (chosen) | A backup that is paused for 15 s while an erasure waits fails, as does one of 0.4.0, which rewrites nothing |
+
+The reads are a second apart, and one that fails ends the attempt. So an outage of the store, in which no hold can be renewed, does not count. Deleting a hold is safe, because its backup then cannot read
+the compacted revision or the deleted file, and writes nothing. The first erasure after an interruption succeeds in under 20 s of virtual time, and one during a backup fails about 2 s later than it did.
+`tests/admin/test_abandoned_backups.py` has both kinds of hold, and `tests/store/test_history.py` has a real etcd.

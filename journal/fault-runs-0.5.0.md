@@ -129,8 +129,8 @@ Each passing history detected all 60 to 63 planted violations. In seeds 808 and 
 
 | Finding | State |
 |---|---|
-| In seed 811, 78 erasures in 20 minutes failed with `a backup keeps the old values readable`. A crash had interrupted the harness's snapshot, and etcd restarts a lease at each election, so its hold ended only two minutes after the last fault | The message now names the election. The erasure reports its failure, and a filling store ignores holds |
-| A holder logs a copy as damaged if an erasure has just deleted it, until it reads the list again | Not fixed. It changes no answer |
+| In seed 811, 78 erasures in 20 minutes failed with `a backup keeps the old values readable`. A crash had interrupted the harness's snapshot, and etcd restarts a lease at each election, so its hold ended only two minutes after the last fault | An erasure now [ends a hold that is not renewed](bug-erasure-during-backup.md#after-an-interrupted-backup) |
+| A holder logs a copy as damaged if an erasure has just deleted it, until it reads the list again | It now logs a missing copy only if the next list still has its file |
 | Every copy of a file is lost | [Fixed](bug-lost-files.md) |
 
 **The hostile server** passed all 94 cases with one pair, on f7b75329. With five pairs, on 4da99096, **two failed**:

@@ -9,6 +9,8 @@ from grpc import RpcError
 from fixtures.aggregation import FEATURE_SPACE, create_device_id
 from fixtures.etcd import EtcdCluster
 from splitrank.store.etcd_client import DivergedCopyError
+from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.records import SNAPSHOT_PAGE_SIZE
 from splitrank.versions.erasure import HeldHistoryError, erase_uploads
 from splitrank.versions.releases import publish_initial_version
 
@@ -49,3 +51,18 @@ async def test_erasure_fails_while_a_backup_keeps_the_old_values(tmp_path):
             with pytest.raises(HeldHistoryError, match="repeat the erasure"):
                 await erase_uploads(config, stores, [create_device_id(1)])
         assert await erase_uploads(config, stores, [create_device_id(1)]) == 0
+
+
+async def test_snapshot_that_is_not_renewed_fails_once_an_erasure_has_ended_its_hold(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.store.holds._RENEWAL_INTERVAL_SECONDS", 600)
+    monkeypatch.setattr("splitrank.store.holds._POLL_INTERVAL_SECONDS", 0)
+    async with EtcdCluster(tmp_path, node_count=1) as cluster:
+        config, stores = cluster.configs[0], cluster.stores
+        await publish_initial_version(config, stores, FEATURE_SPACE)
+        for index in range(SNAPSHOT_PAGE_SIZE):  # So that there is a second page.
+            await stores.control.commit(expected={}, puts={f"filler/{index}": b""})
+        async with contextlib.aclosing(stores.control.read_snapshot()) as pages:
+            await anext(pages)
+            assert await erase_uploads(config, stores, [create_device_id(1)]) == 0
+            with pytest.raises(StoreUnavailableError, match="compacted"):
+                await anext(pages)

@@ -22,6 +22,7 @@ from splitrank.files.entries import (
     get_key_range,
     get_name_prefix,
     parse_name,
+    scan_prefix,
 )
 from splitrank.files.format import Content
 from splitrank.files.holders import (
@@ -34,10 +35,10 @@ from splitrank.files.holders import (
 )
 from splitrank.files.reading import CopyReader
 from splitrank.runtime.events import discard_future
+from splitrank.store.holds import find_abandoned_holds, renew_hold
 from splitrank.store.interface import Store, StoreUnavailableError
 from splitrank.store.quota import StoreFullError
 
-HOLD_TIMEOUT_SECONDS = 120.0  # Holders delete a hold that has not been renewed for this long.
 _MIN_STRAGGLER_SECONDS = 1.0
 _TRANSFER_TIMEOUT_SECONDS = 15.0  # Plus the file's size at the next rate.
 _MIN_BYTES_PER_SECOND = 4 << 20
@@ -250,6 +251,15 @@ class FileStore:
             await self._store.commit(expected={}, puts={CHANGE_KEY: get_random().randbytes(8)})
         return all(results)
 
+    async def release_abandoned_holds(self) -> None:
+        """End each `hold_files` whose process has stopped. Establishing that takes about 15 s."""
+
+        async def read_holds() -> dict[str, bytes]:
+            return {key: value async for key, value in scan_prefix(self._store, HOLD_PREFIX)}
+
+        for key in await find_abandoned_holds(read_holds):
+            await self._store.commit(expected={}, puts={}, deleted_ranges=[get_key_range(key)])
+
     @contextlib.asynccontextmanager
     async def hold_files(self) -> AsyncIterator[None]:
         """Keep the copies of every file that is listed in this context, unless the process is suspended."""
@@ -258,22 +268,15 @@ class FileStore:
         async def write_hold() -> None:
             await self._store.commit(expected={}, puts={key: get_random().randbytes(8)})
 
-        async def renew_hold() -> None:
-            while True:
-                await asyncio.sleep(HOLD_TIMEOUT_SECONDS / 8)
-                with contextlib.suppress(SplitRankError):
-                    await write_hold()
-
         if self._store.file_holders is None:
             yield
             return
         # Under the write barrier this fails, but then no holder deletes a copy either.
         with contextlib.suppress(StoreUnavailableError):
             await write_hold()
-        renewal = asyncio.create_task(renew_hold())
         try:
-            yield
+            async with renew_hold(write_hold):
+                yield
         finally:
-            discard_future(renewal)
             with contextlib.suppress(SplitRankError):
                 await self._store.commit(expected={}, puts={}, deleted_ranges=[get_key_range(key)])

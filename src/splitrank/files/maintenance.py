@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import os
 import zlib
 from collections import Counter
 from collections.abc import AsyncIterable, Callable, Hashable, Iterator
@@ -12,7 +13,7 @@ from typing import ClassVar
 
 from splitrank.environment import get_monotonic_time, get_random
 from splitrank.errors import SplitRankError
-from splitrank.files.client import HOLD_TIMEOUT_SECONDS, get_transfer_timeout
+from splitrank.files.client import get_transfer_timeout
 from splitrank.files.directory import FileDirectory
 from splitrank.files.entries import (
     CATALOG_KEY_PREFIX,
@@ -34,6 +35,7 @@ from splitrank.store.interface import Store, StoreUnavailableError
 
 REFRESH_INTERVAL_SECONDS = 60.0  # Without a new file. Deletions of entries are noticed at this interval.
 PENDING_TIMEOUT_SECONDS = 600.0  # Plus the timeout of the file's transfer.
+HOLD_TIMEOUT_SECONDS = 120.0  # A hold that has not been renewed for this long is deleted.
 _HELD_REFRESH_INTERVAL_SECONDS = 5.0
 _MIN_REFRESH_INTERVAL_SECONDS = 0.25
 _BULK_REFRESH_INTERVAL_SECONDS = 2.0  # While files arrive in quick succession, as in a restore.
@@ -78,6 +80,7 @@ class FileHolder(CopyKeeper):
         self._entries: dict[str, FileEntry] = {}  # By name.
         self._absent_names: set[str] = set()
         self._damaged_names: set[str] = set()
+        self._unlogged_names: set[str] = set()  # Absent copies, which an erasure may have deleted.
         self._receiving_counts: Counter[str] = Counter()
         self._arrival_count = 0  # Since the start of the last refresh.
         self._fenced_state: Hashable = None  # For which earlier answers have been invalidated.
@@ -141,11 +144,16 @@ class FileHolder(CopyKeeper):
             raise
 
     def _record_damage(self, entry: FileEntry, error: Exception) -> None:
-        if entry.name in self._entries and entry.name not in self._absent_names | self._damaged_names:
+        if entry.name not in self._entries or entry.name in self._absent_names | self._damaged_names:
+            return
+        if os.path.exists(self.directory.path / entry.name):
             logger.error("the copy of the file %s is damaged: %s", entry.key, error)
             self._damaged_names.add(entry.name)
             self._is_fetch_due.set()
-            self._is_refresh_due.set()  # The whole directory may be gone.
+        else:  # Only the next list shows whether it is still needed.
+            self._absent_names.add(entry.name)
+            self._unlogged_names.add(entry.name)
+        self._is_refresh_due.set()  # The whole directory may be gone.
 
     async def _invalidate_answers(self) -> None:
         """Make every running write ask its holders again, unless it is listed before this call returns.
@@ -182,7 +190,7 @@ class FileHolder(CopyKeeper):
 
     async def _refresh_copies(self) -> bool:
         """Return False if a backup holds garbage."""
-        state = self._get_state()
+        state, unlogged_names = self._get_state(), set(self._unlogged_names)
         copy_names, local_entries = await asyncio.to_thread(self.directory.list_copies)
         if state != self._fenced_state:
             # Under the write barrier this fails, but copies must be fetched all the same.
@@ -190,6 +198,9 @@ class FileHolder(CopyKeeper):
                 await self._invalidate_answers()
                 self._fenced_state = state
         await self._adopt_list(file_list := await read_file_list(self.store), copy_names)
+        for name in sorted(unlogged_names & self._entries.keys()):
+            logger.error("the copy of the file %s is missing", self._entries[name].key)
+        self._unlogged_names -= unlogged_names
         if state != self._fenced_state:
             raise StoreUnavailableError("the store commits no write")
         abandoned_names = [

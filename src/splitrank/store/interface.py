@@ -141,6 +141,9 @@ class Store(StoreReader):
     async def reclaim_space(self) -> bool:
         """Free the space of deleted and overwritten values. Return False if a snapshot holds them."""
 
+    async def release_abandoned_snapshots(self) -> None:
+        """End the hold of each snapshot whose reader has stopped. Establishing that takes about 15 s."""
+
     @abstractmethod
     async def close(self) -> None: ...
 

@@ -52,5 +52,8 @@ class StoreView(Store):
     async def reclaim_space(self) -> bool:
         return await self._store.reclaim_space()
 
+    async def release_abandoned_snapshots(self) -> None:
+        await self._store.release_abandoned_snapshots()
+
     async def close(self) -> None:
         """The owner of the underlying store closes it."""

@@ -1,6 +1,7 @@
 """Erasing devices from every record that links them to uploads: the shard logs and the quality reports."""
 
 import asyncio
+import contextlib
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable
 from itertools import starmap
@@ -67,6 +68,8 @@ async def repeat_erasures(config: NodeConfig, stores: Stores, records: AccessRec
 
     if erasures:
         await _erase_through(config, stores, erasures, find_last_sequences)
+        with contextlib.suppress(HeldHistoryError):  # A backup that the failure ended must not delay this.
+            await _try_deleting_old_values(stores)
 
 
 async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collection[bytes]) -> int:
@@ -79,7 +82,9 @@ async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collecti
         await bounds.merge_expired_bounds()
         return dict.fromkeys(ids, SEQUENCE_END)
 
-    return await _erase_through(config, stores, device_ids, find_last_sequences)
+    upload_count = await _erase_through(config, stores, device_ids, find_last_sequences)
+    await _delete_old_values(stores)
+    return upload_count
 
 
 async def _erase_through(
@@ -111,15 +116,25 @@ async def _erase_through(
         await publish_now(config, stores)  # A publisher that read the report earlier can no longer list it.
     await anonymize_reports(stores.control, last_sequences)
     await erase_device_digests(stores.control, last_sequences)
-    # etcd keeps overwritten values readable until it compacts its history.
+    return sum(eraser.upload_count for eraser in erasers.values())
+
+
+async def _try_deleting_old_values(stores: Stores) -> bool:
+    """Return False if a backup holds some. etcd keeps overwritten values until it compacts its history."""
     are_deleted = [await store.reclaim_space() for store in stores.groups]
     try:
         are_deleted += [await FileStore(store).purge_files() for store in stores.groups]
     except StoreUnavailableError as error:
         raise HeldHistoryError(f"the old files still exist, so repeat the erasure: {error}") from error
-    if not all(are_deleted):
-        raise HeldHistoryError(
-            "a backup keeps the old values readable; repeat the erasure once it has ended, "
-            "or two minutes after both its interruption and the last election of a store leader"
-        )
-    return sum(eraser.upload_count for eraser in erasers.values())
+    return all(are_deleted)
+
+
+async def _delete_old_values(stores: Stores) -> None:
+    if await _try_deleting_old_values(stores):
+        return
+    await asyncio.gather(
+        *(store.release_abandoned_snapshots() for store in stores.groups),
+        *(FileStore(store).release_abandoned_holds() for store in stores.groups),
+    )
+    if not await _try_deleting_old_values(stores):
+        raise HeldHistoryError("a backup keeps the old values readable; repeat the erasure once it has ended")
