@@ -46,7 +46,21 @@ The next steps are a valid run, and starting etcd and the worker before the othe
 
 **Found late.** The first version let a node that was stopped during a rotation of the token keys start with the retired key. Until then, such a node was safe because it could not start. That became the last part of invariant 4.
 
-**Limits.** A node that is cut off together with a stale one, and has no later disk, takes the stale one's snapshot. A revoked gateway node that still has the token keys can fetch a snapshot from gateway nodes
-in an outage, if it names a registered node. Nodes of 0.4.0 neither offer nor confirm one, and an external etcd confirms no disk.
+**Limits.** A node that is cut off together with a stale one, and has no later disk, takes the stale one's snapshot. Nodes of 0.4.0 neither offer nor confirm one, and an external etcd confirms no disk.
+
+## A revoked gateway node
+
+Its registration expires 60 s after its revocation, and gateway nodes refuse its name from then on. A store node refuses its credential at once. But a gateway node cannot tell who asks, because the proof is under keys that all nodes share.
+So until those token keys are retired, a compromised node can give another's name in an outage, or to a gateway node that is cut off. Telling gateway nodes of the revocation would not change that.
+
+| The snapshot has | Without it, the node's keys give |
+|---|---|
+| The whole catalog, the latest version, the settings and the switches | What devices get, through tokens that it issues itself. Not unlisted items, or settings that no device is sent |
+| The hashed names of revoked devices | A test of any one name |
+| The nodes' addresses and heartbeats | The gateways' public addresses |
+| The current ticket seeds | Those until its revocation. A later seed and a token key that it holds open the tickets under that key, and so the recorded datagrams of their devices |
+
+It has no credential, key, upload or list of erased devices, and gives no write. The machine also knew the join credential, with which it can join under a new name and read all of this without an outage.
+So the manual's two steps after a compromise are needed anyway, and retiring the keys ends this too. A signature by a key in each node's heartbeat would close only the time between those steps, and was not built.
 
 **Tests.** `tests/cluster/test_startup_snapshots.py` runs whole nodes in virtual time, also with old snapshots on every node and an old member. `tests/cluster/etcd/test_stored_revisions.py` searches the files of a real etcd.
