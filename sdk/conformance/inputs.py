@@ -21,7 +21,7 @@ from sdk.conformance.compact import create_compact_syncs
 from sdk.conformance.counters import create_counter_case
 from sdk.conformance.datagrams import create_exchanges
 from sdk.conformance.personal_slates import create_personal_slate_case
-from sdk.conformance.schedules import create_schedule
+from sdk.conformance.schedules import create_retry_url_schedule, create_schedule
 from sdk.conformance.surfaces import create_surface_case
 from splitrank.catalog.display_encoder import encode_displays
 from splitrank.model.weights import WEIGHT_COUNT, create_initial_weights, encode_weights
@@ -358,7 +358,7 @@ def create_inputs():
             for base_version, row, dimension in [(1, 0, WEIGHT_COUNT), (70_000, 127, 2000)]
         ],
         "randomizers": [{"epsilon": epsilon} for epsilon in (0.1, 1.0, 2.5, 4.0, 8.0, 16.0)],
-        "schedules": [create_schedule(seed) for seed in range(24)],
+        "schedules": [*map(create_schedule, range(24)), *map(create_retry_url_schedule, range(10))],
         "datagrams": create_exchanges(),
         "budgets": [
             {"device_and_server_times": times}

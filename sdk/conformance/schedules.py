@@ -2,6 +2,7 @@
 
 A step is `[time, call, *arguments]`, and is followed by polling until no attempt is due. Attempts are
 numbered in the order of their first transmission. Every random draw returns the case's `fraction`.
+Every gateway has a retry URL, except for each fourth. The device is installed at time 0.
 """
 
 import math
@@ -25,7 +26,13 @@ class ScheduleRun:
         random = ConstantRandom()
         random.fraction = fraction
         self.clock = VirtualClock()
-        self.scheduler = Scheduler(self.clock, random, NetworkHistory(self.clock), quiet_seconds)
+        self.scheduler = Scheduler(
+            self.clock,
+            random,
+            NetworkHistory(self.clock),
+            quiet_seconds,
+            has_retry_url=lambda index: index % 4 != 3,
+        )
         self.attempts = []
         self.inputs = {"has_ticket": True, "has_slate": True}
 
@@ -125,6 +132,39 @@ def create_schedule(seed):
         for call in calls:  # A step is never exactly at a due time, where rounding would decide the result.
             steps.append([round(time + 0.0013, 4), *call])
             run.run_step(*steps[-1])
+    return case | {"steps": steps}
+
+
+def create_retry_url_schedule(seed):
+    """Verify the retry URL, and then walk through long outages, in which it is silent or rejects."""
+    random, steps = Random(seed), []
+    case = {"fraction": round(random.uniform(0.01, 0.99), 3), "quiet_seconds": 0.25}
+    run, has_ticket = ScheduleRun(**case), seed % 2 == 0
+
+    def add_step(*call, time=None):
+        steps.append([round((time or run.clock.now) + 0.0013, 4), *call])
+        run.run_step(*steps[-1])
+
+    def answer_last_attempt():
+        while not run.scheduler.is_open(attempt := run.attempts[-1]):
+            add_step("poll", has_ticket, True, time=run.scheduler.get_due_time())
+        add_step("record_progress", number := len(run.attempts) - 1, False, False)
+        is_sync = attempt.request_type is RequestType.SYNC
+        add_step(*(["record_sync_success", number, 60, 0, 0, 0] if is_sync else ["record_success", number]))
+
+    add_step("suspend", random.choice([4000, 200_000]))
+    add_step("request", "upload")
+    while len(steps) < STEP_COUNT:
+        answer_last_attempt()
+        add_step("end_session")
+        add_step("suspend", random.choice([100, 100_000, 100 if has_ticket else -1_000_000]))
+        add_step(*random.choice([["start_session"], ["request", "upload"]]))
+        add_step("start_session")
+        for _ in range(random.choice([1, 3, 8, 12, 55])):
+            if run.scheduler.is_open(run.attempts[-1]) and random.random() < 0.2:
+                add_step("record_failure", len(run.attempts) - 1, None)
+            else:
+                add_step("poll", has_ticket, True, time=run.scheduler.get_due_time())
     return case | {"steps": steps}
 
 

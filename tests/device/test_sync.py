@@ -66,18 +66,6 @@ def test_device_that_reaches_only_the_apps_address_syncs_and_uploads():
     assert phone.device.client.cache.state.slate_counter == 2 and len(phone.gateway.uploads) == 1
 
 
-def test_requests_that_have_backed_off_use_the_retry_url_until_a_scrolling_device_is_overdue():
-    phone, gateway = VirtualPhone(), GatewayAddress(GATEWAYS[0].url, retry_url="https://retry.test")
-    phone.gateway.response_overrides["gateways"] = (gateway, *GATEWAYS[1:])
-    phone.open_feed()
-    phone.go_offline()
-    phone.run_for(600)
-    requests = [request for _, request in phone.sent if request.gateways[0] == gateway]
-    assert {each.get_url(gateway) for each in requests} == {gateway.url, gateway.retry_url}
-    for request in requests:
-        assert (request.get_url(gateway) == gateway.retry_url) == (0 < request.attempt.failure_count < 5)
-
-
 def test_device_leaves_a_draining_gateway_of_the_app_that_no_list_has():
     phone = VirtualPhone()
     listed = (GatewayAddress("https://listed.test"),)

@@ -26,7 +26,7 @@ from splitrank.cluster.certificates import generate_cluster_secrets, write_node_
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.feed_settings.records import SETTINGS_KEY
 from splitrank.gateway.admission import RoundBudget
-from splitrank.gateway.https.messages import RequestHead
+from splitrank.gateway.https.messages import Request, RequestHead
 from splitrank.gateway.jobs import MAX_JOB_COUNT
 from splitrank.gateway.rate_limits import EXCHANGE_BYTES
 from splitrank.gateway.service import Reply, RequestBatch
@@ -325,6 +325,8 @@ async def test_probe_is_refused_only_while_datagrams_were_recently_dropped(gatew
     worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)
     head, statuses = RequestHead("POST", SYNC_PATH, 0, True, query=(PROBE_QUERY,)), []
     worker.admission.record_dropped_syncs(are_urgent=True)
+    [response] = worker.routes.handle_requests([Request(head, b"", "0.0.0.0")], 0.0, is_retry_port=True)
+    assert response.head.split()[1] == b"400"
     for _ in range(41):
         statuses.append(worker.routes.handle_request(head, b"").head.split()[1])
         worker.admission.end_window()

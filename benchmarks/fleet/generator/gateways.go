@@ -13,7 +13,7 @@ type gateway struct {
 	authority string
 	address   netip.AddrPort
 	tlsConfig *tls.Config
-	retry     atomic.Pointer[gateway] // Every device knows it, as if the app named it.
+	retry     atomic.Pointer[gateway] // From any device's response.
 }
 
 // getGateway returns the same pointer for equal URLs.
@@ -46,6 +46,10 @@ func (l *gatewayList) setListed(listed []*gateway, current *gateway) {
 	if index := slices.Index(l.ordered, current); index > 0 && !isDropped && !hasNewFirst {
 		l.ordered = slices.Insert(slices.Delete(l.ordered, index, index+1), 0, current)
 	}
+}
+
+func (l *gatewayList) hasRetryURL(index int) bool {
+	return l.ordered[index%len(l.ordered)].retry.Load() != nil
 }
 
 func rotateGateways(gateways []*gateway, firstIndex int) []*gateway {

@@ -47,6 +47,9 @@ const (
 	maxUploadRoundCount     = 10
 	maxRetransmissionCount  = 3
 	overdueRoundCount       = 5
+	mainURLRoundInterval    = 16
+	firstCheckDelaySeconds  = 3600
+	checkIntervalSeconds    = 86400
 	freeProbeCount          = 2
 	udpWorkingSeconds       = 2 * 86400
 	retryAtOnce             = -1 // As `retryAfterSeconds`: another gateway or route may succeed at once.
@@ -93,22 +96,25 @@ type udpObservation struct{ expiryTime, blockedSeconds float64 }
 type retryParameters struct{ initialBackoffMs, maxBackoffMs, marginMs uint64 }
 
 type scheduler struct {
-	now                                        float64 // The caller sets it before each call.
-	drawFraction                               func() float64
-	schedules                                  [3]schedule
-	isInSession, hasSessionSync, mayRetryEarly bool
-	freeProbeCount                             int
-	quietSeconds, quietUntil, probeTime        float64
-	initialBackoff, maxBackoff, margin         float64
-	roundTripSeconds                           float64
-	hasRoundTrip                               bool
-	udp                                        udpObservation
+	now                                                       float64 // The caller sets it before each call.
+	drawFraction                                              func() float64
+	schedules                                                 [3]schedule
+	isInSession, hasSessionSync, mayRetryEarly                bool
+	freeProbeCount                                            int
+	quietSeconds, quietUntil, probeTime                       float64
+	initialBackoff, maxBackoff, margin                        float64
+	roundTripSeconds                                          float64
+	hasRoundTrip                                              bool
+	udp                                                       udpObservation
+	hasRetryURL                                               func(gatewayIndex int) bool
+	retryCheckTime                                            float64
+	isRetryURLVerified, isRetryURLInDoubt, isRetryURLRejected bool
 }
 
 func newScheduler(drawFraction func() float64, quietSeconds float64) scheduler {
 	s := scheduler{
 		drawFraction: drawFraction, quietSeconds: quietSeconds, quietUntil: -infinity, probeTime: infinity,
-		mayRetryEarly: true, freeProbeCount: freeProbeCount, roundTripSeconds: 0.25,
+		mayRetryEarly: true, freeProbeCount: freeProbeCount, roundTripSeconds: 0.25, retryCheckTime: firstCheckDelaySeconds,
 	}
 	for index := range s.schedules {
 		s.schedules[index] = schedule{requestType: requestType(index), dueTime: -infinity}
@@ -132,7 +138,7 @@ func (s *scheduler) isOpen(a *attempt) bool {
 func (s *scheduler) startSession() {
 	s.isInSession, s.hasSessionSync, s.freeProbeCount = true, false, freeProbeCount
 	if syncs := &s.schedules[syncRequest]; syncs.state == waiting && syncs.dueTime <= s.now {
-		syncs.dueTime, syncs.failureCount, syncs.gatewayIndex = s.now, 0, 0
+		syncs.dueTime, syncs.failureCount, syncs.gatewayIndex, s.isRetryURLInDoubt = s.now, 0, 0, false
 	}
 }
 
@@ -165,7 +171,7 @@ func (s *scheduler) poll(hasTicket, hasSlate bool) *attempt {
 			if each.state == waiting {
 				each.dueTime = s.drawBackoffEnd(each, hasSlate)
 				each.deadline = each.dueTime
-				return s.startAttempt(each, s.selectRoute(each, hasTicket), dueTime, hasSlate)
+				return s.startRound(each, dueTime, hasTicket, hasSlate)
 			}
 			if each.deadline <= s.now {
 				s.failRound(each)
@@ -213,6 +219,8 @@ func (s *scheduler) recordSuccess(a *attempt) {
 	s.cancel(a.requestType)
 	each := &s.schedules[a.requestType]
 	each.failureCount, each.gatewayIndex, each.needsHTTPS, each.dueTime = 0, a.gatewayIndex, false, s.now
+	s.isRetryURLVerified = s.isRetryURLVerified || a.usesRetryURL || s.isRetryURLInDoubt && a.route == datagramRoute
+	s.isRetryURLInDoubt, s.isRetryURLRejected = false, false
 }
 
 func (s *scheduler) recordSyncSuccess(a *attempt, intervalSeconds float64, parameters retryParameters) {
@@ -223,6 +231,9 @@ func (s *scheduler) recordSyncSuccess(a *attempt, intervalSeconds float64, param
 	if a.route == probeRoute {
 		seconds := min(max(8*s.udp.blockedSeconds, 300), 86400)
 		s.udp, s.freeProbeCount = udpObservation{s.now + seconds, seconds}, freeProbeCount
+		if a.usesRetryURL {
+			s.udp = udpObservation{expiryTime: -infinity}
+		}
 	}
 	s.recordSuccess(a)
 	startTime := max(s.now, s.quietUntil)
@@ -244,6 +255,7 @@ func (s *scheduler) recordFailure(a *attempt, retryAfterSeconds float64) {
 		}
 	}
 	each.removeAttempt(a)
+	s.isRetryURLRejected = s.isRetryURLRejected || a.usesRetryURL && !a.isLate
 	if a.route == probeRoute {
 		s.freeProbeCount = 0
 	}
@@ -262,6 +274,26 @@ func (s *scheduler) requireHTTPS(a *attempt) {
 	each := &s.schedules[a.requestType]
 	each.endRound()
 	each.needsHTTPS, each.gatewayIndex, each.dueTime = true, a.gatewayIndex, s.now
+}
+
+func (s *scheduler) startRound(each *schedule, dueTime float64, hasTicket, hasSlate bool) *attempt {
+	seconds := s.now - s.retryCheckTime
+	isDue := seconds < -2*checkIntervalSeconds || seconds >= checkIntervalSeconds || each.requestType == uploadRequest && seconds >= 0
+	if isDue && !s.isRetryURLVerified && !s.isRetryURLInDoubt && each.failureCount == 0 && s.hasRetryURL(each.gatewayIndex) &&
+		(each.requestType == uploadRequest || s.getKind(each, hasSlate) == refreshSyncKind) {
+		a := s.startAttempt(each, httpsRoute, dueTime, hasSlate)
+		a.usesRetryURL, s.retryCheckTime = true, s.now+checkIntervalSeconds
+		return a
+	}
+	return s.startAttempt(each, s.selectRoute(each, hasTicket), dueTime, hasSlate)
+}
+
+func (s *scheduler) selectRetryURL(gatewayIndex int) bool {
+	isSelected := (s.isRetryURLVerified || s.isRetryURLInDoubt) && !s.isRetryURLRejected && s.hasRetryURL(gatewayIndex)
+	if s.isRetryURLRejected = false; isSelected {
+		s.isRetryURLVerified, s.isRetryURLInDoubt = false, true
+	}
+	return isSelected
 }
 
 func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, hasSlate bool) *attempt {
@@ -283,7 +315,7 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 	}
 	if s.isNeeded(each) {
 		wasLate := last.isLate
-		if last.isLate = true; last.isFirst() && (wasLate || len(each.openAttempts) == 0 || isSync && s.mayRetryEarly) {
+		if last.isLate = true; last.isFirst() && (wasLate || last.usesRetryURL || len(each.openAttempts) == 0 || isSync && s.mayRetryEarly) {
 			s.mayRetryEarly = s.mayRetryEarly && !isSync
 			each.gatewayIndex++
 			return s.startAttempt(each, s.selectRoute(each, hasTicket), dueTime, hasSlate)
@@ -307,7 +339,8 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 func (s *scheduler) startAttempt(each *schedule, r route, dueTime float64, hasSlate bool) *attempt {
 	a := &attempt{
 		requestType: each.requestType, route: r, kind: s.getKind(each, hasSlate), gatewayIndex: each.gatewayIndex,
-		failureCount: each.failureCount, dueTime: dueTime, startTime: s.now, usesRetryURL: r != datagramRoute && s.isBacklog(each, hasSlate),
+		failureCount: each.failureCount, dueTime: dueTime, startTime: s.now,
+		usesRetryURL: r != datagramRoute && s.isBacklog(each, hasSlate) && s.selectRetryURL(each.gatewayIndex),
 	}
 	each.lateTime = s.now + s.getLateSeconds(r)
 	if each.lastAttempt != nil {
@@ -354,7 +387,7 @@ func (s *scheduler) isBacklog(each *schedule, hasSlate bool) bool {
 		return each.failureCount > 0 && each.failureCount < maxUploadRoundCount
 	}
 	isOverdue := (!hasSlate || s.hasSessionSync && s.isInSession) && each.failureCount >= overdueRoundCount
-	return each.requestType == syncRequest && each.failureCount > 0 && !isOverdue
+	return each.requestType == syncRequest && each.failureCount%mainURLRoundInterval > 0 && !isOverdue
 }
 
 func (s *scheduler) selectRoute(each *schedule, hasTicket bool) route {

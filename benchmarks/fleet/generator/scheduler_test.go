@@ -41,6 +41,7 @@ func (r *scheduleRun) makeCall(call string, arguments []any) {
 	case "suspend":
 		r.suspendedSeconds += getNumber(0)
 		r.udp.expiryTime -= getNumber(0)
+		r.retryCheckTime -= getNumber(0)
 		for name, each := range r.observations {
 			r.observations[name] = udpObservation{each.expiryTime - getNumber(0), each.blockedSeconds}
 		}
@@ -51,7 +52,7 @@ func (r *scheduleRun) makeCall(call string, arguments []any) {
 		}
 	case "start_session":
 		if syncs := &r.schedules[syncRequest]; syncs.state == waiting {
-			syncs.dueTime, r.suspendedSeconds = syncs.dueTime-r.suspendedSeconds, 0
+			syncs.dueTime, r.suspendedSeconds = syncs.dueTime-max(r.suspendedSeconds, 0), 0
 		}
 		r.startSession()
 	case "end_session":
@@ -144,6 +145,7 @@ func TestSchedulerMatchesConformanceVectors(t *testing.T) {
 			scheduler: newScheduler(func() float64 { return each.Input.Fraction }, each.Input.QuietSeconds),
 			hasTicket: true, hasSlate: true, observations: map[string]udpObservation{},
 		}
+		run.hasRetryURL = func(index int) bool { return index%4 != 3 }
 		for index, step := range each.Input.Steps {
 			actual, expected := run.runStep(step), each.Expected[index]
 			dueTime, isFinite := expected[2].(float64)

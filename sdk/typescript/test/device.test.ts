@@ -81,28 +81,39 @@ test("a device moves to a gateway that becomes first in its list", async () => {
   expect(phone.sent.slice(1, 3).map(({ url }) => new URL(url).host)).toEqual(["a.test", "new.test"]);
 });
 
-test("a sync that has backed off uses the retry URL", async () => {
-  const gateway = {
-    url: "https://a.test",
-    firstSlatePort: 0,
-    backgroundPort: 0,
-    retryUrl: "https://retry.test",
-  };
-  phone.slate = createSlate({ gateways: [gateway] });
-  await (await phone.restart(false, { gateways: [gateway.url] })).runSession();
-  phone.answer = failNetwork;
-  phone.device.requestSync();
-  await runFor(3);
-  const hosts = phone.sent.slice(1, 4).map(({ url }) => new URL(url).host);
-  expect(hosts).toEqual(["a.test", "a.test", "retry.test"]);
-});
+test.each([true, false])(
+  "a sync that has backed off uses the retry URL if an upload has reached it: %s",
+  async (isOpen) => {
+    const gateway = {
+      url: "https://a.test",
+      firstSlatePort: 0,
+      backgroundPort: 0,
+      retryUrl: "https://retry.test",
+    };
+    phone.slate = createSlate({ gateways: [gateway] });
+    phone.answer = (url, ...rest) =>
+      !isOpen && url.includes("retry") ? failNetwork() : phone.serve(url, ...rest);
+    await (await phone.restart()).runSession();
+    await runFor(3600);
+    await (await phone.restart()).runSession();
+    const uploadUrls = phone.sent
+      .filter(({ url }) => url.endsWith("/uploads"))
+      .map(({ url }) => new URL(url).host);
+    expect(uploadUrls).toEqual(isOpen ? ["retry.test"] : ["retry.test", "a.test"]);
+    await phone.restart();
+    [phone.answer, phone.sent] = [failNetwork, []];
+    phone.device.requestSync();
+    await runFor(6);
+    const hosts = phone.sent.slice(0, 4).map(({ url }) => new URL(url).host);
+    expect(hosts).toEqual(["a.test", "a.test", isOpen ? "retry.test" : "a.test", "a.test"]);
+  },
+);
 
-test("a new installation uses the app's retry URL until it is overdue", async () => {
+test("a new installation does not use the app's retry URL, which it has not verified", async () => {
   phone.answer = failNetwork;
   await phone.restart(false, { gateways: [{ url: "https://a.test", retryUrl: "https://retry.test" }] });
   await phone.runSession(30);
-  const hosts = phone.sent.slice(0, 7).map(({ url }) => new URL(url).host);
-  expect(hosts).toEqual(["a.test", "a.test", ...Array(4).fill("retry.test"), "a.test"]);
+  expect(phone.sent.slice(0, 7).map(({ url }) => new URL(url).host)).toEqual(Array(7).fill("a.test"));
 });
 
 test("a sync to a silent gateway is retried early, but only once if every gateway is silent", async () => {

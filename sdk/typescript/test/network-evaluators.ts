@@ -10,7 +10,13 @@ import { fromHex, toHex } from "./support.js";
 export function evaluateSchedule({ fraction, quiet_seconds, steps }: any) {
   let [now, unixOffset, input] = [0, 1_800_000_000, { hasTicket: true, hasSlate: true }];
   const clock = { getMonotonicTime: () => now, getUnixTime: () => now + unixOffset };
-  const scheduler = new Scheduler(clock, () => fraction, new NetworkHistory(clock), quiet_seconds);
+  const scheduler = new Scheduler(
+    clock,
+    () => fraction,
+    new NetworkHistory(clock),
+    (index) => index % 4 !== 3,
+    quiet_seconds,
+  );
   const attempts: Attempt[] = [];
   return steps.map(([time, call, first, ...others]: any[]) => {
     now = time;

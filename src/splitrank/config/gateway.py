@@ -32,10 +32,9 @@ class GatewayConfig(Section, frozen=True):
     load_balancer_url: Annotated[str, msgspec.Meta(pattern=r"^(https?://[^/\s]+)?$")] = ""
     # Set it if datagrams arrive with the devices' own source addresses, which saves devices a round trip.
     load_balancer_preserves_addresses: bool = False
-    # With it, waiting devices retry HTTPS at a port that gets only spare time, so new syncs over HTTPS are
-    # normal seconds after a surge instead of minutes. It is off because a firewall may block that port.
-    # Turn it on once devices can reach it. See journal/surge-backlog.md.
-    retry_port_enabled: bool = False
+    # Waiting devices retry HTTPS at a port that gets only spare time, so new syncs are normal seconds after a
+    # surge instead of minutes. A device uses it only after it has reached it. See journal/surge-backlog.md.
+    retry_port_enabled: bool = True
     # Behind a load balancer, the URL that leads to that port. It replaces `retry_port_enabled`.
     load_balancer_retry_url: Annotated[str, msgspec.Meta(pattern=r"^(https?://[^/\s]+)?$")] = ""
     # These two are ignored. A file of release 0.2.0 may have them.
@@ -65,12 +64,10 @@ class GatewayConfig(Section, frozen=True):
             raise ValueError(
                 f"load_balancer_retry_url = {self.load_balancer_retry_url!r} needs load_balancer_url"
             )
-        if self.load_balancer_url and self.retry_port_enabled and not self.load_balancer_retry_url:
-            raise ValueError("with load_balancer_url, retry_port_enabled needs load_balancer_retry_url")
 
     @property
     def has_retry_port(self) -> bool:
-        return self.retry_port_enabled or bool(self.load_balancer_retry_url)
+        return bool(self.load_balancer_retry_url) if self.load_balancer_url else self.retry_port_enabled
 
     @property
     def are_addresses_hidden(self) -> bool:

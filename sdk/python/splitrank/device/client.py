@@ -110,11 +110,13 @@ class ProtocolClient:
         self.supports_datagrams = False  # Set by a runner whose transport sends `Request.datagram`.
         self.tickets = TicketStore(options.clock, read_record(records, TICKETS_KEY, TicketsRecord))
         networks = NetworkHistory(options.clock, read_record(records, NETWORKS_KEY, NetworksRecord))
-        self.scheduler = Scheduler(options.clock, options.random_source, networks)
+        self.scheduler = Scheduler(
+            options.clock, options.random_source, networks, has_retry_url=self.gateways.has_retry_url
+        )
         self.logout_token_digest = records.get(_LOGOUT_KEY)  # From `log_out` until the next token.
         # Storage without a budget was restored, possibly on a machine with another uptime.
         self.boot_time = read_record(records, BOOT_TIME_KEY, BootTime) if BUDGET_KEY in records else None
-        self._stored_tickets = self.tickets.get_record().tickets
+        self._stored_network_state = self._get_network_state()
         self._observer = guard_observer(options.observer)
         self._options = options
         self.packs = PackDownloads(options, read_record(records, PACK_SPENDING_KEY, PackSpending))
@@ -176,7 +178,7 @@ class ProtocolClient:
         self.scheduler.end_session()
         if self.can_train():
             (self._queue_session_in_fixed_time if self.hides_durations else self._queue_session)(trainer)
-        self._save_tickets()
+        self._save_network_state()
         self._handle_change()
 
     def can_train(self) -> bool:
@@ -387,9 +389,12 @@ class ProtocolClient:
         self.scheduler.cancel(RequestType.SYNC)
         self._run_logged(lambda: self._installer.remove_personalization(self._commit))
 
-    def _save_tickets(self) -> None:
-        """A later run of the app must not use a ticket that this one has left unanswered."""
-        if self.tickets.get_record().tickets != self._stored_tickets:
+    def _get_network_state(self) -> tuple[object, bool]:
+        return self.tickets.get_record().tickets, self.scheduler.networks.record.is_retry_url_verified
+
+    def _save_network_state(self) -> None:
+        """A later run of the app must not use a ticket or a retry URL that has left this one unanswered."""
+        if self._get_network_state() != self._stored_network_state:
             self._run_logged(lambda: self._commit({}))
 
     def _create_request(self, attempt: Attempt) -> Request | None:
@@ -426,7 +431,7 @@ class ProtocolClient:
             draw_bytes = self._options.secret_random_source.randbytes
             datagram = DatagramAttempt(self.tickets, gateways[0], attempt.kind, body, draw_bytes)
             if attempt.failure_count:  # A commit would delay the first round.
-                self._save_tickets()
+                self._save_network_state()
         request = Request(
             path=path,
             body=body,
@@ -609,17 +614,17 @@ class ProtocolClient:
         _logger.log(level, "%s", message)
 
     def _commit(self, changes: Changes) -> None:
-        tickets = self.tickets.get_record()
+        network_state = self._get_network_state()
         own_changes = {
             FORMAT_KEY: FORMAT_RECORD,
-            TICKETS_KEY: encode_frame(tickets),
+            TICKETS_KEY: encode_frame(self.tickets.get_record()),
             NETWORKS_KEY: encode_frame(self.scheduler.networks.record),
             PACK_SPENDING_KEY: encode_frame(self.packs.spending),
             _LOGOUT_KEY: self.logout_token_digest,
             BOOT_TIME_KEY: encode_frame(self.boot_time) if self.boot_time else None,
         }
         self.store.commit({**changes, **own_changes})
-        self._stored_tickets = tickets.tickets
+        self._stored_network_state = network_state
 
     @staticmethod
     def _run_logged(write: Callable[[], None]) -> None:

@@ -106,6 +106,9 @@ class GatewayList:
         first_index %= len(self.ordered)
         return self.ordered[first_index:] + self.ordered[:first_index]
 
+    def has_retry_url(self, index: int) -> bool:
+        return bool(self.rotate(index)[0].retry_url)
+
     def is_usable(self, gateway: GatewayAddress) -> bool:
         try:
             endpoints = parse_endpoint(gateway.url), parse_endpoint(gateway.retry_url or gateway.url)

@@ -1,7 +1,9 @@
-"""What a device remembers about its networks: the round trip, and whether each carries UDP."""
+"""What a device remembers about its networks: the round trip, and whether they pass UDP and the retry URL."""
 
 from enum import StrEnum
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from splitrank.device.clock import Clock
 from splitrank.protocol.framing import Message
@@ -13,6 +15,8 @@ _DEFAULT_ROUND_TRIP_SECONDS = 0.25
 _WORKING_SECONDS = 2 * 86400
 _MIN_BLOCKED_SECONDS = 300
 _MAX_BLOCKED_SECONDS = 86400
+_FIRST_CHECK_DELAY_SECONDS = 3600  # An installation that is used only once costs no handshake.
+_CHECK_INTERVAL_SECONDS = 86400
 
 
 class UdpStatus(StrEnum):
@@ -30,6 +34,8 @@ class _Observation(NamedTuple):
 class NetworksRecord(Message, frozen=True):
     round_trip_seconds: float | None = None
     observations: tuple[_Observation, ...] = ()  # The latest of each network, oldest first.
+    is_retry_url_verified: bool = False
+    retry_check_unix_time: float | None = None  # Until then, an unverified retry URL is not checked.
 
 
 class NetworkHistory:
@@ -38,6 +44,8 @@ class NetworkHistory:
     def __init__(self, clock: Clock, record: NetworksRecord | None = None) -> None:
         self._clock = clock
         self.record = record or NetworksRecord()
+        if self.record.retry_check_unix_time is None:
+            self.postpone_retry_check(_FIRST_CHECK_DELAY_SECONDS)
         self.current_name = self.record.observations[-1].network_name if self.record.observations else ""
 
     def get_round_trip_seconds(self) -> float:
@@ -47,7 +55,7 @@ class NetworkHistory:
     def add_round_trip(self, seconds: float) -> None:
         if self.record.round_trip_seconds is not None:
             seconds = (self.record.round_trip_seconds + seconds) / 2
-        self.record = NetworksRecord(float(seconds), self.record.observations)
+        self.record = replace(self.record, round_trip_seconds=float(seconds))
 
     def get_status(self) -> UdpStatus:
         if latest := self._find_observation():
@@ -66,7 +74,20 @@ class NetworkHistory:
 
     def clear_status(self) -> None:
         others = tuple(each for each in self.record.observations if each.network_name != self.current_name)
-        self.record = NetworksRecord(self.record.round_trip_seconds, others)
+        self.record = replace(self.record, observations=others)
+
+    def set_retry_url_verified(self, is_verified: bool) -> None:
+        self.record = replace(self.record, is_retry_url_verified=is_verified)
+
+    def is_retry_check_due(self, *, is_upload: bool) -> bool:
+        """A sync checks the retry URL only if no upload has done so for a day."""
+        seconds = self._clock.get_unix_time() - (self.record.retry_check_unix_time or 0)
+        is_clock_set_back = seconds < -2 * _CHECK_INTERVAL_SECONDS
+        is_due = is_clock_set_back or seconds >= (0 if is_upload else _CHECK_INTERVAL_SECONDS)
+        return is_due and not self.record.is_retry_url_verified
+
+    def postpone_retry_check(self, seconds: float = _CHECK_INTERVAL_SECONDS) -> None:
+        self.record = replace(self.record, retry_check_unix_time=float(self._clock.get_unix_time() + seconds))
 
     def _find_observation(self) -> _Observation | None:
         return next((each for each in self.record.observations if each[0] == self.current_name), None)
@@ -75,4 +96,4 @@ class NetworkHistory:
         self.clear_status()
         others = self.record.observations
         added = _Observation(self.current_name, float(self._clock.get_unix_time()), blocked_seconds)
-        self.record = NetworksRecord(self.record.round_trip_seconds, (*others, added)[-_MAX_NETWORK_COUNT:])
+        self.record = replace(self.record, observations=(*others, added)[-_MAX_NETWORK_COUNT:])

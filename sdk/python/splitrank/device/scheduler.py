@@ -14,6 +14,7 @@ Each type of request has one state, and is tried in rounds of at most three atte
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import IntEnum, StrEnum
 from random import Random
@@ -28,6 +29,7 @@ MAX_BACKGROUND_ROUND_COUNT = 6  # After this many failed rounds, a `request` is 
 MAX_UPLOAD_ROUND_COUNT = 10  # Instead, because an upload's rounds are closer.
 _MAX_RETRANSMISSION_COUNT = 3
 _OVERDUE_ROUND_COUNT = 5  # A scrolling device then regains its priority, so that it gets removals.
+_MAIN_URL_ROUND_INTERVAL = 16  # A sync's rounds that avoid the retry URL, in case that has become blocked.
 _FREE_PROBE_COUNT = 2
 _BACKOFF_FACTOR = 3
 _UPLOAD_BACKOFF_FACTOR = 1.5  # With a third of the longest backoff, so an ended outage costs seconds.
@@ -78,7 +80,7 @@ class Attempt:
     index: int  # In its round.
     due_time: float
     start_time: float
-    uses_retry_url: bool  # If the gateway has one.
+    uses_retry_url: bool = False  # In a request's first attempt, it is a check of that URL.
     is_late: bool = False
     has_part: bool = False  # Of its response, as opposed to a request to validate the address.
     is_timely: bool | None = None  # None until its response starts.
@@ -120,6 +122,8 @@ class Scheduler:
         random_source: Random,
         networks: NetworkHistory,
         quiet_seconds: float = QUIET_PERIOD_SECONDS,
+        *,
+        has_retry_url: Callable[[int], bool] = lambda gateway_index: False,
     ) -> None:
         self.networks = networks
         self.is_in_session = False
@@ -127,6 +131,10 @@ class Scheduler:
         self._clock = clock
         self._random = random_source
         self._quiet_seconds = quiet_seconds
+        self._has_retry_url = has_retry_url
+        # The stored verification is withdrawn from the retry URL's first use until a request succeeds.
+        self._is_retry_url_in_doubt = False
+        self._is_retry_url_rejected = False  # Its last attempt failed before it was late.
         self._schedules = tuple(map(_Schedule, RequestType))
         self._syncs = self._schedules[RequestType.SYNC]
         self._has_session_sync = False
@@ -164,6 +172,7 @@ class Scheduler:
             self._syncs.due_time -= max(round(self._clock_offset - previous_offset), 0)
             if self._advance_to_now(self._syncs):
                 self._syncs.failure_count = self._syncs.gateway_index = 0
+                self._is_retry_url_in_doubt = False
 
     def end_session(self) -> None:
         """Stop the sync timer, and start the quiet period that covers training."""
@@ -224,8 +233,7 @@ class Scheduler:
             while (due_time := max(self._get_event_time(schedule), self.quiet_until)) <= now:
                 if schedule.state is State.WAITING:
                     schedule.due_time = schedule.deadline = self._draw_backoff_end(schedule, has_slate)
-                    route = self._select_route(schedule, has_ticket)
-                    return self._start_attempt(schedule, route, due_time, has_slate)
+                    return self._start_round(schedule, due_time, has_ticket, has_slate)
                 if schedule.deadline <= now:
                     self._fail_round(schedule)
                 elif attempt := self._continue_round(schedule, due_time, has_ticket, has_slate):
@@ -266,6 +274,9 @@ class Scheduler:
         self.cancel(attempt.request_type)
         schedule.failure_count, schedule.gateway_index, schedule.needs_https = 0, attempt.gateway_index, False
         schedule.due_time = self._clock.get_monotonic_time()
+        if attempt.uses_retry_url or (self._is_retry_url_in_doubt and attempt.route is Route.DATAGRAM):
+            self.networks.set_retry_url_verified(True)
+        self._is_retry_url_in_doubt = self._is_retry_url_rejected = False
 
     def record_sync_success(
         self, attempt: Attempt, *, arrival_time: float, interval_seconds: float, parameters: RetryParameters
@@ -278,7 +289,8 @@ class Scheduler:
         self._set_parameters(parameters)
         self._probe_time = math.inf
         if attempt.route is Route.PROBE:
-            self.networks.record_blocking()
+            # The retry URL answers probes even while an overloaded gateway drops datagrams.
+            (self.networks.clear_status if attempt.uses_retry_url else self.networks.record_blocking)()
             self._free_probe_count = _FREE_PROBE_COUNT
         self.record_success(attempt)
         # A response that arrives during training is handled after it, so the quiet periods add up.
@@ -301,6 +313,7 @@ class Scheduler:
             if may_continue and retry_after_seconds is None and attempt is schedule.last_attempt:
                 schedule.late_time = self._clock.get_monotonic_time()
         schedule.open_attempts.remove(attempt)
+        self._is_retry_url_rejected |= attempt.uses_retry_url and not attempt.is_late
         if attempt.route is Route.PROBE:  # An overloaded gateway refuses it. Only a dead one is silent.
             self._free_probe_count = 0
         if retry_after_seconds is not None:
@@ -328,6 +341,24 @@ class Scheduler:
         schedule.needs_https, schedule.gateway_index = True, attempt.gateway_index
         schedule.due_time = self._clock.get_monotonic_time()
 
+    def _start_round(
+        self, schedule: _Schedule, due_time: float, has_ticket: bool, has_slate: bool
+    ) -> Attempt:
+        """An upload or a scrolling device's sync may check the retry URL. No shopper waits for either."""
+        is_upload = schedule.request_type is RequestType.UPLOAD
+        is_check = (
+            (is_upload or self._get_kind(schedule, has_slate) is RequestKind.REFRESH_SYNC)
+            and not (schedule.failure_count or self._is_retry_url_in_doubt)
+            and self.networks.is_retry_check_due(is_upload=is_upload)
+            and self._has_retry_url(schedule.gateway_index)
+        )
+        route = Route.HTTPS if is_check else self._select_route(schedule, has_ticket)
+        attempt = self._start_attempt(schedule, route, due_time, has_slate)
+        if is_check:
+            attempt.uses_retry_url = True
+            self.networks.postpone_retry_check()
+        return attempt
+
     def _continue_round(
         self, schedule: _Schedule, due_time: float, has_ticket: bool, has_slate: bool
     ) -> Attempt | None:
@@ -347,7 +378,10 @@ class Scheduler:
         if self._is_needed(schedule):
             was_late, last.is_late = last.is_late, True
             if last.is_first and (
-                was_late or not schedule.open_attempts or (is_sync and self._may_retry_early)
+                was_late
+                or last.uses_retry_url
+                or not schedule.open_attempts
+                or (is_sync and self._may_retry_early)
             ):
                 self._may_retry_early &= not is_sync
                 schedule.gateway_index += 1
@@ -375,8 +409,9 @@ class Scheduler:
             index=schedule.last_attempt.index + 1 if schedule.last_attempt else 0,
             due_time=due_time,
             start_time=self._clock.get_monotonic_time(),
-            uses_retry_url=route is not Route.DATAGRAM and self._is_backlog(schedule, has_slate),
         )
+        if route is not Route.DATAGRAM and self._is_backlog(schedule, has_slate):
+            self._select_url(attempt)
         schedule.state = State.SENT
         schedule.open_attempts.append(attempt)
         # Jitter rarely explains two late datagrams, so an early retry gets a quarter of the margin.
@@ -387,6 +422,14 @@ class Scheduler:
         if route is Route.DATAGRAM and schedule is self._syncs and self._probe_time == math.inf:
             self._probe_time = self._draw_probe_time()
         return attempt
+
+    def _select_url(self, attempt: Attempt) -> None:
+        """An overloaded retry port is silent, so a quick failure means that something else rejects it."""
+        is_verified = self.networks.record.is_retry_url_verified or self._is_retry_url_in_doubt
+        if is_verified and not self._is_retry_url_rejected and self._has_retry_url(attempt.gateway_index):
+            attempt.uses_retry_url = self._is_retry_url_in_doubt = True
+            self.networks.set_retry_url_verified(False)
+        self._is_retry_url_rejected = False
 
     def _extend_deadline(self, schedule: _Schedule, attempt: Attempt) -> None:
         seconds = self._get_late_seconds(attempt.route)
@@ -417,7 +460,8 @@ class Scheduler:
             return 0 < schedule.failure_count < MAX_UPLOAD_ROUND_COUNT
         is_urgent = not has_slate or (self._has_session_sync and self.is_in_session)
         is_overdue = is_urgent and schedule.failure_count >= _OVERDUE_ROUND_COUNT
-        return schedule is self._syncs and schedule.failure_count > 0 and not is_overdue
+        is_main_url_round = schedule.failure_count % _MAIN_URL_ROUND_INTERVAL == 0
+        return schedule is self._syncs and not (is_main_url_round or is_overdue)
 
     def _select_route(self, schedule: _Schedule, has_ticket: bool) -> Route:
         is_possible = has_ticket and not schedule.needs_https and schedule.request_type != RequestType.PACK

@@ -111,7 +111,7 @@ export class ProtocolClient {
     this.state.saveEdit();
     this.scheduler.endSession();
     this.runner.resumeInstall?.(); // Timers may stop once the app is hidden.
-    this.saveTickets();
+    this.saveNetworkState();
     void this.runner.enqueue(() => this.syncer.packs.saveSpending());
     return training;
   }
@@ -220,9 +220,10 @@ export class ProtocolClient {
     this.scheduler.expireSyncTimer();
   }
 
-  /** A later run of the app must not use a ticket that this one has left unanswered. */
-  private saveTickets(): void {
-    if (this.state.tickets.hasExposed()) void this.runner.enqueue(() => this.state.update(() => ({})));
+  /** A later run of the app must not use a ticket or a retry URL that has left this one unanswered. */
+  private saveNetworkState(): void {
+    if (this.state.tickets.hasExposed() || !this.state.isRetryUrlStatusSaved)
+      void this.runner.enqueue(() => this.state.update(() => ({})));
   }
 
   private saveAccount(): Promise<void> {
@@ -297,6 +298,6 @@ export class ProtocolClient {
     if (attempt.requestType === "sync") void this.syncer.sendSync(attempt);
     else if (attempt.requestType === "pack") void this.syncer.packs.startDownload(attempt);
     else void this.uploader.startUpload(attempt);
-    if (attempt.failureCount === 1 && attempt.route === "datagram") this.saveTickets();
+    if (attempt.failureCount === 1 && attempt.route === "datagram") this.saveNetworkState();
   }
 }

@@ -15,7 +15,7 @@ export const readStaleGateways = (records: Records) =>
 
 export interface GatewayAddress {
   url: string;
-  /** Where requests that have backed off go, if the cluster has a retry port. Responses name it later. */
+  /** Where requests that have backed off go. Responses name it for each gateway that they list. */
   retryUrl?: string;
 }
 

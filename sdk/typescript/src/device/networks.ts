@@ -1,8 +1,9 @@
-/** What a device remembers about its networks: the round trip, and whether each carries UDP. */
+/** What a device remembers about its networks: the round trip, and whether they pass UDP and the retry URL. */
 
 import type { Clock } from "./clock.js";
 import {
   type Parsed,
+  boolean,
   defineList,
   defineOptional,
   defineRecord,
@@ -16,20 +17,33 @@ const DEFAULT_ROUND_TRIP_SECONDS = 0.25;
 const WORKING_SECONDS = 2 * 86400;
 const MIN_BLOCKED_SECONDS = 300;
 const MAX_BLOCKED_SECONDS = 86400;
+const FIRST_CHECK_DELAY_SECONDS = 3600; // An installation that is used only once costs no handshake.
+const CHECK_INTERVAL_SECONDS = 86400;
 
-export const NetworksRecord = defineRecord({
-  roundTripSeconds: defineOptional(float),
-  // The latest of each network, oldest first. `blockedSeconds` is 0 if a datagram was answered.
-  observations: defineList(defineRecord({ networkName: text, unixTime: float, blockedSeconds: uint32 })),
-});
+export const NetworksRecord = defineRecord(
+  {
+    roundTripSeconds: defineOptional(float),
+    // The latest of each network, oldest first. `blockedSeconds` is 0 if a datagram was answered.
+    observations: defineList(defineRecord({ networkName: text, unixTime: float, blockedSeconds: uint32 })),
+    isRetryUrlVerified: boolean,
+    retryCheckUnixTime: defineOptional(float), // Until then, an unverified retry URL is not checked.
+  },
+  [false, null],
+);
 
 export class NetworkHistory {
   currentName: string;
 
   constructor(
     private readonly clock: Clock,
-    readonly record: Parsed<typeof NetworksRecord> = { roundTripSeconds: null, observations: [] },
+    readonly record: Parsed<typeof NetworksRecord> = {
+      roundTripSeconds: null,
+      observations: [],
+      isRetryUrlVerified: false,
+      retryCheckUnixTime: null,
+    },
   ) {
+    if (record.retryCheckUnixTime === null) this.postponeRetryCheck(FIRST_CHECK_DELAY_SECONDS);
     this.currentName = record.observations.slice(-1)[0]?.networkName ?? "";
   }
 
@@ -62,6 +76,20 @@ export class NetworkHistory {
     this.record.observations = this.record.observations.filter(
       ({ networkName }) => networkName !== this.currentName,
     );
+  }
+
+  /** A sync checks the retry URL only if no upload has done so for a day. */
+  isRetryCheckDue(isUpload: boolean): boolean {
+    const seconds = this.clock.getUnixTime() - this.record.retryCheckUnixTime!;
+    const isClockSetBack = seconds < -2 * CHECK_INTERVAL_SECONDS;
+    return (
+      (isClockSetBack || seconds >= (isUpload ? 0 : CHECK_INTERVAL_SECONDS)) &&
+      !this.record.isRetryUrlVerified
+    );
+  }
+
+  postponeRetryCheck(seconds = CHECK_INTERVAL_SECONDS): void {
+    this.record.retryCheckUnixTime = this.clock.getUnixTime() + seconds;
   }
 
   private findObservation() {

@@ -68,7 +68,12 @@ export class Runner {
       options.allowsWebSocket === true && !options.fetch && typeof WebSocket === "function",
       platform || undefined,
     );
-    this.scheduler = new Scheduler(SYSTEM_CLOCK, () => Math.random(), state.networks);
+    this.scheduler = new Scheduler(
+      SYSTEM_CLOCK,
+      () => Math.random(),
+      state.networks,
+      (index) => !!this.findRetryUrl(index),
+    );
     this.previewDownloader = new PreviewDownloader(this);
     this.gateways = new GatewayList(options.gateways);
     this.gateways.stale = readStaleGateways(state.store.records);
@@ -190,10 +195,8 @@ export class Runner {
     if (isDatagram && !(body.length <= MAX_REQUEST_MESSAGE_BYTES && tickets.hasTicket()))
       return scheduler.requireHttps(attempt);
     const [gatewayUrl] = this.gateways.rotate(attempt.gatewayIndex);
-    const addresses = [...this.state.cache.cursor.gateways, ...this.options.gateways] as GatewayAddress[];
-    const retryUrl = addresses.find((each) => each.url === gatewayUrl)?.retryUrl ?? "";
-    const usesRetryUrl = attempt.usesRetryUrl && this.gateways.isUsable(retryUrl);
-    const baseUrl = (usesRetryUrl ? retryUrl : gatewayUrl).replace(/\/$/, "");
+    const retryUrl = attempt.usesRetryUrl && this.findRetryUrl(attempt.gatewayIndex);
+    const baseUrl = (retryUrl || gatewayUrl).replace(/\/$/, "");
     const query = isDatagram ? "" : this.formatQuery(attempt);
     // A load balancer may choose another node for a new connection.
     if (this.gateways.stale.some((each) => each.url === gatewayUrl)) transport.closeIdleConnection();
@@ -201,7 +204,7 @@ export class Runner {
     const url = baseUrl + path + query;
     // A WebSocket carries no query, and reports no progress, which a first slate or a retry may need.
     const mayConnect = attempt.kind === RequestKind.openingSync || attempt.kind === RequestKind.refreshSync;
-    const session = query || !isFirst(attempt) ? undefined : { gatewayUrl: baseUrl, mayConnect };
+    const session = query || retryUrl || !isFirst(attempt) ? undefined : { gatewayUrl: baseUrl, mayConnect };
     const datagram = isDatagram
       ? new DatagramAttempt(transport.platform!, tickets, attempt.kind, body)
       : undefined;
@@ -264,6 +267,14 @@ export class Runner {
       seconds = Math.min(seconds * INSTALL_SECONDS_FACTOR, seconds + MAX_INSTALL_STEP_SECONDS);
     if (seconds > MIN_INSTALL_SECONDS || scheduler.getDueTime() < arrivalTime + seconds)
       scheduler.quietUntil = Math.max(scheduler.quietUntil, arrivalTime + seconds);
+  }
+
+  /** Return "" if the gateway at `index` has none that is usable. */
+  private findRetryUrl(index: number): string {
+    const [url] = this.gateways.rotate(index);
+    const addresses = [...this.state.cache.cursor.gateways, ...this.options.gateways] as GatewayAddress[];
+    const retryUrl = addresses.find((each) => each.url === url)?.retryUrl ?? "";
+    return this.gateways.isUsable(retryUrl) ? retryUrl : "";
   }
 
   private formatQuery({ route }: Attempt): string {

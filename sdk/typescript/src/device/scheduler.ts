@@ -13,6 +13,7 @@ const MAX_BACKGROUND_ROUND_COUNT = 6; // After this many failed rounds, a `reque
 const MAX_UPLOAD_ROUND_COUNT = 10; // Instead, because an upload's rounds are closer.
 const MAX_RETRANSMISSION_COUNT = 3;
 const OVERDUE_ROUND_COUNT = 5; // A scrolling device then regains its priority, so that it gets removals.
+const MAIN_URL_ROUND_INTERVAL = 16; // A sync's rounds that avoid the retry URL, in case that has become blocked.
 const FREE_PROBE_COUNT = 2;
 const BACKOFF_FACTOR = 3;
 const UPLOAD_BACKOFF_FACTOR = 1.5; // With a third of the longest backoff, so an ended outage costs seconds.
@@ -43,7 +44,7 @@ export interface Attempt {
   failureCount: number; // Earlier rounds of this request.
   index: number; // In its round.
   startTime: number;
-  usesRetryUrl: boolean; // If the gateway has one.
+  usesRetryUrl: boolean; // In a request's first attempt, it is a check of that URL.
   isLate?: boolean;
   hasPart?: boolean; // Of its response, as opposed to a request to validate the address.
   isTimely?: boolean; // Undefined until its response starts.
@@ -103,12 +104,16 @@ export class Scheduler {
   private probeTime = Infinity;
   private isTokenRefused = false;
   private isTokenReplaced = false;
+  // The stored verification is withdrawn from the retry URL's first use until a request succeeds.
+  private isRetryUrlInDoubt = false;
+  private isRetryUrlRejected = false; // Its last attempt failed before it was late.
   private clockOffset: number;
 
   constructor(
     private readonly clock: Clock,
     private readonly drawFraction: () => number,
     private readonly networks: NetworkHistory,
+    private readonly hasRetryUrl: (gatewayIndex: number) => boolean,
     private readonly quietSeconds = QUIET_PERIOD_SECONDS,
   ) {
     this.clockOffset = this.getClockOffset();
@@ -145,7 +150,9 @@ export class Scheduler {
     // A monotonic clock stops while a phone is suspended, and the calendar does not.
     this.clockOffset = this.getClockOffset();
     syncs.dueTime -= Math.max(Math.round(this.clockOffset - previousOffset), 0);
-    if (this.advanceToNow(syncs)) syncs.failureCount = syncs.gatewayIndex = 0;
+    if (!this.advanceToNow(syncs)) return;
+    syncs.failureCount = syncs.gatewayIndex = 0;
+    this.isRetryUrlInDoubt = false;
   }
 
   /** Stop the sync timer, and start the quiet period that covers training. */
@@ -213,7 +220,7 @@ export class Scheduler {
       for (let dueTime; (dueTime = Math.max(this.getEventTime(schedule), this.quietUntil)) <= now;) {
         if (schedule.state === "waiting") {
           schedule.dueTime = schedule.deadline = this.drawBackoffEnd(schedule, input);
-          return this.startAttempt(schedule, this.selectRoute(schedule, input), input);
+          return this.startRound(schedule, input);
         }
         if (schedule.deadline <= now) this.failRound(schedule);
         else {
@@ -250,10 +257,18 @@ export class Scheduler {
   }
 
   /** The request has its final answer, which may be a permanent refusal. */
-  recordSuccess({ requestType, gatewayIndex }: Pick<Attempt, "requestType" | "gatewayIndex">): void {
+  recordSuccess({
+    requestType,
+    gatewayIndex,
+    route,
+    usesRetryUrl,
+  }: Partial<Attempt> & Pick<Attempt, "requestType">): void {
     this.cancel(requestType);
     const fields = { failureCount: 0, gatewayIndex, needsHttps: false, dueTime: this.getTimeAfter(0) };
     Object.assign(this.getSchedule(requestType), fields);
+    this.networks.record.isRetryUrlVerified ||=
+      usesRetryUrl || (this.isRetryUrlInDoubt && route === "datagram");
+    this.isRetryUrlInDoubt = this.isRetryUrlRejected = false;
   }
 
   /** `arrivalTime` precedes the install, which another tab made if there is no `attempt`. */
@@ -270,10 +285,12 @@ export class Scheduler {
     this.parameters = resolveParameters(parameters);
     this.probeTime = Infinity;
     if (attempt?.route === "probe") {
-      this.networks.recordBlocking();
+      // The retry URL answers probes even while an overloaded gateway drops datagrams.
+      if (attempt.usesRetryUrl) this.networks.clearStatus();
+      else this.networks.recordBlocking();
       this.freeProbeCount = FREE_PROBE_COUNT;
     }
-    this.recordSuccess({ requestType: "sync", gatewayIndex: 0 });
+    this.recordSuccess({ ...attempt, requestType: "sync", gatewayIndex: 0 });
     // A response that arrives during training is handled after it, so the quiet periods add up.
     const startTime = Math.max(arrivalTime, this.quietUntil);
     for (const schedule of this.schedules) {
@@ -295,6 +312,7 @@ export class Scheduler {
       [schedule.state, schedule.lateTime] = ["sent", mayContinue ? this.getTimeAfter(0) : Infinity];
     }
     schedule.openAttempts = schedule.openAttempts.filter((each) => each !== attempt);
+    this.isRetryUrlRejected ||= attempt.usesRetryUrl && !attempt.isLate;
     if (attempt.route === "probe") this.freeProbeCount = 0; // An overloaded gateway refuses it. Only a dead one is silent.
     if (retryAfterSeconds !== undefined) {
       if (attempt.route === "datagram" && schedule === this.syncs) this.probeTime = Infinity; // UDP works.
@@ -318,6 +336,22 @@ export class Scheduler {
     Object.assign(schedule, { needsHttps: true, gatewayIndex, dueTime: this.getTimeAfter(0) });
   }
 
+  /** An upload or a scrolling device's sync may check the retry URL. No shopper waits for either. */
+  private startRound(schedule: Schedule, input: PollInput): Attempt {
+    const isUpload = schedule.requestType === "upload";
+    const isCheck =
+      (isUpload || this.getKind(schedule, input) === RequestKind.refreshSync) &&
+      !(schedule.failureCount || this.isRetryUrlInDoubt) &&
+      this.networks.isRetryCheckDue(isUpload) &&
+      this.hasRetryUrl(schedule.gatewayIndex);
+    const attempt = this.startAttempt(schedule, isCheck ? "https" : this.selectRoute(schedule, input), input);
+    if (isCheck) {
+      attempt.usesRetryUrl = true;
+      this.networks.postponeRetryCheck();
+    }
+    return attempt;
+  }
+
   /** Return what follows a late or failed attempt, if the budgets allow anything. */
   private continueRound(schedule: Schedule, dueTime: number, input: PollInput): Attempt | undefined {
     const [last, isSync, { openAttempts }] = [schedule.lastAttempt!, schedule === this.syncs, schedule];
@@ -335,7 +369,10 @@ export class Scheduler {
     if (this.isNeeded(schedule)) {
       const wasLate = last.isLate;
       last.isLate = true;
-      if (isFirst(last) && (wasLate || openAttempts.length === 0 || (isSync && this.mayRetryEarly))) {
+      if (
+        isFirst(last) &&
+        (wasLate || last.usesRetryUrl || openAttempts.length === 0 || (isSync && this.mayRetryEarly))
+      ) {
         if (isSync) this.mayRetryEarly = false;
         schedule.gatewayIndex++;
         return this.startAttempt(schedule, this.selectRoute(schedule, input), input);
@@ -365,7 +402,8 @@ export class Scheduler {
       kind,
       ...position,
       startTime,
-      usesRetryUrl: route !== "datagram" && this.isBacklog(schedule, input),
+      usesRetryUrl:
+        route !== "datagram" && this.isBacklog(schedule, input) && this.selectRetryUrl(gatewayIndex),
       retransmissionCount: 0,
       timeoutCount: 0,
     };
@@ -378,6 +416,18 @@ export class Scheduler {
     if (route === "datagram" && requestType === "sync" && this.probeTime === Infinity)
       this.probeTime = this.drawProbeTime();
     return attempt;
+  }
+
+  /** An overloaded retry port is silent, so a quick failure means that something else rejects it. */
+  private selectRetryUrl(gatewayIndex: number): boolean {
+    const { record } = this.networks;
+    const isSelected =
+      (record.isRetryUrlVerified || this.isRetryUrlInDoubt) &&
+      !this.isRetryUrlRejected &&
+      this.hasRetryUrl(gatewayIndex);
+    if (isSelected) [record.isRetryUrlVerified, this.isRetryUrlInDoubt] = [false, true];
+    this.isRetryUrlRejected = false;
+    return isSelected;
   }
 
   private extendDeadline(schedule: Schedule, { route, requestType }: Attempt): void {
@@ -400,7 +450,7 @@ export class Scheduler {
 
   /** Return whether the request has backed off, and must not displace a new one over HTTPS. */
   private isBacklog({ failureCount, requestType }: Schedule, { hasSlate }: PollInput): boolean {
-    if (failureCount === 0) return false;
+    if (failureCount % MAIN_URL_ROUND_INTERVAL === 0) return false;
     if (requestType === "upload") return failureCount < MAX_UPLOAD_ROUND_COUNT; // Each later round follows a successful sync.
     const isUrgent = !hasSlate || (this.hasSessionSync && this.isInSession);
     return requestType === "sync" && !(isUrgent && failureCount >= OVERDUE_ROUND_COUNT);

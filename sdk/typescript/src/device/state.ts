@@ -247,6 +247,11 @@ export class DeviceState {
     this.followPersonalSlate();
   }
 
+  get isRetryUrlStatusSaved(): boolean {
+    const stored = readRecord(this.store.records, "networks", NetworksRecord);
+    return !stored?.isRetryUrlVerified === !this.networks.record.isRetryUrlVerified;
+  }
+
   /** Commit and apply the result of `prepare`, which may be called repeatedly. Return it, or undefined. */
   async update<T extends StateUpdate>(prepare: () => T | undefined): Promise<T | undefined> {
     const result = await this.store.update(this.adoptCommit, () => {

@@ -141,9 +141,9 @@ class HttpRoutes:
         try:
             if head.method != "POST" or head.path not in _REQUEST_TYPES:
                 return self._handle_public_request(head)
-            if PROBE_QUERY in head.query and not self._admission.budget.answers_probes:
-                if not is_retry_port:
-                    self._admission.record_refused_probe()
+            # From an answer on the retry port, a device does not conclude that its network blocks UDP.
+            if PROBE_QUERY in head.query and not (is_retry_port or self._admission.budget.answers_probes):
+                self._admission.record_refused_probe()
                 raise RefusalError(RefusalCode.OVERLOADED, "datagrams are being shed")
         except Exception as error:
             return format_refusal(convert_error(error))
