@@ -1,7 +1,7 @@
 """When, where and over which transport a device sends each request. It performs no I/O and reads no body.
 
-docs/contributor/protocol.md states the rules, and the `schedules` conformance vectors hold every client to
-them. No input depends on behaviour. journal/request-scheduler.md has the measurements.
+These rules extend "Timing" in docs/contributor/protocol.md. The `schedules` conformance vectors hold every
+client to them. No input depends on behaviour. journal/request-scheduler.md has the measurements.
 
 Each type of request has one state, and is tried in rounds of at most three attempts:
 
@@ -11,6 +11,35 @@ Each type of request has one state, and is tried in rounds of at most three atte
     SENT      -> RECEIVING  `record_progress`
     RECEIVING -> RECEIVING  `poll` returns the same attempt again, to ask for its missing datagrams
     SENT or RECEIVING -> WAITING or IDLE  a success, the failure of every attempt, or the round's deadline
+
+Gateways are tried in the response's order, with one of the app's own as the third. `http` entries are ignored
+if the app's are `https`. A gateway whose `catalog_age_seconds` exceeds 30 comes last for the next 16 syncs,
+across sessions and restarts. A device stays with the gateway that answered, unless it `is_draining`, leaves
+the list, or the list has a new first entry. If the only other gateway has drained or left the list, the first
+one is tried twice.
+
+Each round uses the next gateway. Rounds start at least 1, 3, 9, 27 and then 30 s apart, times a factor from a
+third to 1, and respect `retry_after_ms`. For an upload, the gaps grow by half, up to 10 s. A round times out
+when the next is due, but a datagram gets at least 1 s and HTTPS 3 s. An attempt is late after 1.5 round trips
+(3 over HTTPS) and 40 ms. It stays open, and two more may join it:
+
+- An early retry at the next gateway, if a request's first attempt fails or a sync's is late. Until a sync is
+  then answered on time, a late datagram is not retried, and HTTPS a second later. A late sync's retry has
+  `kind` 1, unless the device has no slate.
+- A probe over HTTPS at the same gateway, if a datagram is late. A sync probes after each 5 to 60 s of
+  silence, or four times that at a session's start.
+
+From an hour after its installation, a device sends one upload a day to the gateway's `retry_url`, until one
+succeeds there. Without uploads, it sends a sync in mid-session. Once that URL is verified, syncs and uploads
+over HTTPS use it from their second round on. The exceptions are each 16th round, a round after an attempt
+there failed before it was late, and rounds after the fifth if the device scrolls or has no slate. A device
+that has used it and then succeeds at the main URL over HTTPS, or ends the session unanswered, must verify it
+again. That URL always answers probes, so such an answer only makes the network's UDP status unknown.
+
+If no datagram was answered on this network in two days or since a retry's socket error, a session's first
+probe is sent without that wait, also for an upload. So is its second, if the first timed out. If a sync's
+probe succeeds, the device uses HTTPS on that network for 5 minutes, and eight times as long after each
+repetition, up to a day. After `invalid_token` it waits a minute, and only the first new token shortens that.
 """
 
 import math
