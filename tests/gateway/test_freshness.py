@@ -20,6 +20,7 @@ from splitrank.environment.virtual.runner import get_current_process
 from splitrank.gateway.freshness import (
     LEASE_SECONDS,
     LOAD_TIMEOUT_SECONDS,
+    READ_TIMEOUT_SECONDS,
     REPLICA_EVIDENCE_SECONDS,
     Freshness,
     FreshnessMonitor,
@@ -58,6 +59,33 @@ async def test_node_whose_follower_is_paused_serves_until_another_node_reports_a
         shop.get_process(shop.nodes[2], "follower").suspend()
         results, max_latency = await shop.sync_repeatedly(shop.nodes[2], 5)
         assert results == {revision} and max_latency < 0.05
+
+
+async def test_node_whose_follower_is_paused_is_no_witness_of_an_outage(tmp_path):
+    """Its reads of its own store member fail, although that commits."""
+    async with open_shop(tmp_path, gateway_node_count=1) as shop:
+        # The gateway node reads the store through these processes.
+        for node, role in itertools.product(shop.nodes[:3], ("follower", "supervisor")):
+            shop.get_process(node, role).suspend()
+        await asyncio.sleep(2)
+        await shop.recall_item()
+        await asyncio.sleep(LEASE_SECONDS)
+        assert (await shop.sync_repeatedly(shop.nodes[3], 4))[0] == {RefusalCode.RETRY_ELSEWHERE}
+
+
+async def test_follower_that_was_silent_shows_no_outage_before_it_had_time_to_read():
+    """A new follower records its progress before it has connected to the store."""
+    follower_time = get_monotonic_time()
+    monitor = FreshnessMonitor(lambda: 0.0, lambda: follower_time)
+    for delay_seconds, is_running, is_current in [
+        (12, False, False),
+        (0.1, True, False),
+        (READ_TIMEOUT_SECONDS, True, True),
+    ]:
+        await asyncio.sleep(delay_seconds)
+        follower_time = get_monotonic_time() if is_running else follower_time
+        monitor.record_outage(get_monotonic_time(), has_witness=True)
+        assert (monitor.assess_sync(get_monotonic_time()) is Freshness.CURRENT) == is_current
 
 
 async def test_returning_node_serves_no_recalled_item_from_a_dropped_feature_space(tmp_path):

@@ -69,6 +69,8 @@ class FreshnessMonitor:
         self._peer_read_time = self._superseded_time = -math.inf
         self._replica_revision, self._replica_time = 0, -math.inf
         self._lapse_time: float | None = None  # When a sync first found the lease expired.
+        # The follower's last progress before it was silent, and the time until which only that counts.
+        self._follower_silence = -math.inf, -math.inf
         self._renewal = asyncio.Event()
         self._checked_times = 0.0, -math.inf
         self._missed_heartbeat_count = self._missed_peer_read_count = 0
@@ -115,10 +117,25 @@ class FreshnessMonitor:
         is_behind = self._is_loading(now) if has_witness else self._is_store_working(now)
         if is_behind or now < self._superseded_time + _EVIDENCE_SECONDS:
             return
-        # The reads of a paused follower hang too.
-        confirmed_time = min(outage_time, self._get_follower_time())
+        confirmed_time = self.limit_failure_time(outage_time)
         if confirmed_time > self._confirmed_time:
             self._confirm_time(confirmed_time)
+
+    def limit_failure_time(self, failure_time: float) -> float:
+        """Return the time up to which this node's failed reads are evidence about the store.
+
+        They pass through the follower, so they also fail while it is paused or is still connecting.
+        """
+        now, follower_time = get_monotonic_time(), self._get_follower_time()
+        start_time, end_time = self._follower_silence
+        evidence_time = start_time if now < end_time else follower_time
+        if now > follower_time + LEASE_SECONDS:
+            self._follower_silence = evidence_time, now + READ_TIMEOUT_SECONDS
+        return min(failure_time, evidence_time)
+
+    def record_follower_reply(self) -> None:
+        """Record that the follower has just read this node's store member."""
+        self._follower_silence = -math.inf, -math.inf
 
     def assess_sync(self, arrival_time: float) -> Freshness:
         """A sync needs only the withdrawals that preceded it, so a stream of them cannot starve it."""

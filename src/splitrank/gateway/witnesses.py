@@ -71,6 +71,7 @@ class WitnessSurvey:
         self._store = store
         self._get_last_read = get_last_read
         self._replica_read = HeadRead(0, get_monotonic_time())
+        self._replica_reply_time = -math.inf  # The start of the last such read that succeeded.
         self._survey_times = -math.inf, -math.inf  # The starts of the last two surveys.
         self._config = config
         self._freshness = freshness
@@ -90,9 +91,17 @@ class WitnessSurvey:
             get_monotonic_time(),
             is_ready and read.withdrawal_revision <= self._freshness.revision,
         )
-        replica_revision, replica_time = self._replica_read
+        replica_revision, vote_age_seconds = (
+            self._replica_read.withdrawal_revision,
+            now - self._get_vote_time(),
+        )
         return HeadReport(
-            read.withdrawal_revision, now - read.start_time, is_loaded, replica_revision, now - replica_time
+            read.withdrawal_revision, now - read.start_time, is_loaded, replica_revision, vote_age_seconds
+        )
+
+    def _get_vote_time(self) -> float:
+        return max(
+            self._freshness.limit_failure_time(self._replica_read.start_time), self._replica_reply_time
         )
 
     async def run(self) -> None:
@@ -105,14 +114,14 @@ class WitnessSurvey:
                     self._survey_times = self._survey_times[1], get_monotonic_time()
                     # After a pause of this process, a late read says nothing about the store.
                     if get_monotonic_time() > self._resume_time + _MAX_OBSERVATION_AGE_SECONDS:
-                        self._record_vote(self._config.name, self._replica_read.start_time)
+                        self._record_vote(self._config.name, self._get_vote_time())
                     for node in (*self._store_nodes, *self._sampled_nodes):
                         request = self._requests.get(node.name)
                         if node.name != self._config.name and (request is None or request.done()):
                             self._requests[node.name] = group.create_task(self._ask_node(session, node))
 
     async def _follow_replica(self) -> None:
-        """A member that gives no answer commits nothing, so it does not prevent a vote."""
+        """A member that gives no answer commits nothing, so it prevents no vote. A paused follower does."""
         while True:
             start_time, read = get_monotonic_time(), self._get_last_read()
             due_time = (read.start_time if read else start_time) + _REPLICA_READ_AGE_SECONDS
@@ -123,6 +132,8 @@ class WitnessSurvey:
                         has_member = not self._config.is_gateway_node
                         if has_member and (value := await self._store.get_local_value(HEAD_KEY)):
                             revision = decode_head(value).withdrawal_revision
+                            self._replica_reply_time = start_time
+                            self._freshness.record_follower_reply()
                 self._replica_read = HeadRead(revision, start_time)
                 self._freshness.record_replica_read(revision)
             await asyncio.sleep(max(due_time - get_monotonic_time(), _MIN_SLEEP_SECONDS))
