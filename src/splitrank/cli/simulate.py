@@ -17,20 +17,24 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
-_DEFAULT_MAX_LAG_MS = 1000.0
 _MAX_PRINTED_VIOLATION_COUNT = 3
 
 
 def _print_report(report: "Report", workload: "Workload") -> None:
-    rows = []
-    for name in dict.fromkeys([*report.metrics, *(bound[4:] for bound in workload.bounds)]):
+    from splitrank.simulation.harness.lag import LAG_BOUND, get_effective_bounds
+
+    rows, limits = [], get_effective_bounds(workload)
+    for name in dict.fromkeys([*report.metrics, *(bound[4:] for bound in limits)]):
         bounds = [
             f"{bound[:3]} {limit:g}: {'FAILED' if bound in report.failed_bounds else 'ok'}"
-            for bound, limit in workload.bounds.items()
+            for bound, limit in limits.items()
             if bound[4:] == name
         ]
         value = report.metrics.get(name, math.nan)
-        rows.append((name, "no samples" if math.isnan(value) else f"{value:.5g}", ", ".join(bounds)))
+        text = "no samples" if math.isnan(value) else f"{value:.5g}"
+        rows.append(
+            (name, f"{text} (invalid)" if name in report.lagging_metrics else text, ", ".join(bounds))
+        )
     print_table(("Metric", "Value", "Bound"), rows)
     console.print()
     for name, value in report.capacity.items():
@@ -39,11 +43,12 @@ def _print_report(report: "Report", workload: "Workload") -> None:
         for example in check.examples:
             console.print(f"Violation of {name} ({check.title}): {example}")
     console.print(f"Not exercised: {', '.join(report.not_exercised) or 'nothing'}")
-    lag_ms = report.metrics.get("generator_lag_p99_ms", 0.0)
-    if lag_ms > workload.bounds.get("max_generator_lag_p99_ms", _DEFAULT_MAX_LAG_MS):
+    if report.lagging_metrics or LAG_BOUND in report.failed_bounds:
+        lag_ms = report.metrics.get("generator_lag_p99_ms", math.nan)
+        subject = "the run" if LAG_BOUND in report.failed_bounds else "the marked durations"
         console.print(
-            "The simulator fell behind, which invalidates the run; give it more cores, or lower"
-            " run.time_scale or the population with --set."
+            f"The simulator lagged by {lag_ms:.0f} ms at p99, which invalidates {subject}; give it more cores"
+            " and --processes, or lower run.time_scale or the population with --set."
         )
     console.print("PASSED" if report.has_passed else "FAILED")
 

@@ -7,8 +7,9 @@ requests. Metrics of tiles come from full clients. Quality is the tap probabilit
 METRIC_NAMES = (
     "safety_violation_count",  # Of all the checks in checker/findings.py.
     "unresolved_upload_count",  # Acknowledged uploads that are in no version after the drain.
-    # How late the simulator ran users' actions. It also counts toward latencies, so a high value invalidates
-    # the run.
+    # How late the simulator ran users' actions. It also counts toward latencies, so above 10 ms it
+    # invalidates those that are under ten times as long. A bound on a duration also bounds it: to half of
+    # that, within 10 ms to 1 s.
     "generator_lag_p99_ms",
     # From when a sync was due to a usable response, through refusals and retries, without the access
     # network's delays and losses. A sync that never completes is infinite.

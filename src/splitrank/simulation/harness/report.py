@@ -16,6 +16,7 @@ from splitrank.simulation.checker.verdict import CheckResult, evaluate_run
 from splitrank.simulation.fleet.part import PartResult
 from splitrank.simulation.fleet.statistics import FleetStatistics
 from splitrank.simulation.harness.coverage import list_unexercised_events, list_unexercised_parameters
+from splitrank.simulation.harness.lag import get_effective_bounds, list_lagging_metrics
 from splitrank.simulation.harness.metrics import compute_lifts, compute_model_metrics, compute_tile_metrics
 from splitrank.simulation.harness.resources import ServerUsage
 from splitrank.simulation.harness.timeline import TimelineLog
@@ -43,6 +44,7 @@ class Report(msgspec.Struct):
     checks: dict[str, CheckResult]
     capacity: dict[str, Any]
     details: dict[str, Any]
+    lagging_metrics: list[str] = []  # The simulator's own lag invalidates these durations.
 
     @property
     def has_passed(self) -> bool:
@@ -64,7 +66,8 @@ def apply_bounds(report: Report, workload: Workload) -> None:
         if name not in report.metrics:
             report.not_exercised_reasons.setdefault(name, "no samples")
     report.not_exercised = list(report.not_exercised_reasons)
-    report.failed_bounds = list_failed_bounds(workload.bounds, report.metrics)
+    report.failed_bounds = list_failed_bounds(get_effective_bounds(workload), report.metrics)
+    report.lagging_metrics = list_lagging_metrics(report.metrics, workload.run.time_scale)
 
 
 def _describe_capacity(

@@ -19,8 +19,9 @@ from splitrank.simulation.fleet.plan import (
     compute_mean_session_seconds,
     compute_sync_interval,
 )
+from splitrank.simulation.harness.lag import LAG_BOUND, get_effective_bounds
 from splitrank.simulation.shop.shoppers import VIEWPORT_TILE_COUNT
-from splitrank.simulation.workload import Workload
+from splitrank.simulation.workload import Workload, WorkloadError
 
 # Simulator CPU seconds for each operation, and the load at which a process still keeps its schedule.
 _SYNC_COST = 0.001
@@ -29,6 +30,8 @@ _RECONNECTION_COST = 0.002
 _VIEWPORT_COST = 0.002
 _INSTALL_COST = 0.03  # Twice the mean for a full library, because each delays the whole process.
 _TARGET_LOAD = 0.4
+_TIMED_TARGET_LOAD = 0.2  # With a bound on the lag. See journal/deterministic-simulation.md.
+_MAX_TIMED_LOAD_PER_CORE = 2  # A faster core may halve the costs above.
 _MAX_CONNECTIONS_PER_PROCESS = 12_000
 _SAMPLE_INTERVAL_SECONDS = 1.0
 
@@ -91,7 +94,14 @@ def choose_process_count(workload: Workload, core_count: int) -> int:
         + (full_count + 2 * population.privacy_pair_count)
         * (_VIEWPORT_COST * viewport_rate + _INSTALL_COST / compute_sync_interval(workload))
     )
-    process_count = min(math.ceil(load / _TARGET_LOAD), core_count)
+    is_timed = LAG_BOUND in get_effective_bounds(workload)
+    if is_timed and load > _MAX_TIMED_LOAD_PER_CORE * core_count:
+        raise WorkloadError(
+            f"the simulator needs about {math.ceil(load)} cores to keep up, and has {core_count}, so its"
+            f" lag would invalidate the bounds on durations; lower run.time_scale={run.time_scale:g} or"
+            f" population.scrolling_count={population.scrolling_count}, or pass --processes to run anyway"
+        )
+    process_count = min(math.ceil(load / (_TIMED_TARGET_LOAD if is_timed else _TARGET_LOAD)), core_count)
     return max(process_count, math.ceil(scrolling_count / _MAX_CONNECTIONS_PER_PROCESS), 1)
 
 

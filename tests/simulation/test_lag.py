@@ -1,0 +1,53 @@
+"""The simulator's own lag must not pass for the servers' latency."""
+
+from pathlib import Path
+
+import pytest
+
+from splitrank.cli.simulate import _print_report
+from splitrank.simulation.harness.lag import LAG_BOUND, get_effective_bounds
+from splitrank.simulation.harness.report import Report, apply_bounds
+from splitrank.simulation.harness.resources import choose_process_count
+from splitrank.simulation.workload import RunConfig, Workload, WorkloadError, load_workload
+
+WORKLOAD_DIRECTORY = Path(__file__).parents[2] / "workloads"
+
+
+@pytest.mark.parametrize(
+    ("bounds", "expected_ms"),
+    [
+        ({"min_feed_lift": 1, "max_rerank_p99_ms": 10}, None),
+        ({"max_slate_p99_ms": 100, "max_recovery_s": 5}, 50),
+        ({"max_slate_p99_ms": 4}, 10),
+        ({"max_recovery_s": 30}, 1000),
+        ({"max_removal_p99_sim_s": 90}, 450),
+        ({"max_slate_p99_ms": 100, LAG_BOUND: 300}, 300),
+    ],
+)
+def test_bound_on_a_duration_implies_one_on_the_lag(bounds, expected_ms):
+    workload = Workload(run=RunConfig(time_scale=100), bounds=bounds)
+    assert get_effective_bounds(workload).get(LAG_BOUND) == expected_ms
+
+
+@pytest.mark.parametrize(
+    ("lag_ms", "expected_names", "expected_text"),
+    [(9, [], "PASSED"), (30, ["slate_p99_ms"], "the marked durations"), (60, ["slate_p99_ms"], "the run")],
+)
+def test_lag_marks_the_durations_that_it_invalidates_and_then_fails_the_run(
+    capsys, lag_ms, expected_names, expected_text
+):
+    workload = Workload(bounds={"max_slate_p99_ms": 100})
+    metrics = {"safety_violation_count": 0, "slate_p99_ms": 80, "rerank_p99_ms": 5, "adoption_p99_s": 70}
+    report = Report(metrics | {"generator_lag_p99_ms": lag_ms}, [], [], {}, {}, {}, {})
+    apply_bounds(report, workload)
+    assert report.lagging_metrics == expected_names and report.has_passed == (lag_ms < 50)
+    _print_report(report, workload)
+    output = " ".join(capsys.readouterr().out.split())
+    assert expected_text in output and output.count("(invalid)") == len(expected_names)
+
+
+def test_time_scale_that_the_cores_cannot_follow_is_refused():
+    path = WORKLOAD_DIRECTORY / "headline.toml"
+    assert 4 < choose_process_count(load_workload(path), 29) < 29
+    with pytest.raises(WorkloadError, match=r"run\.time_scale=100"):
+        choose_process_count(load_workload(path, ["run.time_scale=100"]), 29)
