@@ -116,7 +116,7 @@ def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
         "--no-retry-port",
         dest="has_retry_port",
         action="store_false",
-        help="on one host, leave gateway.retry_port_enabled off",
+        help="on one host, turn gateway.retry_port_enabled off",
     )
     parser.add_argument("--seconds", type=int, default=0, help="measured after the warm-up of 75 s")
 
@@ -245,6 +245,10 @@ def _summarize_event(scenario: Scenario, result: LoadResult, seconds: range) -> 
                 "udp_recovery_s": _get_recovery_seconds(
                     result, since_event[_SURGE_SECONDS:], "udp_device_sync"
                 ),
+                "p99_ms_after_surge": [
+                    result.get_latency_ms("sync", range(each, each + 1))
+                    for each in since_event[_SURGE_SECONDS:][: 3 * WINDOW_SECONDS]
+                ],
                 "removal_p99_s": result.get_latency_ms("removal_delay", range(seconds.stop)) / 1000,
                 "backlog": _summarize_backlog(scenario, result, scenario.event_time + _SURGE_SECONDS),
             }
