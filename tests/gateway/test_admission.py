@@ -79,13 +79,14 @@ def test_drops_and_a_queue_of_connections_raise_the_level_although_served_reques
     assert record_window(admission, [0.0] * 10) is ShedLevel.SLATE_REFRESHES
 
 
-def test_backlog_of_delayed_syncs_sheds_nothing_and_leaves_the_retry_port_a_trickle():
+def test_backlog_of_delayed_syncs_sheds_only_packs_and_leaves_the_retry_port_a_trickle():
     admission = AdmissionController()
     for index in range(20):
         admission.record_datagram_round(index / 4, 4000, has_backlog=True)
         assert record_window(admission, [0.0] * 10) is ShedLevel.NONE
     budget = admission.budget
     assert budget.filters_delayed_syncs and not (budget.answers_probes or budget.deferral_count)
+    assert budget.sends_all_details and not budget.lists_packs
     assert budget.retry_handshake_count == 1 and budget.retry_pause_seconds > 0
     admission.record_datagram_round(5.0, 0, has_backlog=False)
     assert admission.budget.retry_pause_seconds == 0
