@@ -105,3 +105,18 @@ NumPy's fixed cost for each table of each chain was most of it. The array ignore
 
 Gateway nodes serve these routes and product pages in their control process. It reads the catalog's head at most once a second, and only while requests arrive. The routes accept any credential, so that such a node
 never sees one that can change the catalog.
+
+`python -m benchmarks.personal_slates` runs a store node and a gateway node with the reference shop's million items. Two runs, on a host whose 32 cores had a load average of 70 to 120:
+
+| | Run 1 | Run 2 |
+|---|--:|--:|
+| A renewal with an unchanged list, µs of the gateway node | 412 to 569 | 380 to 629 |
+| A whole slate; an exchange of views; a product page, µs | 723; 1,738; 1,339 | 819; 1,498; 3,030 |
+| Cores for the renewals of 100,000 scrolling devices, half of them with slates | 0.110 | 0.118 |
+| The same for one exchange a day | 0.069 | 0.059 |
+| Download, KiB a scrolling minute, with an assumed 500 bytes for each HTTP response | 0.18 | 0.18 |
+
+The store node's share is within the noise of its idle load. A renewal is 1.05 KB on the wire, and a whole slate 3.3 KB.
+
+So by calculation, 100,000 devices a core **fall by 10% to 11%**, against a goal of at most 10%, and by 15% if the shop also exchanges views at the peak. No fleet ran with slates, and the catalog did not change while
+requests were timed. The share grows with the capacity, because this cost is fixed for each session. The next steps are to hash the identifiers in the kernel, and to accept several slates in one request.
