@@ -14,7 +14,7 @@ from fixtures.aggregation import create_table, create_upload
 from fixtures.filed_logs import LogWriter
 from fixtures.seeds import list_seeds
 from splitrank.aggregation import segment_files
-from splitrank.aggregation.index import fingerprints, planning, tail
+from splitrank.aggregation.index import fingerprints, planning, reading, tail
 from splitrank.aggregation.index.runs import RunDirectory
 from splitrank.aggregation.index.shard_index import ShardIndex
 from splitrank.aggregation.log_files import SegmentFile
@@ -100,12 +100,14 @@ def damage_run(rng, path, earlier_contents):
     return path.write_bytes(content) if content else path.unlink()
 
 
-@pytest.mark.parametrize("seed", list_seeds(12))
+@pytest.mark.parametrize("seed", list_seeds(12, regression_seeds=(162,)))
 async def test_verdicts_equal_those_of_the_model(indexed_log, monkeypatch, seed):
     rng, log = Random(seed), indexed_log
     monkeypatch.setattr(fingerprints, "FINGERPRINT_MASK", rng.choice([0, 0x1002, 0x700E, 0xFFFFFF]))
     monkeypatch.setattr(planning, "_MIN_RUN_COUNT", rng.choice([1, 3, 12]))
     monkeypatch.setattr(tail, "_MIN_CAPACITY", 8)
+    # A mask of 0 makes every row a candidate. All reads must finish, so only damage excuses a verdict.
+    monkeypatch.setattr(reading, "_READ_TIMEOUT_SECONDS", 60)
     device_ids = [rng.randbytes(16) for _ in range(rng.choice([12, 60]))]
     entries, run_contents, counts, may_be_damaged = [], [], Counter(), False
     await log.load_index()
