@@ -7,7 +7,8 @@ final class UdpSocket: @unchecked Sendable {
   private let queue = DispatchQueue(label: "splitrank.udp")
   private let onDatagram: (Data) -> Void
   private let onError: (String) -> Void
-  private var source: DispatchSourceRead?  // Accessed only on `queue`.
+  // Accessed only on `queue`. Closing `stopDescriptor` ends the thread that receives.
+  private var connection: (descriptor: Int32, stopDescriptor: Int32)?
 
   init(host: String, port: Int, onDatagram: @escaping (Data) -> Void, onError: @escaping (String) -> Void) {
     (self.onDatagram, self.onError) = (onDatagram, onError)
@@ -16,15 +17,15 @@ final class UdpSocket: @unchecked Sendable {
 
   func sendDatagram(_ datagram: Data) {
     queue.async {
-      guard let source = self.source else { return }
-      if send(Int32(source.handle), [UInt8](datagram), datagram.count, 0) < 0 { self.reportError() }
+      guard let descriptor = self.connection?.descriptor else { return }
+      if send(descriptor, [UInt8](datagram), datagram.count, 0) < 0 { self.reportError() }
     }
   }
 
   func closeSocket() {
     queue.async {
-      self.source?.cancel()
-      self.source = nil
+      if let connection = self.connection { close(connection.stopDescriptor) }
+      self.connection = nil
     }
   }
 
@@ -39,18 +40,29 @@ final class UdpSocket: @unchecked Sendable {
     #if canImport(Darwin)
       _ = fcntl(descriptor, F_SETNOSIGPIPE, 1)  // iOS reclaims the sockets of a suspended app.
     #endif
-    let source = DispatchSource.makeReadSource(fileDescriptor: descriptor, queue: queue)
-    source.setCancelHandler { close(descriptor) }
-    source.setEventHandler { self.receiveDatagram(descriptor) }
-    if connect(descriptor, address.ai_addr, address.ai_addrlen) != 0 { reportError() }
-    source.resume()
-    self.source = source
+    var pipeDescriptors: [Int32] = [-1, -1]
+    guard connect(descriptor, address.ai_addr, address.ai_addrlen) == 0, pipe(&pipeDescriptors) == 0 else {
+      reportError()
+      return _ = close(descriptor)
+    }
+    connection = (descriptor, pipeDescriptors[1])
+    let receiver = Thread { [pipeDescriptors] in self.receiveDatagrams(descriptor, untilClosed: pipeDescriptors[0]) }
+    receiver.qualityOfService = .userInitiated
+    receiver.start()
   }
 
-  private func receiveDatagram(_ descriptor: Int32) {
+  /// On Linux, a dispatch source does not report a refused port, and spins until the socket is closed.
+  private func receiveDatagrams(_ descriptor: Int32, untilClosed pipeDescriptor: Int32) {
+    var requests = [descriptor, pipeDescriptor].map { pollfd(fd: $0, events: Int16(POLLIN), revents: 0) }
     var buffer = [UInt8](repeating: 0, count: receiveBufferSize)
-    let count = recv(descriptor, &buffer, buffer.count, Int32(MSG_DONTWAIT))
-    if count >= 0 { onDatagram(Data(buffer[..<count])) } else if errno != EAGAIN { reportError() }
+    while poll(&requests, 2, -1) < 0 || requests[1].revents == 0 {
+      let count = recv(descriptor, &buffer, receiveBufferSize, Int32(MSG_DONTWAIT))
+      if count >= 0 { onDatagram(Data(buffer[..<count])) } else if errno != EAGAIN {
+        reportError()
+        requests[0].fd = -1  // The owner closes a socket after its first error.
+      }
+    }
+    [descriptor, pipeDescriptor].forEach { close($0) }
   }
 
   private func reportError() { onError(String(cString: strerror(errno))) }
