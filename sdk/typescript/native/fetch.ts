@@ -1,5 +1,6 @@
 /** The part of `fetch` that the SDK uses. The body streams, so the SDK's size limit applies during a download. */
 
+import { MAX_RESPONSE_BYTES } from "../src/protocol/messages.js";
 import { addReceiver, cancelOperation, getBuffer } from "./host.js";
 
 interface FetchOptions {
@@ -59,6 +60,8 @@ export function fetch(url: string, { method, headers, body, redirect, signal }: 
     signal.addEventListener("abort", abortRequest);
     // Without a content coding, the bytes that the SDK counts are those on the wire.
     const headerJson = JSON.stringify({ ...headers, "Accept-Encoding": "identity" });
-    callHost("fetch", id, url, method, headerJson, body && getBuffer(body), Number(redirect === "follow"));
+    const [content, followsRedirects] = [body && getBuffer(body), Number(redirect === "follow")];
+    // A host does not wait for the reader, so it applies the size limit too.
+    callHost("fetch", id, url, method, headerJson, content, followsRedirects, MAX_RESPONSE_BYTES);
   });
 }

@@ -11,7 +11,7 @@ final class HttpClient: NSObject, URLSessionDataDelegate, @unchecked Sendable {
 
   private var session: URLSession!
   // By task. Accessed only on the session's delegate queue.
-  private var requests: [Int: (followsRedirects: Bool, sendMessage: ([Any?]) -> Void)] = [:]
+  private var requests: [Int: (followsRedirects: Bool, remainingBytes: Int, sendMessage: ([Any?]) -> Void)] = [:]
 
   private override init() {
     super.init()
@@ -20,10 +20,12 @@ final class HttpClient: NSObject, URLSessionDataDelegate, @unchecked Sendable {
     session = URLSession(configuration: configuration, delegate: self, delegateQueue: nil)
   }
 
-  /// Return a function that cancels `request`.
-  func sendRequest(_ request: URLRequest, followsRedirects: Bool, sendMessage: @escaping ([Any?]) -> Void) -> () -> Void {
+  /// Return a function that cancels `request`. It fails after the chunk that exceeds `maxBytes`.
+  func sendRequest(_ request: URLRequest, followsRedirects: Bool, maxBytes: Int, sendMessage: @escaping ([Any?]) -> Void)
+    -> () -> Void
+  {
     let task = session.dataTask(with: request)
-    session.delegateQueue.addOperation { self.requests[task.taskIdentifier] = (followsRedirects, sendMessage) }
+    session.delegateQueue.addOperation { self.requests[task.taskIdentifier] = (followsRedirects, maxBytes, sendMessage) }
     task.resume()
     return task.cancel
   }
@@ -39,7 +41,10 @@ final class HttpClient: NSObject, URLSessionDataDelegate, @unchecked Sendable {
   }
 
   func urlSession(_: URLSession, dataTask: URLSessionDataTask, didReceive data: Data) {
-    requests[dataTask.taskIdentifier]?.sendMessage(["chunk", data])
+    guard let request = requests[dataTask.taskIdentifier], request.remainingBytes >= 0 else { return }
+    request.sendMessage(["chunk", data])
+    requests[dataTask.taskIdentifier]?.remainingBytes -= data.count
+    if data.count > request.remainingBytes { dataTask.cancel() }
   }
 
   func urlSession(

@@ -45,8 +45,11 @@ final class Operations: @unchecked Sendable {
       }
       var request = URLRequest(url: url, timeoutInterval: 3600)  // The core has the timeouts.
       (request.httpMethod, request.httpBody) = (getText(3), values[5] as? Data)
-      request.allHTTPHeaderFields = try parseJson(getText(4)) as [String: String]
-      cancellers[id] = HttpClient.shared.sendRequest(request, followsRedirects: getNumber(6) != 0) {
+      // A dictionary's order depends on its address, and so on earlier allocations.
+      for (name, value) in try (parseJson(getText(4)) as [String: String]).sorted(by: <) {
+        request.setValue(value, forHTTPHeaderField: name)
+      }
+      cancellers[id] = HttpClient.shared.sendRequest(request, followsRedirects: getNumber(6) != 0, maxBytes: Int(getNumber(7))) {
         self.sendMessage(id, $0)
       }
     default:

@@ -4,9 +4,10 @@
 package splitrank
 
 import java.io.IOException
+import java.util.concurrent.Executors
 import java.util.concurrent.TimeUnit
+import kotlinx.coroutines.Job
 import okhttp3.Call
-import okhttp3.Callback
 import okhttp3.OkHttpClient
 import okhttp3.Request
 import okhttp3.RequestBody
@@ -14,53 +15,61 @@ import okhttp3.Response
 import org.json.JSONObject
 
 private const val CHUNK_BYTES = 1 shl 16
-private const val MAX_REQUEST_COUNT = 64
 
 /** Streams responses, without a cache. Unlike HttpURLConnection, it never sends the app's cookies. */
 internal class HttpClient {
-  // The core has the timeouts.
-  private val client = OkHttpClient.Builder()
-    .followRedirects(false)
-    .connectTimeout(0, TimeUnit.SECONDS)
-    .readTimeout(0, TimeUnit.SECONDS)
-    .writeTimeout(0, TimeUnit.SECONDS)
-    .build()
-    .apply { dispatcher().maxRequestsPerHost = MAX_REQUEST_COUNT }
-  private val redirectedClient = client.newBuilder().followRedirects(true).build()
+  private val requestThreads = Executors.newCachedThreadPool { Thread(it, "splitrank-http") }
 
+  // A request's thread builds it, because loading the trusted certificates would delay events. The core has the timeouts.
+  private val client = lazy {
+    OkHttpClient.Builder()
+      .followRedirects(false)
+      .connectTimeout(0, TimeUnit.SECONDS)
+      .readTimeout(0, TimeUnit.SECONDS)
+      .writeTimeout(0, TimeUnit.SECONDS)
+      .build()
+  }
+  private val redirectedClient by lazy { client.value.newBuilder().followRedirects(true).build() }
+
+  /** Return a function that cancels the request. It fails after the chunk that exceeds `maxBytes`. */
   fun sendRequest(
     url: String,
     method: String,
     headers: Map<String, String>,
     body: ByteArray?,
     followsRedirects: Boolean,
+    maxBytes: Int,
     sendMessage: (List<Any?>) -> Unit,
-  ): Call {
-    val request = Request.Builder().url(url).method(method, body?.let { RequestBody.create(null, it) })
-    headers.forEach { (name, value) -> request.header(name, value) }
-    val call = (if (followsRedirects) redirectedClient else client).newCall(request.build())
-    call.enqueue(object : Callback {
-      override fun onFailure(call: Call, e: IOException) = sendMessage(listOf("error", e.toString()))
-
-      override fun onResponse(call: Call, response: Response) = try {
-        response.use { streamResponse(it, sendMessage) }
-      } catch (error: IOException) {
-        onFailure(call, error)
-      }
-    })
-    return call
+  ): () -> Unit {
+    val cancellation = Job()
+    requestThreads.execute {
+      runCatching {
+        val request = Request.Builder().url(url).method(method, body?.let { RequestBody.create(null, it) })
+        headers.forEach { (name, value) -> request.header(name, value) }
+        val call = (if (followsRedirects) redirectedClient else client.value).newCall(request.build())
+        cancellation.invokeOnCompletion { call.cancel() }
+        call.execute().use { streamResponse(call, it, maxBytes, sendMessage) }
+      }.onFailure { sendMessage(listOf("error", it.toString())) }
+    }
+    return { cancellation.complete() }
   }
 
   fun close() {
-    client.dispatcher().executorService().shutdown()
-    client.connectionPool().evictAll()
+    requestThreads.shutdown()
+    if (client.isInitialized()) client.value.connectionPool().evictAll()
   }
 
-  private fun streamResponse(response: Response, sendMessage: (List<Any?>) -> Unit) {
+  private fun streamResponse(call: Call, response: Response, maxBytes: Int, sendMessage: (List<Any?>) -> Unit) {
     val headers = response.headers().names().associate { it.lowercase() to response.header(it) }
     sendMessage(listOf("response", response.code().toDouble(), JSONObject(headers).toString()))
     val (input, buffer) = response.body()!!.byteStream() to ByteArray(CHUNK_BYTES)
-    while (true) sendMessage(listOf("chunk", buffer.copyOf(input.read(buffer).takeIf { it >= 0 } ?: break)))
-    sendMessage(listOf("done"))
+    var byteCount = 0
+    while (byteCount <= maxBytes) {
+      val chunk = buffer.copyOf(input.read(buffer).takeIf { it >= 0 } ?: return sendMessage(listOf("done")))
+      sendMessage(listOf("chunk", chunk))
+      byteCount += chunk.size
+    }
+    call.cancel() // Closing the response would read on, to keep the connection.
+    throw IOException("the response exceeds $maxBytes bytes")
   }
 }

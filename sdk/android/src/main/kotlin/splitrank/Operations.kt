@@ -50,9 +50,10 @@ internal class Operations(
       }
       "fetch" -> startOperation(getNumber(1)) {
         val headers = JSONObject(getText(4)).toStringMap()
-        httpClient.value.sendRequest(getText(2), getText(3), headers, values[5] as ByteArray?, getNumber(6) != 0.0) {
+        val (followsRedirects, maxBytes) = (getNumber(6) != 0.0) to getNumber(7).toInt()
+        httpClient.value.sendRequest(getText(2), getText(3), headers, values[5] as ByteArray?, followsRedirects, maxBytes) {
           sendMessage(getNumber(1), it)
-        }::cancel
+        }
       }
       else -> fileThread.execute {
         val result = runCatching { runFileOperation(name, getText(2), values.drop(3)) }
