@@ -44,11 +44,12 @@ async def measure_host(host: str, directory: Path) -> None:
         await app.call("getNextTiles", count=4)
         first_tile_ms = 1000 * (time.perf_counter() - start_time)
         await app.call("enableSessions")
-        median_ms, p99_ms = np.percentile(await app.call("timeEvents", count=EVENT_COUNT), [50, 99])
+        medians_ms, p99s_ms = np.percentile(await app.call("timeEvents", count=EVENT_COUNT), [50, 99], axis=0)
         added_megabytes = (process.memory_info().rss - initial_bytes) / 1e6
     print(
-        f"{host}: event {median_ms:.2f} ms, p99 {p99_ms:.2f} ms; first tile {first_tile_ms:.0f} ms;"
-        f" {added_megabytes:.0f} MB added"
+        f"{host}: event {medians_ms[0]:.2f} ms, p99 {p99s_ms[0]:.2f} ms;"
+        f" CPU time {medians_ms[1]:.2f} ms, p99 {p99s_ms[1]:.2f} ms;"
+        f" first tile {first_tile_ms:.0f} ms; {added_megabytes:.0f} MB added"
     )
 
 

@@ -10,7 +10,7 @@ KOTLIN_LIBRARIES := $(KOTLIN_PREFIX)/libexec/kotlin/lib/kotlinx-coroutines-core-
 SWIFT_CORE := sdk/ios/Sources/SplitRank/core.js
 SWIFT_KERNELS := sdk/ios/Sources/CKernels
 
-.PHONY: android-core ios-core android-driver ios-driver android-test-builds ios-test-builds test-android test-ios
+.PHONY: android-core ios-core android-driver ios-driver android-test-builds ios-test-builds android-check-builds ios-check-builds test-android test-ios
 
 # What Gradle and SwiftPM cannot build themselves.
 android-core: build/android/resources/splitrank/core.qbc
@@ -19,8 +19,12 @@ ios-core: $(SWIFT_CORE)
 android-driver: build/android/driver.jar build/android/resources/splitrank/core.qbc build/android/jvm/libsplitrank.so
 ios-driver: build/ios/release/Driver
 
-android-test-builds: android-driver build/android/conformance/splitrank/core.qbc build/android/api-check.jar
-ios-test-builds: ios-driver build/ios/conformance.js build/ios/syntax-check
+# For benchmarks/independent_check.
+android-check-builds: android-driver build/android/check/splitrank/core.qbc
+ios-check-builds: ios-driver build/ios/check.js
+
+android-test-builds: android-check-builds build/android/conformance/splitrank/core.qbc build/android/api-check.jar
+ios-test-builds: ios-check-builds build/ios/conformance.js build/ios/syntax-check
 
 test-android: kernels etcd android-test-builds
 	NATIVE_HOST=android .venv/bin/pytest $(PARALLEL) --maxprocesses 3 tests/native $(ARGS)
@@ -36,9 +40,13 @@ build/android/resources.js: $(CORE_SOURCES)
 	$(BUNDLE) sdk/typescript/native/main.ts $@ $(@:.js=.c)
 
 # A test's script calls the kernels that the host was built with.
-build/%/conformance.js: build/android/resources.js $(wildcard sdk/typescript/test/*) sdk/conformance/vectors.json
-	$(BUNDLE) sdk/typescript/test/native-conformance.ts $@ $(@:.js=.c)
-	cmp $(<:.js=.c) $(@:.js=.c) || { rm $@; false; }
+BUNDLE_TEST_SCRIPT = $(BUNDLE) $< $@ $(@:.js=.c) && cmp build/android/resources.c $(@:.js=.c) || { rm -f $@; false; }
+
+build/%/conformance.js: sdk/typescript/test/native-conformance.ts build/android/resources.js $(wildcard sdk/typescript/test/*) sdk/conformance/vectors.json
+	$(BUNDLE_TEST_SCRIPT)
+
+build/%/check.js: benchmarks/independent_check/native_script.mjs benchmarks/independent_check/typescript_commands.mjs build/android/resources.js
+	$(BUNDLE_TEST_SCRIPT)
 
 build/android/%/splitrank/core.qbc: build/android/%.js build/android/compiler/compile-bytecode
 	mkdir -p $(@D)

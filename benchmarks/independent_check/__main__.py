@@ -15,6 +15,7 @@ from pathlib import Path
 from random import Random
 
 from benchmarks.independent_check import files, partitions
+from benchmarks.independent_check.apps import HOST_NAMES
 from benchmarks.independent_check.faults import Nemesis
 from benchmarks.independent_check.report import report_failures
 from benchmarks.independent_check.traffic import Traffic, create_settings
@@ -33,6 +34,7 @@ async def record_history(
     *,
     resumed_disks=None,
     has_partitions=False,
+    host_names=(),
 ):
     """With `upgrade_name`, the nodes start on the first of `releases`."""
     random, settings = Random(seed), create_settings(node_count, seed)
@@ -48,7 +50,7 @@ async def record_history(
             files.configure_small_files(node)
         if has_partitions:
             partitions.assign_group_id(node)
-    traffic = Traffic(cluster, directory, seed, releases, client_count)
+    traffic = Traffic(cluster, directory, seed, releases, client_count, host_names)
     nemesis = Nemesis(cluster, traffic.recorder, traffic.operators, directory, random, seed, resumed_disks)
     faults = [
         each
@@ -75,6 +77,7 @@ def main():
     parser.add_argument("--upgrade", choices=("rolling", "backup"), help="start the nodes on --release too")
     parser.add_argument("--resume", choices=("intact", "old"), help="use `store resume` on such disks")
     parser.add_argument("--partitions", action="store_true", help=partitions.__doc__)
+    parser.add_argument("--hosts", nargs="+", choices=HOST_NAMES, default=(), help="add native apps")
     arguments = parser.parse_args()
     if arguments.upgrade and not arguments.release:
         parser.error("--upgrade requires --release")
@@ -95,6 +98,7 @@ def main():
                 upgrade_name=arguments.upgrade,
                 resumed_disks=arguments.resume,
                 has_partitions=arguments.partitions,
+                host_names=arguments.hosts,
             )
         )
         if not (failures := report_failures(history)):

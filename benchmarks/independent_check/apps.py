@@ -12,6 +12,7 @@ from pathlib import Path
 
 from benchmarks.independent_check import wire
 from benchmarks.independent_check.history import Display, Exchange
+from fixtures import native_app
 
 _TYPESCRIPT_APP = Path(__file__).with_name("typescript_app.mjs")
 COMMANDS = {
@@ -21,6 +22,7 @@ COMMANDS = {
 }
 SDK_NAMES = [name for name, command in COMMANDS.items() if shutil.which(command[0])]
 DATAGRAM_SDK_NAMES = [name for name in SDK_NAMES if "websocket" not in name]
+HOST_NAMES = ["android", "ios"]  # Each needs `make HOST-check-builds`, so it runs only on request.
 _TIMEOUT_SECONDS = 90
 _DAILY_EPSILON = 100_000  # An app's clock runs in real time, so its budget must last for a whole run.
 
@@ -30,10 +32,32 @@ def create_environment(source_directory):
     return {"PYTHONPATH": f"{source_directory}/src:{source_directory}/sdk/python"}
 
 
-@contextlib.asynccontextmanager
-async def start_app(sdk_name, options, command_prefix=(), source_directory=wire.REPOSITORY):
+def start_app(sdk_name, options, command_prefix=(), source_directory=wire.REPOSITORY):
     """Yield a function that runs one command in the app, whose SDK is that of `source_directory`."""
+    if sdk_name in HOST_NAMES:
+        return _start_native_app(sdk_name, options, command_prefix)
+    return _start_script_app(sdk_name, options, command_prefix, source_directory)
 
+
+@contextlib.asynccontextmanager
+async def _start_native_app(host, options, command_prefix):
+    """Its sessions follow the foreground, as in a real app."""
+
+    async def call_app(name, *arguments):
+        if name in ("start_session", "end_session"):
+            await app.set_state(is_in_foreground=name == "start_session")
+            return await app.call("enableSessions")
+        return await app.call("callScript", function="runCommand", text=json.dumps([name, *arguments]))
+
+    urls, token, directory, has_consent, daily_epsilon = options
+    limits = {"dailyEpsilon": daily_epsilon}
+    async with native_app.run_app(host, Path(directory), script_name="check", prefix=command_prefix) as app:
+        await app.open_device(urls, token, hasConsent=has_consent, privacyLimits=limits)
+        yield call_app
+
+
+@contextlib.asynccontextmanager
+async def _start_script_app(sdk_name, options, command_prefix, source_directory):
     async def call_app(*command):
         process.stdin.write(json.dumps(command).encode() + b"\n")
         return json.loads(await asyncio.wait_for(process.stdout.readline(), _TIMEOUT_SECONDS))

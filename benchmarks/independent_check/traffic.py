@@ -131,7 +131,8 @@ async def _wait_for_tasks(tasks):
 class Traffic:
     """`releases` are the source directories of earlier releases, whose SDKs some devices run."""
 
-    def __init__(self, cluster, directory, seed, releases, client_count=160):
+    def __init__(self, cluster, directory, seed, releases, client_count=160, host_names=()):
+        self._host_names = host_names
         self._cluster, self._directory, self._sources = cluster, directory, [wire.REPOSITORY, *releases]
         self._client_names = [f"client-{index}" for index in range(client_count)]
         self._issue_token = partial(
@@ -176,7 +177,8 @@ class Traffic:
             name, sdk = f"personal-phone-{index}", self._sdks[wire.REPOSITORY]
             token = self._issue_token(name, region=region)
             yield PersonalPhone(operators, recorder, name, token, region, tasks, sdk).run, False
-        for index, (source, sdk_name) in enumerate(product(self._sources, SDK_NAMES)):
+        apps = [*product(self._sources, SDK_NAMES), *product([wire.REPOSITORY], self._host_names)]
+        for index, (source, sdk_name) in enumerate(apps):
             name, region = f"{sdk_name}-app-{index}", REGIONS[index % len(REGIONS)]
             token = self._issue_token(name, region=region)
             app = create_app(recorder, name, token, region, sdk_name, source, self._directory)

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import re
 
 import aiohttp
 import pytest
@@ -13,7 +14,7 @@ from fixtures.admin import serve_api
 from fixtures.cluster import count_uploads, create_items, run_cluster
 from fixtures.conformance import VECTORS, approximate
 from fixtures.image_host import LOOPBACK_LIMITS, create_pictured_items, draw_photo, serve_images
-from fixtures.native_app import ROOT_DIRECTORY, HostError
+from fixtures.native_app import HostError
 from fixtures.scripted_gateway import create_token
 from fixtures.seeds import get_seed_count
 from fixtures.waiting import wait_until
@@ -28,18 +29,18 @@ SNEAKERS, JACKETS = "Shop > Category 0", "Shop > Category 1"
 
 
 async def test_engine_matches_the_conformance_vectors(start_app):
-    script_path = ROOT_DIRECTORY / "build/ios/conformance.js"
-    async with start_app(resources_name="conformance") as app:
+    async with start_app(script_name="conformance") as app:
+        await app.open_device([UNUSED_GATEWAY], create_token())
         for section, cases in VECTORS.items():
-            results = await app.call("evaluateVectors", path=str(script_path), text=section)
+            results = await app.call("callScript", function="evaluateVectors", text=section)
             assert results == approximate([case["expected"] for case in cases]), section
 
 
 async def test_kernels_and_interpreter_give_equal_tiles_and_scores(start_app):
-    script_path = ROOT_DIRECTORY / "build/ios/conformance.js"
-    async with start_app(resources_name="conformance") as app:
+    async with start_app(script_name="conformance") as app:
+        await app.open_device([UNUSED_GATEWAY], create_token())
         for seed in range(1, 1 + get_seed_count(6)):
-            interpreted, compiled = await app.call("evaluateVectors", path=str(script_path), text=str(seed))
+            interpreted, compiled = await app.call("callScript", function="evaluateVectors", text=str(seed))
             assert compiled == interpreted
             assert len(set(compiled)) == 120 and any("Sponsored" in each for each in compiled)
 
@@ -104,6 +105,25 @@ def list_cells(tiles, first_row_index):
         {"key": tile["key"], "top": (index // 2 - first_row_index) * ROW_HEIGHT, "height": ROW_HEIGHT}
         for index, tile in enumerate(tiles)
     ]
+
+
+async def test_refused_udp_port_is_reported(start_app, tmp_path):
+    async with run_cluster(tmp_path / "cluster", create_items(40), settings=FAST_SYNCS) as (
+        cluster,
+        operator,
+    ):
+        gateway_urls, token = cluster.gateway_urls, operator.issue_token("phone")
+        async with start_app() as app:
+            await app.open_device(gateway_urls, token)
+            await app.fill_library()
+            await wait_until(lambda: count_answered_datagrams(cluster))
+            await app.call("close")
+    async with start_app() as app:
+        await app.open_device(gateway_urls, token)
+        await app.call("enableSessions")
+        # Neither HTTP client's message starts like this.
+        pattern = re.compile("Error: (Connection refused|java.net.PortUnreachableException)")
+        await wait_until(lambda: any(pattern.search(fields) for _, fields in app.events))
 
 
 async def test_feed_follows_the_catalog_and_turns_a_rest_into_a_dwell(start_app, tmp_path):

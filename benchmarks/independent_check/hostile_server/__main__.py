@@ -1,11 +1,11 @@
-"""Play a hostile server to both SDKs over real sockets. See journal/independent-check.md."""
+"""Play a hostile server to the SDKs over real sockets. See journal/independent-check.md."""
 
 import argparse
 import asyncio
 import re
 import sys
 
-from benchmarks.independent_check.apps import COMMANDS, DATAGRAM_SDK_NAMES
+from benchmarks.independent_check.apps import COMMANDS, DATAGRAM_SDK_NAMES, HOST_NAMES
 from benchmarks.independent_check.hostile_server import checks
 from benchmarks.independent_check.hostile_server.attack_runs import find_attack_violations
 from benchmarks.independent_check.hostile_server.attacks import ATTACKS
@@ -34,12 +34,13 @@ async def find_violations(sdk_name, scenario, pair_count):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--sdks", nargs="+", choices=COMMANDS, default=COMMANDS)
+    parser.add_argument("--sdks", nargs="+", choices=[*COMMANDS, *HOST_NAMES], default=COMMANDS)
     parser.add_argument("--scenarios", default="", help="run only those whose name matches this pattern")
     parser.add_argument("--pairs", type=int, default=5, help="pairs of an idle and an active device")
     arguments, violation_count = parser.parse_args(), 0
     for sdk_name in arguments.sdks:
-        for name, scenario in (SCENARIOS | (ATTACKS if sdk_name in DATAGRAM_SDK_NAMES else {})).items():
+        attacks = ATTACKS if sdk_name in DATAGRAM_SDK_NAMES + HOST_NAMES else {}
+        for name, scenario in (SCENARIOS | attacks).items():
             if re.search(arguments.scenarios, name):
                 violations = asyncio.run(
                     find_attack_violations(sdk_name, scenario)

@@ -1,5 +1,6 @@
 // An app on a JVM for tests/native, whose fixtures/native_app.py describes the commands. Usage: DriverKt DATA_DIRECTORY
 import java.io.File
+import java.lang.management.ManagementFactory
 import java.nio.channels.FileChannel
 import java.util.Base64
 import kotlin.system.exitProcess
@@ -53,7 +54,7 @@ private class App(private val platform: LinuxPlatform, private val scope: Corout
     when (val name = command.getString("name")) {
       "open" -> openDevice(command.getJSONObject("options"))
       // The test puts another script first on the class path.
-      "evaluateVectors" -> return Host(platform).run { JSONArray(invoke(name, text) as String).also { close {} } }
+      "callScript" -> return JSONArray("[${device.host.invoke(command.getString("function"), text)}]").get(0)
       "setAppState" -> with(command.getJSONObject("state")) {
         platform.appStates.emit(AppState(getBoolean("isInForeground"), getString("networkName"), getBoolean("isMetered")))
       }
@@ -120,16 +121,18 @@ private class App(private val platform: LinuxPlatform, private val scope: Corout
   private fun addTiles(added: List<Tile>) =
     JSONArray(added.map { formatFields(it).put("index", tiles.size).apply { tiles.add(it) } })
 
-  /** Return the milliseconds from each event to the next two tiles, on the main thread. */
-  private suspend fun timeEvents(eventCount: Int): List<Double> {
+  /** Return the milliseconds from each event to the next two tiles: elapsed, and of CPU on the app's and the core's thread. */
+  private suspend fun timeEvents(eventCount: Int): List<JSONArray> {
+    val threads = listOf(Thread.currentThread(), Thread.getAllStackTraces().keys.single { it.name == "splitrank" })
+    fun getCpuTime() = threads.sumOf { ManagementFactory.getThreadMXBean().getThreadCpuTime(it.threadId()) }
     var latest = device.getNextTiles(2)
     return List(eventCount) { index ->
       delay(16)
-      val startTime = System.nanoTime()
+      val (startCpuTime, startTime) = getCpuTime() to System.nanoTime()
       if (index % 11 == 10) device.recordTap(latest[0])
       else device.recordDwell(latest[0], (if (index % 8 == 3) 6000 else 700).milliseconds)
       latest = device.getNextTiles(2)
-      (System.nanoTime() - startTime) / 1e6
+      JSONArray(listOf((System.nanoTime() - startTime) / 1e6, (getCpuTime() - startCpuTime) / 1e6))
     }
   }
 }

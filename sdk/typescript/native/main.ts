@@ -4,9 +4,9 @@ import "./globals.js";
 import { HostApp, emitEvent } from "./app.js";
 import { type HostValue, deliverMessage, getBuffer } from "./host.js";
 
-let app: HostApp;
+export let app: HostApp;
 
-/** These need no open device. */
+/** These need no open device. A test's script adds its own. */
 export const functions: Record<string, (...values: any[]) => unknown> = {
   open: async (options, state) => void (app = await HostApp.open(options, state)),
 };

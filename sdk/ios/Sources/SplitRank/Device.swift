@@ -10,7 +10,12 @@ public final class Device: Sendable {
 
   /// Load the stored model and items. It needs no network.
   public static func open(_ options: DeviceOptions, platform: Platform) async throws -> Device {
-    let host = Host(platform: platform, scriptUrl: Bundle.module.url(forResource: "core", withExtension: "js")!)
+    try await open(options, platform: platform, scriptUrl: nil)
+  }
+
+  /// The script at `scriptUrl` replaces the core, and has further functions for `callScript`.
+  @_spi(Testing) public static func open(_ options: DeviceOptions, platform: Platform, scriptUrl: URL?) async throws -> Device {
+    let host = Host(platform: platform, scriptUrl: scriptUrl ?? Bundle.module.url(forResource: "core", withExtension: "js")!)
     var options = options
     options.bootId = platform.bootId
     let states = platform.appStates
@@ -123,13 +128,8 @@ public final class Device: Sendable {
     try result.get()
   }
 
-  /// Run a function of another script, such as the one that evaluates the conformance vectors. Return its JSON.
-  @_spi(Testing) public static func runScript(_ url: URL, platform: Platform, function: String, value: String)
-    async throws -> String
-  {
-    let host = Host(platform: platform, scriptUrl: url)
-    let result = try await host.invoke(function, value)
-    await host.close()
-    return result as! String
+  /// Return the function's result as JSON.
+  @_spi(Testing) public func callScript(_ functionName: String, _ value: String) async throws -> String {
+    try await host.invoke(functionName, value) as! String
   }
 }

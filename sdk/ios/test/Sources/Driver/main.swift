@@ -1,4 +1,4 @@
-// An app on Linux for tests/native, whose fixtures/native_app.py describes the commands. Usage: Driver DATA_DIRECTORY
+// An app on Linux for tests/native, whose fixtures/native_app.py describes the commands. Usage: Driver DATA_DIRECTORY [SCRIPT]
 import Foundation
 @_spi(Testing) import SplitRank
 
@@ -23,7 +23,7 @@ struct Command: Decodable {
   var tile: Int?
   var count: Int?
   var text: String?
-  var path: String?
+  var function: String?
   var cells: [Cell]?
   var flag: Bool?
   var items: [GivenItem]?
@@ -46,14 +46,12 @@ func writeLine(_ line: String) { FileHandle.standardOutput.write(Data("\(line)\n
     var tile: Tile { tiles[command.tile!] }
     switch command.name {
     case "open":
-      let opened = try await Device.open(command.options!, platform: createPlatform())
+      let scriptUrl = CommandLine.arguments.dropFirst(2).first.map { URL(fileURLWithPath: $0) }
+      let opened = try await Device.open(command.options!, platform: createPlatform(), scriptUrl: scriptUrl)
       let events = opened.events
       Task { for await event in events { writeLine(#"{"event":\#(formatJson("\(event)"))}"#) } }
       device = opened
-    case "evaluateVectors":
-      return try await Device.runScript(
-        URL(fileURLWithPath: command.path!), platform: createPlatform(), function: command.name,
-        value: command.text!)
+    case "callScript": return try await device.callScript(command.function!, command.text!)
     case "setAppState":
       state = command.state
       stateSinks.forEach { $0.yield(command.state!) }
@@ -115,17 +113,17 @@ func writeLine(_ line: String) { FileHandle.standardOutput.write(Data("\(line)\n
     return "[\(elements.joined(separator: ","))]"
   }
 
-  /// Return the milliseconds from each event to the next two tiles, on the main actor.
-  private func timeEvents(_ eventCount: Int) async throws -> [Double] {
-    var (latest, durationsMs) = (try await device.getNextTiles(2), [Double]())
+  /// Return the milliseconds from each event to the next two tiles: elapsed, and of CPU in the whole process.
+  private func timeEvents(_ eventCount: Int) async throws -> [[Double]] {
+    var (latest, durationsMs) = (try await device.getNextTiles(2), [[Double]]())
     for index in 0..<eventCount {
       try await Task.sleep(for: .milliseconds(16))
-      let startTime = ContinuousClock.now
+      let (startCpuTime, startTime) = (clock(), ContinuousClock.now)
       if index % 11 == 10 { device.recordTap(latest[0]) } else {
         device.recordDwell(latest[0], for: .milliseconds(index % 8 == 3 ? 6000 : 700))
       }
       latest = try await device.getNextTiles(2)
-      durationsMs.append((.now - startTime) / .milliseconds(1))
+      durationsMs.append([(.now - startTime) / .milliseconds(1), Double(clock() - startCpuTime) / 1000])
     }
     return durationsMs
   }
