@@ -178,7 +178,7 @@ class StoreBenchmark:
                 figures |= self._measure_sizes()
 
     async def measure_resume(self) -> None:
-        """Every node crashes, and the last never returns."""
+        """Every node crashes, and the last never returns. The step lasts until every shard has appended."""
         *survivors, lost_node = self._cluster.nodes
         await asyncio.gather(*(node.kill() for node in self._cluster.nodes))
         self._cluster.nodes.remove(lost_node)
@@ -186,11 +186,15 @@ class StoreBenchmark:
         for node in survivors:
             await node.start()
         await asyncio.sleep(_REBOOT_SECONDS)
-        start_count = self._load.count_uploads()
+        start_counts = {log: log.next_number for log in self._logs}
         async with asyncio.TaskGroup() as tasks:
-            with self._measure_step("resume"):
+            with self._measure_step("resume") as figures:
+                start_time = time.monotonic()
                 tasks.create_task(self._run_command("store", "resume", "--lost", lost_node.config.name))
-                while self._load.count_uploads() == start_count:
+                while all(log.next_number == count for log, count in start_counts.items()):
+                    await asyncio.sleep(_POLL_SECONDS)
+                figures["first_shard_seconds"] = round(time.monotonic() - start_time, 1)
+                while any(log.next_number == count for log, count in start_counts.items()):
                     await asyncio.sleep(_POLL_SECONDS)
 
     async def measure_backup(self) -> None:

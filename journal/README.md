@@ -96,6 +96,8 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Backups with the store's files](backup-with-files.md)
 - [The speed of a restore and of a refill](file-transfer-speed.md)
 - [Resuming after a declared loss](resuming.md)
+- [The store, measured with 320M uploads](store-at-full-size.md)
+- [A rebuilt member that idles for 7 s](learner-after-snapshot.md)
 - [Procedures that follow or interrupt one another](recovery.md)
 - [Fencing commands and jobs](fencing.md)
 - [An epoch is the Unix time](epochs-from-the-clock.md)

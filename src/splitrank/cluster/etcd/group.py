@@ -120,13 +120,13 @@ class EtcdGroup:
             for member in sorted(response.members, key=lambda member: member.ID)
         )
 
-    async def add_learner(self, name: str) -> dict[str, str]:
-        """Return the peer URLs by member name, with which the learner must start."""
+    async def add_learner(self, name: str) -> tuple[int, dict[str, str]]:
+        """Return the learner's identifier, and the peer URLs by member name with which it must start."""
         request = rpc.MemberAddRequest(
             peerURLs=[get_peer_url(self._config.address, self.index)], isLearner=True
         )
         response = await self._listing_member.cluster.MemberAdd(request, timeout=REQUEST_TIMEOUT_SECONDS)
-        return {
+        return response.member.ID, {
             name if response.member.ID == member.ID else f"{member.ID:x}": member.peerURLs[0]
             for member in response.members
         }

@@ -345,6 +345,8 @@ class EtcdProcess:
                 "listen-peer-urls": "unix://peer:0",
                 "initial-cluster": f"{self._config.name}={peer_url}",
                 "data-dir": directory.resolve(),
+                "heartbeat-interval": 20,
+                "election-timeout": 100,  # etcd waits for it even as the only member.
             }
             await self._spawn({**flags, **private_flags}, working_directory=socket_directory)
             client = EtcdClient([f"unix://{socket_directory}/client:0"], SecretFiles(Path()))
@@ -409,6 +411,11 @@ class EtcdProcess:
     def get_database_inode(self) -> int:
         """It changes when etcd installs a snapshot of the leader, or defragments."""
         return (get_file_stamp(get_database_path(self.directory)) or (0,))[0]
+
+    def has_installed_snapshot(self) -> bool:
+        """etcd saves a received database as *.snap.db, then records the snapshot, then renames that file."""
+        directory = get_database_path(self.directory).parent
+        return any(directory.glob("*.snap")) and not any(directory.glob("*.snap.db"))
 
     def is_database_verified(self) -> bool:
         with contextlib.suppress(OSError):

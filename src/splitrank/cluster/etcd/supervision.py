@@ -84,6 +84,7 @@ _STOP_PREPARATION_SECONDS = 15.0
 # A joining etcd idles for 30 s if a lost member's host name does not resolve, and for 10 s for each member
 # whose machine is silent.
 _JOIN_SECONDS = 60.0
+_MAX_LEARNER_RESTART_SECONDS = 6.0  # After its start. etcd repeats its first proposal after 7 s.
 _SLOW_POLL_SECONDS = 1.0
 _ALIGNED_DELAYS = (_MONITOR_INTERVAL_SECONDS, _SLOW_POLL_SECONDS, _PROBE_INTERVAL_SECONDS)
 _RECENT_CHANGE_SECONDS = 10.0  # After etcd's start, or a change of the members.
@@ -114,6 +115,7 @@ class MemberSupervisor:
         self._status_time = self._probe_time = self._observed_time = -math.inf
         self._observed_position = (0, 0)  # Of the log, while etcd did not answer.
         self._is_stopping = False
+        self._new_learner_id = 0  # From a rebuild until etcd's first start is monitored.
         self._has_slow_commit = asyncio.Event()
         self._retry_time = self._leader_time = self._listed_time = self._change_time = 0.0
         self._group_token, self._bootstrap_token = get_random().randbytes(16).hex(), ""
@@ -348,8 +350,9 @@ class MemberSupervisor:
             )
             await asyncio.to_thread(self._process.erase_log, other_members, retains_copy=retains_copy)
             self._members, self._exit_count, self._group.voter_mark = other_members, 0, None
+        self._new_learner_id = 0
         if action is Action.REBUILD:
-            peer_urls = await self._group.add_learner(name)
+            self._new_learner_id, peer_urls = await self._group.add_learner(name)
         elif action in (Action.RESEED, Action.RECOVER, Action.RESUME):
             await self._reseed_group(reports, action)
         await self._process.start(peer_urls, self._bootstrap_token)
@@ -461,6 +464,10 @@ class MemberSupervisor:
         must be in the same directory and hold all that was observed, and this process was not paused.
         """
         with self._process.hold_directory() as is_same_directory:
+            learner_id, self._new_learner_id = self._new_learner_id, 0
+            if learner_id and await self._stop_learner_after_snapshot():
+                log = await self._process.read_log()
+                return log is not None and log.member_id == learner_id and is_same_directory()
             exit_code = await self._process.wait_for_exit()
             is_observed = get_monotonic_time() - self._observed_time < _MAX_UNOBSERVED_SECONDS
             self._exit_count += exit_code != -signal.SIGKILL  # A kill is no evidence of a damaged disk.
@@ -473,6 +480,20 @@ class MemberSupervisor:
                 and await self._is_log_continued()
                 and is_same_directory()
             )
+
+    async def _stop_learner_after_snapshot(self) -> bool:
+        """Return whether a new learner was stopped, because a restart makes it answer sooner.
+
+        etcd serves no client until it has applied its first proposal, which it never does if the leader's
+        snapshot includes that entry. See journal/learner-after-snapshot.md.
+        """
+        deadline = get_monotonic_time() + _MAX_LEARNER_RESTART_SECONDS
+        while self._process.is_running and self._status_time == -math.inf and get_monotonic_time() < deadline:
+            if self._process.has_installed_snapshot():
+                await self._process.stop()
+                return True
+            await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+        return False
 
     async def _is_log_continued(self) -> bool:
         """Return whether the log holds all that was observed of this member, and record its position."""
