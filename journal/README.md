@@ -55,6 +55,7 @@ Each page records one design decision or one bug: the problem, the options that 
 ## Overload and routing
 
 - [The backlog of a surge](surge-backlog.md)
+- [The retry port as a default](retry-port-by-default.md)
 - [Zones and pools](zones-and-pools.md)
 - [Starting without the store](startup-snapshots.md)
 - [One admission controller](admission-controller.md)

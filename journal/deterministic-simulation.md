@@ -108,3 +108,7 @@ In the first design one fill took 609 ms, and so decided the p99 by itself. The 
 loaded machine each took 3.4 ms, about two thirds of it in the SDK's ranking, which is 43% of a core. An M/D/1 queue with those values alone has a
 p99 wait of about 9 ms. Installs, training and app starts add 7% in steps of 6 to 20 ms. So the aim needs a faster ranking, or about 200 full
 clients in a process. The product slices only installs with packs, so that a removal takes effect on arrival.
+
+A run that lagged by seconds still passed, unless its workload bounded the lag, and the number of processes aimed at 300 full clients each. A workload with a bound on a duration now gets twice as many,
+as in the row with 150. That bound also implies one on the lag, of half its size. A fixed 10 ms would fail runs whose durations are seconds, and a default for every workload would make the tests
+depend on the machine's load. The other durations are only marked. A workload is refused if its estimated cost exceeds twice the cores, because the estimate is not closer than that.

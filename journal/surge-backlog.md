@@ -29,7 +29,7 @@ A browser controls only the host and the port of a connection.
 | Retry so rarely that the spare capacity suffices | The first retry would have to wait over two minutes, also after a tunnel |
 | **A second port, which a balancer reaches by a second name on port 443** | The kernel drops the excess |
 
-**It is off by default.** `fetch` cannot tell an overloaded port from a blocked one. Returning to the main port now and then would protect against a firewall, but only at intervals of over
+**It was off by default** until [retry-port-by-default.md](retry-port-by-default.md). `fetch` cannot tell an overloaded port from a blocked one. Returning to the main port now and then would protect against a firewall, but only at intervals of over
 four minutes does that stay below the spare capacity. Not built: each device verifies the port once, with an upload, and uses it only afterwards. That would make it a safe default.
 A scrolling device, or one without a slate, leaves the port after five rounds. A new installation knows it only if the app names it, which the Kotlin and Swift SDKs cannot yet.
 

@@ -1,0 +1,77 @@
+# The retry port as a default
+
+**Problem.** With the retry port, a threefold surge was over after 12 s. Without it, syncs over HTTPS needed 235 s ([surge-backlog.md](surge-backlog.md)). It was off, because `fetch` cannot tell an
+overloaded port from a filtered one. Behind a firewall, a device whose first round had failed would have waited for the rest of its session.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Return to the main port now and then | Only intervals of over four minutes stay below the spare capacity, so each tunnel would cost that long |
+| Nodes check each other's retry port | A firewall passes other ports between nodes than from devices, and a device's own network is not tested |
+| Each device verifies the port on each network | A third of the sessions come from a new address, which would almost double the handshakes. A browser cannot name its network |
+| A request of its own for the check | A new I/O path in both SDKs and in every app with its own I/O |
+| **Each installation verifies it once, with an upload** | One handshake, and no shopper waits for it |
+
+## Rules
+
+- From an hour after the installation, one upload a day goes to the retry URL, until one succeeds there. A check that is late, after about 1.2 s, is retried on the usual route.
+  A device without uploads checks with a sync in mid-session. Both depend on the clock alone, and have the usual body.
+- A verification may be outdated. So the device withdraws the stored one when it first relies on it, and restores it if the request succeeds there or as a datagram.
+- An overloaded port is silent. After a failure that comes before the attempt is late, the next attempt uses the main port. So does each 16th round.
+
+| Deployment | Cost |
+|---|---|
+| The port is filtered or rejected | One upload a day is late by about a second, or by a round trip. Surges last as long as without the port |
+| It is filtered after the check | If a first round then fails, that session may have no sync, for up to six minutes. A scrolling device returns after five rounds. It happens once |
+| Another program has the port | As before, the node does not start: it checks all of its 20 ports |
+| A load balancer | Nothing listens, and no URL is listed, until `load_balancer_retry_url` is set. **So there is no default for a cluster that offers only port 443** |
+| Nodes of 0.4.0 | They reject the connection, as in the first row |
+
+The check adds a handshake for each installation, or for 1% of the sessions. At 200,000 devices a core, that is 8 a second beside 340, and 0.4% of the core by calculation.
+
+**Two wrong guesses.** A commit at each session's end was to store the withdrawal. But a session beyond the privacy budget commits nothing, so the SDKs now commit when the status has changed.
+And a worker first tolerated a port that was taken, which no node ever reached.
+
+**Limits.** New installations and released apps retry on the main port. So does each round at an app's gateway that no response lists, unless the app names its retry URL.
+The generator's app names only listed gateways, so no run measured that. One verification covers all gateways.
+
+## Probes
+
+During a backlog, a gateway refused every probe, because an answer would make the device conclude that its network blocks UDP. A device on such a network got no sync until the backlog was gone.
+The retry port now answers them, which adds little to their handshake. The device then only forgets what it knew about UDP, so that its next sync probes the main port at once.
+While the backlog lasts, each of its syncs therefore still waits for the retry port.
+
+## A fix that had been lost
+
+The first run with the new default did not recover within 45 s. After the surge, the worker served 220 packs a second, and only 60 syncs of the backlog.
+Commit edcca70e had reverted d3322015, which lists no packs during a backlog, together with its test. So the documented 12 s had not held since.
+
+Each row is one run of `python -m benchmarks.fleet local --nodes 1 --items 100000 --slowdown 5 overload --devices 16000 --rate 1200`, on four cores of a busy machine. The normal load is 25%.
+
+| Code | Normal after | Over UDP | Sync p99 by 10 s, from 10 s on | Generator's lag, worst 10 s |
+|---|--:|--:|---|--:|
+| The port by default | Not within 45 s | The same | 220 to 1,300 ms | 14 ms |
+| With that fix again | 22 s | 8 s | 59 to 70 ms | 690 ms |
+| The same, a longer run | 9 s | 9 s | 41 to 230 ms, and twice near 1 s | 1,100 ms |
+
+In the longer run, the spare capacity needed 170 s for the backlog. The syncs over UDP were answered after about 200 s. Of those over HTTPS, about half still waited after 300 s, which **misses** the bound of 213 s.
+They got about 100 handshakes a second once the datagrams were gone, because the postponed packs then took their share.
+
+## Why not 5 s
+
+A first round over HTTPS lasts 3 to 4 s, and the kernels of its devices repeat their SYNs meanwhile. So for that long after a surge, about ten old connections arrive for each new one, and the gateway cannot tell them apart.
+The new installations of the surge follow, which are 1% of its sessions and never use the retry port. A shorter first round would fail on slow networks, and was not tried.
+
+## A larger share for the retry port
+
+The backlog over HTTPS waits behind all delayed datagrams. The model of `tests/gateway/test_overload_recovery.py` was given 10% of devices without UDP, whose sync costs four times the mean, and a normal load of 60%.
+Each row is one seed. The spare capacity needed 280 to 300 s.
+
+| `_DATAGRAMS_PER_BACKLOG_HANDSHAKE` | UDP: median, longest wait | HTTPS: median, longest wait |
+|--:|--:|--:|
+| **400** | 77, 190 s | 208, 277 s |
+| 20 | 130, 293 s | 247, 321 s |
+| 8 | 180, 382 s | 214, 357 s |
+
+A larger share helps nobody. While datagrams wait, many of the port's connections are their probes, each of which costs as much as six datagrams. So the order stays.
