@@ -9,7 +9,7 @@ from benchmarks.independent_check.apps import COMMANDS, DATAGRAM_SDK_NAMES, HOST
 from benchmarks.independent_check.hostile_server import checks
 from benchmarks.independent_check.hostile_server.attack_runs import find_attack_violations
 from benchmarks.independent_check.hostile_server.attacks import ATTACKS
-from benchmarks.independent_check.hostile_server.recording import record_trace
+from benchmarks.independent_check.hostile_server.recording import Barriers, record_trace
 from benchmarks.independent_check.hostile_server.scenarios import SCENARIOS
 
 _MIN_TIMED_PAIR_COUNT = 5
@@ -19,9 +19,10 @@ async def find_violations(sdk_name, scenario, pair_count):
     """Return the violations, and the planted ones that were not detected. Times need several pairs."""
     list(scenario.create_steps())  # Fills the caches, so that encoding delays no measurement.
     is_timed = pair_count >= _MIN_TIMED_PAIR_COUNT
-    barrier = asyncio.Barrier(2 * pair_count) if is_timed else None
+    barrier = asyncio.Barrier(2 * pair_count)
+    pairs = [Barriers(barrier, asyncio.Barrier(2)) if is_timed else None for _ in range(pair_count)]
     traces = await asyncio.gather(
-        *(record_trace(sdk_name, scenario, is_active, barrier) for is_active in (False, True) * pair_count)
+        *(record_trace(sdk_name, scenario, is_active, each) for each in pairs for is_active in (False, True))
     )
     selected = [checks.check_content, checks.check_installs, checks.check_uploads]
     selected += [checks.check_times] * is_timed

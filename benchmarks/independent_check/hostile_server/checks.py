@@ -56,6 +56,7 @@ def check_times(scenario, traces):
     """No measured time separates all active devices from all idle ones."""
     for name, get_seconds in (
         ("the next sync", lambda each: each.delays["sync"]),
+        ("the sync after a session", lambda each: each.delays["retry"]),
         ("the next upload", lambda each: each.delays["upload"]),
         ("the request for a pack", lambda each: each.delays["pack"]),
         ("the reaction to a probe", lambda each: each.reaction_seconds),

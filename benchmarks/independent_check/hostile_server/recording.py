@@ -23,14 +23,17 @@ TOKEN = base64.urlsafe_b64encode(b"\x01" * 126).decode()
 _STALE_REFUSAL = b'{"code": "stale", "message": "", "retry_after_ms": 0}'
 _ONLINE_NOTICE_SECONDS = 4  # After this long without a request, the app ends the SDK's backoff.
 _BROWSING_SECONDS = 0.8  # The same on every device, and below the delay of a hedge.
+_IDLE_SECONDS = 0.2  # Before a timed device browses, for the requests that are due with its sync.
 _MAX_HEDGE_COUNT = 2
 _UPLOAD_HEDGE_SECONDS = 1
 
 # `is_queued` is true for an upload that arrived behind an unanswered sync on its WebSocket.
 Request = namedtuple("Request", "head body time channel is_queued", defaults=[False])
 # `request` is the sync that follows the step, and `delays` the seconds until the next request of each kind.
-# `reaction_seconds` is how long the device took to react to a probe just after its session had ended.
+# Its "retry" is instead the time from the previous session's end to the sync that replaced the probed one.
+# `reaction_seconds` is the time from the app's call of `end_session` to the device's reaction to a probe.
 Round = namedtuple("Round", "step sent_bytes request is_accepted delays feed reaction_seconds")
+Barriers = namedtuple("Barriers", "all_devices pair")  # A pair is one idle and one active device.
 # `is_blocked` is true if the server delayed a sync on a WebSocket until a later upload may time out.
 Trace = namedtuple("Trace", "is_active rounds uploads is_blocked")
 
@@ -94,23 +97,37 @@ class _Server(Listener):
                 except TimeoutError:
                     await self.call_app("notify_online")
 
-    async def measure_reaction_time(self, request):
+    async def _browse_feed(self, request, is_active, barriers):
+        """With `barriers`, an active device does not wait afterwards, so its deferred work is still running.
+
+        Its idle partner waits for it, so that both end their sessions at once and under the same CPU load.
+        """
+        if not barriers:
+            feed = await self.call_app("browse_feed", is_active)
+            await asyncio.sleep(request.time + _BROWSING_SECONDS - time.monotonic())
+            return feed
+        await asyncio.sleep(request.time + _IDLE_SECONDS - time.monotonic())
+        await asyncio.wait_for(barriers.all_devices.wait(), TIMEOUT_SECONDS)
+        feed = await self.call_app("browse_feed", is_active)
+        await asyncio.wait_for(barriers.pair.wait(), TIMEOUT_SECONDS)
+        return feed
+
+    async def _probe_after_session(self, request):
         """End the session, and answer the pending `request` in a way that the device reacts to at once."""
         await self.call_app("end_session")
-        start = time.monotonic()
         await asyncio.sleep(0.005)
         await request.channel.probe_device()
-        return time.monotonic() - start
 
-    async def run_rounds(self, steps, is_active, barrier):
-        rounds, is_accepted, request = [], None, None
+    async def run_rounds(self, steps, is_active, barriers):
+        rounds, is_accepted, request, session_end = [], None, None, None
+        if barriers:  # Otherwise the first sync would wait for the slowest process to start.
+            await self.call_app("pop_events")
+            await asyncio.wait_for(barriers.all_devices.wait(), TIMEOUT_SECONDS)
         while True:
             try:
                 step = steps.send(is_accepted)
             except StopIteration:
                 return rounds
-            if barrier:
-                await asyncio.wait_for(barrier.wait(), TIMEOUT_SECONDS)
             session_start = time.monotonic() if self._scenario.create_pack else 0  # A datagram has no close.
             await self.call_app("start_session")
             is_open = (
@@ -131,11 +148,11 @@ class _Server(Listener):
                 for each in (previous, request)
             ]
             is_accepted = counters[1] > counters[0]
-            feed = await self.call_app("browse_feed", is_active)
-            await asyncio.sleep(request.time + _BROWSING_SECONDS - time.monotonic())
-            if barrier:  # On a busy machine, the active devices would end their sessions later.
-                await asyncio.wait_for(barrier.wait(), TIMEOUT_SECONDS)
-            reaction_seconds = await self.measure_reaction_time(request)
+            retry_seconds = previous.time - session_end if session_end and not is_open else 0
+            feed = await self._browse_feed(request, is_active, barriers)
+            session_end = time.monotonic()
+            await self._probe_after_session(request)
+            reaction_seconds = time.monotonic() - session_end
             delays = {
                 name: next((each.time - start for each in requests if each.time > start), 0)
                 for name, requests in (
@@ -143,16 +160,15 @@ class _Server(Listener):
                     ("upload", self.uploads),
                     ("pack", self._pack_requests),
                 )
-            }
+            } | {"retry": retry_seconds}
             rounds.append(Round(step, sent_bytes, request, is_accepted, delays, feed, reaction_seconds))
 
 
-async def record_trace(sdk_name, scenario, is_active, barrier):
-    """With `barrier`, devices start each round together, so idle and active ones meet the same CPU load."""
+async def record_trace(sdk_name, scenario, is_active, barriers):
     async with (server := _Server(scenario)).listen():
         with tempfile.TemporaryDirectory() as directory:
             options = [[server.url], TOKEN, directory, scenario.has_consent, scenario.daily_epsilon]
             prefix = create_disk_prefix(directory, scenario.disk_bytes) if scenario.disk_bytes else ()
             async with start_app(sdk_name, options, prefix) as server.call_app:
-                rounds = await server.run_rounds(scenario.create_steps(), is_active, barrier)
+                rounds = await server.run_rounds(scenario.create_steps(), is_active, barriers)
                 return Trace(is_active, rounds, server.uploads, server.is_blocked)
