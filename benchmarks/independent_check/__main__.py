@@ -17,6 +17,7 @@ from random import Random
 from benchmarks.independent_check import files, partitions
 from benchmarks.independent_check.apps import HOST_NAMES
 from benchmarks.independent_check.faults import Nemesis
+from benchmarks.independent_check.operators import list_crashed_commands
 from benchmarks.independent_check.report import report_failures
 from benchmarks.independent_check.traffic import Traffic, create_settings
 from benchmarks.independent_check.upgrades import Upgrade
@@ -101,7 +102,7 @@ def main():
                 host_names=arguments.hosts,
             )
         )
-        if not (failures := report_failures(history)):
+        if not (failures := report_failures(history) + list_crashed_commands(directory)):
             shutil.rmtree(directory)
         else:
             failure_count += 1

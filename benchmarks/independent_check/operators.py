@@ -28,6 +28,7 @@ ITEM_COUNT = 4000
 WRITER_COUNT = 2  # Each changes its own items, since concurrent requests can share a revision.
 _REMOVAL_STRIDE = 5  # Only every fifth item is ever removed, and only the others get partial changes.
 _SALE_END = 4_000_000_000
+_LOG_NAME = "commands.log"
 
 
 def _has_opened_store(process_id):
@@ -56,7 +57,7 @@ class Command:
     def __init__(self, node, *arguments):
         self.name = " ".join(each for each in arguments[:2] if isinstance(each, str) and "--" not in each)
         self._arguments = [*map(str, arguments), "--config", node.config_path]
-        self._log_path = node.config_path.with_name("commands.log")
+        self._log_path = node.config_path.with_name(_LOG_NAME)
         self.is_suspended, self.may_resume = asyncio.Event(), asyncio.Event()
         self._environment = os.environ | node.environment
         self.active_seconds = self.exit_status = self.result = None
@@ -84,7 +85,8 @@ class Command:
             remainder, errors = await process.communicate()
             self.output, self.exit_status = (output + remainder + errors).decode(), await process.wait()
             with self._log_path.open("a") as file:
-                seconds, ending = round(self.active_seconds, 1), self.output[-300:]
+                seconds = round(self.active_seconds, 1)
+                ending = self.output if "Traceback" in self.output else self.output[-300:]
                 print(f"{time.time():.1f}", self.name, seconds, self.exit_status, repr(ending), file=file)
             self.result = None if self.exit_status else (output + remainder).decode()
             return self.result
@@ -92,6 +94,12 @@ class Command:
             self.is_suspended.set()
             with contextlib.suppress(ProcessLookupError):
                 process.kill()
+
+
+def list_crashed_commands(directory):
+    """A command may fail during a fault, but only with an error message."""
+    lines = (line for path in directory.glob(f"*/*/{_LOG_NAME}") for line in path.read_text().splitlines())
+    return [f"a command crashed: {line}" for line in lines if "Traceback" in line]
 
 
 class Operators:
