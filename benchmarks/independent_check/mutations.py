@@ -21,6 +21,7 @@ from benchmarks.independent_check.history import (
     CatalogWrite,
     DatagramExchange,
     Erasure,
+    Restore,
     SettingsWrite,
 )
 
@@ -328,6 +329,12 @@ def _list_mutations(history):
         upload_checks.check_erasures,
         "remaining identifier",
         add_records("erasures", Erasure(0, 0, 0, [], 1, ["00"], True)),
+    )
+    erasure = Erasure(0, math.inf, math.inf, [], 1, ["00"], False)
+    yield (
+        upload_checks.check_erasures,
+        "incomplete erasure across an epoch",
+        replace(history, erasures=[erasure], restore=Restore(0, 0, 0, 1, 1)),
     )
     for name, totals in {
         "counter added twice": history.counter_totals + Counter([("", 0)]),

@@ -102,11 +102,12 @@ def check_erasures(evidence):
     """After a confirmed erasure, the store holds no identifier of the device or of its uploads."""
     restore = evidence.history.restore
     for erasure in evidence.history.erasures:
-        # The operator must repeat an erasure that a restore or recovery has lost.
+        # The operator must repeat a lost erasure, but cannot suspect one that was confirmed in the new epoch.
         is_lost = (
             restore
             and restore.backup_start < erasure.end
             and erasure.start < restore.loss_time < erasure.time
+            and evidence.get_highest_version(erasure.end) < restore.epoch
         )
         if erasure.remaining_identifiers and not is_lost:
             yield f"the store holds {len(erasure.remaining_identifiers)} identifiers of {erasure.clients}"
