@@ -42,7 +42,6 @@ async def record_history(
     locations = [("", "")]
     if seed % 2 == 0 and not upgrade_name:
         locations = [("near", "a"), ("near", "b"), ("far", "c")]
-        settings["gateway"]["retry_port_enabled"] = True
     cluster = LocalCluster.create(
         directory / "cluster", node_count=node_count, locations=locations, settings=settings
     )

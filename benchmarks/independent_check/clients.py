@@ -30,9 +30,7 @@ class Recorder:
             connector=aiohttp.TCPConnector(limit=0, force_close=True, ssl=tls_context),
             timeout=aiohttp.ClientTimeout(TIMEOUT_SECONDS),
         )
-        self._transports = Transports(
-            self.session, history, random, cluster.config.gateway.retry_port_enabled
-        )
+        self._transports = Transports(self.session, history, random, lambda: self.is_upgraded)
         self.receipts = {}  # By token.
         self._weights = {}  # By version and tag.
         self.highest_version, self.sends_counters = 0, False

@@ -22,7 +22,8 @@ _HTTP_STATUSES = {"malformed": 400, "conflict": 409, "stale": 410, "expired": 41
 
 
 class Transports:
-    def __init__(self, session, history, random, has_retry_port=False):
+    def __init__(self, session, history, random, has_retry_port):
+        """`has_retry_port` returns false while a node runs a release without that port."""
         self._has_retry_port = has_retry_port
         self._session, self._history, self._random = session, history, random
         self._tickets = deque(maxlen=256)  # Each with the time of its arrival, and the address that got it.
@@ -42,7 +43,7 @@ class Transports:
 
     async def _send_http_request(self, url, path, body):
         query = "?datagrams=1" if body and len(self._tickets) < 64 else ""
-        if self._has_retry_port and body and self._random.random() < 0.2:
+        if self._has_retry_port() and body and self._random.random() < 0.2:
             origin, _, port = url.rpartition(":")
             url, query = f"{origin}:{int(port) + _RETRY_PORT_OFFSET}", ""
         async with self._session.request(
