@@ -140,3 +140,65 @@ Each passing history detected all 60 to 63 planted violations. In seeds 808 and 
 - In `cursors and sizes` over a WebSocket, one device sent a sync by POST, at a load average of 220. The cause was not found.
 
 Both passed on 25998b21, with the barrier.
+
+## The last check
+
+A fourth model that wrote none of the code compared the manual with the check, and tried the remaining promises with real processes. The runs had six cores of a busy machine, with disks in memory.
+
+### Promises outside the recorded check
+
+| Promise | Trial | Result |
+|---|---|---|
+| A gateway node that gets its reads from a stream has each removal | Three store nodes and two gateway nodes. Each store node's follower paused or killed, and its supervisor paused | 1,080 syncs on both ports, none with a removed item |
+| The same | All five followers paused, until their supervisors replaced them | **Violated** in three of three trials: gateway nodes answered 1 to 25 syncs without a removal that was at least 9 s old. After f75fb9f8, none in four trials |
+| An outage delays no sync, after that fix | Two or three members paused, and two or three store nodes killed | All 1,175 syncs were answered, within 0.06 s |
+| A personal slate shows no outdated offer | A removal, a repricing and a withdrawal of consent | Holds |
+| The same | A resume from an old disk, which lost the slate's revision | **Violated**: 59 of 59 items kept their lost price until the next renewal. After 5fb3becd, all are withheld |
+| A node that starts in an outage has every removal, revocation and switch | A gateway node restarted beside a running one, and one store node started alone | The first had all three. The second answered no sync, because it cannot see the other disks |
+| The retry port applies the same rules | A revoked device and removals, also in an outage | Holds |
+| A device stays in its pool, and `store status` names a zone with a majority | 200 lists of gateways in three pools | Holds. The choice of another zone inside a pool was not tried |
+| Gateway nodes serve the backend's lookups, and nothing else | A credential for metrics, also in an outage | Holds |
+| An erasure that reports success is complete, unless a declared loss of data includes it | See below | Holds |
+
+No fault run checks the time and the load of the retry port in a surge, the intervals of private metrics, the rankings of surfaces, or the loss of every copy of a file. Each has tests of its own.
+
+### The two failures on three nodes
+
+Seed 811 had found [a real bug](erasure-bounds.md). Seed 801's history no longer exists, so its first alarm was reproduced step by step, with eleven devices and a search of the store after each step.
+
+| The erasure | Its result | Identifiers between `store recover` and its epoch |
+|---|---|---|
+| Before the survivor stopped | Success | None |
+| On the majority that was then lost | Success | **All**, which is the alarm. The manual says to repeat it |
+| Between the recovery and its epoch | Refused | All |
+| Six that were suspended across the recovery | Each failed | All |
+
+Only the documented loss gave both a success and the identifiers. But the exemption was wider than that: it also covered a command that began before the loss and succeeded in the new epoch. It no longer does.
+
+### A leak that the hostile server missed
+
+A copy of each SDK deferred some work for each dwell to its network thread. A server sees that as a late reaction after a session. Each cell is one run of five pairs and four steps.
+
+| Deferred work in a session | Without the barrier of f3415d54 | With it | Now |
+|--:|---|---|---|
+| None | | No alarm | No alarm |
+| 0.16 s | Missed on all three transports | Missed on all three | Found on all three |
+| 0.48 s | Found in Python, in one step. Missed over a WebSocket | Missed in both | Found in both |
+| 0.96 s | Found in both | Found in both | |
+
+So the barrier weakened the check, and the fixed 0.8 s before it had always hidden most such work. The reaction was also timed only from the return of `end_session`, and the sync after a session not at all.
+Now the active device ends its session directly after its last event, and only its idle partner waits. The real SDKs passed all 24 timed cases, beside a cluster on the same cores.
+
+### The POST over a WebSocket
+
+An SDK repeats a late sync by POST, and stays with POST once it has abandoned a request on its WebSocket. Two **idle** devices reproduce the alarm if one is suspended as its response is sent.
+
+| Suspension | The step | Result |
+|--:|---|---|
+| 0.5 s | May be refused or installed | No difference |
+| 2.5 s | The same | **One sends a POST.** The check cannot tell that hedge from the retry after a refusal |
+| 2.5 s | Must be installed | No difference, because the check answers the hedge too |
+| 6 s | The same | **One sends a POST**, after the timeout of the first attempt |
+
+`cursors and sizes` has such steps, and sends ten responses of 64 MiB at once, for which the other devices wait. So a delay explains the alarm without any behaviour. Which of the two occurred is unknown.
+The check is unchanged, because an exemption could hide a real difference. It needs cores on which no device waits for 2 s.

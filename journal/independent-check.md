@@ -72,13 +72,13 @@ Each fault begins right after an acknowledgment or the first sight of a version:
   Files have 25 uploads, blobs of 8 KiB are files, and filed uploads are repeated ten times a second.
 - With `--resume`, a crash of all nodes of which a minority never returns. With `--resume old`, one survivor is also rolled back while the others lag. With `--partitions`, nodes and single links are cut off.
 - A store node and a gateway node start in an outage, with disks from before a removal and a revocation: alone, beside a restarted node, and beside a running one.
-  An even seed also has zones, two pools and the retry port.
+  An even seed also has zones and two pools.
 - One process of each kind stays suspended until its supervisor replaces it.
 - SIGSTOP of a real `rollback`, `import`, `reencode` or `publish` at a random point, across two re-encodings and a publication.
 - Gateway nodes that join, drain and die. `store add-node`, `replace-node` and `remove-node`, each suspended and repeated,
   with every node killed during the change.
 
-Sensitivity is tested twice. Every passing run plants 63 violations in its own history, one at a time, and the named
+Sensitivity is tested twice. Every passing run plants 64 violations in its own history, one at a time, and the named
 check must fail. The recording [ensures the records that they need](bug-checker-uncertain-history.md). And three defects were planted once in the product:
 
 | Planted defect | Checks that failed |

@@ -131,7 +131,8 @@ A third independent model-run review read each commit after 31e690df that change
 | f8da6db8, f177e95f | The gRPC channel's tests use a scripted peer for the limit of streams, and accept any error from a stopping server | As strict. They still require that the request never arrives |
 | f7b75329, c5db5bd9, 165f1025, 74c6ddfb, 727035b2 | The independent check has more faults, counters and slates | Stricter, except that it excuses the answers and erasures that a declared loss of data has lost |
 | ddae91a0, 82d08d10, a984a2be, 4edafa36, 50034da5 | The simulation tallies counters, and draws zones, distances and outages | Stricter |
-| f3415d54 | The hostile server's devices end their sessions together | As strict. The harness chooses when a session ends, and the requests after it are still compared |
+| f3415d54 | The hostile server's devices end their sessions together | **Weaker**, although first judged as strict: the wait let an SDK finish deferred work. A [planted leak](fault-runs-0.5.0.md#a-leak-that-the-hostile-server-missed) of 0.5 s was found without it, and missed with it. Replaced |
+| 5f42356c | The independent check has files, resumes, partitions and freshness, and runs releases and erasures as commands | Stricter, except that such a command could crash unnoticed, where an exception in the harness had ended the run. A traceback now fails the long form |
 | d80eb28e | The quota checks allow for the erasures that a resume repeats | Weaker, and wrong: it excused [a bug](erasure-bounds.md) that reset the quotas of reinstated devices. The bug is fixed, and the exemption is removed |
 | d3322015, edcca70e | The second reverts the first and its assertion | Unchanged |
 
