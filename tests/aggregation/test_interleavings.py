@@ -55,7 +55,7 @@ def create_unreliable_network(random, late_calls):
 
 
 @pytest.mark.parametrize("has_files", [False, True])
-@pytest.mark.parametrize("seed", list_seeds(12, regression_seeds=(236, 438)))
+@pytest.mark.parametrize("seed", list_seeds(12, regression_seeds=(236, 438, 489)))
 async def test_every_acknowledged_upload_has_one_position_and_one_outcome(
     start_harness, monkeypatch, seed, has_files
 ):
@@ -87,10 +87,13 @@ async def test_every_acknowledged_upload_has_one_position_and_one_outcome(
     def count_acknowledged_uploads():
         return sum(any(isinstance(answer, LogPosition) for answer in each) for each in answers.values())
 
+    def needs_more_uploads():
+        """Frequent rollbacks can make nearly all of the first uploads stale."""
+        return count_acknowledged_uploads() <= 10 or (has_files and not harness.list_file_copies())
+
     async def run_gateway():
         answer_count = 0
-        # Frequent rollbacks can make nearly all of the first uploads stale.
-        while answer_count < 20 or (answer_count < 200 and count_acknowledged_uploads() <= 10):
+        while answer_count < 20 or (answer_count < 200 and needs_more_uploads()):
             uploads = [choose_upload() for _ in range(random.randint(1, 6))]
             reply = await random.choice(aggregators).submit_uploads(create_table(uploads))
             answer_count += not reply.error
