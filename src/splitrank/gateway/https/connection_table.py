@@ -24,6 +24,7 @@ class ServerLimits:
     request_expiry_seconds: float = 5.0  # A device has given up on a request that has queued this long.
     drain_timeout_seconds: float = DRAIN_TIMEOUT_SECONDS
     coalescing_seconds: float = 0.012  # The period of a busy worker's rounds.
+    sole_coalescing_seconds: float | None = None  # It replaces that while the worker gets few datagrams.
     handshakes_per_round: int = 16
     max_burst_seconds: float = 1.0  # How long handshakes may queue before late ones are reset.
 
