@@ -8,6 +8,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Where the time goes with three million devices](where-the-time-goes.md)
 - [Capacity after the stalls were removed](capacity-after-the-stalls.md)
 - [Capacity with the compiled transport](capacity-with-compiled-transport.md)
+- [The seconds after a node's loss](seconds-after-a-loss.md)
 - [The slowest syncs around a release and a loss](sync-tail.md)
 - [A worker's mean cost after a release](worker-cost.md)
 - [The reference fleet's shop, and a stricter verdict](reference-shop.md)

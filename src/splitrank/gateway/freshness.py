@@ -71,6 +71,7 @@ class FreshnessMonitor:
         self._lapse_time: float | None = None  # When a sync first found the lease expired.
         # The follower's last progress before it was silent, and the time until which only that counts.
         self._follower_silence = -math.inf, -math.inf
+        self._follower_reply_time = -math.inf
         self._renewal = asyncio.Event()
         self._checked_times = 0.0, -math.inf
         self._missed_heartbeat_count = self._missed_peer_read_count = 0
@@ -78,6 +79,11 @@ class FreshnessMonitor:
     @property
     def expiry_time(self) -> float:
         return self._confirmed_time + LEASE_SECONDS
+
+    @property
+    def read_time(self) -> float:
+        """The start of the latest read of the head, by any node."""
+        return self._read_time
 
     @property
     def observation_time(self) -> float:
@@ -131,11 +137,11 @@ class FreshnessMonitor:
         evidence_time = start_time if now < end_time else follower_time
         if now > follower_time + LEASE_SECONDS:
             self._follower_silence = evidence_time, now + READ_TIMEOUT_SECONDS
-        return min(failure_time, evidence_time)
+        return min(failure_time, max(evidence_time, self._follower_reply_time))
 
-    def record_follower_reply(self) -> None:
-        """Record that the follower has just read this node's store member."""
-        self._follower_silence = -math.inf, -math.inf
+    def record_follower_reply(self, start_time: float) -> None:
+        """Record that the follower answered a read of this node's store member that began at `start_time`."""
+        self._follower_reply_time, self._follower_silence = start_time, (-math.inf, -math.inf)
 
     def assess_sync(self, arrival_time: float) -> Freshness:
         """A sync needs only the withdrawals that preceded it, so a stream of them cannot starve it."""

@@ -21,6 +21,9 @@ from splitrank.store.interface import Store
 HEAD_REPORT_PATH = "/v2/nodes/head"
 
 _MAX_OBSERVATION_AGE_SECONDS = 0.55  # Above the interval of a worker's reads, and well below its lease.
+# In an election, a lease needs the vote of each remaining store node, and their cores are busiest then. So
+# store nodes renew earlier until the last read is this old. See journal/seconds-after-a-loss.md.
+_ELECTION_SECONDS, _ELECTION_OBSERVATION_AGE_SECONDS = 5.0, 0.25
 _MIN_SURVEY_INTERVAL_SECONDS = 0.1
 _REPLICA_READ_AGE_SECONDS = 0.45  # A vote needs a read of the node's store member, so those begin earlier.
 _REPLICA_READ_SECONDS = 0.15  # Their interval and their timeout.
@@ -71,7 +74,6 @@ class WitnessSurvey:
         self._store = store
         self._get_last_read = get_last_read
         self._replica_read = HeadRead(0, get_monotonic_time())
-        self._replica_reply_time = -math.inf  # The start of the last such read that succeeded.
         self._survey_times = -math.inf, -math.inf  # The starts of the last two surveys.
         self._config = config
         self._freshness = freshness
@@ -100,9 +102,7 @@ class WitnessSurvey:
         )
 
     def _get_vote_time(self) -> float:
-        return max(
-            self._freshness.limit_failure_time(self._replica_read.start_time), self._replica_reply_time
-        )
+        return self._freshness.limit_failure_time(self._replica_read.start_time)
 
     async def run(self) -> None:
         async with create_probe_session() as session, asyncio.TaskGroup() as group:
@@ -132,8 +132,7 @@ class WitnessSurvey:
                         has_member = not self._config.is_gateway_node
                         if has_member and (value := await self._store.get_local_value(HEAD_KEY)):
                             revision = decode_head(value).withdrawal_revision
-                            self._replica_reply_time = start_time
-                            self._freshness.record_follower_reply()
+                            self._freshness.record_follower_reply(start_time)
                 self._replica_read = HeadRead(revision, start_time)
                 self._freshness.record_replica_read(revision)
             await asyncio.sleep(max(due_time - get_monotonic_time(), _MIN_SLEEP_SECONDS))
@@ -147,7 +146,11 @@ class WitnessSurvey:
             self._resume_time = get_monotonic_time()
 
     def _get_delay_seconds(self) -> float:
-        return self._freshness.observation_time + _MAX_OBSERVATION_AGE_SECONDS - get_monotonic_time()
+        now, max_age_seconds = get_monotonic_time(), _MAX_OBSERVATION_AGE_SECONDS
+        may_be_election = max_age_seconds < now - self._freshness.read_time < _ELECTION_SECONDS
+        if may_be_election and not self._config.is_gateway_node:
+            max_age_seconds = _ELECTION_OBSERVATION_AGE_SECONDS
+        return self._freshness.observation_time + max_age_seconds - now
 
     def _select_witnesses(self) -> None:
         self._store_nodes = get_topology(self._config).active_nodes
