@@ -63,12 +63,15 @@ final class Engine {
     withScriptString(name) { JSObjectSetProperty(context, JSContextGetGlobalObject(context), $0, function, 0, nil) }
   }
 
-  /// A value that is no typed array is empty. The documentation leaves open whether the array's own pointer has its offset.
+  /// A value that is no typed array is empty. The documentation leaves open whether the array's own pointer has its offset,
+  /// but that pointer needs one call less and allocates nothing.
   private static func getKernelBuffer(_ context: JSContextRef?, _ array: JSValueRef?) -> KernelBuffer {
-    guard let buffer = JSObjectGetTypedArrayBuffer(context, array, nil),
-      let bytes = JSObjectGetArrayBufferBytesPtr(context, buffer, nil)
-    else { return KernelBuffer() }
     let offset = JSObjectGetTypedArrayByteOffset(context, array, nil)
+    let pointer =
+      offset == 0
+      ? JSObjectGetTypedArrayBytesPtr(context, array, nil)
+      : JSObjectGetArrayBufferBytesPtr(context, JSObjectGetTypedArrayBuffer(context, array, nil), nil)
+    guard let bytes = pointer else { return KernelBuffer() }
     return KernelBuffer(bytes: bytes + offset, size: JSObjectGetTypedArrayByteLength(context, array, nil))
   }
 
