@@ -7,18 +7,27 @@ import argparse
 import asyncio
 import tempfile
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 import psutil
 
 from fixtures.cluster import create_items, run_cluster
-from fixtures.native_app import run_app
+from fixtures.native_app import NativeApp, run_app
 
 ITEM_COUNT = 30_000
 EVENT_COUNT = 600
 ACTIONS = "boost", "bury", "boost", "pin"
 CAMPAIGN_ITEM_COUNT = 125
+
+
+async def time_first_tile(app: NativeApp, gateway_urls: Sequence[str], token: str) -> float:
+    """Return the milliseconds to open the device and get its first tiles."""
+    start_time = time.perf_counter()
+    await app.open_device(gateway_urls, token)
+    await app.call("getNextTiles", count=4)
+    return 1000 * (time.perf_counter() - start_time)
 
 
 async def measure_host(host: str, directory: Path) -> None:
@@ -39,17 +48,20 @@ async def measure_host(host: str, directory: Path) -> None:
     async with run_app(host, directory / "app", checks_jni=False) as app:
         await app.set_state(is_in_foreground=True)
         process = psutil.Process(app.process.pid)
-        initial_bytes, start_time = process.memory_info().rss, time.perf_counter()
-        await app.open_device(gateway_urls, token)
-        await app.call("getNextTiles", count=4)
-        first_tile_ms = 1000 * (time.perf_counter() - start_time)
+        initial_memory = process.memory_info()
+        first_tile_ms = await time_first_tile(app, gateway_urls, token)
         await app.call("enableSessions")
         medians_ms, p99s_ms = np.percentile(await app.call("timeEvents", count=EVENT_COUNT), [50, 99], axis=0)
-        added_megabytes = (process.memory_info().rss - initial_bytes) / 1e6
+        memory = process.memory_info()
+        await app.call("close")
+        reopening_ms = await time_first_tile(app, gateway_urls, token)  # The runtime's code is now loaded.
+    added_megabytes = (memory.rss - initial_memory.rss) / 1e6
+    shared_megabytes = (memory.shared - initial_memory.shared) / 1e6
     print(
         f"{host}: event {medians_ms[0]:.2f} ms, p99 {p99s_ms[0]:.2f} ms;"
         f" CPU time {medians_ms[1]:.2f} ms, p99 {p99s_ms[1]:.2f} ms;"
-        f" first tile {first_tile_ms:.0f} ms; {added_megabytes:.0f} MB added"
+        f" first tile {first_tile_ms:.0f} ms, and {reopening_ms:.0f} ms again in that process;"
+        f" {added_megabytes:.0f} MB added, {shared_megabytes:.0f} of them pages of libraries"
     )
 
 

@@ -59,7 +59,7 @@ build/android/compiler/compile-bytecode: sdk/android/src/main/c/compile-bytecode
 build/android/jvm/libsplitrank.so: $(wildcard sdk/android/src/main/c/*) build/android/resources.js build/android/compiler/compile-bytecode | kotlin
 	cmake --log-level=WARNING -B build/android/compiler -S sdk/android/src/main/c -DJAVA_HOME=$(KOTLIN_PREFIX)/lib/jvm
 	cmake --build build/android/compiler --target splitrank
-	mkdir -p $(@D) && cp build/android/compiler/libsplitrank.so $@
+	install -D build/android/compiler/libsplitrank.so $@
 
 build/android/driver.jar: $(KOTLIN_SOURCES) sdk/android/test/Driver.kt | kotlin .tools/jars/installed
 	$(KOTLINC) -cp $(KOTLIN_LIBRARIES):$(JAR_DIRECTORY)/json-android.jar $^ -include-runtime -d $@
