@@ -497,6 +497,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [Judging a feed without real shoppers](shopper-model.md)
 - [Trying workloads that the simulator had not seen](workload-trials.md)
 - [CI in ten minutes](parallel-ci.md)
+- [Results of earlier releases](earlier-results.md)
 - [The simulator stays in the server's distribution](one-distribution.md)
 - [Results of release 0.1.0](results-0.1.0.md)
 - [Results of release 0.2.0](results-0.2.0.md)
