@@ -14,6 +14,7 @@ from splitrank.access import credentials, gateway_nodes, revocations
 from splitrank.access.change_log import ChangeLog
 from splitrank.access.records import AccessRecords
 from splitrank.admin.epoch_numbers import describe_empty_store, require_restored_store
+from splitrank.admin.erasures import record_erasure_bounds
 from splitrank.admin.preloading import wait_for_preloading
 from splitrank.admin.status import ClusterStatus, StatusReader
 from splitrank.aggregation.version_records import read_latest_record
@@ -46,7 +47,7 @@ from splitrank.store.quota import StoreFullError
 from splitrank.store.stores import Stores
 from splitrank.versions import releases
 from splitrank.versions.clock import read_cluster_time
-from splitrank.versions.erasure import erase_uploads, record_erasure_bounds
+from splitrank.versions.erasure import erase_uploads
 from splitrank.versions.fitting import fit_weights
 from splitrank.versions.lineage import Version, read_parent
 from splitrank.versions.manifests import require_manifest

@@ -6,8 +6,9 @@ log, so an old disk or a backup that predates an erasure also lacks its bound. S
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
+from splitrank.access.revocations import read_erased_revisions, select_bucket_revisions
 from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.segments import SEQUENCE_END
@@ -58,6 +59,11 @@ class ErasureBounds:
         if revisions:
             await self._write_bound(_Bound(head.sequence, dict(revisions)))
         return head.sequence
+
+    async def record_device_bound(self, device_ids: Iterable[bytes]) -> None:
+        """Record a bound for the buckets of `device_ids`, at their current revisions."""
+        revisions = await read_erased_revisions(self._log.control_store)
+        await self.record_bound(select_bucket_revisions(revisions, device_ids))
 
     async def merge_expired_bounds(self) -> None:
         """Limit the number of bounds. Expired batches serve no retry or quota, so they may be erased."""

@@ -1,13 +1,10 @@
 """Erasing devices from every record that links them to uploads: the shard logs and the quality reports."""
 
 import asyncio
-import contextlib
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable
 from itertools import starmap
 
-from splitrank.access.records import AccessRecords
-from splitrank.access.revocations import list_erased_devices, read_erased_revisions, select_bucket_revisions
 from splitrank.aggregation.erasure import LogEraser
 from splitrank.aggregation.erasure_bounds import ErasureBounds
 from splitrank.aggregation.final_batches import erase_device_digests
@@ -29,7 +26,7 @@ class HeldHistoryError(StoreUnavailableError):
     """The uploads are erased, but their old values remain until the next compaction, or in old files."""
 
 
-async def _group_by_shard(
+async def group_by_shard(
     config: NodeConfig, stores: Stores, device_ids: Iterable[bytes]
 ) -> dict[int, list[bytes]]:
     if record := await read_latest_record(stores.control):
@@ -40,59 +37,27 @@ async def _group_by_shard(
     return ids_by_shard
 
 
-async def record_erasure_bounds(config: NodeConfig, stores: Stores, device_ids: Collection[bytes]) -> None:
-    """Call this before a reinstatement, because the erasure may have failed before it recorded a bound."""
-    revisions = await read_erased_revisions(stores.control)
-    for shard, ids in (await _group_by_shard(config, stores, device_ids)).items():
-        await ErasureBounds(ShardLog(stores, shard)).record_bound(select_bucket_revisions(revisions, ids))
-
-
-async def bound_listed_erasures(stores: Stores, shard_count: int) -> dict[int, int]:
-    """Record a bound for every erasure that a log lacks. Return the last batch of each shard."""
-    revisions = await read_erased_revisions(stores.control)
-    return {
-        shard: await ErasureBounds(ShardLog(stores, shard)).record_bound(revisions)
-        for shard in range(shard_count)
-    }
-
-
-async def repeat_erasures(config: NodeConfig, stores: Stores, records: AccessRecords) -> None:
-    """Erase the listed devices again. One that may upload again keeps the uploads after its erasure."""
-    # Before the list is read, so that these precede the reinstatement of a device that it shows as refused.
-    head_sequences = await bound_listed_erasures(stores, config.aggregation.shard_count)
-    erasures = await list_erased_devices(records)
-
-    async def find_last_sequences(log: ShardLog, ids: list[bytes]) -> dict[bytes, int]:
-        ended = {each: erasures[each][:2] for each in ids if not erasures[each].is_in_force}
-        return dict.fromkeys(ids, head_sequences[log.shard]) | await ErasureBounds(log).find_sequences(ended)
-
-    if erasures:
-        await _erase_through(config, stores, erasures, find_last_sequences)
-        with contextlib.suppress(HeldHistoryError):  # A backup that the failure ended must not delay this.
-            await _try_deleting_old_values(stores)
-
-
 async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collection[bytes]) -> int:
     """Return the number of erased uploads."""
-    revisions = await read_erased_revisions(stores.control)
 
     async def find_last_sequences(log: ShardLog, ids: list[bytes]) -> dict[bytes, int]:
         bounds = ErasureBounds(log)
-        await bounds.record_bound(select_bucket_revisions(revisions, ids))
+        await bounds.record_device_bound(ids)
         await bounds.merge_expired_bounds()
         return dict.fromkeys(ids, SEQUENCE_END)
 
-    upload_count = await _erase_through(config, stores, device_ids, find_last_sequences)
+    upload_count = await erase_through_bounds(config, stores, device_ids, find_last_sequences)
     await _delete_old_values(stores)
     return upload_count
 
 
-async def _erase_through(
+async def erase_through_bounds(
     config: NodeConfig,
     stores: Stores,
     device_ids: Collection[bytes],
     find_last_sequences: Callable[[ShardLog, list[bytes]], Awaitable[dict[bytes, int]]],
 ) -> int:
+    """`find_last_sequences` returns the last batch to erase of each device of one shard."""
     records = RecordCache(stores.control)
     erasers: dict[int, LogEraser] = {}
     last_sequences: dict[int, dict[bytes, int]] = {}  # By shard and device.
@@ -103,7 +68,7 @@ async def _erase_through(
         erasers[shard] = LogEraser(log, last_sequences[shard], records)
         await erasers[shard].erase_uploads()
 
-    ids_by_shard = await _group_by_shard(config, stores, device_ids)
+    ids_by_shard = await group_by_shard(config, stores, device_ids)
     # An unavailable shard does not interrupt the others.
     for error in await asyncio.gather(*starmap(erase_shard, ids_by_shard.items()), return_exceptions=True):
         if error:
@@ -119,7 +84,7 @@ async def _erase_through(
     return sum(eraser.upload_count for eraser in erasers.values())
 
 
-async def _try_deleting_old_values(stores: Stores) -> bool:
+async def try_deleting_old_values(stores: Stores) -> bool:
     """Return False if a backup holds some. etcd keeps overwritten values until it compacts its history."""
     are_deleted = [await store.reclaim_space() for store in stores.groups]
     try:
@@ -130,11 +95,11 @@ async def _try_deleting_old_values(stores: Stores) -> bool:
 
 
 async def _delete_old_values(stores: Stores) -> None:
-    if await _try_deleting_old_values(stores):
+    if await try_deleting_old_values(stores):
         return
     await asyncio.gather(
         *(store.release_abandoned_snapshots() for store in stores.groups),
         *(FileStore(store).release_abandoned_holds() for store in stores.groups),
     )
-    if not await _try_deleting_old_values(stores):
+    if not await try_deleting_old_values(stores):
         raise HeldHistoryError("a backup keeps the old values readable; repeat the erasure once it has ended")
