@@ -3,7 +3,7 @@
 The catalog's head names its last `withdrawal_revision`. The lease lasts LEASE_SECONDS from the latest of:
 
 - The start of the follower's read of a head whose `withdrawal_revision` the worker has loaded.
-- The same by another node, which the worker asks with `GET /v2/nodes/head` once its own read is 0.55 s old.
+- The same by another node, which the worker asks with `GET /v2/nodes/head` once its own read is late.
 - A time at which the store was down: a majority of the store nodes, or of all nodes, has no timely read or
   refuses connections to its gateway. A worker asks every store node and up to six gateway nodes. A node of
   release 0.4.0 sends no report, so it counts as silent.
