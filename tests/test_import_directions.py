@@ -33,7 +33,7 @@ ALLOWED_IMPORTS = {
     "feed_settings": SERVER_BASE | {"versions"},
     "candidates": SERVER_BASE | {"catalog", "feed_settings"},
     "aggregation": SERVER_BASE | {"access", "membership"},
-    "versions": SERVER_BASE | {"access", "aggregation", "membership"},
+    "versions": SERVER_BASE | {"aggregation", "membership"},
     "gateway": SERVICES,
     "admin": SERVICES,
     "cluster": SERVER,
