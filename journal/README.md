@@ -6,6 +6,7 @@ Each page records one design decision or one bug: the problem, the options that 
 ## Capacity and the data plane
 
 - [Where the time goes with three million devices](where-the-time-goes.md)
+- [The capacity of release 0.5.0](capacity-0.5.0.md)
 - [Capacity after the stalls were removed](capacity-after-the-stalls.md)
 - [Capacity with the compiled transport](capacity-with-compiled-transport.md)
 - [The seconds after a node's loss](seconds-after-a-loss.md)

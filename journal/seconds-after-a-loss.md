@@ -79,3 +79,5 @@ Four nodes had weights that gave one of them 200,000 devices and a core of its o
 
 So the cause is [the refill in syncs](connection-cpu.md#changes). Its vectors leave a response only 1,200 bytes for details, and a daily visitor needs several days for it. The details then exceed 128 KB, and arrive as a pack: 3.98 KiB a minute, in place of 3.0 in syncs.
 Giving details precedence was not tried. It would slow the refill of every returning device, which takes 17 of the permitted 20 minutes.
+
+**Seven days understate the download.** With `--days 28`, the figures are 7.99 and **20.37**, so both targets are missed. Packs of details still take 3.12, although the release then has its true weight. New items and related rows also cost more. Why was not examined.
