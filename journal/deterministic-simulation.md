@@ -112,3 +112,4 @@ clients in a process. The product slices only installs with packs, so that a rem
 A run that lagged by seconds still passed, unless its workload bounded the lag, and the number of processes aimed at 300 full clients each. A workload with a bound on a duration now gets twice as many,
 as in the row with 150. That bound also implies one on the lag, of half its size. A fixed 10 ms would fail runs whose durations are seconds, and a default for every workload would make the tests
 depend on the machine's load. The other durations are only marked. A workload is refused if its estimated cost exceeds twice the cores, because the estimate is not closer than that.
+The lag with 50,000 devices on 32 cores has not been measured since.

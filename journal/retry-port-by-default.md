@@ -75,3 +75,24 @@ Each row is one seed. The spare capacity needed 280 to 300 s.
 | 8 | 180, 382 s | 214, 357 s |
 
 A larger share helps nobody. While datagrams wait, many of the port's connections are their probes, each of which costs as much as six datagrams. So the order stays.
+
+## At full size
+
+**These runs are invalid, and give no figure.** Four scenarios ran at once, three times, on separate cores of a 32-core virtual machine, at commit ca4f2ccd with 100,000 items.
+Its host withheld 965 to 1,612 CPU seconds in each round of 240 s, and the nodes' cores showed 18% to 48% of steal time. The checker found no wrong answer and no violation in any of the twelve runs.
+An earlier `saturation` run, with one worker and 200,000 devices on the otherwise idle machine, reached 12,600 syncs a second.
+
+| Scenario | Cores | Generator's lag, p99 of the worst 10 s | The third round, which lagged least |
+|---|--:|--:|---|
+| `--nodes 1 overload --devices 403200 --rate 12600` | 12 | 25, 13, 4 s | Goodput 88%. Not normal within 45 s, with a p99 of 330 ms at the end |
+| `--nodes 1 --slowdown 7 overload --devices 16380 --rate 1260 --surge-factor 10` | 5 | 16, 7.6, 1 s | Not normal within 45 s |
+| `--nodes 4 capacity --devices 340000 --surge-factor 3` | 8 | 8.3, 5.2, 0.8 s | The worst window had 1.2 s |
+| `--nodes 3 zone-loss --devices 450000` | 7 | 5.9, 1.4, 0.3 s | The longest sync took 39 s, and the longest upload 21 s |
+
+Two things can still be learned:
+
+- **A normal load of 60% of the saturation rate keeps the worker about 90% busy.** That rate is reached with uploads shed and slates reduced. So the roofline's spare capacity of 40% does not exist.
+  In the third round, the generator kept up from 10 s after the surge, and over 1% of the new syncs still went unanswered for another 20 s. The target of 5 s at that load is probably far off.
+- A slowdown of 7 is too much. That worker was full before the surge, and served 550 syncs a second in it, so the surge was over twentyfold.
+
+The next step is one scenario at a time, on a machine without steal time, and `--seconds 480` for the backlog.
