@@ -189,6 +189,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [One start without the data volumes led to the erasure of every copy](bug-start-without-data-volumes.md)
 - [The store never formed behind NAT or a Kubernetes Service](bug-store-behind-nat.md)
 - [`store status` succeeded although no node could stop](bug-store-status-too-optimistic.md)
+- [Open: five nodes wait for the operator after an eviction and two lost disks](bug-store-waits-after-eviction.md)
 - [An undecodable record ended the processes that read it](bug-undecodable-record-crash.md)
 - [Five nodes never elected a leader after a growth](bug-unrecorded-removal-blocks-restart.md)
 - [A wrong clock shortened revocations, and dated commands](bug-wrong-clock-shortens-revocations.md)

@@ -450,3 +450,27 @@ def test_disk_that_was_empty_when_it_was_marked(latest_epoch, has_lost_log, expe
 def test_three_survivors_of_five_restart_once_a_lost_node_is_removed(removed_names, expected):
     reports = {name: create_report(name, 5) for name in "ABC"} | dict.fromkeys("DE")
     assert decide_without_quorum("A", reports, removed_names=removed_names).action is expected
+
+
+@pytest.mark.parametrize(
+    "first_voters",
+    [
+        "ABCE",
+        pytest.param(
+            "ABCDE",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the first log's list of members is outdated"
+            ),
+        ),
+    ],
+)
+def test_group_reseeds_after_an_eviction_and_the_loss_of_two_disks_of_five(first_voters):
+    """D was evicted, so its etcd exits at each start. A's log has the eviction, and E has recorded it."""
+    reports = {
+        "A": create_report("A", 9, voters=first_voters, is_running=True),
+        "B": EMPTY,
+        "C": EMPTY,
+        "D": create_report("D", 5, voters="ABCDE", is_damaged=True),
+        "E": create_report("E", 9, voters="ABCE", is_running=True),
+    }
+    assert [decide_without_quorum(name, reports).action for name in reports].count(RESEED) == 1
