@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import os
 import re
 
 import aiohttp
@@ -314,6 +315,36 @@ async def test_gateway_can_set_no_cookie_redirect_nothing_and_cannot_stream_with
         await wait_until(is_stream_closed.is_set)
         await wait_until(lambda: any("exceeds" in fields for _, fields in app.events))
     assert all("Cookie" not in request.headers and request.path != "/elsewhere" for request in requests)
+
+
+@pytest.mark.xfail(
+    os.environ.get("NATIVE_HOST") == "ios",
+    reason="on Linux, URLSession cannot cancel a task while its socket has data",
+    raises=AssertionError,
+    strict=False,
+)
+async def test_fast_response_is_not_read_far_beyond_the_size_limit(start_app):
+    sent_megabytes = asyncio.Queue()
+
+    async def answer_request(request):
+        response, count = web.StreamResponse(), 0
+        await response.prepare(request)
+        try:
+            while count < 64:
+                await response.write(bytes(1 << 20))
+                count += 1
+        finally:
+            sent_megabytes.put_nowait(count)
+        return response
+
+    application = web.Application()
+    application.add_routes([web.route("*", "/{path:.*}", answer_request)])
+    async with test_utils.TestServer(application) as server, start_app() as app:
+        await app.open_device([str(server.make_url(""))], create_token())
+        await app.call("enableSessions")
+        await wait_until(lambda: sent_megabytes.qsize() >= 2)
+    # The limit of 4 MiB, and the socket buffers of both sides.
+    assert max(sent_megabytes.get_nowait() for _ in range(2)) <= 24
 
 
 async def test_bad_calls_get_errors_that_name_the_cause(start_app):
