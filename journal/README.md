@@ -430,6 +430,8 @@ Each page records one design decision or one bug: the problem, the options that 
 - [The React Native package](react-native.md)
 - [Native hosts around one core](native-hosts.md)
 - [Compiled loops in the native hosts](native-kernels.md)
+- [What bounds the devices' slowest events and their start](native-tails.md)
+- [The native hosts against a hostile server](native-hostile-server.md)
 - [Event to new order, and the first tile](event-latency.md)
 - [The storefront's photos and dwells](storefront-state.md)
 - [Leads about devices](leads-devices.md)

@@ -8,7 +8,7 @@ A sampling profile of QuickJS gave scoring and selection 38%, retrieval and camp
 | Option | Assessment |
 |---|---|
 | The event path rewritten in C | Not built. Browsers and Hermes still need the TypeScript, so ranking, campaigns and exclusions would exist in three languages |
-| Tiles computed in idle time | Not built again. A dwell's strength is continuous, so only taps and skips have exact lookups, and they are under a third of the benchmark's events. In Hermes, a prototype that was told the event's tile [saved 0.4 ms for 4 to 6 ms of idle work](event-latency.md) |
+| Tiles computed in idle time | [Built later, and rejected](native-tails.md#tiles-computed-in-idle-time). A dwell's strength is continuous, so only taps and skips have exact lookups, and they are under a third of the benchmark's events. In Hermes, a prototype that was told the event's tile [saved 0.4 ms for 4 to 6 ms of idle work](event-latency.md) |
 | Kernels that call back for each row's filter | Not built. About 500 calls an event would cross JavaScriptCore's C API |
 | **The TypeScript's own loops, translated to C when the host is built** | Chosen. The logic exists once, and the results are equal to the last bit |
 
@@ -48,7 +48,7 @@ The figures are the thread's CPU time on a host with a load average of 60 to 80,
 | Swift, with kernels | 2.9, 2.6 | 8.9, 6.1 | 124, 142 |
 | The same, in three earlier runs | 3.6, 3.7, 3.5 | 14.6, 16.6, 9.0 | 152, 160, 142 |
 
-The cause of Swift's p99 was not found. Inside the core, an instrumented run had a p99 of 3.8 ms for the tiles and 0.8 ms for the event, against 8.5 ms in all.
+The causes of Swift's p99 were [found later](native-tails.md). Inside the core, an instrumented run had a p99 of 3.8 ms for the tiles and 0.8 ms for the event, against 8.5 ms in all.
 
 ## What bounds it
 

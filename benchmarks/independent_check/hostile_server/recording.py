@@ -9,7 +9,7 @@ import time
 from collections import namedtuple
 
 from benchmarks.independent_check import datagrams, wire
-from benchmarks.independent_check.apps import start_app
+from benchmarks.independent_check.apps import HOST_NAMES, start_app
 from benchmarks.independent_check.hostile_server.channels import (
     TIMEOUT_SECONDS,
     DatagramChannel,
@@ -49,7 +49,7 @@ class _Server(Listener):
         super().__init__()
         self.syncs, self.uploads, self.call_app, self._tasks = asyncio.Queue(), [], None, []
         self.used_tickets, self._scenario, self._pack_requests = asyncio.Queue(), scenario, []
-        self.is_blocked = False
+        self.is_blocked, self.last_session_end = False, 0
 
     async def _refuse_upload(self, channel):
         await channel.wait_for_turn()
@@ -150,7 +150,7 @@ class _Server(Listener):
             is_accepted = counters[1] > counters[0]
             retry_seconds = previous.time - session_end if session_end and not is_open else 0
             feed = await self._browse_feed(request, is_active, barriers)
-            session_end = time.monotonic()
+            session_end = self.last_session_end = time.monotonic()
             await self._probe_after_session(request)
             reaction_seconds = time.monotonic() - session_end
             delays = {
@@ -171,4 +171,9 @@ async def record_trace(sdk_name, scenario, is_active, barriers):
             prefix = create_disk_prefix(directory, scenario.disk_bytes) if scenario.disk_bytes else ()
             async with start_app(sdk_name, options, prefix) as server.call_app:
                 rounds = await server.run_rounds(scenario.create_steps(), is_active, barriers)
-                return Trace(is_active, rounds, server.uploads, server.is_blocked)
+                uploads = server.uploads
+                if (
+                    sdk_name in HOST_NAMES
+                ):  # A host also uploads in the background, which races with its kill.
+                    uploads = [each for each in uploads if each.time < server.last_session_end]
+                return Trace(is_active, rounds, uploads, server.is_blocked)
