@@ -335,7 +335,8 @@ async def test_fast_response_is_not_read_far_beyond_the_size_limit(start_app):
                 count += 1
         finally:
             sent_megabytes.put_nowait(count)
-        return response
+        # Foundation on Linux can crash if a response ends while it is being cancelled.
+        await asyncio.Event().wait()
 
     application = web.Application()
     application.add_routes([web.route("*", "/{path:.*}", answer_request)])
