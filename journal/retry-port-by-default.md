@@ -26,7 +26,7 @@ overloaded port from a filtered one. Behind a firewall, a device whose first rou
 | It is filtered after the check | If a first round then fails, that session may have no sync, for up to six minutes. A scrolling device returns after five rounds. It happens once |
 | Another program has the port | As before, the node does not start: it checks all of its 20 ports |
 | A load balancer | Nothing listens, and no URL is listed, until `load_balancer_retry_url` is set. **So there is no default for a cluster that offers only port 443** |
-| Nodes of 0.4.0 | They reject the connection, as in the first row |
+| Nodes of 0.4.0 | None. They serve that port like the main one, without its lower priority |
 
 The check adds a handshake for each installation, or for 1% of the sessions. At 200,000 devices a core, that is 8 a second beside 340, and 0.4% of the core by calculation.
 

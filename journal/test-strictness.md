@@ -134,7 +134,7 @@ A third independent model-run review read each commit after 31e690df that change
 | f3415d54 | The hostile server's devices end their sessions together | **Weaker**, although first judged as strict: the wait let an SDK finish deferred work. A [planted leak](fault-runs-0.5.0.md#a-leak-that-the-hostile-server-missed) of 0.5 s was found without it, and missed with it. Replaced |
 | 5f42356c | The independent check has files, resumes, partitions and freshness, and runs releases and erasures as commands | Stricter, except that such a command could crash unnoticed, where an exception in the harness had ended the run. A traceback now fails the long form |
 | d80eb28e | The quota checks allow for the erasures that a resume repeats | Weaker, and wrong: it excused [a bug](erasure-bounds.md) that reset the quotas of reinstated devices. The bug is fixed, and the exemption is removed |
-| d3322015, edcca70e | The second reverts the first and its assertion | Unchanged |
+| d3322015, edcca70e | The second reverts the first and its assertion | **Weaker**, although first judged as unchanged: the reversion was [an accident](retry-port-by-default.md#a-fix-that-had-been-lost). 623a24e0 restored both |
 
 | Weaker, on purpose | Effect |
 |---|---|
@@ -143,3 +143,37 @@ A third independent model-run review read each commit after 31e690df that change
 | An upgrade test may take 1,200 s instead of 600, and CI runs seven stages at once instead of eleven (4ea0b055) | Each step keeps its own timeout. Tests meet less contention |
 | The seeds excuse a once damaged copy after its disk is replaced, until it is seen valid (5d6eb7d0) | The checker was wrong for an old disk. The excuse also covers an empty one, but only for that copy, and the final check has no excuses |
 | The bundle's limit rose from 82,000 to 84,500 bytes (f8d5e372, afbdea2f) | It has 83,885 |
+
+## Fourth review: the retry port as a default, and the shorter manual
+
+A fourth independent model-run review read the changes after cb31e444 to the existing tests, the fixtures, the checkers, the load generator and the promises. No test, checker or generator became weaker.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 40c7a940, c8feabf9 | The manual lost a third of its text | **Restored** (ecb4cd07, b0c8fd2a). The guarantees and the privacy page kept every promise. Other pages had lost the previews' restriction to public addresses and their limits, the refusal of mixed embeddings, the IPv6 prefixes of limits and tickets, and when `localStorage` is erased |
+| 9c335cb5 | The index's model test has a read timeout of 60 s instead of 0.5 | As strict, because an unfinished read still fails it. With the product's timeout removed, `test_retry_whose_original_is_unreadable_is_not_accepted` failed |
+| ae2ac868 | The interleavings send uploads until the log has a file | As strict. The limit of 200 answers and every assertion are unchanged |
+| 772a05b9, 4d1e06cc | Two known issues have strict expected failures | New tests. The gate's fails at its own assertion |
+| 05e092b6 | `test_retry_url.py` replaces a test of the retry URL | As strict. It failed when overdue devices kept using that URL |
+| 05e092b6 | The generator and the overload model verify the retry URL | As strict. The generator adds the checks' handshakes, and its new installations no longer use the port. The model's devices have all verified it, and its case without the port remains. No pair of capacity runs isolates the change |
+| b75e90a3, 94f1598c, 623a24e0 | The tests of rounds and admission | Stricter. Each keeps its cases, and adds one or an assertion |
+| 7b665d92, 96966747, 1c2198b5 | The independent check loses one exemption, narrows another, and fails on a crashed command | Stricter |
+| 0c8dadc9 | The hostile server's timed devices do not wait after their last event | Stricter. The form that CI runs keeps its timing |
+| f2e99de1 | The independent check sends nothing to the retry port until every node is upgraded | As strict, because upgrade runs never used that port. No run now has it disabled |
+| d4a5622e, 1cccba67, 9d0f6ec0 | The native hosts join the independent check and the hostile server | New checks. They ignore a host's uploads after its last session, and Swift's size limit is an expected failure that may pass |
+| d5ec83dc, ad0dbd46 | A resume lasts until every shard has appended, and a bound on a duration also bounds the simulator's lag | Stricter |
+| 0fdcff8a, ff29afb2, cef522ac | The fleet benchmark has another option and more output | The default load and the verdict are unchanged |
+| 7d67d79e | The JVM of the hosts' tests and benchmark has a smaller initial heap, and no optimizing compiler | The tests are as strict. Kotlin's memory and times are not comparable with earlier figures |
+| f919eebe, 099b07e9 | A package may import one more, and then may not | Unchanged |
+
+| Weaker, on purpose | Effect |
+|---|---|
+| The guarantees assume that a compromised gateway node's token keys are retired (170e6758) | [The code is unchanged](startup-snapshots.md), and a test shows what such a node can read until then |
+| An erasure ends a backup that is paused for 15 s, or is of 0.4.0 (740b5491) | That backup fails, and writes no file |
+
+The review also read the product's changes to erasures, holds, withdrawals, the lease, learners, the retry port and Swift's kernel calls, and their handling of the stores, nodes and apps of 0.4.0. It found no loss or wrong answer, and ran three checks:
+
+- **Erasures against a model.** 300 histories had 30 random uploads, erasures, reinstatements and resumes, from intact and old copies of one or two groups. After each resume, the log had to identify exactly the uploads that no erasure
+  had followed. All passed, and each of two planted faults in the choice of a bound failed. The test took two minutes on three cores, and is not in the suite.
+- **Accidental reversions.** Of the commits since 0.4.0 that return a file to an earlier content, only edcca70e looks unintended. That search misses the reversion of part of a file.
+- **A script that asked 0.4.0 for surfaces** still fails its four checks. Three use the old calls, and pass with a personal slate, `open_surface` and `rank_items`. The fourth hides 300 items, and exactly the first 44 return, as the limit of 256 says.
