@@ -45,3 +45,19 @@ That table is of release 0.3.0. [The runs on 0.4.0](restored-checks.md#third-rev
 Since 0.4.0, two members confirm each read and commit. That lowered one shard's upload rate from 72,000 a second (67,000 to 81,000) to 53,000 (53,000 to 58,000).
 The median commit rose from 4.3 to 6.1 ms, and the median read from 2.9 to 4.5 ms. These are three alternating runs of each release on an idle machine, with 1,500
 consecutive batches of 450 uploads through the aggregator and three etcd members of `benchmarks.upload_log`. The peak of 3 million devices needs 3,000 a second for each shard.
+
+## Devices of 0.3.0
+
+`OMP_NUM_THREADS=1 python -m benchmarks.device` and `python -m benchmarks.device_typescript` fill a device with 23,296 items and 40,000 previews.
+That takes 21 MB of memory and 17.5 MB of storage in Python, and 24 MB of memory in Hermes, React Native's JavaScript engine.
+The ranges cover three runs on a cloud machine whose speed varied twofold. No phone was measured. **Bold** missed in at least one run.
+
+| Milliseconds | Python | Hermes | Chromium, 4x throttled | Target |
+|---|--:|--:|--:|---|
+| Event to new order, median | 2.0–2.7 | 1.3–2.5 | 3.5–5.1 | |
+| The same, p99 | **3.1–7.2** | **2.6–4.6** | **8.4–18** | 1.5, 2 and 10 |
+| First tile, median | 59–66 | 51–81 | 169–207, plus 21–30 to list photos | |
+| The same, maximum | 60–78 | 59–93 | **241–704** | 200 in Chromium |
+| Longest pause at the start | | 23–40 | **55–111** | 50 in Chromium |
+| The same, while the library fills | | 10–14 | 30–44 | 50 |
+| The same, during training | | 40–42 | **43–55** | 50 |
