@@ -43,7 +43,8 @@ The CPU times include the benchmark's memory sampler, which then took about a se
 | | Unchanged | 89 s | 233 s | 0.95 GiB | |
 | 1M items in 50 regions, with distinct prices | First | 1,103 s, on about one core in all | 1,458 s | 2.97 GiB | 90 to 175 |
 
-Neither eight cores nor 10M items were measured. By extrapolation, 10M items need about 240 s and 5.5 GiB, of which 130 s are serial: splitting cells, merging, planning and saving. The regional catalog needs about 200 s at that busy host's CPU time.
+By extrapolation, 10M items need about 240 s and 5.5 GiB, of which 130 s are serial: splitting cells, merging, planning and saving. The regional catalog needs about 200 s at that busy host's CPU time.
+Later, 10M items without regions took 272 s, 1,144 CPU seconds and 4.77 GiB, in one run on eight cores at a load average of over 115. The unchanged file took 150 s and 2.3 GiB.
 The runs of 1M items without regions preceded the change that encodes a segment one column at a time, and the first four preceded the early end of the workers.
 
 **Not done.** The merged index is built in memory, at about 500 bytes an item. Imports of orders, views and related items still decode every item. A file has at most 20M rows, so 50 regions of 1M items must be columns.
