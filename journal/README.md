@@ -102,6 +102,7 @@ Each page records one design decision or one bug: the problem, the options that 
 - [The store, measured with 320M uploads](store-at-full-size.md)
 - [A rebuilt member that idles for 7 s](learner-after-snapshot.md)
 - [A rebuild over a slow link](slow-link-rebuild.md)
+- [Where a start after a power loss spends its time](power-loss-start.md)
 - [Procedures that follow or interrupt one another](recovery.md)
 - [Fencing commands and jobs](fencing.md)
 - [An epoch is the Unix time](epochs-from-the-clock.md)

@@ -58,4 +58,4 @@ Each was run alone once, and took 27 to 38 CPU seconds against 29 and 35 without
 
 In the second run, a member needed 7.4 s from its rebuild to its first answer on the new disk, and 7.2 s in the resume. So etcd's rebuild, and not the files, may now limit both figures at this size.
 The first guess was etcd's request timeout of 7 s, for a learner whose first proposal reaches it inside a snapshot. But two rebuilds from a snapshot, after 8,500 commits of 8 KB, had no such wait, and the second took 3.7 s.
-The other suspect is the replay of the burst's Raft log, which may be too short for a snapshot. That is unconfirmed, and the next step. After that, a restore could list several files in one commit.
+The other suspect was the replay of the burst's Raft log. [The first guess was right after all](learner-after-snapshot.md). A restore could also list several files in one commit.

@@ -23,3 +23,11 @@ python -m benchmarks.store_scale --uploads 320000000 --steps backup erasure resu
 | An erasure of 1 device, and of 10,000 | 10 and 140 s | 8.6 and 121 s, with gaps of at most 0.5 s | |
 
 The two copies of about 13 GB differ by a factor of two, so the backup's margin is within the noise. Every receipt and the final counts were right. In each run, one retry was refused as unreadable, and then got its original's batch.
+
+## The two misses that remain
+
+Neither was changed, and this is calculated from [the costs of a transfer](file-transfer-speed.md), not profiled at this size.
+
+- **A new disk.** The node's two cores receive 12 GiB, whose floor is 2.2 CPU seconds a GiB, and also build the index of two shards, at 0.3 µs a row. That is 74 CPU seconds, or 37 s, so three copies at 1.2 GB/s are out of reach.
+  The measured 220 MB/s would be within the target on a disk or a link of up to 650 MB/s. The aggregator also reads from other nodes the files that have not arrived yet, so fetching its shards first should save up to a third of the traffic.
+- **A restore.** It writes three copies, and here all three went to one disk, after a pass that verifies the backup. So this benchmark's floor is already above three plain copies. It needs a disk for each node.
