@@ -5,6 +5,7 @@ Each page records one design decision or one bug: the problem, the options that 
 
 ## Capacity and the data plane
 
+- [Three million devices on one host and on separate machines](three-million-devices.md)
 - [Where the time goes with three million devices](where-the-time-goes.md)
 - [The capacity of release 0.5.0](capacity-0.5.0.md)
 - [Capacity after the stalls were removed](capacity-after-the-stalls.md)

@@ -6,7 +6,7 @@ Loopback also hides the cost of packets, which [was a third of the total](fleet-
 
 **Answer: no.** With commit 31e690df, the gateways on 48 cores collapsed for a minute at the switch of the feature space, and the run exposed [a wrong answer](bug-upload-row-discarded.md).
 With [the later changes](#after-the-changes), 48 cores no longer collapse, and miss with a p99 of 120 and 160 ms. 66 cores met the p99 in three runs of three, at 83 to 91 ms, and each time missed only the worst window, during which a generator lagged.
-So no size has passed with this shop on these machines.
+So no size has passed with this shop on these machines. [Later runs](three-million-devices.md) did not change that.
 
 ## Method
 
@@ -166,5 +166,5 @@ This multiplies the later measurements by 3.3. Nothing was run at that size.
 | Stored uploads | 160 million | The quota of 4 a device bounds them, and [the default store holds them](store-at-scale.md) |
 | Reads of 67 gateway nodes | About 0.4 cores | Followers and supervisors of two store nodes took 0.12 cores for 13 gateway nodes and 0.15 for 19. With 31e690df it was 0.44 and 0.56 |
 
-So it needs store nodes of at least 4 cores that no device can reach. **Unexplained:** during the spread, the store nodes' supervisors took 0.7 cores with both 14 and 20 gateways, and under 0.1 during the refill.
-I first took that for the proxy's cost, and so for the first limit.
+So it needs store nodes of at least 4 cores that no device can reach. During the spread, the store nodes' supervisors seemed to take 0.7 cores with both 14 and 20 gateways, and under 0.1 during the refill.
+I first took that for the proxy's cost, and so for the first limit. It was [the re-encoding command](three-million-devices.md#the-supervisors-07-cores-were-the-re-encoding), which the first table of processes also counts as the supervisor.
