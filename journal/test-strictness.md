@@ -146,7 +146,7 @@ A third independent model-run review read each commit after 31e690df that change
 
 ## Fourth review: the retry port as a default, and the shorter manual
 
-A fourth independent model-run review read the changes after cb31e444 to the existing tests, the fixtures, the checkers, the load generator and the promises. No test, checker or generator became weaker.
+A fourth independent model-run review read the changes from cb31e444 to a48d258d in the existing tests, the fixtures, the checkers, the load generator and the promises. No test, checker or generator became weaker.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -170,6 +170,7 @@ A fourth independent model-run review read the changes after cb31e444 to the exi
 |---|---|
 | The guarantees assume that a compromised gateway node's token keys are retired (170e6758) | [The code is unchanged](startup-snapshots.md), and a test shows what such a node can read until then |
 | An erasure ends a backup that is paused for 15 s, or is of 0.4.0 (740b5491) | That backup fails, and writes no file |
+| `docs/results.md` omits most figures that were not measured again (dbd2cf6f, 871086fc) | Their missed targets, such as the Python SDK's p99 and Chromium's longest pauses, are only in [the journal](earlier-results.md) |
 
 The review also read the product's changes to erasures, holds, withdrawals, the lease, learners, the retry port and Swift's kernel calls, and their handling of the stores, nodes and apps of 0.4.0. It found no loss or wrong answer, and ran three checks:
 
