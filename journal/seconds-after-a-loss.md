@@ -2,7 +2,7 @@
 
 **Problem.** [200,000 devices a core passed two runs of three](capacity-after-the-stalls.md). The miss was a window with a p99 of 1,200 ms, which began 2 s after the loss. Without UDP, 50,000 had a p99 of 110 ms.
 
-**Result.** A lapse of the [lease](freshness-lease.md) of only 0.2 s reproduces that window, and no longer does. Lapses also have more margin in an election. The missed run was not traced, so that it had this cause is not established.
+**Result.** A lapse of the [lease](freshness-lease.md) of only 0.2 s reproduces that window, and no longer does. Lapses also have more margin in an election. The missed run was not traced, so that it had this cause is not established. [The next series](capacity-0.5.0.md) passed.
 No change makes a request cheaper. Every figure is from a shared 32-core AMD EPYC VM with a load average of 70 to 170, so the forms of a change alternated within one running worker.
 
 ## A lapse of the lease
@@ -80,4 +80,5 @@ Four nodes had weights that gave one of them 200,000 devices and a core of its o
 So the cause is [the refill in syncs](connection-cpu.md#changes). Its vectors leave a response only 1,200 bytes for details, and a daily visitor needs several days for it. The details then exceed 128 KB, and arrive as a pack: 3.98 KiB a minute, in place of 3.0 in syncs.
 Giving details precedence was not tried. It would slow the refill of every returning device, which takes 17 of the permitted 20 minutes.
 
-**Seven days understate the download.** With `--days 28`, the figures are 7.99 and **20.37**, so both targets are missed. Packs of details still take 3.12, although the release then has its true weight. New items and related rows also cost more. Why was not examined.
+**Seven days understate the download.** With `--days 28`, the figures are **7.99 and 20.37**, and those of 0.4.0 are 8.05 and 20.10. So over a month both releases miss both targets, and the refill in syncs costs a daily visitor only 0.3.
+New items and related rows cost more than in the first week. Why was not examined.
