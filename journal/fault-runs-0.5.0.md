@@ -202,3 +202,32 @@ An SDK repeats a late sync by POST, and stays with POST once it has abandoned a 
 
 `cursors and sizes` has such steps, and sends ten responses of 64 MiB at once, for which the other devices wait. So a delay explains the alarm without any behaviour. Which of the two occurred is unknown.
 The check is unchanged, because an exemption could hide a real difference. It needs cores on which no device waits for 2 s.
+
+### Runs
+
+Every run is listed. The release's code is 4d1e06cc. The machine's load average was 50 to 200 on 32 cores, and disks were in memory, so no run tested `fsync`. No run had the native hosts.
+
+| Nodes | Seed and schedule | Code | Faults | Acknowledged | Erasures | Result |
+|--:|---|---|--:|--:|--:|---|
+| 3 | 900: **all**, with partitions, zones, `store recover` and apps of 0.4.0 | cb31e444 | 39 | 43,027 | 17 | Passed |
+| 3 | 902: two resumes from intact disks and two crashes | With the bounds of erasures | 4 | 9,228 | 14 | Passed, without the exemption of d80eb28e |
+| 3 | 905: a rolling upgrade, changes of nodes and a resume from old disks | a5879db4 | 6 | 15,979 | 12 | Passed |
+| 5 | 904: eight faults, with zones | a5879db4 | 7 | 12,960 | 15 | **Failed** in the eighth: [the store waited for the operator](bug-store-waits-after-eviction.md). That bug is open. Without a store, the other checks could not run |
+| 3 | 907: `--upgrade backup` from 0.4.0, and two faults | 099b07e9 | 3 | 9,221 | 6 | Passed |
+| 3 | 912: **all**, with partitions and `store recover`, after `--upgrade rolling` from 0.4.0 | 4d1e06cc | 40 | 41,920 | 59 | Passed. The slowest recovery took 30 s |
+| 5 | 911: **all**, with partitions and a restore on new machines | 4d1e06cc | 40 | 49,219 | 75 | Passed. The slowest recovery took 34 s. It had twelve cores for its last twelve faults |
+
+Each passing run detected all of its 63 or 64 planted violations. Seed 911 had the fault that failed seed 904, whose bug needs a rare order of events.
+
+**The hostile server passed 91 of 94 cases** on 4d1e06cc, with five pairs, on cores that a cluster shared. All 43 of the Python SDK and all 70 attacks passed.
+
+| Failed case | Alarm | Cause |
+|---|---|---|
+| `skewed costs`, on both transports of TypeScript | The first ranking took 67 to 91 ms when active, and 9 to 25 ms when idle | **An overestimate.** The app reports the lower of the wall time and the CPU time of all threads, which includes the compiler's. The ranking thread used 15 to 34 ms and 3 to 15 ms |
+| `skewed costs` and `compact changes` over a WebSocket | Devices differed in which sync used POST | **Not established.** A second cluster had just moved onto those cores, which suggests the late sync above, and at least one of those devices was idle. It did not recur in six runs of each |
+
+The first alarm recurred in 4 of 10 more runs, also on idle cores. It did not in four with the earlier harness, so the new barrier probably causes it: all active devices now rank at once, which lengthens their wall time.
+With the thread's own time from `/proc/thread-self/schedstat`, a copy passed four of four. That change came too late for a review, so it is the next step, and the alarm remains.
+The difference of about 20 ms is real, for the first ranking in a process, after 300 hidden items in a hostile library of 65,280.
+
+With all ten devices on one core, `compact changes` also separated the two kinds by 0.2 to 0.3 s. The check does not support so few cores, and I did not find out whether a single slow phone would show that.
