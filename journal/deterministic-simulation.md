@@ -112,4 +112,7 @@ clients in a process. The product slices only installs with packs, so that a rem
 A run that lagged by seconds still passed, unless its workload bounded the lag, and the number of processes aimed at 300 full clients each. A workload with a bound on a duration now gets twice as many,
 as in the row with 150. That bound also implies one on the lag, of half its size. A fixed 10 ms would fail runs whose durations are seconds, and a default for every workload would make the tests
 depend on the machine's load. The other durations are only marked. A workload is refused if its estimated cost exceeds twice the cores, because the estimate is not closer than that.
-The lag with 50,000 devices on 32 cores has not been measured since.
+
+With 50,238 scrolling devices, the lag's p99 was then **5.1 ms**, in one run of commit 4d1e06cc on 24 cores of an EPYC. The simulator chose 11 processes, of which the busiest used 36% of a core.
+That was `workloads/headline.toml` with `scrolling_count=50000`, 100,000 items, a warm-up of 45 s and a duration of 70 s, which includes the release but not the machine's loss. The run missed its bound on adoption,
+for which it was probably too short. Neither the earlier number of processes nor a higher time scale was run there. A report also marks `rerank_max_ms` as invalid, although that omits the lag.

@@ -95,4 +95,13 @@ Two things can still be learned:
   In the third round, the generator kept up from 10 s after the surge, and over 1% of the new syncs still went unanswered for another 20 s. The target of 5 s at that load is probably far off.
 - A slowdown of 7 is too much. That worker was full before the surge, and served 550 syncs a second in it, so the surge was over twentyfold.
 
+The scenarios then ran again, one or two at a time and without steal time, at commit 4d1e06cc. A mistake in the script lost their reports. Only one run's survived: the command with `--slowdown 5` above,
+for 115 s on eight of those cores. It is the only one whose generator kept up throughout, with a lag of at most 3.3 ms.
+
+| Normal load | Normal after | Sync p99 of the first six seconds | Goodput | Removals, p99 |
+|--:|--:|---|--:|--:|
+| 25% of `--rate` | **4 s** | Unanswered twice, then 230, 160, 90 and 72 ms | 1,340 syncs a second | 75 s |
+
+That worker was faster than `--rate`, and served up to 1,900 syncs a second afterwards, so its surge was only 1.9 to 2.7 times its capacity. No promise was broken.
+
 The next step is one scenario at a time, on a machine without steal time, and `--seconds 480` for the backlog.
