@@ -115,4 +115,4 @@ depend on the machine's load. The other durations are only marked. A workload is
 
 With 50,238 scrolling devices, the lag's p99 was then **5.1 ms**, in one run of commit 4d1e06cc on 24 cores of an EPYC. The simulator chose 11 processes, of which the busiest used 36% of a core.
 That was `workloads/headline.toml` with `scrolling_count=50000`, 100,000 items, a warm-up of 45 s and a duration of 70 s, which includes the release but not the machine's loss. The run missed its bound on adoption,
-for which it was probably too short. Neither the earlier number of processes nor a higher time scale was run there. A report also marks `rerank_max_ms` as invalid, although that omits the lag.
+for which it was probably too short. Neither the earlier number of processes nor a higher time scale was run there.

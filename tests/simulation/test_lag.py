@@ -38,7 +38,8 @@ def test_lag_marks_the_durations_that_it_invalidates_and_then_fails_the_run(
 ):
     workload = Workload(bounds={"max_slate_p99_ms": 100})
     metrics = {"safety_violation_count": 0, "slate_p99_ms": 80, "rerank_p99_ms": 5, "adoption_p99_s": 70}
-    report = Report(metrics | {"generator_lag_p99_ms": lag_ms}, [], [], {}, {}, {}, {})
+    metrics |= {"rerank_max_ms": 20, "generator_lag_p99_ms": lag_ms}
+    report = Report(metrics, [], [], {}, {}, {}, {})
     apply_bounds(report, workload)
     assert report.lagging_metrics == expected_names and report.has_passed == (lag_ms < 50)
     _print_report(report, workload)

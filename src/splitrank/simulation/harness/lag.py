@@ -8,7 +8,7 @@ _MAX_DEFAULT_LAG_MS = 1000.0
 _MAX_SHARE_OF_BOUND = 0.5
 _NEGLIGIBLE_LAG_MS = 10.0
 _MAX_SHARE_OF_METRIC = 0.1
-_COMPUTING_METRICS = ("rerank_p99_ms",)  # They omit every wait for the simulator.
+_COMPUTING_METRICS = ("rerank_p99_ms", "rerank_max_ms")  # They omit every wait for the simulator.
 
 
 def _convert_durations(values: dict[str, float], time_scale: float) -> dict[str, float]:
