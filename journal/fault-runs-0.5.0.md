@@ -231,3 +231,18 @@ With the thread's own time from `/proc/thread-self/schedstat`, a copy passed fou
 The difference of about 20 ms is real, for the first ranking in a process, after 300 hidden items in a hostile library of 65,280.
 
 With all ten devices on one core, `compact changes` also separated the two kinds by 0.2 to 0.3 s. The check does not support so few cores, and I did not find out whether a single slow phone would show that.
+
+**One more run, on idle cores.** Each SDK had twelve or more cores to itself, with the same checks and SDKs. All 51 cases of TypeScript passed. Python's run was stopped after 29 of its 43, which passed.
+One pass neither explains the POSTs nor removes the overestimate.
+
+### Seeds
+
+`splitrank simulate-seeds` passed seeds 1 to 2,000 on the release's server code, and `make test-procedures` all 121 pairs.
+
+With `SPLITRANK_SEED_COUNT=500`, about 40,000 cases of the seeded tests ran on commits from cb31e444 on. Of the 71 tests that take a seed as a parameter, 38 ran all their seeds, and the native hosts' test none.
+The other 32 were stopped after 49 or more cases each. Two cases failed, and in both the test was wrong.
+
+| Test and seed | Cause | Change |
+|---|---|---|
+| `test_index.py`, 162 | 302 colliding rows took over 0.5 s to read, so the aggregator asked for a retry. The test allows that only for a damaged run | Its reads may finish. Another test covers the timeout |
+| `test_interleavings.py`, 489 | The run ended before the log had a file, which the test requires | It continues until there is one |
