@@ -19,7 +19,8 @@ from splitrank.catalog.readers import split_tables
 from splitrank.catalog.readers.file_imports import ImportChecks, WholeFileImport, read_import
 from splitrank.catalog.readers.options import CatalogOptions
 from splitrank.catalog.writer import CatalogWriter
-from splitrank.runtime.workers import WorkerError, Workers, start_processes
+from splitrank.runtime.process_pool import WorkerError
+from splitrank.runtime.workers import Workers, start_processes
 
 HEADER = "item_id,title,price\n"
 ROWS = [f"item-{index},Title {index},{index + 10}\n" for index in range(60)]

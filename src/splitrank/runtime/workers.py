@@ -6,23 +6,19 @@ therefore evict them, and nothing remains if the job is killed.
 
 import io
 import mmap
-import multiprocessing
 import os
 import pickle
-import signal
 import tempfile
-import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ProcessPoolExecutor
-from concurrent.futures.process import BrokenProcessPool
+from concurrent.futures import Future
 from contextlib import ExitStack, contextmanager
 from functools import cached_property, lru_cache
 from multiprocessing.reduction import DupFd
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
-from splitrank.errors import SplitRankError
+from splitrank.runtime.process_pool import ProcessPool, WorkerError
 from splitrank.runtime.resources import get_core_count
 
 MAX_PROCESS_COUNT = 8
@@ -34,10 +30,6 @@ _Argument = TypeVar("_Argument")
 _Result = TypeVar("_Result")
 
 _spool_descriptor: int  # Set only in a worker.
-
-
-class WorkerError(SplitRankError):
-    """A worker process or its temporary file failed."""
 
 
 class Workers:
@@ -117,22 +109,9 @@ def _receive_descriptor(duplicate: Any) -> int:
     return int(duplicate.detach())
 
 
-def bind_to_parent() -> None:
-    """Make a worker process ignore Ctrl-C, which its parent handles, and exit with that parent."""
-
-    def exit_with_parent() -> None:
-        if parent := multiprocessing.parent_process():
-            parent.join()
-            os._exit(1)
-
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    threading.Thread(target=exit_with_parent, daemon=True).start()
-
-
 def _start_worker(descriptor: Any) -> None:
     global _spool_descriptor
     _spool_descriptor = descriptor
-    bind_to_parent()
 
 
 @lru_cache(maxsize=1)
@@ -159,16 +138,15 @@ class _ProcessWorkers(Workers):
         return _Spool(self._resources.enter_context(tempfile.TemporaryFile(dir=self._directory)).fileno())
 
     @cached_property
-    def _executor(self) -> ProcessPoolExecutor:
+    def _executor(self) -> ProcessPool:
         """A fork would copy the state of gRPC's threads."""
-        context = multiprocessing.get_context("spawn")
-        executor = ProcessPoolExecutor(self._count, context, _start_worker, (self._spool,))
-        self._resources.callback(executor.shutdown, cancel_futures=True)
+        executor = ProcessPool(self._count, "spawn", _start_worker, self._spool)
+        self._resources.callback(executor.close)
         return executor
 
     def stop_processes(self) -> None:
         if executor := vars(self).pop("_executor", None):
-            executor.shutdown()
+            executor.close()
 
     def _append_record(self, parts: list[bytes | memoryview]) -> tuple[_Span, memoryview]:
         try:
@@ -186,15 +164,12 @@ class _ProcessWorkers(Workers):
     ) -> Iterator[_Result]:
         span, _ = self._append_record(_encode_value((function, shared)))
         pending: deque[Future[bytes]] = deque()
-        try:
-            for argument in arguments:
-                pending.append(self._executor.submit(_run_task, span, b"".join(_encode_value(argument))))
-                if len(pending) > self._count + 1:
-                    yield _decode_value(self._append_record([pending.popleft().result()])[1])
-            while pending:
+        for argument in arguments:
+            pending.append(self._executor.submit(_run_task, span, b"".join(_encode_value(argument))))
+            if len(pending) > self._count + 1:
                 yield _decode_value(self._append_record([pending.popleft().result()])[1])
-        except BrokenProcessPool as error:
-            raise WorkerError("a worker process was killed, perhaps for lack of memory") from error
+        while pending:
+            yield _decode_value(self._append_record([pending.popleft().result()])[1])
 
 
 @contextmanager
