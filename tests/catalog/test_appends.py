@@ -13,6 +13,8 @@ from fixtures.seeds import list_seeds
 from splitrank.catalog.head import read_head
 from splitrank.catalog.view import HELD_OUT, PAIR_DTYPE, PAIRS, SINGLE_KEY
 from splitrank.catalog.writer import CatalogWriter
+from splitrank.tables.events import EventOptions, read_views
+from splitrank.tables.orders import OrderOptions, read_purchases
 
 ITEMS = [create_item(index, title="", sales_rank=None) for index in range(12)]
 
@@ -99,3 +101,32 @@ async def test_item_that_returns_has_the_orders_from_before_an_append(tmp_path):
         _, view = await catalog.writer.load_view()
     (row,) = view.get_chain(PAIRS + "orders").get_rows(np.array([12]), PAIR_DTYPE)
     assert (row["sequence_count"], row["references"][0]) == (2, 3)
+
+
+@pytest.mark.parametrize(
+    ("source", "header", "first", "repetition", "other"),
+    [
+        ("views", "session_id,timestamp", "1,2026-12-01", "2,2026-12-01T00:00Z", "1,2026-12-02"),
+        ("views", "session_id,timestamp", "s1,2026-12-01", "s1,2026-12-01", "s2,2026-12-01"),
+        ("views", "session_id,note", "1,x", "1,y", "2,x"),
+        ("orders", "user_id,order_id,note", "ann,1,x", "ann,1,y", "ann,2,x"),
+        ("orders", "user_id,order_date", "ann,2026-12-01", "ann,2026-12-01", "ann,2026-12-02"),
+    ],
+)
+async def test_file_of_other_sessions_or_orders_counts(tmp_path, source, header, first, repetition, other):
+    def read_rows(cells):
+        (path := tmp_path / "rows.csv").write_text(f"item_id,{header}\nitem-0,{cells}\nitem-1,{cells}\n")
+        return read_views(path, EventOptions()) if source == "views" else read_purchases(path, OrderOptions())
+
+    async with open_catalog(tmp_path, ITEMS) as catalog:
+        for cells in (first, repetition, other, first):
+            await catalog.writer.import_sequences(source, read_rows(cells), is_append=True)
+        assert (await read_counts(catalog.writer, source))["item-0"] == 2
+
+
+async def test_file_that_was_counted_without_its_orders_is_still_a_repetition(tmp_path):
+    (path := tmp_path / "rows.csv").write_text("user_id,order_id,item_id\nann,1,item-0\nann,1,item-1\n")
+    rows = read_purchases(path, OrderOptions())
+    async with open_catalog(tmp_path, ITEMS) as catalog:
+        await catalog.writer.import_sequences("orders", list(rows))  # It stores the digest of release 0.5.0.
+        assert (await catalog.writer.import_sequences("orders", rows, is_append=True)).is_repeated

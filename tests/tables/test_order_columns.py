@@ -186,7 +186,7 @@ def test_time_zone_does_not_shift_a_utc_column(write_file):
     ],
 )
 def test_returned_item_is_no_purchase(write_file, text):
-    assert read_purchases(write_file(text), OrderOptions()) == [("user a", "x")]
+    assert [*read_purchases(write_file(text), OrderOptions())] == [("user a", "x")]
 
 
 def test_arm_of_another_experiment_is_ignored(write_file):
@@ -314,7 +314,7 @@ def test_refund_that_each_item_repeats_counts_once(write_file, item_count):
     rows = "".join(f"1,a,x{index},{'' if index else 100},50\n" for index in range(item_count))
     path = write_file("order_id,user_id,sku,total,total_refunded\n" + rows)
     assert sum_orders(path) == {"a": 50}
-    assert len(read_purchases(path, OrderOptions())) == item_count
+    assert len([*read_purchases(path, OrderOptions())]) == item_count
     if item_count > 2:
         with pytest.raises(TableError, match="'refund_amount' may repeat"):
             sum_orders(write_file("order_id,user_id,sku,total,refund_amount\n" + rows))

@@ -33,12 +33,19 @@ def test_fees_returns_and_cancelled_orders_are_not_purchases(tmp_path):
         "Email,SKU,Status,Quantity\nAda@x.test,a,paid,1\nada@x.test,b,wc-completed,2\nada@x.test,,paid,1\n"
         "ada@x.test,c,wc-cancelled,1\nada@x.test,d,paid,-1\nada@x.test,e,returned,1\nada@x.test,f,Storniert,1\n"
     )
-    assert read_text(read_purchases, tmp_path, text) == [("user ada@x.test", "a"), ("user ada@x.test", "b")]
+    assert [*read_text(read_purchases, tmp_path, text)] == [
+        ("user ada@x.test", "a"),
+        ("user ada@x.test", "b"),
+    ]
 
 
 def test_guests_are_grouped_by_order_and_other_events_are_skipped(tmp_path):
     text = "May\nID;Order number;Customer ID;SKU;event\n1;7;0;a;\n2;8;0; b;\n\n3;9;5;a;Purchase\n4;9;5;c;tap"
-    assert read_text(read_purchases, tmp_path, text) == [("order 7", "a"), ("order 8", "b"), ("user 5", "a")]
+    assert [*read_text(read_purchases, tmp_path, text)] == [
+        ("order 7", "a"),
+        ("order 8", "b"),
+        ("user 5", "a"),
+    ]
 
 
 @pytest.mark.parametrize(

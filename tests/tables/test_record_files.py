@@ -107,10 +107,10 @@ def test_update_in_json_lines_equals_the_same_upserts(tmp_path):
         "price": ["90", "130"],
         "sale_price": [None, "60"],
         "available": [False, True],
-        "attributes": [{"badge": None}, {"size": "M"}],
-        "offers": [{"DE": {"price": "70"}}, {"DE": {"available": False}}],
+        "attributes": [{"badge": None}, {"size": "M"}, {}, None],
+        "offers": [{"DE": {"price": "70"}}, {"DE": {"available": False}}, {"DE": None}, {}, None],
     }
-    for seed in list_seeds(20):
+    for seed in list_seeds(60):
         random, by_file, by_request = Random(seed), StoredCatalog(tmp_path), StoredCatalog(tmp_path)
         rows = "".join(f"{key},A,Acme,100 EUR,80,New,95\n" for key in "abc")
         for each in (by_file, by_request):
@@ -176,7 +176,7 @@ def test_orders_and_views(tmp_path, write_records):
     (csv_path := tmp_path / "rows.csv").write_text(
         "user_id,item_id,timestamp\n7,a,2026-05-01T12:02Z\n7,b,2026-05-01T12:01Z\n"
     )
-    assert read_purchases(path, OrderOptions()) == read_purchases(csv_path, OrderOptions())
+    assert [*read_purchases(path, OrderOptions())] == [*read_purchases(csv_path, OrderOptions())]
     assert [*read_views(path, EventOptions())] == [*read_views(csv_path, EventOptions())]
 
 

@@ -30,6 +30,11 @@ def compute_rows_digest(names: Iterable[Hashable], item_ids: Iterable[str], keys
     return compute_digest(np.sort(sums).astype("<u8").tobytes())[:_DIGEST_BYTES]
 
 
+def add_occasions(rows_digest: bytes, occasion_digest: bytes) -> bytes:
+    """Other sessions or orders may have the same buyers and items."""
+    return compute_digest(rows_digest + occasion_digest)[:_DIGEST_BYTES]
+
+
 def read_digests(view: CatalogView, source: Source) -> list[bytes]:
     (content,) = view.get_chain(APPENDS + source).get_contents(SINGLE_KEY)
     return [content[start : start + _DIGEST_BYTES] for start in range(0, len(content), _DIGEST_BYTES)]

@@ -21,4 +21,6 @@ class FileLayout(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     # The fields and names of a shop export's columns that can unpublish a product.
     status_columns: tuple[tuple[str, str], ...] = ()
     lacks_prices: bool = False  # Whether most products had none.
+    # The fields from JSON keys or Parquet maps, in the last import with titles. Its successor may omit them.
+    sparse_fields: tuple[str, ...] = ()
     tail: FileTail = FileTail()  # Of the last import, even one without prices and groups.

@@ -15,10 +15,12 @@ def normalize_sku(text: str) -> str:
     return strip_sku_marks(normalize_text(text))
 
 
-def find_item_indexes(items: Iterable[CatalogItem], identifiers: Sequence[str]) -> NDArray[np.intp]:
+def find_item_indexes(
+    items: Iterable[CatalogItem], identifiers: Sequence[str], *, names_skus: bool = False
+) -> NDArray[np.intp]:
     """Return the index in `items` for each identifier, or -1. A SKU of several products names none.
 
-    One product's SKU may be another's identifier, so the kind that matches more often takes precedence.
+    One product's SKU may be another's identifier, which takes precedence unless `names_skus`.
     """
     spellings = [(normalize_text(text), normalize_sku(text)) for text in identifiers]
     names = {name for pair in spellings for name in pair}
@@ -31,5 +33,5 @@ def find_item_indexes(items: Iterable[CatalogItem], identifiers: Sequence[str]) 
             by_id.setdefault(plain_id, index)
         for sku in names.intersection(item.skus if item.has_listed_variant else ()):
             by_sku[sku] = -1 if sku in by_sku else index
-    indexes = by_id | by_sku if len(by_sku) > len(by_id) else by_sku | by_id
+    indexes = by_id | by_sku if names_skus else by_sku | by_id
     return np.array([indexes.get(exact, indexes.get(plain, -1)) for exact, plain in spellings], np.intp)

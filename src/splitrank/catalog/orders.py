@@ -7,7 +7,7 @@ from typing import NamedTuple, get_args
 import msgspec
 import numpy as np
 
-from splitrank.catalog.appends import compute_rows_digest, index_digests, read_digests
+from splitrank.catalog.appends import add_occasions, compute_rows_digest, index_digests, read_digests
 from splitrank.catalog.demand import compute_popularities, estimate_demand
 from splitrank.catalog.held_out import Source, hold_out_sequences
 from splitrank.catalog.identifiers import find_item_indexes
@@ -36,6 +36,7 @@ from splitrank.catalog.view import (
 from splitrank.model.arrays import IndexArray
 from splitrank.protocol.tables import MAX_RELATED_COUNT
 from splitrank.tables.related_items import RelatedTable
+from splitrank.tables.rows import ItemRows
 
 Sequences = Iterable[tuple[Hashable, str]]  # A buyer or a session, and an item identifier, in time order.
 RelatedItems = Mapping[str, Sequence[str]]  # By item identifier, best first.
@@ -52,10 +53,12 @@ class RelationCounts(msgspec.Struct, frozen=True):
     is_repeated: bool = False  # The rows of an append were already counted, so nothing changed.
 
 
-def _find_numbers(stored: Mapping[str, SourceEntry], item_ids: Iterable[str]) -> dict[str, int | None]:
+def _find_numbers(
+    stored: Mapping[str, SourceEntry], item_ids: Iterable[str], *, names_skus: bool = False
+) -> dict[str, int | None]:
     items = [entry.item for entry in stored.values() if entry.item]
     item_ids = list(dict.fromkeys(item_ids))
-    indexes = find_item_indexes(items, item_ids).tolist()
+    indexes = find_item_indexes(items, item_ids, names_skus=names_skus).tolist()
     if indexes and max(indexes) < 0:
         raise CatalogError(
             f"none of the {len(item_ids)} item identifiers, such as {item_ids[0][:80]!r}, is in the "
@@ -92,7 +95,9 @@ def _number_rows(source: Source, rows: Sequences, stored: Mapping[str, SourceEnt
     )
     if not len(keys):
         raise CatalogError(f"the {source} must name at least 1 item, got 0")
-    numbers_by_id = _find_numbers(stored, id_indexes)
+    numbers_by_id = _find_numbers(
+        stored, id_indexes, names_skus=isinstance(rows, ItemRows) and rows.names_skus
+    )
     numbers = np.array([-1 if each is None else each for each in numbers_by_id.values()])[keys & 0xFFFFFFFF]
     sequences, numbers = keys[numbers >= 0] >> 32, numbers[numbers >= 0]
     first_rows = np.sort(np.unique(sequences << 32 | numbers, return_index=True)[1])
@@ -108,8 +113,10 @@ def index_sequences(
     is_append: bool = False,
 ) -> tuple[Segment, RelationCounts]:
     """Replace or add to the pairs of `source`, and set the popularity of items without a sales rank."""
-    sequences, numbers, numbers_by_id, digest = _number_rows(source, rows, stored)
-    if digest in (digests := read_digests(view, source) if is_append else []):
+    sequences, numbers, numbers_by_id, rows_digest = _number_rows(source, rows, stored)
+    digest = add_occasions(rows_digest, rows.occasion_digest) if isinstance(rows, ItemRows) else rows_digest
+    digests = read_digests(view, source) if is_append else []
+    if digest in digests or rows_digest in digests:  # Release 0.5.0 stored the digests of the rows alone.
         return {}, RelationCounts(0, 0, [], is_repeated=True)
     segment, is_kept = hold_out_sequences(source, sequences, numbers)
     if is_append and (is_kept.all() or view.get_chain(HELD_OUT + source).get_contents(SINGLE_KEY)[0]):

@@ -40,7 +40,9 @@ class EventLog:
 def read_event_log(path: Path, items: Sequence[CatalogItem], options: EventOptions | None = None) -> EventLog:
     """Return the purchases, and the taps and impressions with a session, of `items`."""
     events = read_events(path, options or EventOptions(), "--event-column")
-    item_indexes = find_item_indexes(items, events.item_ids)[events.item_indexes]
+    item_indexes = find_item_indexes(items, events.item_ids, names_skus=events.names_skus)[
+        events.item_indexes
+    ]
     is_known = item_indexes >= 0
     events.ignored_counts["item_not_in_catalog"] = int(np.sum(~is_known))
     ignored_counts = dict(+events.ignored_counts)

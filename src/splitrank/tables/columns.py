@@ -1,14 +1,16 @@
 """Mapping a table's columns to the fields of a format."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from operator import itemgetter
 
-from splitrank.tables.delimited import ColumnType, Table, TableError
+from splitrank.tables.delimited import ColumnType, ColumnUse, Table, TableError
 
 Row = Sequence[str]  # One cell for each field of the format, in the order of its ColumnNames.
 ColumnNames = Mapping[str, tuple[str, ...]]  # The recognized column names of each field, preferred first.
 
 _LIST_FIELDS = frozenset({"regions", "region", "vector"})
+# In the text of these fields, a point may separate thousands.
+_AMOUNT_SUFFIXES = ("price", "revenue", "refund", "sales_rank", "units_sold")
 _ROW_LIST_NAMES = frozenset({"variants", "variations", "offers", "items", "lineitems", "lines", "products"})
 
 
@@ -51,6 +53,28 @@ def _check_lists(table: Table, indexes: Mapping[str, int], option_name: str) -> 
                 f"the column {table.header[index][:60]!r} holds lists, but {field} is one value; pass"
                 f" {option_name} {field}=NAME for another column, or {option_name} {field}= to ignore it"
             )
+
+
+def declare_fields(
+    table: Table,
+    indexes: Mapping[str, int],
+    *,
+    unread_indexes: Collection[int] = (),
+    marks_absent_cells: bool = False,
+) -> None:
+    """Tell `table` the column of each field, before its rows are read."""
+    amount_indexes = (
+        index
+        for field, index in indexes.items()
+        if field.endswith(_AMOUNT_SUFFIXES) and not field.startswith("attributes.")
+    )
+    use = ColumnUse(
+        exact_indexes=frozenset(indexes.values()),
+        amount_indexes=frozenset(amount_indexes),
+        unread_indexes=frozenset(unread_indexes),
+        marks_absent_cells=marks_absent_cells,
+    )
+    table.declare_use(use)
 
 
 def select_columns(

@@ -6,6 +6,7 @@ import re
 import unicodedata
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
 from enum import Enum, auto
 from functools import cached_property
 
@@ -17,7 +18,7 @@ MAX_LINE_CHARACTERS = 1 << 22
 MAX_PREAMBLE_LINES = 50
 MAX_COLUMN_COUNT = 8192
 _MIN_REGULAR_LINE_COUNT = 20  # After this many complete rows, an incomplete last one indicates truncation.
-_FIRST_ROW_COUNT = 100
+FIRST_ROW_COUNT = 100
 
 # Tab-separated exports seldom quote, so a field such as `"Classic" fit` is literal text.
 _LITERAL_QUOTE_FIELD = re.compile(r'(?<![^\t])"[^"\t]+"[^"\t\r\n][^\t\r\n]*')
@@ -36,9 +37,9 @@ def normalize_name(name: str) -> str:
 
 class ColumnType(Enum):
     TEXT = auto()
-    NUMBER = auto()  # Its decimal separator is a point.
     LIST = auto()  # Its cells are JSON arrays.
     RECORDS = auto()  # Likewise, of objects.
+    OBJECT = auto()  # Other columns have its keys. Its cell is "" for a null object, and otherwise absent.
 
 
 class _AbsentCell(str):
@@ -46,6 +47,16 @@ class _AbsentCell(str):
 
 
 ABSENT_CELL: str = _AbsentCell()  # Equal to "", for a key that a record omits.
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class ColumnUse:
+    """What a reader needs of the columns with these indexes. Only a table of typed values depends on it."""
+
+    exact_indexes: frozenset[int] = frozenset()  # A value that has no exact text refuses the file.
+    amount_indexes: frozenset[int] = frozenset()  # Their numbers go through `mark_number`.
+    unread_indexes: frozenset[int] = frozenset()  # Their cells may be returned as "".
+    marks_absent_cells: bool = False  # If false, an omitted key gives "" instead of ABSENT_CELL.
 
 
 class Table:
@@ -61,22 +72,29 @@ class Table:
         rows: Iterator[tuple[int, list[str]]],
         *,
         types: Sequence[ColumnType] = (),
-        has_absent_cells: bool = False,
+        sparse_prefixes: tuple[str, ...] = (),
         has_checked_end: bool = False,
     ) -> None:
         self.header = header
-        self.normalized_header = [normalize_name(name) for name in header]
         self.types = types or [ColumnType.TEXT] * len(header)
-        self.has_absent_cells = has_absent_cells
+        self.normalized_header = [
+            "" if column_type is ColumnType.OBJECT else normalize_name(name)
+            for name, column_type in zip(header, self.types, strict=True)
+        ]
+        # A column whose name starts with one of these exists only if some record has that key.
+        self.sparse_prefixes = sparse_prefixes
         self.has_checked_end = has_checked_end  # Whether the format itself shows a truncation.
         self._rows = rows
 
     @cached_property
     def first_rows(self) -> list[list[str]]:
         """A sample of the rows that iteration will yield."""
-        rows = list(itertools.islice(self._rows, _FIRST_ROW_COUNT))
+        rows = list(itertools.islice(self._rows, FIRST_ROW_COUNT))
         self._rows = itertools.chain(rows, self._rows)
         return [cells for _, cells in rows]
+
+    def declare_use(self, use: ColumnUse) -> None:
+        """Call this before the iteration. Text cells need no conversion."""
 
     def find_column(self, *names: str) -> int | None:
         """Return the index of the column with the earliest of `names`, or None."""

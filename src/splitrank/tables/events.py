@@ -3,7 +3,7 @@
 import re
 from array import array
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from enum import IntEnum, auto
@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from splitrank.protocol.digests import compute_digest
 from splitrank.tables.columns import ColumnNames, Row
 from splitrank.tables.delimited import TableError, normalize_name
 from splitrank.tables.event_columns import (
@@ -27,8 +28,10 @@ from splitrank.tables.event_columns import (
 from splitrank.tables.event_columns import VIEW_EVENTS as VIEW_EVENTS
 from splitrank.tables.order_columns import ITEM_ID_NAMES
 from splitrank.tables.rows import (
+    ItemRows,
     TableOptions,
     clean_cell,
+    compute_names_digest,
     open_fields,
     parse_identifier,
     parse_session_id,
@@ -62,6 +65,7 @@ _COLUMNS: ColumnNames = {
     "dwell_ms": (),
 }
 _POINT_GROUPING, _COMMA_GROUPING = (re.compile(rf"(?<!\d{{4}})[{mark}\s](?=\d{{3}}\b)") for mark in ".,")
+_SERIAL_NUMBER = re.compile(r"[0-9]{1,7}")
 _NO_TIME = re.compile(r"0([.,]0{1,9})?|-1|0000-00-00.{0,16}|NaT")
 
 
@@ -89,6 +93,8 @@ class Events:
     dwells_ms: NDArray[np.intp]
     times: NDArray[np.float64]  # Unix time; NaN if unknown.
     item_ids: list[str]
+    names_skus: bool  # As in ItemRows.
+    session_ids: Collection[str]  # In no order.
     ignored_counts: Counter[str]  # Rows that are not among the events, by reason.
 
 
@@ -150,11 +156,13 @@ def read_events(path: Path, options: EventOptions, option_name: str = "--column"
         dwells_ms=dwells,
         times=times,
         item_ids=list(item_indexes),
+        names_skus=fields.names_skus,
+        session_ids=session_lines.keys(),
         ignored_counts=ignored_counts,
     )
 
 
-def read_views(path: Path, options: EventOptions) -> Iterator[tuple[int, str]]:
+def read_views(path: Path, options: EventOptions) -> ItemRows:
     """Return the session and the item identifier of each view, in time order."""
     events = read_events(path, replace(options, columns={"dwell_ms": "", **options.columns}))
     is_view = (events.kinds == EventKind.TAP) & np.array(list(map(bool, events.item_ids)), bool)[
@@ -172,8 +180,16 @@ def read_views(path: Path, options: EventOptions) -> Iterator[tuple[int, str]]:
         "have no item_id": tap_count - int(is_view.sum()),
     }
     report_ignored_rows(path, options, ignored_counts)
-    item_ids = (events.item_ids[index] for index in events.item_indexes[is_view].data)
-    return zip(events.sessions[is_view].data, item_ids, strict=True)
+    sessions, item_indexes, item_ids = events.sessions[is_view], events.item_indexes[is_view], events.item_ids
+
+    def read_rows() -> Iterator[tuple[int, str]]:
+        return zip(sessions.data, map(item_ids.__getitem__, item_indexes.data), strict=True)
+
+    times = np.unique(np.floor(events.times[is_view & ~np.isnan(events.times)]))
+    # A repeated export may number its sessions anew. Without times, even such numbers must count.
+    names = (each for each in events.session_ids if not (len(times) and _SERIAL_NUMBER.fullmatch(each)))
+    digest = compute_digest(times.tobytes() + compute_names_digest(names))
+    return ItemRows(read_rows=read_rows, occasion_digest=digest, names_skus=events.names_skus)
 
 
 def _classify_event(options: EventOptions, event: str) -> EventKind:

@@ -9,13 +9,12 @@ from typing import Any
 
 import msgspec
 
-from splitrank.tables.delimited import ABSENT_CELL, MAX_COLUMN_COUNT, ColumnType, Table, TableError
-from splitrank.tables.records import flatten_record, format_cell
+from splitrank.tables.delimited import ABSENT_CELL, MAX_COLUMN_COUNT, ColumnType, ColumnUse, Table, TableError
+from splitrank.tables.records import RecordTable, flatten_record, format_amount, format_cell
 
 _START = re.compile(r'\s*(\[\s*)?\{\s*("|\}|$)')
 _STRING_OR_NAN = re.compile(r'"(?:[^"\\]|\\.)*+"?|NaN')
 _DECODER = msgspec.json.Decoder(dict[str, Any], float_hook=Decimal)
-_TYPES = {int: ColumnType.NUMBER, Decimal: ColumnType.NUMBER, list: ColumnType.LIST}
 
 
 def is_json(text: str) -> bool:
@@ -51,30 +50,34 @@ def read_json_lines(read_lines: Callable[[], Iterable[str]]) -> Table:
         return names[bisect_left(names, name + ".") : bisect_left(names, name + "/")]
 
     # A null object states each of its keys as empty.
-    children = {name: list_children(name) for name, each in value_types.items() if each == {type(None)}}
-    header = [name for name in value_types if not children.get(name)]
+    children = {name: list_children(name) for name, each in value_types.items() if type(None) in each}
+    header = list(value_types)
     indexes = {name: index for index, name in enumerate(header)}
+    types = [_choose_type(value_types[name] - {type(None)}, bool(children.get(name))) for name in header]
 
-    def read_rows() -> Iterator[tuple[int, list[str]]]:
+    def read_rows(use: ColumnUse) -> Iterator[tuple[int, list[str]]]:
+        formatters = {
+            name: (index, format_amount if index in use.amount_indexes else format_cell)
+            for name, index in indexes.items()
+            if index not in use.unread_indexes
+        }
         for line_number, pairs in _read_records(read_lines()):
-            cells = [ABSENT_CELL] * len(header)
+            cells, has_value = [ABSENT_CELL if use.marks_absent_cells else ""] * len(header), False
             for name, value in pairs:
-                if (index := indexes.get(name)) is not None:
-                    cells[index] = value if type(value) is str else format_cell(value)
-                else:
-                    for child in indexes.keys() & children.get(name, ()):
-                        cells[indexes[child]] = ""
-            if any(cells):
+                has_value = has_value or value not in (None, "", [])
+                if formatter := formatters.get(name):
+                    cells[formatter[0]] = value if type(value) is str else formatter[1](value)
+                for index in map(indexes.__getitem__, children[name]) if value is None else ():
+                    cells[index] = cells[index] or ""
+            if has_value:
                 yield line_number, cells
 
-    types = [_choose_type(value_types[name] - {type(None)}) for name in header]
-    return Table(header, read_rows(), types=types, has_absent_cells=True)
+    return RecordTable(header, read_rows, types, sparse_prefixes=("",))
 
 
-def _choose_type(value_types: set[type]) -> ColumnType:
+def _choose_type(value_types: set[type], has_children: bool) -> ColumnType:
     if dict in value_types:
         return ColumnType.RECORDS
-    types = {_TYPES.get(each, ColumnType.TEXT) for each in value_types}
-    if ColumnType.LIST in types:
+    if list in value_types:
         return ColumnType.LIST
-    return ColumnType.TEXT if ColumnType.TEXT in types else ColumnType.NUMBER
+    return ColumnType.OBJECT if has_children and not value_types else ColumnType.TEXT

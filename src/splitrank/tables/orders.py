@@ -24,7 +24,7 @@ from splitrank.tables.order_refunds import find_earlier_orders, match_refunds
 from splitrank.tables.order_rows import OrderOptions, OrderRow, OrderRows, is_same_amount, read_order_rows
 from splitrank.tables.order_statuses import FAILURE_STATUSES
 from splitrank.tables.prices import parse_currency_prices
-from splitrank.tables.rows import open_fields, report_ignored_rows
+from splitrank.tables.rows import ItemRows, compute_names_digest, open_fields, report_ignored_rows
 from splitrank.tables.stored_table import StoredTable
 from splitrank.tables.time_columns import (
     check_zone_columns,
@@ -49,7 +49,7 @@ class Revenues(msgspec.Struct, frozen=True):
     warnings: list[str]
 
 
-def read_purchases(path: Path, options: OrderOptions) -> list[tuple[str, str]]:
+def read_purchases(path: Path, options: OrderOptions) -> ItemRows:
     """Return the buyer and the item of each purchase. A guest's order stands for its buyer."""
     with open_fields(path, PURCHASE_COLUMNS, [["item_id"], ["user_id", "order_id"]], options) as fields:
         rows = read_order_rows(table := StoredTable(fields, options), options)
@@ -92,7 +92,20 @@ def read_purchases(path: Path, options: OrderOptions) -> list[tuple[str, str]]:
         table.report_unread_columns()
     no_item_count = sum(not row.item_id for row in rows.sales)
     report_ignored_rows(path, options, {**rows.ignored_counts, "have no item_id": no_item_count})
-    return purchases
+    return ItemRows(
+        read_rows=purchases.__iter__,
+        occasion_digest=compute_names_digest(_list_occasions(table, sales)),
+        names_skus=fields.names_skus,
+    )
+
+
+def _list_occasions(table: StoredTable, sales: Sequence[OrderRow]) -> set[str]:
+    """Return the orders of `sales`. In a file that names none, their times stand for them."""
+    if order_ids := {row.order_id for row in sales} - {""}:
+        return order_ids
+    names = set(map(normalize_name, ("timestamp", *REVENUE_COLUMNS["timestamp"])))
+    indexes = [index for index, name in enumerate(table.normalized_header) if name in names]
+    return set().union(*map(table.read_values, indexes))
 
 
 def _is_return(refund: OrderRow, amounts: Sequence[str]) -> bool:

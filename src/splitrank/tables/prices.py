@@ -19,6 +19,7 @@ _SCIENTIFIC_NOTATION = re.compile(r"[0-9](\.[0-9]{1,17})?[Ee][-+][0-9]{2}")
 # The currencies with 0 and with 3 decimals in ISO 4217.
 _WHOLE_CURRENCIES = frozenset("BIF CLP DJF GNF ISK JPY KMF KRW PYG RWF UGX VND VUV XAF XOF XPF".split())  # noqa: SIM905
 _THOUSANDTH_CURRENCIES = frozenset({"BHD", "IQD", "JOD", "KWD", "LYD", "OMR", "TND"})
+_NUMBER_MARK = "0" * 24
 _UNKNOWN_PRICES = frozenset({"", "-", "n/a", "na", "null", "none"})
 
 
@@ -28,6 +29,18 @@ class Price(NamedTuple):
 
 
 PriceText = tuple[str, Currencies]  # With the currencies that a column or an option gives it, if any.
+
+
+def mark_number(text: str) -> str:
+    """Return the text of a typed number, whose point is decimal whatever the options and other prices.
+
+    The mark is a run of zeros, so the text keeps its value and `unmark_number` can restore its cents.
+    """
+    return text + _NUMBER_MARK if "." in text and "E" not in text else text
+
+
+def unmark_number(text: str) -> str:
+    return text.removesuffix(_NUMBER_MARK) if "." in text else text
 
 
 def parse_prices(first_lines: Mapping[str, int], decimal_separator: str | None) -> dict[str, Price]:
@@ -59,6 +72,9 @@ def parse_currency_prices(
             continue
         try:
             number, currencies = _split_currency(text)
+            if (typed_number := unmark_number(number)) != number:
+                prices[key] = Price(_format_number(typed_number, "."), currencies)
+                continue
             known_currencies = currencies & implied_currencies or currencies or implied_currencies
             if _AMBIGUOUS_NUMBER.fullmatch(number):
                 ambiguous_numbers[key] = number, currencies, known_currencies
@@ -68,7 +84,7 @@ def parse_currency_prices(
         except TableError as error:
             if key not in first_lines:
                 continue
-            raise TableError(f"line {line_number}: price {text[:60]!r} {error}") from None
+            raise TableError(f"line {line_number}: price {unmark_number(text)[:60]!r} {error}") from None
         if key in first_lines and ("." in number or "," in number):
             observed_separators.setdefault(known_currencies, set()).add(separator)
     for key, (number, currencies, known_currencies) in ambiguous_numbers.items():
@@ -95,7 +111,7 @@ def is_ambiguous_price(text: str) -> bool:
 
 def may_have_ambiguous_price(texts: Iterable[str]) -> bool:
     """A quick test, which is true whenever `is_ambiguous_price` is for one of `texts`."""
-    return bool(re.search(r"[.,]\d{3}", unicodedata.normalize("NFKC", "\n".join(texts))))
+    return bool(re.search(r"[.,]\d{3}(?!\d)", unicodedata.normalize("NFKC", "\n".join(texts))))
 
 
 def _choose_separator(

@@ -1,19 +1,51 @@
 """Typed records as the text cells that the readers of delimited files take. A nested key is a dotted name."""
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from datetime import date, time
 from decimal import Decimal
+from functools import cached_property
+from itertools import islice
 from typing import Any
 
 import msgspec
+
+from splitrank.tables.delimited import FIRST_ROW_COUNT, ColumnType, ColumnUse, Table
+from splitrank.tables.prices import mark_number
 
 _MAX_EXACT_INTEGER = 2**53
 _MAX_DEPTH = 32
 _LIST_ENCODER = msgspec.json.Encoder(decimal_format="number", enc_hook=str)
 
 
+class RecordTable(Table):
+    """Converts its values only once the reader has declared their use."""
+
+    def __init__(
+        self,
+        header: list[str],
+        read_rows: Callable[[ColumnUse], Iterator[tuple[int, list[str]]]],
+        types: Sequence[ColumnType],
+        sparse_prefixes: tuple[str, ...],
+    ) -> None:
+        super().__init__(header, read_rows(ColumnUse()), types=types, sparse_prefixes=sparse_prefixes)
+        self._read_records = read_rows
+
+    @cached_property
+    def first_rows(self) -> list[list[str]]:
+        return [cells for _, cells in islice(self._read_records(ColumnUse()), FIRST_ROW_COUNT)]
+
+    def declare_use(self, use: ColumnUse) -> None:
+        self._rows = self._read_records(use)
+
+
+def format_amount(value: object) -> str:
+    text = format_cell(value)
+    return mark_number(text) if isinstance(value, float | Decimal) else text
+
+
 def format_cell(value: object) -> str:
+    """Raise UnicodeDecodeError for bytes that are not text."""
     match value:
         case str():
             return value
@@ -28,9 +60,10 @@ def format_cell(value: object) -> str:
         case date() | time():
             return value.isoformat()
         case bytes():
-            return value.decode(errors="replace")
+            return value.decode()
         case list():
-            return _LIST_ENCODER.encode(value).decode()
+            has_bytes = any(type(each) is bytes for each in value[:1])
+            return _LIST_ENCODER.encode([*map(format_cell, value)] if has_bytes else value).decode()
     return str(value)
 
 
@@ -51,7 +84,7 @@ def _format_decimal(value: Decimal) -> str:
     if not isinstance(exponent, int) or not -40 < exponent < -1:  # Such as 7.0 or 1e3, which floats write.
         return _format_float(float(value))
     whole, _, fraction = f"{value:f}".partition(".")
-    if len(fraction) > 3:
+    if len(fraction) > 3 or fraction == "000":
         fraction = fraction.rstrip("0") and fraction.rstrip("0").ljust(2, "0")
     if len(fraction) > 9:
         return _format_float(float(value))

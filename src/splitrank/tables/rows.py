@@ -1,15 +1,15 @@
 """Reading a file of orders, events or pairs as rows of named fields."""
 
 import re
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from datetime import tzinfo
 from pathlib import Path
 from typing import TypeVar
 
-from splitrank.protocol.digests import normalize_text
-from splitrank.tables.columns import ColumnNames, Row, find_columns
+from splitrank.protocol.digests import compute_digest, normalize_text
+from splitrank.tables.columns import ColumnNames, Row, declare_fields, find_columns
 from splitrank.tables.delimited import DEFAULT_ENCODING, Table, TableError, normalize_name
 from splitrank.tables.files import open_table
 
@@ -44,6 +44,23 @@ class FieldTable:
             if line_number > MAX_LINE_COUNT:
                 raise TableError(f"line {line_number}: a file has at most {MAX_LINE_COUNT} lines")
             yield line_number, cells
+
+    @property
+    def names_skus(self) -> bool:
+        return "sku" in self.table.normalized_header[self.indexes["item_id"]]
+
+
+@dataclass(frozen=True, kw_only=True)
+class ItemRows:
+    """The purchases or the views of a file. Each is a buyer or a session, and the name of an item."""
+
+    read_rows: Callable[[], Iterator[tuple[Hashable, str]]]
+    # A digest of the orders, or of the sessions and times, which tells the file from another with such rows.
+    occasion_digest: bytes
+    names_skus: bool  # Whether the column of the items says so.
+
+    def __iter__(self) -> Iterator[tuple[Hashable, str]]:
+        return self.read_rows()
 
 
 def convert_numbered_rows(
@@ -85,6 +102,7 @@ def open_fields(
         ) as table:
             overrides = {field: name for field, name in options.columns.items() if field != IGNORED_FIELD}
             indexes = find_columns(table, column_names, overrides, option_name=option_name)
+            declare_fields(table, indexes)
             yield FieldTable(path, table, column_names, indexes)
     except TableError as error:
         raise TableError(f"{path}: {error}") from error
@@ -95,6 +113,11 @@ def report_ignored_rows(path: Path, options: TableOptions, counts: Mapping[str, 
     for reason, count in counts.items():
         if count and options.report_warning:
             options.report_warning(f"{path}: ignored {count:,} rows that {reason}.")
+
+
+def compute_names_digest(names: Iterable[str]) -> bytes:
+    """Neither the order of `names` nor a repetition counts."""
+    return compute_digest("\n".join(sorted(set(names))).encode())
 
 
 def clean_cell(text: str) -> str:

@@ -26,10 +26,11 @@ def test_an_integer_identifier_matches_whichever_file_has_it_as_a_float():
     assert find_item_indexes(items, ["1", "2.0", "3.0", "3"]).tolist() == [0, 1, 2, 3]
 
 
-def test_the_kind_of_identifier_that_matches_most_decides_a_conflict():
+def test_item_id_outranks_a_sku_unless_the_column_names_skus():
     items = [CatalogItem("1", skus=("2", "shared")), CatalogItem("2", skus=("7", "shared"))]
     assert find_item_indexes(items, ["1", "2", "shared"]).tolist() == [0, 1, -1]
-    assert find_item_indexes(items, ["7", "2"]).tolist() == [1, 0]
+    assert find_item_indexes(items, ["7", "2"]).tolist() == [1, 1]
+    assert find_item_indexes(items, ["1", "2", "7"], names_skus=True).tolist() == [0, 0, 1]
 
 
 @pytest.mark.parametrize(

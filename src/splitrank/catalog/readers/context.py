@@ -79,6 +79,9 @@ class ReadContext:
         self.columns = columns  # The column name of each field that the file has.
         self.times = TimeParser(options.time_zone)
         self.row_fields: frozenset[str] = frozenset()  # The elements or keys of the current row.
+        self.omitted_fields: frozenset[str] = (
+            frozenset()
+        )  # An import clears them, as if their columns were empty.
         self._stored_parent_ids = options.stored_parent_ids
         self.missing_parents: set[str] = set()
         self.dropped_values = DroppedValues()

@@ -2,7 +2,7 @@
 
 import copy
 from collections.abc import Callable, Collection, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, Generic, NamedTuple
 
@@ -133,6 +133,7 @@ def read_import(
     path: Path, options: CatalogOptions, checks: ImportChecks, workers: Workers, report_warning: ReportWarning
 ) -> FileImport:
     """An invalid row of a large table is found only by the import, which then changes nothing."""
+    options = replace(options, previous_sparse_fields=checks.layout.sparse_fields)
     if table := split_table(path, options, workers):
         return _SplitFileImport(table, workers, checks, report_warning)
     catalog = read_catalog(path, options)

@@ -24,11 +24,16 @@ from splitrank.catalog.readers.formats import (
 from splitrank.catalog.readers.listings import Exclusion, Listing
 from splitrank.catalog.readers.options import SHOP_FORMATS, CatalogFormat, CatalogOptions
 from splitrank.catalog.readers.pricing import PriceEvidence, PriceTable
+from splitrank.catalog.readers.sparse_tables import (
+    find_object_columns,
+    list_omitted_fields,
+    record_row_fields,
+)
 from splitrank.catalog.readers.summaries import FileSummary, count_parents, join_names
 from splitrank.catalog.readers.synonym_columns import SynonymColumns
 from splitrank.catalog.readers.woocommerce_columns import check_unknown_columns
-from splitrank.tables.columns import Row, select_columns
-from splitrank.tables.delimited import ABSENT_CELL, ColumnType, Table, TableError, normalize_name
+from splitrank.tables.columns import Row, declare_fields, select_columns
+from splitrank.tables.delimited import ColumnType, Table, TableError, normalize_name
 from splitrank.tables.files import open_table
 
 
@@ -51,6 +56,7 @@ class CatalogFile:
         None  # The item_id and the text, if the file ends in a price.
     )
     stock_warning: str = ""
+    sparse_fields: tuple[str, ...] = ()  # As in FileLayout.
     orphan_ids: tuple[str, ...] = ()  # The new products that an update skips for lack of their own rows.
     draft_ids: tuple[str, ...] = ()  # Those that it skips for lack of `missing_status_column`.
     missing_status_column: str = ""
@@ -88,6 +94,7 @@ class CatalogFile:
             format=self.format,
             columns=self.columns,
             ignored_columns=self.ignored_columns,
+            sparse_fields=self.sparse_fields,
             has_checked_end=self.has_checked_end,
             counts=Counter(
                 all=len(self.items),
@@ -214,6 +221,8 @@ class TablePlan:
     options: CatalogOptions
     format: CatalogFormat
     header: list[str]
+    sparse_prefixes: tuple[str, ...]  # As in Table.
+    object_paths: dict[int, str]  # By column.
     indexes: dict[str, int]  # The column of each field.
     paths: list[str]  # The fields of attributes and offers.
     has_checked_end: bool
@@ -226,23 +235,31 @@ class TablePlan:
         indexes = {} if self.format in SHOP_FORMATS else self.indexes
         return SynonymColumns(Table(self.header, iter(())), indexes, _list_overrides(self.options))
 
-    def list_ignored_columns(self) -> list[str]:
+    def list_ignored_indexes(self) -> list[int]:
         used_indexes = {*self.indexes.values(), *self._find_synonyms().fields_by_index}
-        return [name for index, name in enumerate(self.header) if index not in used_indexes and name.strip()]
+        return [index for index in range(len(self.header)) if index not in used_indexes]
+
+    def list_ignored_columns(self) -> list[str]:
+        return [name for index in self.list_ignored_indexes() if (name := self.header[index]).strip()]
 
     def read_rows(self, table: Table, evidence: PriceEvidence) -> CatalogFile:
         """`table` has all rows of its products, and `evidence` is that of the file's other products."""
         options, indexes = self.options, self.indexes
         column_names, read_listings, defaults = TABLE_READERS[self.format]
-        has_row_fields = table.has_absent_cells and options.stored_parent_ids is not None  # In an update.
+        is_update = options.stored_parent_ids is not None
+        has_row_fields = is_update and bool(self.sparse_prefixes)
         context = ReadContext(self.format, options, self.columns, self.paths, has_row_fields=has_row_fields)
         rows = iter(table)
         if self.format == CatalogFormat.WOOCOMMERCE:
             rows = check_unknown_columns(table, indexes, _list_overrides(options))
+        if not (is_update or self.format in SHOP_FORMATS):
+            context.omitted_fields = list_omitted_fields(
+                self.sparse_prefixes, self.columns, options.previous_sparse_fields, options.columns
+            )
         if (synonyms := self._find_synonyms()).fields_by_index:
             rows = synonyms.merge_cells(rows)
         if has_row_fields:
-            rows = _record_row_fields(rows, indexes, context)
+            rows = record_row_fields(rows, indexes, self.object_paths, context)
         listings = read_listings(
             select_columns(rows, [*column_names, *self.paths], indexes, defaults), context
         )
@@ -268,6 +285,9 @@ class TablePlan:
         return dataclasses.replace(
             catalog,
             stock_warning=synonyms.warning,
+            sparse_fields=tuple(
+                sorted(field for field, name in self.columns.items() if name.startswith(self.sparse_prefixes))
+            ),
             row_order=row_order,
             has_checked_end=self.has_checked_end,
             unterminated_price=(last_item_id, last_cell) if last_cell else None,
@@ -302,37 +322,26 @@ def _plan_table(path: Path, options: CatalogOptions, table: Table) -> TablePlan:
     path_columns = list_path_columns([*table.header, *overrides])
     column_names = {**TABLE_READERS[catalog_format][0], **path_columns}
     indexes = find_catalog_columns(table, catalog_format, column_names, overrides)
-    if options.decimal_separator is None and _has_numeric_prices(table, indexes):
-        options = dataclasses.replace(options, decimal_separator=".")
-    return TablePlan(
+    is_update = options.stored_parent_ids is not None
+    plan = TablePlan(
         path=path,
         options=options,
         format=catalog_format,
-        header=table.header,
+        header=[
+            "" if column_type is ColumnType.OBJECT else name
+            for name, column_type in zip(table.header, table.types, strict=True)
+        ],
+        sparse_prefixes=table.sparse_prefixes,
+        object_paths=find_object_columns(table),
         indexes=indexes,
         paths=[field for field in path_columns if field in indexes],
         has_checked_end=table.has_checked_end,
     )
-
-
-def _has_numeric_prices(table: Table, indexes: Mapping[str, int]) -> bool:
-    types = {table.types[index] for field, index in indexes.items() if field.endswith("price")}
-    return types == {ColumnType.NUMBER}
-
-
-def _record_row_fields(
-    rows: Iterable[tuple[int, list[str]]], indexes: Mapping[str, int], context: ReadContext
-) -> Iterator[tuple[int, list[str]]]:
-    """As in a request, a key that a record omits keeps its stored value."""
-    known_fields: dict[frozenset[str], frozenset[str]] = {}  # Equal sets share their memory.
-    for line_number, cells in rows:
-        fields = frozenset(field for field, index in indexes.items() if cells[index] is not ABSENT_CELL)
-        if context.has_row_fields:
-            context.row_fields = known_fields.setdefault(fields, fields)
-        elif missing_fields := indexes.keys() - fields:
-            name = context.columns[min(missing_fields)]
-            raise CatalogError(f"line {line_number}: each record of a {context.format} update needs {name!r}")
-        yield line_number, cells
+    # WooCommerce's reader inspects the unknown columns.
+    indexes_to_skip = () if catalog_format == CatalogFormat.WOOCOMMERCE else plan.list_ignored_indexes()
+    unread_indexes = set(indexes_to_skip) - plan.object_paths.keys()
+    declare_fields(table, indexes, unread_indexes=unread_indexes, marks_absent_cells=is_update)
+    return plan
 
 
 def _create_catalog(
@@ -365,7 +374,7 @@ def _create_catalog(
         has_assumed_utc=context.times.latest_assumed_time > context.times.current_time - 12 * 3600,
         patch_builder=PatchBuilder(
             context.format,
-            context.columns,
+            dict.fromkeys(context.omitted_fields, "") | dict(context.columns),
             price_table,
             products.rows,
             options.parent_fields.get(context.format, ()),

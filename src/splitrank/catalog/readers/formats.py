@@ -75,6 +75,8 @@ def _create_export_error(column_name: str, system: str) -> CatalogError:
 
 
 def detect_format(table: Table) -> CatalogFormat:
+    if "__parentId" in table.header:  # Its images and collections would be read as variants in stock.
+        raise _create_export_error("__parentId", "Shopify bulk")
     header = set(table.normalized_header)
     for catalog_format, signature in _SIGNATURES:
         if all(not header.isdisjoint(map(normalize_name, names)) for names in signature):

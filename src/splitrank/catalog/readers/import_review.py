@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from splitrank.catalog.differences import Differences, resolve_changes
 from splitrank.catalog.file_layout import FileLayout
+from splitrank.catalog.import_sources import require_listed_item
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.readers.file_tail import hash_item_ids
 from splitrank.catalog.readers.files import CatalogFile
@@ -88,6 +89,8 @@ class ImportReview:
         return Counter(self.exclusions.values())
 
     def check_first_import(self) -> None:
+        """Refuse what an import into an empty catalog refuses."""
+        require_listed_item(bool(self.catalog.items))
         items = self.catalog.items + self.catalog.unavailable_items
         patches = (self.catalog.create_import_patch(item, None) for item in items)
         rules = ChangeRules(requires_description=any(map(has_description, items)))

@@ -37,6 +37,7 @@ class CatalogOptions:
     stored_parent_ids: Mapping[str, str] | None = None
     # In an update, those of the last import's `FileLayout`, by its format.
     parent_fields: Mapping[str, tuple[str, ...]] = field(default_factory=dict)
+    previous_sparse_fields: tuple[str, ...] = ()  # In an import, those of that layout.
 
     def __post_init__(self) -> None:
         for code in self.currencies.values():

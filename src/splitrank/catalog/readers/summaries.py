@@ -51,6 +51,7 @@ class FileSummary:
     format: CatalogFormat
     columns: dict[str, str]
     ignored_columns: list[str]
+    sparse_fields: tuple[str, ...]
     has_checked_end: bool
     # Of the available products: "all", and those that are "ranked", "priced", "blank" or "regional" only.
     counts: Counter[str]
@@ -68,8 +69,9 @@ class FileSummary:
     def create_layout(self, previous: FileLayout) -> FileLayout:
         """A file without prices and groups, such as a stock feed, replaces only the tail of `previous`."""
         tail = self.row_order.create_tail() if self.row_order else FileTail()
+        sparse_fields = self.sparse_fields if "title" in self.columns else previous.sparse_fields
         if self.columns.keys().isdisjoint(("price", "item_group_id")):
-            return replace(previous, tail=tail)
+            return replace(previous, sparse_fields=sparse_fields, tail=tail)
         names = self.ignored_columns + ["regular_price"] * ("compare_at_price" in self.columns)
         synonyms = set(map(normalize_name, ("price", *flat.COLUMN_NAMES["price"])))
         synonyms.discard(normalize_name(self.columns.get("price", "")))
@@ -87,6 +89,7 @@ class FileSummary:
                 if self.format in SHOP_FORMATS and field in _STATUS_FIELDS
             ),
             lacks_prices=2 * self.counts["priced"] < self.counts["all"],
+            sparse_fields=sparse_fields,
             tail=tail,
         )
 

@@ -16,6 +16,7 @@ from splitrank.catalog.validation import (
 )
 from splitrank.tables.currencies import find_currencies
 from splitrank.tables.delimited import normalize_name
+from splitrank.tables.prices import unmark_number
 from splitrank.tables.rows import check_precision
 
 _IN_STOCK_WORDS = (
@@ -103,6 +104,8 @@ def choose_category(*texts: str) -> str:
 def _parse_integer(text: str) -> int | None:
     if len(text) < 10 and text.isdecimal():
         return int(text)
+    if (number := unmark_number(text)) != text:
+        return int(number.partition(".")[0]) if re.fullmatch(r"[0-9]{1,12}\.0*", number) else None
     if len(text) < 32 and (match := _GROUPED_INTEGER.fullmatch(text.strip())):
         return int(re.sub(r"\D", "", match[1]))
     return None
@@ -112,7 +115,7 @@ def parse_sales_rank(text: str) -> int | None:
     if not text.strip():
         return None
     if (sales_rank := _parse_integer(text)) is None:
-        raise CatalogError(f"sales_rank must be a positive integer, got {text[:40]!r}")
+        raise CatalogError(f"sales_rank must be a positive integer, got {unmark_number(text)[:40]!r}")
     return check_sales_rank(sales_rank)
 
 
