@@ -291,7 +291,9 @@ class ChangeWriter:
         if recalled := _list_recalled_entries(outcomes):
             new_head = await builder.bind_recalls(new_head, recalled)
         if entries:
-            head = _mark_refreshes(await builder.append_revision(new_head, segment, entries), changes)
+            head = _mark_refreshes(
+                await builder.append_revision(new_head, segment, entries, stored.entries), changes
+            )
         head = await builder.append_histories(head, histories.values())
         return await self._journal.append_changes(head, _list_accepted(outcomes), rules.unix_time), outcomes
 

@@ -1,8 +1,10 @@
 """One product, as the readers produce it and the index consumes it."""
 
 import math
+from bisect import bisect_left
 from collections.abc import Iterator
 from enum import StrEnum
+from operator import attrgetter
 from typing import TYPE_CHECKING, Self
 
 import msgspec
@@ -45,6 +47,8 @@ INTERNAL_FIELDS = (
     "row_fields", "is_sold_out", "shared_prices", "own_stock", "request_digest", "variant_rows",
 )  # fmt: skip
 
+_get_region = attrgetter("region")
+
 
 class Unlisting(StrEnum):
     """Why a variant is not sold, apart from a status field such as `published`."""
@@ -66,10 +70,9 @@ class _OfferRows(msgspec.Struct, frozen=True, gc=False):
 
     def get_offer(self, region: str) -> Offer:
         """Return the exceptions for `region`, which may be none."""
-        for offer in self.offers if region else ():
-            if offer.region == region:
-                return offer
-        return Offer(region)
+        offers = self.offers
+        index = bisect_left(offers, region, key=_get_region)
+        return offers[index] if index < len(offers) and offers[index].region == region else Offer(region)
 
     def get_row(self, region: str) -> Self | Offer:
         return self.get_offer(region) if region else self
@@ -242,6 +245,11 @@ class CatalogItem(_OfferRows, frozen=True, gc=False, omit_defaults=True, forbid_
         )
         is_in_stock = self.available if offer.available is None else offer.available
         return is_in_stock and not (self.is_recalled or has_expired)
+
+    def is_sold_in(self, region: str) -> bool:
+        return self.is_offer_available(self.get_offer(region)) and (
+            not self.regions or region in self.regions
+        )
 
     def list_expiration_dates(self) -> list[int]:
         dates = (

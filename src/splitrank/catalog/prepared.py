@@ -16,7 +16,6 @@ from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.revisions import (
     SMALL_DELTA_BYTES,
     RevisionBuilder,
-    has_withdrawal,
     mark_withdrawal,
     upgrade_format,
 )
@@ -29,6 +28,7 @@ from splitrank.catalog.source import (
     join_source_tables,
 )
 from splitrank.catalog.view import CatalogView
+from splitrank.catalog.withdrawals import has_withdrawal
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -56,7 +56,7 @@ def encode_delta(
         segment=indexing.index_changes(view, encoders, indexing.list_changes(stored, entries)),
         listing_change=count_listing_changes(stored, entries),
         format_version=upgrade_format(head, entries).format_version,
-        has_withdrawal=has_withdrawal(entries),
+        has_withdrawal=has_withdrawal(stored, entries),
         recalled=[entry for entry in entries if entry.item and entry.item.is_recalled],
     )
 
@@ -124,13 +124,14 @@ class PreparedDelta:
         segment = await asyncio.to_thread(correct_segment)
         if self.source_blob:
             recalled = [entry for entry in encoded.recalled if entry.item_id not in conflicts]
-            head = await self.builder.bind_recalls(mark_withdrawal(head, encoded.has_withdrawal), recalled)
+            head = await self.builder.bind_recalls(head, recalled)
             head = replace(
                 raise_format(head, encoded.format_version), source=(*head.source, self.source_blob)
             )
         else:
             corrected[:0] = (each for each in encoded.source.read_entries() if each.item_id not in conflicts)
-        return await self.builder.append_revision(head, segment, corrected)
+        head = mark_withdrawal(head, encoded.has_withdrawal)
+        return await self.builder.append_revision(head, segment, corrected, current)
 
 
 async def upload_delta(

@@ -39,6 +39,7 @@ from splitrank.catalog.source import (
     merge_sources,
 )
 from splitrank.catalog.view import RETIREMENTS, CatalogView
+from splitrank.catalog.withdrawals import has_withdrawal
 from splitrank.store.interface import Store
 
 Chain = tuple[BlobReference, ...]  # A snapshot, then deltas from oldest to newest.
@@ -48,6 +49,7 @@ SMALL_DELTA_BYTES = 1 << 17
 _RETIREMENT_FORMAT_VERSION = 5
 _ANNOUNCEMENT_TIMEOUT_SECONDS = 12.0  # Other changes wait meanwhile. A paced download takes up to 10 s.
 _MERGE_RATIO = 2  # Each delta is at least this many times larger than the next, so chains are logarithmic.
+_NO_ENTRIES: Mapping[str, SourceEntry] = {}
 
 _Decoded = TypeVar("_Decoded")
 _Blobs = Sequence[bytes | memoryview]
@@ -72,11 +74,6 @@ def upgrade_format(head: CatalogHead, entries: Iterable[SourceEntry]) -> Catalog
         return raise_format(head, RELEASE_0_4_FORMAT_VERSION)
     needs_format_5 = any(item.skus or item.list_expiration_dates() for item in items)
     return raise_format(head, RELEASE_0_3_FORMAT_VERSION) if needs_format_5 else head
-
-
-def has_withdrawal(entries: Iterable[SourceEntry]) -> bool:
-    items = (entry.item for entry in entries)
-    return any(item is None or item.is_recalled or not item.has_listed_variant for item in items)
 
 
 def mark_withdrawal(head: CatalogHead, is_withdrawal: bool) -> CatalogHead:
@@ -218,8 +215,13 @@ class RevisionBuilder:
         return replace(raise_format(head, FORMAT_VERSION), histories=histories)
 
     async def append_revision(
-        self, head: CatalogHead, segment: Segment, entries: Sequence[SourceEntry] = ()
+        self,
+        head: CatalogHead,
+        segment: Segment,
+        entries: Sequence[SourceEntry] = (),
+        stored: Mapping[str, SourceEntry] = _NO_ENTRIES,
     ) -> CatalogHead:
+        """`stored` has the entries of `head` that `entries` replace."""
         view, revision = await self.load_view(head), head.revision + 1
         # Only maintenance raises the format for a retirement, because it can wait for outdated nodes.
         allows_retirement = head.format_version >= _RETIREMENT_FORMAT_VERSION
@@ -227,7 +229,7 @@ class RevisionBuilder:
             complete_delta, view, segment, revision, head.item_count, allows_retirement
         )
         if entries:
-            head = await self.bind_recalls(mark_withdrawal(head, has_withdrawal(entries)), entries)
+            head = await self.bind_recalls(mark_withdrawal(head, has_withdrawal(stored, entries)), entries)
             content = await asyncio.to_thread(encode_source, entries)
             head = replace(
                 upgrade_format(head, entries),

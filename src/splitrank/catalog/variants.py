@@ -29,7 +29,7 @@ def list_sold_variants(variants: Sequence[Variant]) -> Sequence[Variant]:
 
 def resolve_item(item: CatalogItem, unix_time: float) -> CatalogItem:
     """Return `item` with the prices, availability and regions that its `variant_rows` give at `unix_time`."""
-    if not (variants := item.variants):
+    if not (variants := _list_distinct_variants(item.variant_rows)):
         first = item.variant_rows[0]
         regions = ("", *(offer.region for offer in first.offers if offer.available))
         variants = (replace(first, hidden_regions=regions).create_item(),)
@@ -41,6 +41,13 @@ def resolve_item(item: CatalogItem, unix_time: float) -> CatalogItem:
     if item.regions and any(each.implied_fields for each in variants):
         implied_fields.add("regions")
     return replace(item, variant_period=period, implied_fields=tuple(sorted(implied_fields)))
+
+
+def _list_distinct_variants(rows: Sequence[Variant]) -> Sequence[CatalogItem]:
+    """Return the listed variants. Of those with equal offers, the first suffices to derive a product."""
+    listed = [each for each in rows if each.is_listed]
+    distinct = [*dict.fromkeys(replace(each, skus=()) for each in listed)] if len(listed) > 2 else listed
+    return [each.create_item() for each in (distinct if len(distinct) > 1 else listed[:2])]
 
 
 def refresh_prices(item: CatalogItem, unix_time: float) -> CatalogItem:
@@ -58,29 +65,37 @@ def fold_variants(product: CatalogItem, variants: Sequence[CatalogItem], unix_ti
     """Return `product` with the VARIANT_FIELDS that `variants` give it."""
     if len(variants) == 1:
         return replace(product, **select_values(variants[0], VARIANT_FIELDS))
-    return choose_prices(fold_availability(product, variants), variants, unix_time)
+    return choose_prices(fold_availability(product, variants, unix_time), variants, unix_time)
 
 
-def fold_availability(product: CatalogItem, variants: Sequence[CatalogItem]) -> CatalogItem:
+def fold_availability(
+    product: CatalogItem, variants: Sequence[CatalogItem], unix_time: float = 0
+) -> CatalogItem:
     """A product is available where one of its variants is, and expires with the last of them."""
     defaults = _list_default_variants(variants)
-    is_available = any(variant.available for variant in defaults)
-    expiration_date = _find_last_date(
-        each.expiration_date for each in [each for each in defaults if each.is_listed] or defaults
-    )
-    regions = _list_regions(variants)
-    offers, regional_dates = [], []
-    for region in regions:
-        sellers = [each for each in variants if each.resolve_offer(region).available]
-        is_stated = any(variant.get_offer(region).available is not None for variant in variants)
+    default_dates = [each.expiration_date for each in defaults if each.available]
+    dates = [each.expiration_date for each in [each for each in defaults if each.is_listed] or defaults]
+    offers = []
+    for region in _list_regions(variants):
+        sellers = [each for each in variants if each.is_sold_in(region)]
         date = _find_last_date(_get_expiration_date(each, region) for each in sellers or variants)
-        regional_dates += [date] if sellers else []
-        available = bool(sellers) if is_stated or bool(sellers) != is_available else None
-        offers.append(Offer(region, available=available, expiration_date=date))
-    # The item's own date also ends each offer.
-    expiration_date = _find_last_date([expiration_date, *regional_dates])
+        dates += [date] if sellers else []
+        offers.append(Offer(region, available=bool(sellers), expiration_date=date))
+    # The item's own date also ends each offer, so an earlier end of its default row needs `available`.
+    expiration_date, default_date = _find_last_date(dates), _find_last_date(default_dates or [None])
+    has_expired = default_date != expiration_date and (default_date or math.inf) <= unix_time
+    is_available = bool(default_dates) and not has_expired
+    stated_regions = {
+        offer.region for each in variants for offer in each.offers if offer.available is not None
+    }
     offers = [
-        replace(offer, expiration_date=None) if offer.expiration_date == expiration_date else offer
+        Offer(
+            offer.region,
+            available=offer.available
+            if offer.region in stated_regions or offer.available != is_available
+            else None,
+            expiration_date=None if offer.expiration_date == expiration_date else offer.expiration_date,
+        )
         for offer in offers
     ]
     visible_regions = (code for variant in variants for code in variant.regions)
