@@ -43,7 +43,7 @@ async def test_catalog_of_0_2_0_keeps_its_format_until_it_needs_the_next(tmp_pat
     records = msgspec.msgpack.decode(Path(__file__).with_name("records-0.2.0.msgpack").read_bytes())
     async with open_catalog(tmp_path) as catalog:
         await catalog.store.commit(expected={}, puts=records)
-        await catalog.writer.apply_changes([ItemPatch("item-1", {"offers": None})], [])
+        await catalog.writer.apply_changes([ItemPatch(f"item-{each}", {"offers": None}) for each in "12"], [])
         assert (await catalog.store.get_value(HEAD_KEY))[0] == 4
         if values:
             await catalog.writer.apply_changes([ItemPatch("item-2", values)], [])

@@ -78,7 +78,8 @@ def test_variants_follow_the_skus_of_their_product(catalog):
     assert change_item(catalog, "p", skus=["S", "L", "XL"]) == "30"
     assert change_item(catalog, "XL", available=False) == change_item(catalog, "XL") == "30"
     assert change_item(catalog, "XL", price="20") == "20"
-    assert change_item(catalog, "p", skus=["A", "B"]) == "20"
+    assert change_item(catalog, "p", skus=["A", "B"]) is None  # Neither 20 nor 30 was stated for them.
+    assert change_item(catalog, "B", price="20") == change_item(catalog, "A", price="25") == "20"
     assert change_item(catalog, "A") == "20"
 
 

@@ -34,8 +34,10 @@ class Offer(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, forbid_un
     expiration_date: int | None = None  # The item's own applies too.
     has_derived_sale: bool = False
     is_sold_out: bool = False  # `available` became false in a variant's row, so it says nothing of others.
-    own_stock: tuple[bool | None] | None = None  # Only in `CatalogItem.format_6_variants`.
+    own_stock: tuple[bool | None] | None = None  # As in CatalogItem.
 
+
+FieldKey = tuple[str, str]  # A field's name and its region, which is "" for the default row.
 
 DEFAULT_OFFER = Offer("")
 SALE_DATES = ("sale_start", "sale_end")
@@ -103,6 +105,9 @@ class Variant(_OfferRows, frozen=True, gc=False, array_like=True, omit_defaults=
     hidden_regions: tuple[str, ...] = ()
     unlisted_by: tuple[str, ...] = ()  # Status fields and Unlisting values. Only without any is it sold.
     is_placeholder: bool = False  # It stands for a product that was added again without its variants.
+    # Release 0.5.0 skips the next fields, and drops them when it writes the product.
+    own_fields: tuple[FieldKey, ...] = ()  # The shared prices that it lacks, and limits that it alone got.
+    copied_regions: tuple[str, ...] = ()  # Where it has the price of the variants that it was added to.
 
     @property
     def is_listed(self) -> bool:
@@ -190,10 +195,10 @@ class CatalogItem(_OfferRows, frozen=True, gc=False, omit_defaults=True, forbid_
     # Reader fields that the last import's rows had without a column. The next import counts them as columns.
     # It also has the marks of products/descriptions.py.
     row_fields: tuple[str, ...] = ()
-    shared_prices: tuple[tuple[str, str], ...] = ()  # Field names and regions; see products/additions.py.
-    own_stock: tuple[bool | None] | None = None  # In `format_6_variants`: the stock of a hidden variant.
+    shared_prices: tuple[FieldKey, ...] = ()  # See products/shared_prices.py.
+    own_stock: tuple[bool | None] | None = None  # Of a hidden variant; see products/compact_form.py.
     request_digest: bytes = b""  # Of the last change, if it restated prices that its own edit then replaced.
-    # Added with catalog format 7. Empty if the item's own fields say all about its only variant.
+    # Added with catalog format 7. It may be empty if all variants are equal; see products/compact_form.py.
     variant_rows: tuple[Variant, ...] = ()
     embedding_version: str = ""  # Names the model that computed `vector`.
 
@@ -231,8 +236,12 @@ class CatalogItem(_OfferRows, frozen=True, gc=False, omit_defaults=True, forbid_
     @property
     def needs_format_6(self) -> bool:
         has_marks = self.has_derived_sale or self.implied_fields or self.row_fields or self.shared_prices
-        has_marked_offer = any(offer.has_derived_sale or offer.is_sold_out for offer in self.offers)
-        return bool(has_marks or has_marked_offer or self.has_variants or self.variant_period)
+        has_marked_offer = any(
+            each.has_derived_sale or each.is_sold_out or each.own_stock for each in self.offers
+        )
+        return bool(
+            has_marks or has_marked_offer or self.own_stock or self.has_variants or self.variant_period
+        )
 
     @property
     def needs_format_7(self) -> bool:

@@ -1,7 +1,8 @@
 """How the prices and the availability of a product follow from those of its variants."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from functools import cache
 from typing import Any
 
 from msgspec.structs import replace
@@ -17,7 +18,7 @@ def select_values(source: CatalogItem | Variant | Offer, names: Iterable[str]) -
 
 
 def create_variant(item: CatalogItem) -> Variant:
-    """Return the only variant of `item`, which holds it in its own fields."""
+    """Return a variant with the offers that `item` shows."""
     implied_fields = ("regions",) if item.has_implied_regions else ()
     return Variant(item.skus, **select_values(item, VARIANT_FIELDS), implied_fields=implied_fields)
 
@@ -27,9 +28,27 @@ def list_sold_variants(variants: Sequence[Variant]) -> Sequence[Variant]:
     return [each for each in variants if each.is_listed] or variants
 
 
+def list_distinct_variants(variants: Sequence[Variant]) -> Sequence[Variant]:
+    """Return `variants` without their identifiers, and then without repetitions."""
+    return [*dict.fromkeys(replace(each, skus=()) for each in variants)]
+
+
+def map_distinct_variants(
+    change_variant: Callable[[Variant], Variant], variants: Sequence[Variant]
+) -> list[Variant]:
+    """Call `change_variant` only once for the variants that differ in nothing but their identifiers."""
+    change_once = cache(change_variant) if len(variants) > 2 else change_variant
+    return [replace(change_once(replace(each, skus=())), skus=each.skus) for each in variants]
+
+
 def resolve_item(item: CatalogItem, unix_time: float) -> CatalogItem:
     """Return `item` with the prices, availability and regions that its `variant_rows` give at `unix_time`."""
-    if not (variants := _list_distinct_variants(item.variant_rows)):
+    listed = [each for each in item.variant_rows if each.is_listed]
+    distinct = list_distinct_variants(listed) if len(listed) > 2 else listed
+    variants: Sequence[CatalogItem] = [
+        each.create_item() for each in (distinct if distinct[1:] else listed[:2])
+    ]
+    if not variants:
         first = item.variant_rows[0]
         regions = ("", *(offer.region for offer in first.offers if offer.available))
         variants = (replace(first, hidden_regions=regions).create_item(),)
@@ -41,13 +60,6 @@ def resolve_item(item: CatalogItem, unix_time: float) -> CatalogItem:
     if item.regions and any(each.implied_fields for each in variants):
         implied_fields.add("regions")
     return replace(item, variant_period=period, implied_fields=tuple(sorted(implied_fields)))
-
-
-def _list_distinct_variants(rows: Sequence[Variant]) -> Sequence[CatalogItem]:
-    """Return the listed variants. Of those with equal offers, the first suffices to derive a product."""
-    listed = [each for each in rows if each.is_listed]
-    distinct = [*dict.fromkeys(replace(each, skus=()) for each in listed)] if len(listed) > 2 else listed
-    return [each.create_item() for each in (distinct if len(distinct) > 1 else listed[:2])]
 
 
 def refresh_prices(item: CatalogItem, unix_time: float) -> CatalogItem:
@@ -78,11 +90,11 @@ def fold_availability(
     offers = []
     for region in _list_regions(variants):
         sellers = [each for each in variants if each.is_sold_in(region)]
-        date = _find_last_date(_get_expiration_date(each, region) for each in sellers or variants)
+        date = find_last_date(_get_expiration_date(each, region) for each in sellers or variants)
         dates += [date] if sellers else []
         offers.append(Offer(region, available=bool(sellers), expiration_date=date))
     # The item's own date also ends each offer, so an earlier end of its default row needs `available`.
-    expiration_date, default_date = _find_last_date(dates), _find_last_date(default_dates or [None])
+    expiration_date, default_date = find_last_date(dates), find_last_date(default_dates or [None])
     has_expired = default_date != expiration_date and (default_date or math.inf) <= unix_time
     is_available = bool(default_dates) and not has_expired
     stated_regions = {
@@ -169,7 +181,7 @@ def _list_regions(variants: Sequence[CatalogItem]) -> list[str]:
     return sorted(regions)
 
 
-def _find_last_date(dates: Iterable[int | None]) -> int | None:
+def find_last_date(dates: Iterable[int | None]) -> int | None:
     return max(dates, key=lambda date: date or math.inf)
 
 

@@ -42,6 +42,6 @@ def _list_expirations(item: CatalogItem) -> set[tuple[tuple[str, ...], str]]:
     return {
         (variant.skus, region)
         for variant in item.variants or (item,)
-        for region, row in (("", variant), *((offer.region, offer) for offer in variant.offers))
-        if row.expiration_date and row.expiration_date <= passed_date
+        for region in ("", *(offer.region for offer in variant.offers))
+        if 0 < (variant.get_row(region).expiration_date or 0) <= passed_date
     }

@@ -1,7 +1,4 @@
-"""What a new variant takes from its product.
-
-`CatalogItem.shared_prices` names the sales and regional prices that were stated for the whole product.
-"""
+"""What a new variant takes from its product. It never takes the stock or the sale of another variant."""
 
 from collections.abc import Sequence
 from functools import cached_property
@@ -9,7 +6,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from splitrank.catalog.item import PRICE_FIELDS, SALE_DATES, SALE_FIELDS, CatalogItem, Variant
+from splitrank.catalog.item import PRICE_FIELDS, SALE_DATES, CatalogItem, FieldKey, Offer, Unlisting, Variant
 from splitrank.catalog.patches import (
     IS_SELLING_PRICE,
     ItemPatch,
@@ -17,120 +14,187 @@ from splitrank.catalog.patches import (
     create_regional_patch,
     list_values_by_region,
 )
-from splitrank.catalog.variants import create_variant, list_sold_variants, select_values
+from splitrank.catalog.products.shared_prices import read_shared_price
+from splitrank.catalog.variants import (
+    find_last_date,
+    list_distinct_variants,
+    list_sold_variants,
+    select_values,
+)
 
-_FIELDS_BY_NAME = {"price": ("price", "currency"), "sale_price": SALE_FIELDS}
+_LIMIT_NAMES = ("expiration_date", "regions")
 
 
-def list_prices(source: CatalogItem | Variant) -> dict[str, dict[str, Any]]:
+def _list_prices(variant: Variant) -> dict[str, dict[str, Any]]:
     """Return the PRICE_FIELDS by region."""
-    rows = {"": source, **{each.region: each for each in source.offers}}
+    rows: dict[str, Variant | Offer] = {"": variant, **{each.region: each for each in variant.offers}}
     prices = {region: select_values(row, PRICE_FIELDS) for region, row in rows.items()}
-    return {region: values for region, values in prices.items() if any(values.values())}
+    return {region: values for region, values in prices.items() if values["price"] or values["sale_price"]}
+
+
+def _select_price(row: Variant | Offer) -> dict[str, Any]:
+    """Return the price of `row` without its sale. A derived sale is its selling price, so that stays."""
+    return select_values(row, PRICE_FIELDS if row.has_derived_sale else ("price", "currency"))
+
+
+def has_price_column(row: ItemPatch) -> bool:
+    return any("price" in values for values in list_values_by_region(row).values())
 
 
 class Template:
     """`variants` are the stored ones of `item`."""
 
     def __init__(self, item: CatalogItem, variants: Sequence[Variant]) -> None:
-        self._item = item
-        self._sold = list_sold_variants(variants)
+        self._shared_keys = item.shared_prices
+        self._variants = variants
 
     @cached_property
-    def _hidden_regions(self) -> tuple[str, ...]:
-        """Those from which the product was withdrawn, and in which no variant has been restocked since."""
-        regions = {region for each in self._sold for region in each.list_withdrawals()}
-        return tuple(sorted(each for each in regions if not any(v.is_shown(each) for v in self._sold)))
+    def _sold(self) -> Sequence[Variant]:
+        return list_distinct_variants(list_sold_variants(self._variants))
 
-    def create_addition(self, row: ItemPatch) -> Variant:
-        """Return a new variant before its `row`. It has the product's prices if `row` states none."""
-        item, stated = self._item, list_values_by_region(row)
+    @cached_property
+    def _regions(self) -> list[str]:
+        return sorted({offer.region for each in self._sold for offer in each.offers})
+
+    @cached_property
+    def _blank_variant(self) -> Variant:
+        """It has no prices. It is hidden where the product was withdrawn and nothing was restocked since."""
+        withdrawals = {region for each in self._sold for region in each.list_withdrawals()}
+        hidden_regions = {each for each in withdrawals if not any(v.is_shown(each) for v in self._sold)}
         by_region: dict[str, dict[str, Any]] = {
-            offer.region: {"expiration_date": offer.expiration_date} for offer in item.offers
+            region: {"expiration_date": find_last_date(self._list_limits(("expiration_date", region)))}
+            for region in ("", *self._regions)
         }
-        has_stock = any(each.available for each in self._sold)
-        for region, values in by_region.items():
-            if "available" not in row.values and region not in self._hidden_regions:
-                has_regional_stock = any(each.has_stock(region) for each in self._sold)
-                if has_regional_stock != has_stock:
-                    values.update(available=has_regional_stock, is_sold_out=not has_regional_stock)
-            if not (row.row_regions or "price" in stated.get(region, ())):
-                values |= self._find_common_price(region, float(row.values.get("price") or 0))
-        if not any("price" in values for values in stated.values()):
-            for region, prices in list_prices(item).items():
-                by_region[region] = by_region.get(region, {}) | prices
-        variant = Variant(
-            currency=item.currency,
-            available=has_stock,
-            expiration_date=item.expiration_date,
-            regions=() if item.has_implied_regions else item.regions,
-            hidden_regions=self._hidden_regions,
-        )
+        if all(regions := self._list_limits(("regions", ""))) and not self._has_implied_regions:
+            by_region[""]["regions"] = tuple(dict.fromkeys(code for each in regions for code in each))
+        for region in self._regions if "" in hidden_regions else ():
+            if any(each.is_shown(region) for each in self._sold):
+                by_region[region]["available"] = True
+        currency = next((each.currency for each in self._sold if each.currency), "")
+        variant = Variant(currency=currency, hidden_regions=tuple(sorted(hidden_regions)))
         return apply_patch(variant, create_regional_patch("", by_region))
 
-    def _find_common_price(self, region: str, default_price: float) -> dict[str, Any]:
-        """A regional price of variants with one default price may be that price's conversion."""
-        first, *others = (select_values(each.get_offer(region), PRICE_FIELDS) for each in self._sold)
-        default_prices = {float(each.price or 0) for each in self._sold}
-        is_applicable = len(default_prices) > 1 or default_price in default_prices
-        return first if is_applicable and first["price"] and all(each == first for each in others) else {}
+    @cached_property
+    def _has_implied_regions(self) -> bool:
+        return any(each.implied_fields for each in self._sold)
+
+    def _list_limits(self, key: FieldKey) -> list[Any]:
+        """Return the value of each variant, or None if a request has limited that variant alone."""
+        return [
+            None if key in each.own_fields else getattr(each.get_row(key[1]), key[0]) for each in self._sold
+        ]
+
+    @cached_property
+    def _has_equal_prices(self) -> bool:
+        """The price that a removed variant has kept is outdated."""
+        first, *others = map(_list_prices, self._sold)
+        return all(each == first for each in others) and (self._sold[0].is_listed or not first)
+
+    @cached_property
+    def _common_prices(self) -> dict[str, dict[str, Any]]:
+        """The regional prices that all variants have."""
+        first, *others = self._sold
+        prices = {offer.region: _select_price(offer) for offer in first.offers if offer.price}
+        return {
+            region: price
+            for region, price in prices.items()
+            if all(_select_price(each.get_offer(region)) == price for each in others)
+        }
+
+    @cached_property
+    def _default_prices(self) -> set[float]:
+        return {float(each.price or 0) for each in self._sold}
+
+    def create_addition(self, row: ItemPatch) -> Variant:
+        """Return a new variant before its `row`. Without a price there, it has the common one, or waits."""
+        variant, stated = self._blank_variant, list_values_by_region(row)
+        if "available" in row.values:
+            stocks = {offer.region: {"available": None} for offer in variant.offers}
+            variant = apply_patch(variant, create_regional_patch("", stocks))
+        if not has_price_column(row) and self._has_equal_prices:
+            return self._copy_prices(variant)
+        if not has_price_column(row):
+            variant = replace(variant, unlisted_by=(Unlisting.NO_PRICE.value,))
+        # A regional price of variants with one default price may be that price's conversion.
+        default_price = float(row.values.get("price") or 0)
+        if row.row_regions or not (len(self._default_prices) > 1 or default_price in self._default_prices):
+            return variant
+        prices = {
+            key: each for key, each in self._common_prices.items() if "price" not in stated.get(key, ())
+        }
+        return apply_patch(variant, create_regional_patch("", prices))
+
+    def _copy_prices(self, variant: Variant) -> Variant:
+        prices = {"": _select_price(self._sold[0]), **self._common_prices}
+        if self._has_implied_regions and all(each.regions for each in self._sold):
+            prices[""] |= {"regions": tuple(sorted(self._common_prices)), "implied_fields": ("regions",)}
+        copied_regions = (each for each in self._common_prices if ("price", each) not in self._shared_keys)
+        variant = apply_patch(variant, create_regional_patch("", prices))
+        return replace(variant, copied_regions=tuple(copied_regions))
 
     def inherit_prices(self, variant: Variant, row: ItemPatch) -> Variant:
         """Return the new `variant` with the shared prices that its `row` does not state."""
-        by_region = list_values_by_region(row, [region for _, region in self._item.shared_prices])
-        for name, region in self._item.shared_prices:
-            stated, source = by_region[region], _read_values(self._sold[0], name, region)
+        by_region = list_values_by_region(row, [region for _, region in self._shared_keys])
+        inherited: dict[str, dict[str, Any]] = {}
+        for name, region in self._shared_keys:
+            stated, source = by_region[region], read_shared_price(self._sold, (name, region))
             if source is None or name in stated or stated.get("sale_price"):
                 continue
             values, currency = source
             if stated.get(IS_SELLING_PRICE) and not any(map(values.get, SALE_DATES)):
                 continue
             values |= {date: stated[date] for date in SALE_DATES if date in values and stated.get(date)}
-            inherited = apply_patch(variant, create_regional_patch("", {region: values}))
-            if inherited.get_currency(region) == currency:
-                variant = inherited
-        return variant
+            values = inherited.get(region, {}) | values
+            own_currency = values.get("currency", variant.get_row(region).currency) or variant.currency
+            if own_currency == currency:
+                inherited[region] = values
+        return apply_patch(variant, create_regional_patch("", inherited))
 
     def reset_variant(self, variant: Variant) -> Variant:
         """Return `variant` like a new one in stock. Its old price only shows that the product has prices."""
-        limits = select_values(create_variant(self._item), ("expiration_date", "regions", "implied_fields"))
-        reset = Variant(
-            **select_values(variant, ("skus", "price", "currency")) | limits,
-            hidden_regions=variant.hidden_regions,
+        reset = replace(
+            self._blank_variant, **select_values(variant, ("skus", "price", "currency", "hidden_regions"))
         )
+        if self._has_implied_regions:
+            reset = replace(reset, **select_values(variant, ("regions", "implied_fields")))
         return self.inherit_prices(reset, ItemPatch("", {}))
 
-
-def _read_values(variant: CatalogItem | Variant, name: str, region: str) -> tuple[dict[str, Any], str] | None:
-    """Return the fields that belong to `name`, and their currency, or None if `name` is not set."""
-    row = variant.get_row(region)
-    if row.has_derived_sale or not getattr(row, name):
-        return None
-    return select_values(row, _FIELDS_BY_NAME[name]), variant.get_currency(region)
-
-
-def _read_common_values(item: CatalogItem, name: str, region: str) -> tuple[dict[str, Any], str] | None:
-    variants: Sequence[CatalogItem | Variant] = list_sold_variants(item.variant_rows) or [item]
-    first, *others = (_read_values(variant, name, region) for variant in variants)
-    return first if all(each == first for each in others) else None
-
-
-def mark_shared_prices(item: CatalogItem, patch: ItemPatch, patched: CatalogItem) -> CatalogItem:
-    """`patched` is `item` after `patch`. A mark lasts until a row gives a variant another value."""
-    is_whole = not (patch.variants or patch.is_import)
-    keys = set(item.shared_prices)
-    if is_whole and (patched.skus or patched.variant_rows):  # Otherwise no file can add a variant.
-        keys.update(
-            (name, region)
-            for region, values in list_values_by_region(patch).items()
-            for name in _FIELDS_BY_NAME.keys() & values
-            if region or name != "price"
+    def restore_prices(self, variant: Variant, row: ItemPatch) -> Variant:
+        """Return the removed `variant`, whose price is outdated, with that of a new one."""
+        addition = self.create_addition(row)
+        regions = (each.region for each in addition.offers if not variant.get_offer(each.region).price)
+        prices = {region: _select_price(addition.get_row(region)) for region in ("", *regions)}
+        reasons = {*variant.unlisted_by, *addition.unlisted_by} - {Unlisting.REMOVAL}
+        return replace(
+            apply_patch(variant, create_regional_patch("", prices)),
+            unlisted_by=tuple(sorted(reasons)),
+            copied_regions=tuple(each for each in addition.copied_regions if each in prices),
         )
-    if not keys:
-        return patched
 
-    def is_shared(key: tuple[str, str]) -> bool:
-        old, new = (_read_common_values(each, *key) for each in (item, patched))
-        return new is not None and (new != old or key in item.shared_prices if is_whole else new == old)
 
-    return replace(patched, shared_prices=tuple(sorted(filter(is_shared, keys))))
+def drop_copied_prices(variant: Variant, row: ItemPatch) -> Variant:
+    """Return `variant` before its `row`. The regional prices that it has copied go with the default price."""
+    price = row.values.get("price")
+    if not (variant.copied_regions and price and variant.price and float(price) != float(variant.price)):
+        return variant
+    stated = list_values_by_region(row, variant.copied_regions)
+    cleared = {each: dict.fromkeys(PRICE_FIELDS) for each in variant.copied_regions if not stated[each]}
+    return replace(apply_patch(variant, create_regional_patch("", cleared)), copied_regions=())
+
+
+def update_marks(old: Variant, variant: Variant, patch: ItemPatch, *, is_own: bool) -> Variant:
+    """`variant` is `old` after `patch`. With `is_own`, the limits that `patch` adds are not the product's."""
+    if not (is_own or old.own_fields or old.copied_regions):
+        return variant
+    stated = list_values_by_region(patch, [*old.copied_regions, *(region for _, region in old.own_fields)])
+    own_fields = {*variant.own_fields}
+    for region, values in stated.items():
+        for name in values.keys() & _LIMIT_NAMES:
+            if not (is_own and values[name]):
+                own_fields.discard((name, region))
+            elif not getattr(old.get_row(region), name):
+                own_fields.add((name, region))
+    copied_regions = (
+        each for each in variant.copied_regions if stated[each].keys().isdisjoint(("price", "sale_price"))
+    )
+    return replace(variant, own_fields=tuple(sorted(own_fields)), copied_regions=tuple(copied_regions))

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from splitrank.catalog.item import (
     PRICE_FIELDS,
     SALE_DATES,
-    SALE_FIELDS,
     CatalogError,
     CatalogItem,
     Offer,
@@ -29,16 +28,23 @@ from splitrank.catalog.patches import (
     has_dates_only,
     list_values_by_region,
 )
+from splitrank.catalog.products.additions import update_marks
 from splitrank.catalog.validation import check_item, check_offers
-from splitrank.catalog.variants import VARIANT_FIELDS, list_sold_variants, select_values
+from splitrank.catalog.variants import (
+    VARIANT_FIELDS,
+    list_distinct_variants,
+    list_sold_variants,
+    map_distinct_variants,
+)
 
-_OFFER_KEYS = frozenset({*VARIANT_FIELDS, CURRENCY_CANDIDATES, IS_SELLING_PRICE})
+OFFER_KEYS = frozenset({*VARIANT_FIELDS, CURRENCY_CANDIDATES, IS_SELLING_PRICE})
+_VALUE_KEYS = frozenset({*PRICE_FIELDS, IS_SELLING_PRICE, "expiration_date"})
 
 
 def states_offers(patch: ItemPatch) -> bool:
     """Whether `patch` may change more than the description, apart from its rows of variants."""
     has_regions = patch.row_regions or patch.replaced_offer_fields
-    return bool(has_regions) or not _OFFER_KEYS.isdisjoint(patch.values)
+    return bool(has_regions) or not OFFER_KEYS.isdisjoint(patch.values)
 
 
 def patch_variant(variant: Variant, patch: ItemPatch, unix_time: float) -> Variant:
@@ -55,30 +61,32 @@ def clear_prices(variant: Variant) -> Variant:
 def change_all_variants(
     item: CatalogItem, patched: CatalogItem, patch: ItemPatch, unix_time: float
 ) -> tuple[Variant, ...]:
-    """`patched` is what `patch` makes of the values that `item` shows. They complete what `patch` omits."""
+    """`patched` is what `patch` makes of the values that `item` shows. Only its currencies are used, and the
+    `regions` that `patch` implies. Each variant keeps the other values that `patch` omits.
+    """
     check_item(patched)
     regions = {offer.region for each in (patched, *item.variant_rows) for offer in each.offers}
     regions.update(region for each in item.variant_rows for region in each.hidden_regions)
     stated = list_values_by_region(patch, regions)
-    variants = copy_restrictions(_set_prices(item, patched, stated, unix_time), item, patched, stated)
+    variants = _set_regions(_set_values(item, patched, patch, stated, unix_time), item, patched, patch)
     flags = {region: values["available"] for region, values in stated.items() if "available" in values}
     return tuple(set_availability(variants, flags, hides_offers=not patch.is_regional))
 
 
-def copy_restrictions(
-    variants: Sequence[Variant], old: CatalogItem, new: CatalogItem, regions: Mapping[str, object]
+def _set_regions(
+    variants: Sequence[Variant], item: CatalogItem, patched: CatalogItem, patch: ItemPatch
 ) -> Sequence[Variant]:
-    """Give `variants` the `regions` and the expiration dates in which `new` differs from `old`."""
-    by_region: dict[str, dict[str, Any]] = {
-        region: {"expiration_date": date}
-        for region in regions
-        if (date := new.get_row(region).expiration_date) != old.get_row(region).expiration_date
-    }
-    if {*old.regions} != {*new.regions} or new.has_implied_regions != old.has_implied_regions:
-        implied_fields = ("regions",) if new.has_implied_regions else ()
-        by_region.setdefault("", {}).update(regions=new.regions, implied_fields=implied_fields)
-    patch = create_regional_patch("", by_region)
-    return [apply_patch(each, patch) for each in variants] if by_region else variants
+    is_extension = {*item.regions} <= {*patched.regions} and bool(item.regions) == bool(patched.regions)
+    if (
+        "regions" in patch.values
+        or not is_extension
+        or item.has_implied_regions != patched.has_implied_regions
+    ):
+        implied_fields = ("regions",) if patched.has_implied_regions else ()
+        return [replace(each, regions=patched.regions, implied_fields=implied_fields) for each in variants]
+    if added_regions := {*patched.regions} - {*item.regions}:  # A product with regional rows only has more.
+        return [replace(each, regions=tuple(sorted(added_regions.union(each.regions)))) for each in variants]
+    return variants
 
 
 def set_availability(
@@ -87,7 +95,7 @@ def set_availability(
     """`flags` is by region. With `hides_offers`, hiding the product also ends its regional availability."""
     if not flags:
         return variants
-    sold = list_sold_variants(variants)
+    sold = list_distinct_variants(list_sold_variants(variants))
     is_shown = {region: _choose_shown(sold, region) for region, flag in flags.items() if flag and region}
     default_variants = [each for each in sold if not each.regions] or sold
     is_restocked = flags.get("", False) is not False and not any(each.available for each in default_variants)
@@ -105,7 +113,7 @@ def set_availability(
         regions = {*variant.hidden_regions}.difference(flags) | hidden_regions
         return replace(apply_patch(variant, patch), hidden_regions=tuple(sorted(regions)))
 
-    return list(map(change_variant, variants))
+    return map_distinct_variants(change_variant, variants)
 
 
 def _choose_shown(variants: Sequence[Variant], region: str) -> Callable[[Variant], bool]:
@@ -114,52 +122,56 @@ def _choose_shown(variants: Sequence[Variant], region: str) -> Callable[[Variant
     return next((choice for choice in choices if any(map(choice, variants))), lambda _: True)
 
 
-def _select_prices(source: CatalogItem | Offer, stated: Mapping[str, Any]) -> dict[str, Any]:
-    """Return the fields of `source` that a variant takes after a change of its product."""
-    if "price" in stated and "sale_price" in stated:
-        return select_values(source, PRICE_FIELDS)
-    values = {name: value for name, value in stated.items() if name in (*PRICE_FIELDS, IS_SELLING_PRICE)}
-    if "price" in stated:  # Each variant keeps its own sale.
-        values["currency"] = source.currency
-    return values | select_values(source, SALE_FIELDS) if stated.get("sale_price") else values
-
-
-def _set_prices(
-    item: CatalogItem, patched: CatalogItem, stated: Mapping[str, Mapping[str, Any]], unix_time: float
+def _set_values(
+    item: CatalogItem,
+    patched: CatalogItem,
+    patch: ItemPatch,
+    stated: Mapping[str, Mapping[str, Any]],
+    unix_time: float,
 ) -> Sequence[Variant]:
-    sold, by_region = list_sold_variants(item.variant_rows), {}
-    for region, values in stated.items():
-        # A sale in the region's currency needs a price in it.
-        if region and (
-            (values.get("sale_price") and len({each.get_currency(region) for each in sold}) > 1)
-            or ("currency" in values and "price" not in values)
-        ):
-            values = dict.fromkeys(("price", "sale_price"))
-        if prices := _select_prices(patched.get_row(region), values):
-            by_region[region] = prices
-    if CURRENCY_CANDIDATES in stated[""]:
-        by_region.setdefault("", {})["currency"] = patched.currency
+    """Set the prices and the expiration dates that `patch` has `stated`, by region."""
+    sold, by_region = list_distinct_variants(list_sold_variants(item.variant_rows)), {}
+    for region, each in stated.items():
+        if values := {name: value for name, value in each.items() if name in _VALUE_KEYS}:
+            by_region[region] = values
+        if "price" in each or (not region and CURRENCY_CANDIDATES in each):
+            by_region[region] = values | {"currency": patched.get_row(region).currency}
     periods = {
         region: _list_meant_periods(item.get_row(region), [each.get_row(region) for each in sold], unix_time)
         for region, values in by_region.items()
         if has_dates_only(values)
     }
 
-    def change_variant(variant: Variant) -> Variant:
-        own_values = dict(by_region)
-        for region, meant_periods in periods.items():
-            start, end = _get_period(row := variant.get_row(region))
-            is_meant = (start, end) in meant_periods or start <= unix_time < end
+    def select_own_values(variant: Variant, region: str) -> Mapping[str, Any]:
+        values, row, omitted_names = by_region[region], variant.get_row(region), set[str]()
+        if region in periods:
+            start, end = _get_period(row)
+            is_meant = (start, end) in periods[region] or start <= unix_time < end
             if not (is_meant if row.sale_price else variant.is_listed):
-                own_values[region] = {k: v for k, v in by_region[region].items() if k not in SALE_DATES}
+                omitted_names.update(SALE_DATES)
+        if region and "price" not in values:
+            if not row.price:
+                omitted_names.add("currency")
+            if values.get("sale_price") and variant.get_currency(region) not in (
+                "",
+                item.get_currency(region),
+            ):
+                omitted_names.update(PRICE_FIELDS)  # The amount is in the currency of the region's tile.
+        return {k: v for k, v in values.items() if k not in omitted_names} if omitted_names else values
+
+    def change_variant(variant: Variant) -> Variant:
+        own_patch = create_regional_patch(
+            item.item_id, {each: select_own_values(variant, each) for each in by_region}
+        )
         try:
-            return patch_variant(variant, create_regional_patch(item.item_id, own_values), unix_time)
+            changed = patch_variant(variant, own_patch, unix_time)
         except CatalogError:
             if variant.is_listed:
                 raise
-            return clear_prices(variant)  # For example, its own currency contradicts the change.
+            changed = clear_prices(variant)  # For example, its own currency contradicts the change.
+        return update_marks(variant, changed, patch, is_own=False)
 
-    return list(map(change_variant, item.variant_rows)) if by_region else item.variant_rows
+    return map_distinct_variants(change_variant, item.variant_rows)
 
 
 def _get_period(sale: CatalogItem | Variant | Offer) -> tuple[float, float]:

@@ -1,10 +1,13 @@
 """Products as release 0.4.0 stores them: listed variants only, which take the availability late."""
 
+from collections.abc import Mapping, Sequence
+from typing import Any
+
 from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogItem, Offer, Variant
 from splitrank.catalog.patches import apply_patch, create_regional_patch
-from splitrank.catalog.products.all_variants import copy_restrictions, set_availability
+from splitrank.catalog.products.all_variants import set_availability
 from splitrank.catalog.variants import create_variant, fold_availability
 
 
@@ -14,7 +17,7 @@ def upgrade_item(item: CatalogItem) -> CatalogItem:
         return item
     folded = fold_availability(item, item.format_6_variants)
     regions = dict.fromkeys(("", *(offer.region for offer in (*item.offers, *folded.offers))))
-    variants = copy_restrictions(list(map(_upgrade_variant, item.format_6_variants)), folded, item, regions)
+    variants = _copy_restrictions(list(map(_upgrade_variant, item.format_6_variants)), folded, item, regions)
     stated = create_variant(item)
 
     def list_differences() -> list[str]:
@@ -27,6 +30,22 @@ def upgrade_item(item: CatalogItem) -> CatalogItem:
     flags = {region: stated.has_stock(region) for region in list_differences()}
     variants = set_availability(variants, flags, hides_offers=False)
     return replace(item, format_6_variants=(), variant_rows=tuple(variants))
+
+
+def _copy_restrictions(
+    variants: Sequence[Variant], old: CatalogItem, new: CatalogItem, regions: Mapping[str, object]
+) -> Sequence[Variant]:
+    """Give `variants` the `regions` and the expiration dates in which `new` differs from `old`."""
+    by_region: dict[str, dict[str, Any]] = {
+        region: {"expiration_date": date}
+        for region in regions
+        if (date := new.get_row(region).expiration_date) != old.get_row(region).expiration_date
+    }
+    if {*old.regions} != {*new.regions} or new.has_implied_regions != old.has_implied_regions:
+        implied_fields = ("regions",) if new.has_implied_regions else ()
+        by_region.setdefault("", {}).update(regions=new.regions, implied_fields=implied_fields)
+    patch = create_regional_patch("", by_region)
+    return [apply_patch(each, patch) for each in variants] if by_region else variants
 
 
 def _upgrade_variant(variant: CatalogItem) -> Variant:
@@ -54,9 +73,13 @@ def _downgrade_variant(variant: Variant) -> CatalogItem:
 
 def drop_optional_fields(item: CatalogItem) -> CatalogItem:
     """Return `item` without what it can spare to stay in format 5: marks, and a variant for option values."""
-    if item.shared_prices or any(offer.is_sold_out for offer in item.offers):
-        offers = tuple(replace(offer, is_sold_out=False) for offer in item.offers)
-        item = replace(item, shared_prices=(), offers=offers)
+    if (
+        item.shared_prices
+        or item.own_stock
+        or any(each.is_sold_out or each.own_stock for each in item.offers)
+    ):
+        offers = tuple(replace(offer, is_sold_out=False, own_stock=None) for offer in item.offers)
+        item = replace(item, shared_prices=(), own_stock=None, offers=offers)
     if len(variants := item.variants) == 1 and any(name.startswith("option:") for name in variants[0].skus):
         return replace(item, format_6_variants=(), variant_rows=(), variant_period=None)
     return item

@@ -2,35 +2,43 @@
 
 from collections.abc import Iterable, Sequence
 
+from msgspec.structs import replace
+
 from splitrank.catalog.item import CatalogError, CatalogItem, Variant
 from splitrank.catalog.patches import ItemPatch, VariantMode
-from splitrank.catalog.variants import create_variant
+
+NO_OPTIONS = "option:Default Title//"  # Of the only variant of a Shopify product without options.
 
 
-def list_stored_variants(item: CatalogItem, patch: ItemPatch) -> Sequence[Variant]:
-    """An item that holds its only variant counts as one if the rows of `patch` add others."""
-    if item.variant_rows:
-        return item.variant_rows
-    identifiers = [each.values["skus"] for each in patch.variants]
-    is_rename = patch.variant_mode is not VariantMode.KEEP and not all(
-        each.is_removal for each in patch.variants
+def select_skus(identifiers: Iterable[str]) -> set[str]:
+    return {name for name in identifiers if _get_kind(name) == "sku"}
+
+
+def rename_only_variant(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
+    """Return `item` with the SKU of a row of `patch`, if that replaces the SKU of its only variant."""
+    rows = [each.values["skus"] for each in patch.variants if not each.is_removal]
+    variant, *others = item.variant_rows
+    if others or not rows or patch.variant_mode is VariantMode.KEEP:
+        return item
+    old_skus, skus = select_skus(variant.skus), select_skus(rows[0])
+    is_named = any(name in variant.skus for row in patch.variants for name in row.values["skus"])
+    if patch.variant_mode is VariantMode.REMOVE:  # Other option values, or several rows, are other variants.
+        has_options = {*rows[0]} - skus - {NO_OPTIONS} and {*variant.skus} - old_skus
+        if has_options or len(rows) > 1:
+            return item
+    if is_named or not (old_skus and skus):
+        return item
+    return replace(
+        item,
+        skus=tuple(sorted({*item.skus} - old_skus | skus)),
+        variant_rows=(replace(variant, skus=tuple(sorted({*variant.skus} - old_skus | skus))),),
     )
-    is_named = any(name in item.skus for each in identifiers for name in each)
-    if is_named and len(item.skus) == 1 < len(identifiers) and patch.variant_mode is not VariantMode.REMOVE:
-        return [create_variant(item)]
-    is_other = item.skus and "sku" in _list_kinds(identifiers) and not (is_rename or is_named)
-    return [create_variant(item)] if is_other else []
 
 
 def match_rows(stored: Sequence[Variant], patch: ItemPatch) -> list[int | None]:
     """Return the index in `stored` of each row's variant, or None for a new one."""
     identifiers = [each.values["skus"] for each in patch.variants]
     kinds, stored_kinds = _list_kinds(identifiers), _list_kinds(each.skus for each in stored)
-    is_rename = (
-        patch.variant_mode is VariantMode.RENAME and not patch.variants[0].is_removal and kinds == {"sku"}
-    )
-    if is_rename and len(stored) == len(identifiers) == 1 and stored_kinds - {"sku", "id"}:
-        return [0]  # The only variant is stored for its option values.
     if not stored or kinds & stored_kinds:
         return _match_identifiers(stored, identifiers)
     if len(stored) == len(identifiers) and (len(stored) == 1 or patch.variant_mode is VariantMode.REMOVE):

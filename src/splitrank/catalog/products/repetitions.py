@@ -14,14 +14,25 @@ from splitrank.protocol.digests import compute_digest
 def drop_restated_prices(item: CatalogItem, patch: ItemPatch) -> ItemPatch:
     """If `patch` is an edited `describe_item(item)`, return it without the prices that it leaves as they are.
 
-    They are those of the cheapest variant, and must not become those of the others.
+    They are those of the cheapest variant, and must not become those of the others. Its `regions` and
+    expiration dates are derived too.
     """
+    if not (item.skus or item.variant_rows or item.has_derived_sale) or patch.is_import:
+        return patch
     names = (*DESCRIPTIVE_FIELDS, "skus", "price", "currency", *SALE_FIELDS)
-    is_request = not (patch.variants or patch.is_import or patch.needs_format_6 or patch.has_new_prices)
+    is_request = not (patch.variants or patch.needs_format_6 or patch.has_new_prices)
     if not is_request or any(getattr(item, name) and name not in patch.values for name in names):
         return patch
+    if not item.has_listed_variant:
+        return patch
+
+    def drop_limits(source: CatalogItem | Offer, values: Mapping[str, Any]) -> dict[str, Any]:
+        names = (name for name in ("regions", "expiration_date") if values.get(name))
+        equal_names = {name for name in names if values[name] == getattr(source, name)}
+        return {name: value for name, value in values.items() if name not in equal_names}
 
     def drop_prices(source: CatalogItem | Offer, values: Mapping[str, Any]) -> dict[str, Any]:
+        values = drop_limits(source, values)
         equal_names = {name for name in PRICE_FIELDS if values.get(name) == getattr(source, name)}
         if {"price", "currency"} & values.keys() - equal_names:
             return dict(values)  # A new price would replace or end the sale, unless that is stated.
@@ -56,7 +67,7 @@ def record_request(item: CatalogItem, patched: CatalogItem, patch: ItemPatch, ed
 
     `edit` is the part of `patch` that was applied to `item`.
     """
-    if patch.variants:
+    if patch.variants or not (item.variant_rows or item.has_derived_sale):
         is_recorded = False
     elif len(item.variant_rows) > 1 and any(map(has_dates_only, list_values_by_region(edit).values())):
         is_recorded = patched != item or _changes_restated_prices(patched, patch, edit)

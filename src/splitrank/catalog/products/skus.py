@@ -1,6 +1,6 @@
 """The variants that requests state: each of a product's `skus` is one, whether or not a file has listed it.
 
-They are stored only once a request names one. See journal/catalog-sku-index.md.
+See journal/catalog-sku-index.md.
 """
 
 from collections.abc import Mapping, Sequence
@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogItem, Unlisting, Variant
 from splitrank.catalog.patches import ItemPatch
-from splitrank.catalog.products.additions import Template, list_prices
+from splitrank.catalog.products.additions import Template
 from splitrank.catalog.validation import check_variant_count
-from splitrank.catalog.variants import VARIANT_FIELDS, create_variant, list_sold_variants
+from splitrank.catalog.variants import VARIANT_FIELDS
 
 # A removal states these, so that it supersedes the older changes of them.
 _REMOVED_VALUES = dict.fromkeys(("price", "sale_price", "available", "offers"))
@@ -28,8 +28,8 @@ def create_sku_patch(item_id: str, sku: str, values: Mapping[str, Any] | None) -
     return ItemPatch(item_id, product_values, variants=(row,), is_named_by_sku=True)
 
 
-def resolve_sku_patch(item: CatalogItem, patch: ItemPatch) -> tuple[CatalogItem, ItemPatch | None]:
-    """Return `item` with the variant that `patch` names, and what to apply to it. None removes it.
+def resolve_sku_patch(item: CatalogItem, patch: ItemPatch) -> ItemPatch | None:
+    """Return what to apply to `item` for a `patch` that names a SKU. None removes `item`.
 
     What the SKU names is decided here, because a late change or an import can precede `patch`.
     """
@@ -37,50 +37,42 @@ def resolve_sku_patch(item: CatalogItem, patch: ItemPatch) -> tuple[CatalogItem,
     values = dict(row.values)
     (sku,) = values.pop("skus")
     if sku not in item.skus:
-        return item, ItemPatch(patch.item_id, patch.values)
-    if not item.variant_rows and (len(item.skus) > 1 or row.is_removal):
-        variant = create_variant(item)
-        item = replace(item, variant_rows=tuple(replace(variant, skus=(each,)) for each in item.skus))
-    if any(sku in each.skus for each in item.variant_rows):
-        return item, patch
-    # It is the product's own SKU, or its only one.
-    return item, None if row.is_removal else ItemPatch(patch.item_id, {**patch.values, **values})
+        return ItemPatch(patch.item_id, patch.values)
+    if item.variant_rows and not any(sku in each.skus for each in item.variant_rows):  # The product's own.
+        return None if row.is_removal else ItemPatch(patch.item_id, {**patch.values, **values})
+    if not values.get("offers"):
+        return patch
+    offers = {  # As in a file, a variant's regional stock says nothing of the others.
+        region: {**each, "is_sold_out": True} if each and each.get("available") is False else each
+        for region, each in values["offers"].items()
+    }
+    return replace(patch, variants=(replace(row, values={**row.values, "offers": offers}),))
 
 
 def replace_skus(item: CatalogItem, patch: ItemPatch) -> Sequence[Variant]:
-    """Return a variant for each of the `skus` of `patch`, and those that no SKU of `item` names.
-
-    A new variant has the prices of the others. If they differ, it is not sold until a change states its own.
-    """
+    """Return a variant for each of the `skus` of `patch`, and those that no SKU of `item` names."""
     stored, skus = item.variant_rows, {*patch.values["skus"]}
     added_skus = sorted(skus.difference(item.skus, *(each.skus for each in stored)))
-    if len(stored) == 1 and stored[0].is_listed:  # They are further names of the only variant.
-        return [replace(stored[0], skus=(*stored[0].skus, *added_skus))]
-    dropped_skus = {*item.skus} - skus
-    kept = [
-        each
+    first, *others = stored
+    if added_skus and not others and first.is_listed and {*first.skus}.isdisjoint(item.skus):
+        # No request could name the only variant, so its values are those of the product.
+        names = [tuple(sorted((*first.skus, added_skus[0]))), *((sku,) for sku in added_skus[1:])]
+        return [replace(first, skus=each) for each in names]
+    dropped_skus, template = {*item.skus} - skus, Template(item, stored)
+    price = ItemPatch("", {"price": patch.values["price"]} if patch.values.get("price") else {})
+    variants = [
+        template.restore_prices(each, price)
+        if Unlisting.REMOVAL in each.unlisted_by and not skus.isdisjoint(each.skus)
+        else each
         for each in stored
         if not (each.is_placeholder or (skus.isdisjoint(each.skus) and dropped_skus.intersection(each.skus)))
     ]
-    first, *others = map(list_prices, list_sold_variants(stored))
-    is_priced = (
-        patch.values.get("price")
-        or not first
-        or (item.has_listed_variant and all(each == first for each in others))
-        or (item.has_listed_variant and not any(each.is_listed for each in kept))
-    )
-    reasons = () if is_priced else (Unlisting.NO_PRICE.value,)
-    addition = replace(Template(item, stored).create_addition(ItemPatch("", {})), unlisted_by=reasons)
-
-    def restore_variant(variant: Variant) -> Variant:
-        if Unlisting.REMOVAL not in variant.unlisted_by or skus.isdisjoint(variant.skus):
-            return variant
-        unlisted_by = sorted({*variant.unlisted_by, *reasons} - {Unlisting.REMOVAL})
-        return replace(variant, price=item.price, unlisted_by=tuple(unlisted_by))
-
-    variants = [*map(restore_variant, kept), *(replace(addition, skus=(sku,)) for sku in added_skus)]
-    check_variant_count(item.item_id, len(variants))
-    return variants or [replace(addition, is_placeholder=True)]
+    if added_skus or not variants:
+        addition = template.inherit_prices(template.create_addition(price), price)
+        variants += [replace(addition, skus=(sku,)) for sku in added_skus]
+        check_variant_count(item.item_id, len(variants))
+        return variants or [replace(addition, is_placeholder=True)]
+    return variants
 
 
 def add_own_variant(item: CatalogItem) -> Sequence[Variant]:

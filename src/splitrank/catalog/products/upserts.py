@@ -6,51 +6,88 @@ from msgspec.structs import replace
 
 from splitrank.catalog.item import PRICE_FIELDS, CatalogItem, Variant
 from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, Upsert, VariantMode, apply_values
-from splitrank.catalog.products.additions import mark_shared_prices
-from splitrank.catalog.products.all_variants import change_all_variants, states_offers
+from splitrank.catalog.products.all_variants import OFFER_KEYS, change_all_variants, states_offers
+from splitrank.catalog.products.compact_form import can_patch_compact_form, compact_item, expand_item
 from splitrank.catalog.products.descriptions import drop_parent_fields, mark_parent_fields, select_description
-from splitrank.catalog.products.matching import list_stored_variants
+from splitrank.catalog.products.matching import rename_only_variant
 from splitrank.catalog.products.repetitions import drop_restated_prices, is_repetition, record_request
+from splitrank.catalog.products.shared_prices import mark_shared_prices
 from splitrank.catalog.products.skus import add_own_variant, replace_skus, resolve_sku_patch
 from splitrank.catalog.products.variant_rows import apply_rows
 from splitrank.catalog.variants import resolve_item
+
+# A change of one of these may need an unlisted variant or a mark, which the earlier formats lack.
+_MARKED_FIELDS = ("skus", "available", "sale_price", "offers", "regions", "expiration_date")
 
 
 def patch_product(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem | None:
     """Return `item` after `patch`, or None if that removes it."""
     if patch.is_named_by_sku:
-        item, resolved = resolve_sku_patch(item, patch)
-        if resolved is None:
+        if (resolved := resolve_sku_patch(item, patch)) is None:
             return None
         patch = resolved
     if is_repetition(item, patch):
         return item
-    edit = drop_parent_fields(item, patch)
-    if (item.variant_rows or item.has_derived_sale) and item.has_listed_variant:
-        edit = drop_restated_prices(item, edit)
-    if edit.variants:
-        patched = _patch_variants(item, edit, unix_time)
-    elif item.variant_rows:
-        patched = _patch_all_variants(item, _list_meant_variants(item, edit), edit, unix_time)
-    else:
-        patched = apply_values(item, edit, unix_time)
-    if patched is None:
+    edit = drop_restated_prices(item, drop_parent_fields(item, patch))
+    patched: CatalogItem | None
+    if can_patch_compact_form(item, edit):
+        patched = mark_shared_prices(item, edit, apply_values(item, edit, unix_time))
+    elif (patched := _patch_rows(item, edit, unix_time)) is None:
         return None
-    patched = mark_parent_fields(mark_shared_prices(item, edit, patched), edit)
-    return record_request(item, patched, patch, edit)
+    return record_request(item, mark_parent_fields(patched, edit), patch, edit)
 
 
 def list_skipped_rows(item: CatalogItem, patch: ItemPatch, unix_time: float) -> list[str]:
     """Return an identifier of each variant that `patch` can neither add to `item` nor find there."""
     if patch.is_named_by_sku or patch.variant_mode is VariantMode.REMOVE:
         return []
-    return apply_rows(item, list_stored_variants(item, patch), patch, unix_time).skipped_names
+    return apply_rows(rename_only_variant(expand_item(item), patch), patch, unix_time).skipped_names
 
 
 def may_unlist_variants(upsert: Upsert) -> bool:
+    """Whether `upsert` may unlist a variant or mark one."""
     return isinstance(upsert, ItemPatch) and (
-        "skus" in upsert.values or any(each.is_removal or each.requires_price for each in upsert.variants)
+        any(name in upsert.values for name in _MARKED_FIELDS)
+        or any(each.is_removal or each.requires_price for each in upsert.variants)
     )
+
+
+def _patch_rows(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem | None:
+    if not (item.variant_rows or patch.variants):
+        item, patch = _resolve_single_row(item, patch)
+    product = rename_only_variant(expand_item(item), patch)
+    if patch.variants:
+        variants, skipped_names = apply_rows(product, patch, unix_time)
+        if not (variants and (item.variant_rows or item.skus or any(each.is_listed for each in variants))):
+            return None
+        if not (patch.variant_mode is VariantMode.REMOVE or patch.is_named_by_sku):
+            patch = select_description(patch, variants, len(skipped_names))
+    else:
+        variants = [*_list_meant_variants(product, patch)]
+    patched = mark_shared_prices(product, patch, _patch_all_variants(product, variants, patch, unix_time))
+    # The rows also tell the readers of partial files that a product has several rows in the shop's file.
+    is_whole = patch.variant_mode is VariantMode.REMOVE
+    keeps_rows = patch.has_other_rows or (len(variants) > 1 if is_whole else item.variant_rows)
+    is_new_list = patch.variants and len(variants) > max(len(item.skus), 1)
+    return patched if keeps_rows or is_new_list else compact_item(patched)
+
+
+def _resolve_single_row(item: CatalogItem, patch: ItemPatch) -> tuple[CatalogItem, ItemPatch]:
+    """A reader gives a product that has one row a patch without `variants`. `item` has no rows either."""
+    values = patch.values
+    if patch.is_import and "skus" in values:
+        row_values = {name: value for name, value in values.items() if name in OFFER_KEYS or name == "skus"}
+        return item, ItemPatch(
+            patch.item_id,
+            {name: value for name, value in values.items() if name not in OFFER_KEYS},
+            variants=(replace(patch, values=row_values, is_import=False),),
+            variant_mode=VariantMode.REMOVE,
+            is_import=True,
+        )
+    skus = values.get("skus", item.skus) or ()
+    if len(item.skus) <= 1 and len(skus) <= 1 and (patch.is_parent_row or not skus):
+        return replace(item, skus=skus), replace(patch, is_parent_row=False)  # It has no other variant.
+    return item, patch
 
 
 def _list_meant_variants(item: CatalogItem, patch: ItemPatch) -> Sequence[Variant]:
@@ -64,20 +101,6 @@ def _list_meant_variants(item: CatalogItem, patch: ItemPatch) -> Sequence[Varian
     return item.variant_rows
 
 
-def _patch_variants(item: CatalogItem, patch: ItemPatch, unix_time: float) -> CatalogItem | None:
-    stored = list_stored_variants(item, patch)
-    variants, skipped_names = apply_rows(item, stored, patch, unix_time)
-    if not (variants and (stored or item.skus or any(each.is_listed for each in variants))):
-        return None
-    if patch.variant_mode is not VariantMode.REMOVE:
-        patch = select_description(patch, variants, len(skipped_names))
-    has_others = patch.has_other_rows or (stored and patch.variant_mode is not VariantMode.REMOVE)
-    if len(variants) == 1 and variants[0].is_listed and not has_others:  # The item can hold its only variant.
-        item = resolve_item(replace(item, variant_rows=tuple(variants)), unix_time)
-        return apply_values(replace(item, variant_rows=(), variant_period=None), patch, unix_time)
-    return _patch_all_variants(item, variants, patch, unix_time)
-
-
 def _patch_all_variants(
     item: CatalogItem, variants: Sequence[Variant], patch: ItemPatch, unix_time: float
 ) -> CatalogItem:
@@ -85,7 +108,7 @@ def _patch_all_variants(
     if patch.is_parent_row and not patch.values.get("price"):
         patch = replace(patch, values={k: v for k, v in patch.values.items() if k not in PRICE_FIELDS})
     if patch.variant_mode is not VariantMode.REMOVE and (patch.variants or patch.is_parent_row):
-        patch = replace(patch, added_skus=(*patch.added_skus, *patch.values.get("skus", item.skus)))
+        patch = replace(patch, added_skus=(*patch.added_skus, *(patch.values.get("skus") or ()), *item.skus))
     has_offers, rows = states_offers(patch), tuple(variants)
     if has_offers and rows != item.variant_rows:
         item = resolve_item(replace(item, variant_rows=rows), unix_time)

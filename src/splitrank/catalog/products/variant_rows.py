@@ -1,17 +1,15 @@
 """Applying the rows that name single variants. An unlisted variant takes them like any other."""
 
-from collections.abc import Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogError, CatalogItem, Unlisting, Variant
 from splitrank.catalog.patches import ItemPatch, VariantMode, list_values_by_region
-from splitrank.catalog.products.additions import Template
+from splitrank.catalog.products.additions import Template, drop_copied_prices, has_price_column, update_marks
 from splitrank.catalog.products.all_variants import clear_prices, patch_variant
 from splitrank.catalog.products.matching import match_rows
 from splitrank.catalog.validation import check_variant_count
-from splitrank.catalog.variants import create_variant
 
 _PRICE_REASONS = frozenset({Unlisting.REMOVAL.value, Unlisting.NO_PRICE.value})
 
@@ -21,10 +19,10 @@ class AppliedRows(NamedTuple):
     skipped_names: list[str]  # An identifier of each variant that its row neither lists nor unlists.
 
 
-def apply_rows(
-    item: CatalogItem, stored: Sequence[Variant], patch: ItemPatch, unix_time: float
-) -> AppliedRows:
-    """`stored` are the variants of `item`. Without any, each row starts from the item's values."""
+def apply_rows(item: CatalogItem, patch: ItemPatch, unix_time: float) -> AppliedRows:
+    """`item` has `variant_rows`. If its only variant has no identifier, each row starts from that."""
+    first, *others = item.variant_rows
+    stored = [first, *others] if others or first.skus or first.unlisted_by or first.is_placeholder else []
     keeps_others = patch.variant_mode is not VariantMode.REMOVE
     is_whole = patch.is_import and not keeps_others
     # The product is no longer sold without a variant's identifier; see `add_own_variant`.
@@ -42,22 +40,29 @@ def apply_rows(
             skipped_names += names[:1] if stored else []
             continue
         if index is None:
-            base = template.create_addition(row) if stored else create_variant(item)
+            base = template.create_addition(row) if stored else replace(first, is_placeholder=False)
             if stored:
                 row = replace(row, replaced_offer_fields=row.replaced_offer_fields or ())
         else:
-            base = replace(stored[index], unlisted_by=()) if is_whole else stored[index]
+            base = stored[index]
+            if is_whole:  # It lists the variant, unless that still lacks a price.
+                is_waiting = Unlisting.NO_PRICE in base.unlisted_by and not has_price_column(row)
+                base = replace(base, unlisted_by=(Unlisting.NO_PRICE.value,) if is_waiting else ())
         if row.is_removal and patch.is_named_by_sku:
             unlisted_by = tuple(sorted({*base.unlisted_by, Unlisting.REMOVAL.value}))
             variant = replace(template.reset_variant(base), unlisted_by=unlisted_by)
         else:
-            variant = _apply_row(base, row, unix_time)
+            variant = _apply_row(drop_copied_prices(base, row), row, unix_time)
+            variant = update_marks(base, variant, row, is_own=patch.is_named_by_sku)
         if index is None and stored:
             variant = template.inherit_prices(variant, row)
         elif index is not None and keeps_others:
             variant = replace(variant, skus=tuple(sorted({*base.skus, *variant.skus})))
         key = new_index if index is None else index
         variants[key], rows[key] = variant, row
+    # Release 0.4.0 stored two identifiers of one variant like two variants.
+    aliases = {(name,) for row in rows.values() for name in row.values["skus"]}
+    variants = {index: each for index, each in variants.items() if index in rows or each.skus not in aliases}
     if not is_whole:
         variants |= {i: each for i, each in enumerate(stored) if i not in variants and not each.is_listed}
     has_prices = any(each.has_price for each in variants.values())
@@ -66,21 +71,15 @@ def apply_rows(
         if row.values["skus"] and (row.requires_price or was_unlisted):
             variant = variants[index] = _require_price(variants[index], has_prices)
             if was_unlisted and variant.unlisted_by and _PRICE_REASONS.issuperset(variant.unlisted_by):
-                skipped_names += [] if _has_price_column(row) else row.values["skus"][:1]
+                skipped_names += [] if has_price_column(row) else row.values["skus"][:1]
     check_variant_count(item.item_id, len(variants))
     return AppliedRows(list(variants.values()), skipped_names)
-
-
-def _has_price_column(row: ItemPatch) -> bool:
-    return any("price" in values for values in list_values_by_region(row).values())
 
 
 def _can_add_variant(item: CatalogItem, row: ItemPatch, has_prices: bool) -> bool:
     """Another variant's price would be wrong for a new one, and a tile without a price too."""
     if not row.is_removal:
-        return _has_price_column(row) or not has_prices
-    if not item.variant_rows and not {*row.values["skus"]}.isdisjoint(item.skus):
-        return True
+        return has_price_column(row) or not has_prices
     # A row that names the product's own SKU, or that only states a status, describes no variant.
     return bool(row.values.get("price") or row.requires_price) and not {*row.values["skus"]} <= {*item.skus}
 

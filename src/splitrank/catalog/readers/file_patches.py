@@ -18,6 +18,7 @@ from splitrank.catalog.patches import (
     VariantMode,
 )
 from splitrank.catalog.products.descriptions import PARENT_FIELDS, drop_empty_values
+from splitrank.catalog.products.matching import NO_OPTIONS
 from splitrank.catalog.readers.folding import ProductRows, Variant
 from splitrank.catalog.readers.listings import Listing, RegionalListing
 from splitrank.catalog.readers.options import SHOP_FORMATS, CatalogFormat
@@ -28,7 +29,6 @@ from splitrank.catalog.variants import select_values
 from splitrank.tables.currencies import Currencies, find_currencies, get_currency_code
 from splitrank.tables.delimited import normalize_name
 
-_NO_OPTIONS = "option:Default Title//"  # Of the only variant of a Shopify product without options.
 _OPTIONAL_FEED_FIELDS = (
     "sales_rank",
     "popularity_rank",
@@ -73,7 +73,9 @@ class PatchBuilder:
         values = _select_product_values(item, fields)
         fallbacks = select_values(item, {*fields.fallback_names, "url"} - values.keys())
         if not default_rows:  # A regional row leaves the description to the default row, if there is one.
-            attributes = {name: value for name, value in values.pop("attributes", {}).items() if value}
+            attributes = {
+                name: value for name, value in (values.pop("attributes", None) or {}).items() if value
+            }
             fallbacks, values = fallbacks | values, {"attributes": attributes} if attributes else {}
             fallbacks.pop("skus", None)
         if self._lacks_parent_row(rows):  # A variation's name and image are not those of its product.
@@ -170,7 +172,8 @@ class PatchBuilder:
             is_supplement and not rows.variants[0].listing.identifiers
         )
         has_other_rows = _has_other_rows(rows, fields)
-        if len(variants) == 1 and not (has_other_rows or (stored and stored.has_variants and names_variants)):
+        has_stored_variants = stored and (stored.has_variants or len(stored.skus) > 1)
+        if len(variants) == 1 and not (has_other_rows or (has_stored_variants and names_variants)):
             return replace(_merge_patches(patch, variants[0]), is_import=True)
         mode = VariantMode.RENAME if is_supplement else VariantMode.REMOVE
         return replace(
@@ -355,7 +358,7 @@ def _join_row_fields(listings: Iterable[Listing]) -> frozenset[str]:
 def _has_other_rows(rows: ProductRows, fields: RowFields) -> bool:
     """Whether an update may have another row of the product alone: its own, or another variant's."""
     has_options = any(
-        name.startswith("option:") and name != _NO_OPTIONS for name in rows.variants[0].listing.identifiers
+        name.startswith("option:") and name != NO_OPTIONS for name in rows.variants[0].listing.identifiers
     )
     has_own_row = fields.has_parent and rows.parents and rows.variants[0].listing.is_variant
     # Without a stored variant, a request would take each of several SKUs for a variant.
@@ -388,6 +391,8 @@ def _merge_patches(patch: ItemPatch, variant: ItemPatch) -> ItemPatch:
 
 def _select_product_values(item: CatalogItem, fields: RowFields) -> dict[str, Any]:
     values = select_values(item, fields.product_names)
+    if "attributes" in values:  # The record has null for the whole object.
+        values["attributes"] = None
     if fields.attribute_names:
         attributes = dict(item.attributes)
         values["attributes"] = {name: attributes.get(name) for name in fields.attribute_names}
@@ -412,6 +417,8 @@ def _select_offer_values(
 ) -> dict[str, Any]:
     """A price's text can name its currency. Another amount's currency must be that of the stored price."""
     values = select_values(offer, names)
+    if "offers" in values:  # The record has null for the whole object.
+        values["offers"] = None
     if offer.has_derived_sale:
         values |= select_values(offer, ("has_derived_sale", "sale_price", *SALE_DATES))
     if "price" in names and (is_import or (offer.price and offer.currency)):

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.products.compact_form import expand_item
 from splitrank.catalog.products.descriptions import PARENT_PRICE_MARK
 from splitrank.catalog.readers.file_patches import omits_parent_row
 from splitrank.catalog.readers.files import CatalogFile, read_catalog
@@ -35,6 +36,7 @@ def read_partial_catalog(
     path: Path, options: CatalogOptions, find_items: FindItems, layout: FileLayout
 ) -> CatalogFile:
     """Leave out or refuse the rows that are wrong beside the stored items. `layout` is the last import's."""
+    find_items = _expand_variants(find_items)
     catalog = _read_rows(path, options, find_items, layout)
     items = catalog.items + catalog.unavailable_items
     stored_items = {item.item_id: item for item in find_items({item.item_id for item in items})}
@@ -51,6 +53,16 @@ def read_partial_catalog(
         and catalog.patch_builder.may_omit_prices(item, has_parent_rows=layout.has_parent_rows)
     }
     return dataclasses.replace(_drop_items(catalog, unpriced_ids), unpriced_ids=tuple(sorted(unpriced_ids)))
+
+
+def _expand_variants(find_items: FindItems) -> FindItems:
+    """Return a function whose items have rows if they have several variants, also if those are equal."""
+
+    def find_expanded_items(item_ids: Collection[str], skus: Collection[str] = ()) -> Sequence[CatalogItem]:
+        items = find_items(item_ids, skus)
+        return [expand_item(each) if len(each.skus) > 1 and not each.has_variants else each for each in items]
+
+    return find_expanded_items
 
 
 def _record_regional_description(catalog: CatalogFile, item: CatalogItem, stored: CatalogItem) -> None:
@@ -202,7 +214,7 @@ def _list_cleared_fields(stored: Sequence[CatalogItem], patch: ItemPatch, layout
     variants = [each for each in stored if not {*each.skus}.isdisjoint(patch.values["skus"])]
     return [
         name
-        for region, values in {"": patch.values, **patch.values.get("offers", {})}.items()
+        for region, values in {"": patch.values, **(patch.values.get("offers") or {})}.items()
         for name in ("price", "sale_price", "regions", "expiration_date")
         if name in values
         and not values[name]
@@ -340,9 +352,7 @@ def _find_parent_ids(catalog: CatalogFile, find_items: FindItems) -> dict[str, s
 
 def _list_offer_ids(item: CatalogItem) -> set[str]:
     """Return the identifiers that name one variant of `item`."""
-    if item.has_variants:
-        return item.list_variant_names()
-    return set(item.skus) if len(item.skus) == 1 else set()
+    return item.list_variant_names() if item.has_variants else set(item.skus)
 
 
 def _list_parent_references(item: CatalogItem) -> set[str]:
