@@ -8,7 +8,7 @@ import pytest
 import pytest_asyncio
 
 from fixtures.waiting import wait_until
-from splitrank.files import directory, keeper
+from splitrank.files import directory, disk_guard, keeper
 from splitrank.files.client import FileStore
 from splitrank.files.entries import PENDING_PREFIX, STORE_ID_KEY, get_entry_range, get_pending_range
 from splitrank.files.holders import PART_BYTES, FileLostError, SpacePriority
@@ -135,7 +135,7 @@ async def test_hung_disk_gets_no_further_reads(store, monkeypatch):
     entry, disk = await FileStore(store).put_file("a", b"content"), store.file_holders.keeper.directory
     is_released, now = threading.Event(), 0.0
     with monkeypatch.context() as context:
-        context.setattr(directory, "get_monotonic_time", lambda: now)
+        context.setattr(disk_guard, "get_monotonic_time", lambda: now)
         context.setattr(directory, "read_local_range", lambda *_: is_released.wait(60))
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(disk.read_range(entry, 0, 1), 0.01)
@@ -143,7 +143,7 @@ async def test_hung_disk_gets_no_further_reads(store, monkeypatch):
         with pytest.raises(StoreUnavailableError, match="hung"):
             await disk.read_range(entry, 0, 1)
         is_released.set()
-        await wait_until(lambda: not disk._start_times)
+        await wait_until(lambda: not disk.guard._start_times)
     assert await disk.read_range(entry, 0, 1) == b"c"
 
 

@@ -232,7 +232,7 @@ async def test_single_node_deletes_garbage_and_reports_a_damaged_copy(tmp_path, 
         get_copy_path(faults.machines[0], 0, entry).write_bytes(b"damaged")
 
         async def is_damage_reported():
-            return "Restore a backup" in str(await operator.get_status())
+            return "it lacks valid copies of 1 of 1 files" in str(await operator.get_status())
 
         await wait_until(is_damage_reported)
 

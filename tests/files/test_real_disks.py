@@ -2,22 +2,28 @@
 
 import asyncio
 import contextlib
+import fcntl
+import os
 import random
+import struct
 
 import pytest
 
 from fixtures.waiting import wait_until
+from splitrank.cluster.etcd.raft_log import list_segments
 from splitrank.cluster.etcd.status import fetch_member_statuses
 from splitrank.files.client import FileStore
-from splitrank.files.format import read_local_file
+from splitrank.files.format import PAGE_BYTES, read_local_file
 from splitrank.files.holders import PART_BYTES
 from splitrank.membership.connections import open_stores
-from splitrank.membership.placement import get_files_directory
+from splitrank.membership.placement import get_files_directory, get_group_directory
 from splitrank.simulation.server_faults.injector import FaultNotExercisedError, ServerFaults
 from splitrank.simulation.server_faults.procedures import retry_while_unavailable
 from splitrank.simulation.workload import TimelineEvent
 
 pytestmark = pytest.mark.slow
+
+FIBMAP = 1
 
 
 async def test_listed_files_survive_the_power_loss_of_every_node_and_a_full_disk(tmp_path):
@@ -61,6 +67,38 @@ async def test_listed_files_survive_the_power_loss_of_every_node_and_a_full_disk
         await faults.procedures.wait_for_store()
         for machine in faults.machines:
             assert list(map(read_local_file, list_paths(machine, contents))) == list(contents.values())
+
+
+def zero_first_sector(machine, path):
+    """Write to the device behind the file system, so that the page cache keeps the earlier content."""
+    image_path = machine.node.config.data_directory.with_name("store.ext4")
+    with path.open("rb") as file, image_path.open("r+b") as image:
+        content = file.read(PAGE_BYTES)
+        (block_number,) = struct.unpack("i", fcntl.ioctl(file, FIBMAP, struct.pack("i", 0)))
+        offset = block_number * os.fstatvfs(file.fileno()).f_bsize
+        assert os.pread(image.fileno(), 512, offset) == content[:512]
+        os.pwrite(image.fileno(), bytes(512), offset)
+
+
+async def test_corrupt_sectors_behind_the_page_cache_are_repaired(tmp_path):
+    settings = {"gateway": {"worker_count": 1}, "store": {"integrity_check_interval_seconds": 1}}
+    async with (
+        ServerFaults(tmp_path, node_count=3, kinds={"power_loss"}, settings=settings) as faults,
+        await open_stores(faults.cluster.config) as stores,
+    ):
+        if (machine := faults.machines[2]).disks is None:
+            pytest.skip("it needs loop devices")
+        files, content = FileStore(stores.control), random.Random(0).randbytes(PAGE_BYTES)
+        await faults.procedures.wait_for_store()
+        await retry_while_unavailable(lambda: stores.control.commit(expected={}, puts={"a": content * 4}))
+        await retry_while_unavailable(lambda: files.put_file("a", content, requires_all_holders=True))
+        await faults.procedures.wait_for_store()
+        directory = machine.disks.namespace.resolve_path(get_group_directory(machine.node.config, 0))
+        for path in (*list_paths(machine, [await files.get_entry("a")]), list_segments(directory)[0]):
+            with path.open("rb") as file:
+                zero_first_sector(machine, path)
+                await wait_until(lambda: not os.fstat(file.fileno()).st_nlink, 120)
+            await faults.procedures.wait_for_store()
 
 
 def list_paths(machine, entries):

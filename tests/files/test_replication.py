@@ -17,7 +17,7 @@ from splitrank.files.entries import get_entry_range
 from splitrank.files.format import PAGE_BYTES, DamagedFileError, read_local_file
 from splitrank.files.holders import PART_BYTES, FileLostError, FileUnavailableError
 from splitrank.membership.file_holders import FILES_PATH_PREFIX
-from splitrank.membership.placement import get_files_directory
+from splitrank.membership.placement import get_files_directory, get_group_directory
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.store.interface import StoreUnavailableError
@@ -120,6 +120,17 @@ async def test_node_with_an_empty_disk_is_incomplete_until_it_has_every_file(clu
     shutil.copy(tmp_path / "copy", paths[1])
     await wait_until(lambda: is_store_complete(cluster))
     assert all(map(is_copy_valid, paths))
+
+
+async def test_node_whose_member_is_rebuilt_verifies_its_files(cluster):
+    """Its supervisor keeps running, and has verified the copy before."""
+    entry = await FileStore(cluster.stores.control).put_file("a", CONTENT, requires_all_holders=True)
+    await wait_until(lambda: is_store_complete(cluster))
+    damage_page(path := list_paths(cluster, entry)[2], 1)
+    shutil.rmtree(get_group_directory(cluster.configs[2], 0) / "member")
+    for process in cluster.list_processes(2):
+        process.kill()
+    await wait_until(lambda: is_copy_valid(path))
 
 
 async def test_holder_refuses_anonymous_and_malformed_requests(cluster):

@@ -26,12 +26,11 @@ from splitrank.cluster.children import (
 )
 from splitrank.cluster.etcd.recovery import confirm_fixed_settings
 from splitrank.cluster.etcd.reports import ReportClient
+from splitrank.cluster.file_service import create_sqlite_holder
 from splitrank.cluster.health import NodeInspector
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time
-from splitrank.files.maintenance import FileHolder
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
-from splitrank.membership.placement import get_files_directory
 from splitrank.membership.proxied_store import NodeRevokedError
 from splitrank.membership.ticket_seeds import rotate_ticket_seeds
 from splitrank.model.quality_signal import QUALITY_WINDOW
@@ -84,7 +83,8 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
     registry = CollectorRegistry()
     MultiProcessCollector(registry, get_metrics_directory(config))  # type: ignore[no-untyped-call]
     report_client = ReportClient(config)
-    inspector = NodeInspector(config, report_client)
+    sqlite_holder = create_sqlite_holder(config, stores.control)
+    inspector = NodeInspector(config, report_client, sqlite_holder)
     report_builder = ReportBuilder()
     announcer = NodeAnnouncer(config, stores.control, inspector)
     versions = VersionFollower(stores)
@@ -92,12 +92,6 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
     overviews = OverviewReader(operator, announcer.membership.list_nodes)
     files = SecretFiles(config.secrets_directory)
     assessed_version = 0
-    sqlite_holder = None  # With etcd, the supervisor runs the holders.
-    if config.store.backend == "sqlite":
-        interval_seconds = config.store.integrity_check_interval_seconds
-        sqlite_holder = FileHolder(
-            config.name, stores.control, get_files_directory(config, 0), interval_seconds
-        )
 
     async def announce_node() -> None:
         try:
@@ -115,8 +109,6 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
 
     async def share_report() -> None:
         problems = inspector.list_problems()
-        if sqlite_holder and sqlite_holder.count_lacking_files():
-            problems.append(f"Restore a backup, because the store is damaged: {sqlite_holder.get_problem()}")
         announcer.record_report(report_builder.build_report(registry.collect(), problems))
 
     async def maintain_stores() -> None:

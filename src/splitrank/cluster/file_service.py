@@ -50,6 +50,14 @@ async def run_file_holder(
         await holders[group_index].run()
 
 
+def create_sqlite_holder(config: NodeConfig, store: Store) -> FileHolder | None:
+    """Return None with etcd, whose holders the supervisor runs."""
+    if config.store.backend != "sqlite" or config.is_gateway_node:
+        return None
+    interval_seconds = config.store.integrity_check_interval_seconds
+    return FileHolder(config.name, store, get_files_directory(config, 0), interval_seconds)
+
+
 def _parse_entry(request: web.Request) -> FileEntry:
     if (entry := parse_name(name := request.match_info["name"])) is None:
         raise web.HTTPBadRequest(text=f"{name[:300]!r} is not the name of a file")

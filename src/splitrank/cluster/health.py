@@ -7,6 +7,7 @@ from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.etcd.status import VOTING_STATES, get_own_state
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time
+from splitrank.files.maintenance import FileHolder
 from splitrank.membership.placement import get_supervised_groups
 from splitrank.runtime.progress import get_progress_time
 
@@ -27,8 +28,11 @@ _NOT_VOTING_COUNT = Gauge(
 
 
 class NodeInspector:
-    def __init__(self, config: NodeConfig, report_client: ReportClient) -> None:
+    def __init__(
+        self, config: NodeConfig, report_client: ReportClient, sqlite_holder: FileHolder | None = None
+    ) -> None:
         self._config = config
+        self._sqlite_holder = sqlite_holder
         self._report_client = report_client
         self._slots = list_process_slots(config)
         self._member_problems: list[str] = []
@@ -53,6 +57,8 @@ class NodeInspector:
 
     async def inspect_members(self) -> None:
         problems = []
+        if self._sqlite_holder and self._sqlite_holder.count_lacking_files():
+            problems.append(f"The store is damaged, because {self._sqlite_holder.get_problem()}")
         for group_index in get_supervised_groups(self._config):
             report = await self._report_client.fetch_report(
                 self._config.address, group_index, includes_log=False

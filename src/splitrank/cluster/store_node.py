@@ -93,6 +93,10 @@ async def run_store_services(config: NodeConfig) -> None:
         _adopt_topology(config, await request.read(), str(request.remote))
         return web.Response(body=msgspec.json.encode(get_topology(config)))
 
+    def report_disk_fault() -> None:
+        for holder in file_holders.values():  # The groups share the disk.
+            holder.reset_verification()
+
     async def run_member(index: int, supervisor: MemberSupervisor) -> None:
         async with asyncio.TaskGroup() as member_group:
             member_group.create_task(run_file_holder(config, index, store, file_holders))
@@ -128,7 +132,7 @@ async def run_store_services(config: NodeConfig) -> None:
         while True:
             group_indexes = set(get_supervised_groups(config))
             for index in group_indexes - member_tasks.keys():
-                supervisor = supervisors[index] = MemberSupervisor(config, index, client)
+                supervisor = supervisors[index] = MemberSupervisor(config, index, client, report_disk_fault)
                 handlers[index], member_tasks[index] = (
                     supervisor.create_report,
                     tasks.create_task(run_member(index, supervisor)),

@@ -1,12 +1,14 @@
 """One node's copies of a group's files. Several processes may use the directory at once."""
 
 import asyncio
+import contextlib
 import errno
 import os
-from collections.abc import AsyncIterable, Awaitable, Callable
+from collections.abc import AsyncIterable, Awaitable, Callable, Iterator
 from pathlib import Path
 
 from splitrank.environment import get_environment, get_monotonic_time
+from splitrank.files.disk_guard import DiskGuard
 from splitrank.files.entries import ContentHash, FileEntry, parse_name
 from splitrank.files.format import (
     TEMPORARY_SUFFIX,
@@ -17,15 +19,23 @@ from splitrank.files.format import (
     read_local_range,
 )
 from splitrank.files.holders import PART_BYTES, CopySource
-from splitrank.runtime.events import discard_future
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.quota import StoreFullError
 
 _SYNC_INTERVAL_BYTES = 4 * PART_BYTES  # A longer flush would delay the fsync of etcd's log.
 _SLOW_SYNC_SECONDS = 0.1
 _MAX_YIELD_SECONDS = 1.0
-_HUNG_READ_SECONDS = 10.0
 _LOSS_ERROR_NUMBERS = (errno.ENOENT, errno.EIO, errno.EBADMSG)
+
+
+@contextlib.contextmanager
+def _distinguish_damage() -> Iterator[None]:
+    try:
+        yield
+    except DamagedFileError as error:
+        if isinstance(cause := error.__cause__, OSError) and cause.errno not in _LOSS_ERROR_NUMBERS:
+            raise StoreUnavailableError(str(error)) from cause  # Such as a lack of descriptors.
+        raise
 
 
 class FileDirectory(CopySource):
@@ -33,30 +43,32 @@ class FileDirectory(CopySource):
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        self._start_times: dict[asyncio.Future[bytes], float] = {}  # Of the unfinished reads, oldest first.
+        self.guard = DiskGuard(path)
+        self._write_sizes: dict[FileWriter, int] = {}  # The final size of each copy that is being written.
 
     async def read_range(self, entry: FileEntry, offset: int, length: int) -> bytes:
-        """A cancelled read keeps its thread, so a hung disk gets no more, or it would take them all."""
-        if (now := get_monotonic_time()) > next(iter(self._start_times.values()), now) + _HUNG_READ_SECONDS:
-            raise StoreUnavailableError(f"a read in {self.path} has hung for over {_HUNG_READ_SECONDS:g} s")
-        read = asyncio.create_task(
-            asyncio.to_thread(read_local_range, self.path / entry.name, offset, length)
-        )
-        self._start_times[read] = now
-        read.add_done_callback(self._forget_read)
-        try:
-            return await asyncio.shield(read)
-        except DamagedFileError as error:
-            if isinstance(cause := error.__cause__, OSError) and cause.errno not in _LOSS_ERROR_NUMBERS:
-                raise StoreUnavailableError(str(error)) from cause  # Such as a lack of descriptors.
-            raise
+        with _distinguish_damage():
+            return await self.guard.run_read(read_local_range, self.path / entry.name, offset, length)
 
-    def _forget_read(self, read: asyncio.Future[bytes]) -> None:
-        del self._start_times[read]
-        discard_future(read)
+    async def verify_copy(self, entry: FileEntry) -> None:
+        """Read the whole copy from the device. There is no timeout, because a stall is not damage."""
+        content_hash = ContentHash()
 
-    def list_copies(self) -> tuple[set[str], dict[str, FileEntry]]:
+        def hash_part(offset: int) -> None:
+            length = min(PART_BYTES, entry.size - offset)
+            content_hash.add_part(read_local_range(self.path / entry.name, offset, length, is_uncached=True))
+
+        with _distinguish_damage():
+            for offset in range(0, max(entry.size, 1), PART_BYTES):
+                await self.guard.run_call(hash_part, offset)
+        if content_hash.get_digest() != entry.digest:
+            raise DamagedFileError(f"{entry.name} does not match its digest")
+
+    async def list_copies(self) -> tuple[set[str], dict[str, FileEntry]]:
         """Return the names of the durable copies, and the file of each copy and temporary file by name."""
+        return await self.guard.run_call(self._list_copies)
+
+    def _list_copies(self) -> tuple[set[str], dict[str, FileEntry]]:
         try:
             # One listing can miss both names of a file that is being renamed.
             names = os.listdir(self.path) + os.listdir(self.path)
@@ -70,8 +82,11 @@ class FileDirectory(CopySource):
         }
         return {name for name, entry in entries.items() if name == entry.name}, entries
 
-    def delete_copies(self, names: list[str]) -> None:
+    async def delete_copies(self, names: list[str]) -> None:
         """Durably delete the copies and temporary files `names`, in that order."""
+        await self.guard.run_call(self._delete_copies, names)
+
+    def _delete_copies(self, names: list[str]) -> None:
         disk = get_environment().disk
         for name in names:
             disk.delete_file(self.path / name)
@@ -113,20 +128,24 @@ class FileDirectory(CopySource):
                 writer.sync_content()
             return get_monotonic_time() - start_time
 
+        self._write_sizes[writer] = entry.size
         try:
-            await asyncio.to_thread(self._create_file, writer, reserved_bytes + entry.size)
+            unwritten_bytes = sum(size - each.length for each, size in self._write_sizes.items())
+            await self.guard.run_call(self._create_file, writer, reserved_bytes + unwritten_bytes)
             await check_entry()
             async for part in parts:
-                if (sync_seconds := await asyncio.to_thread(write_part, part)) > _SLOW_SYNC_SECONDS:
+                if (sync_seconds := await self.guard.run_call(write_part, part)) > _SLOW_SYNC_SECONDS:
                     await asyncio.sleep(min(sync_seconds, _MAX_YIELD_SECONDS))  # Leaves the disk to etcd.
             if (writer.length, content_hash.get_digest()) != (entry.size, entry.digest):
                 raise StoreUnavailableError(f"the received content does not match the name {entry.name}")
-            await asyncio.to_thread(writer.finish, is_durable=True)
+            await self.guard.run_call(writer.finish, is_durable=True)
         except BaseException as error:
-            await asyncio.shield(asyncio.to_thread(writer.discard_file))
+            await asyncio.shield(self.guard.run_call(writer.discard_file))
             if isinstance(error, OSError):
                 is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
                 raise (StoreFullError if is_full else StoreUnavailableError)(
                     f"cannot write to {self.path}: {error.strerror or error}"
                 ) from error
             raise
+        finally:
+            del self._write_sizes[writer]

@@ -16,6 +16,7 @@ HOLD_PREFIX = f"{FILES_PREFIX}holds/"  # While one exists, no copy is deleted.
 STORE_ID_KEY = f"{FILES_PREFIX}store-id"  # Random, created with the first file, and never replaced.
 CHANGE_KEY = f"{FILES_PREFIX}change"  # Random after each listing. It is only a hint for holders.
 CATALOG_KEY_PREFIX = "catalog/"  # Of the keys of the files without which no gateway can serve.
+SHARD_KEY_PREFIX = "shards/"  # Of the keys of the files of uploads.
 KEY_PATTERN = re.compile(r"[a-z0-9/-]{1,128}")
 _NAME_PATTERN = re.compile(
     r"([a-z0-9_-]{1,128})\.([0-9a-f]{32})\.([0-9]{1,15})\.([0-9a-f]{16})\.([0-9a-f]{16})"

@@ -6,6 +6,8 @@ Each checksum is seeded with the file's name and the page's number, so a misplac
 import contextlib
 import os
 import struct
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Self
 
@@ -91,16 +93,18 @@ class FileWriter:
             self._disk.sync_path(self._path.parent)
 
 
-def write_local_file(path: Path, content: Content) -> None:
-    """Replace `path` without `fsync`. After a power loss, it may be the earlier file, absent or damaged."""
+def write_local_file(path: Path, content: Content, *, is_durable: bool = False) -> None:
+    """Replace `path`. Without `is_durable`, a power loss may undo that or damage the file."""
     with FileWriter(path) as writer:
         writer.append_part(content)
-        writer.finish(is_durable=False)
+        writer.finish(is_durable=is_durable)
 
 
-def _read_pages(descriptor: int, name: str, offset: int, length: int | None) -> bytes:
-    file_length = os.fstat(descriptor).st_size
-    footer = os.pread(descriptor, _FOOTER.size, max(file_length - _FOOTER.size, 0))
+def _read_pages(
+    read_bytes: Callable[[int, int], bytes], name: str, file_length: int, offset: int, length: int | None
+) -> bytes:
+    """`read_bytes` takes an offset and a length."""
+    footer = read_bytes(max(file_length - _FOOTER.size, 0), _FOOTER.size)
     content_length, magic = _FOOTER.unpack(footer.ljust(_FOOTER.size))
     if magic != _MAGIC or get_file_length(content_length) != file_length:
         raise DamagedFileError(f"{name} has {file_length} bytes, which its footer does not confirm")
@@ -109,20 +113,25 @@ def _read_pages(descriptor: int, name: str, offset: int, length: int | None) -> 
         raise DamagedFileError(f"{name} has {content_length} bytes of content, and lacks [{offset}, {end})")
     first_page, end_page = offset // PAGE_BYTES, -(-end // PAGE_BYTES)
     start = first_page * PAGE_BYTES
-    pages = os.pread(descriptor, min(end_page * PAGE_BYTES, content_length) - start, start)
-    checksums = os.pread(
-        descriptor, (end_page - first_page) * _CHECKSUM_BYTES, content_length + first_page * _CHECKSUM_BYTES
+    pages = read_bytes(start, min(end_page * PAGE_BYTES, content_length) - start)
+    checksums = read_bytes(
+        content_length + first_page * _CHECKSUM_BYTES, (end_page - first_page) * _CHECKSUM_BYTES
     )
     if len(pages) < end - start or _compute_checksums(name, first_page, pages) != checksums:
         raise DamagedFileError(f"{name} fails a checksum in [{offset}, {end})")
     return pages[offset - start : end - start]
 
 
-def read_local_range(path: Path, offset: int, length: int | None) -> bytes:
+def read_local_range(path: Path, offset: int, length: int | None, *, is_uncached: bool = False) -> bytes:
     """Return `length` verified bytes of the content, or with None all from `offset`, which is below 2 GiB."""
+
+    def read_cached(offset: int, length: int) -> bytes:
+        return os.pread(file.fileno(), length, offset)
+
     try:
-        with path.open("rb", buffering=0) as file:
-            return _read_pages(file.fileno(), path.name, offset, length)
+        with (disk := get_environment().disk).open_file(path) as file:
+            read_bytes = partial(disk.read_uncached, path) if is_uncached else read_cached
+            return _read_pages(read_bytes, path.name, os.fstat(file.fileno()).st_size, offset, length)
     except OSError as error:
         raise DamagedFileError(f"cannot read {path.name}: {error.strerror}") from error
 

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from enum import IntEnum
 
 from splitrank.environment import get_monotonic_time
-from splitrank.files.entries import FileEntry
+from splitrank.files.entries import SHARD_KEY_PREFIX, FileEntry
 from splitrank.files.format import Content
 from splitrank.store.interface import FileAccess, StoreUnavailableError
 
@@ -20,6 +20,11 @@ class SpacePriority(IntEnum):
     LOW = 0  # Data that can wait in the store, such as upload segments.
     NORMAL = 1
     URGENT = 2  # The replacement of a file or of a damaged copy, which frees as much.
+
+
+def get_space_priority(key: str) -> SpacePriority:
+    """Return the priority of a new copy of the file under `key`."""
+    return SpacePriority.LOW if key.startswith(SHARD_KEY_PREFIX) else SpacePriority.NORMAL
 
 
 class FileUnavailableError(StoreUnavailableError):

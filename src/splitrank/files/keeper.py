@@ -1,6 +1,5 @@
 """A holder's rules for one directory: which copies it accepts, and which it may delete."""
 
-import asyncio
 import math
 from collections.abc import AsyncIterable, AsyncIterator, Mapping, Sequence
 from pathlib import Path
@@ -51,10 +50,10 @@ async def read_file_list(store: Store) -> FileList:
 
 async def delete_foreign_copies(store: Store, path: Path) -> None:
     """Delete the files of other stores. Call this only when their member in `path.parent` may be erased."""
-    _, entries = await asyncio.to_thread((directory := FileDirectory(path)).list_copies)
+    _, entries = await (directory := FileDirectory(path)).list_copies()
     store_id = await store.get_value(STORE_ID_KEY) if entries else None
     names = [name for name, entry in entries.items() if bytes.fromhex(entry.store_id) != store_id]
-    await asyncio.to_thread(directory.delete_copies, names)
+    await directory.delete_copies(names)
 
 
 async def _split_content(content: Content) -> AsyncIterator[Content]:
@@ -98,10 +97,13 @@ class CopyKeeper(Holder):
             reserved_bytes += await self._estimate_record_bytes()
         await self.directory.write_copy(entry, parts, reserved_bytes, check_entry)
 
+    async def _read_file_list(self) -> FileList:
+        return await read_file_list(self.store)
+
     async def purge_copies(self) -> bool:
         try:
-            _, local_entries = await asyncio.to_thread(self.directory.list_copies)
-            return await self.delete_garbage(local_entries, await read_file_list(self.store))
+            _, local_entries = await self.directory.list_copies()
+            return await self.delete_garbage(local_entries, await self._read_file_list())
         except OSError as error:
             raise StoreUnavailableError(f"cannot delete from {self.directory.path}: {error}") from error
 
@@ -123,7 +125,7 @@ class CopyKeeper(Holder):
             await self._confirm_deletion(batch := entries[start : start + _DELETIONS_PER_COMMIT])
             # The final names are last, because a temporary file may be renamed at any time.
             names = [name for entry in batch for name in garbage[entry] if name != entry.name]
-            await asyncio.to_thread(self.directory.delete_copies, names + [entry.name for entry in batch])
+            await self.directory.delete_copies(names + [entry.name for entry in batch])
         return True
 
     async def _confirm_deletion(self, entries: Sequence[FileEntry]) -> None:

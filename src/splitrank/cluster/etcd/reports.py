@@ -10,11 +10,14 @@ from msgspec.structs import replace
 from splitrank.cluster.etcd.decision_table import MemberReport, Override
 from splitrank.cluster.peers import PeerClient
 from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.errors import SplitRankError
+from splitrank.files.inventory import FileInventory
 from splitrank.files.maintenance import FileHolder
 from splitrank.membership.lost_nodes import get_lost_names
 from splitrank.membership.placement import get_group_nodes
 
 _REPORT_PATH = "/v1/store-groups/{}"
+_INVENTORY_PATH = "/v1/store-groups/{}/files"  # Release 0.5.0 lacks it.
 _NO_LOG_PARAMETER = "no-log"
 
 ReportHandler = Callable[[Override | None, bool], Awaitable[MemberReport]]
@@ -35,7 +38,18 @@ def create_report_routes(
             report = replace(report, file_problem=holder.get_problem())
         return web.Response(body=msgspec.json.encode(report))
 
-    return [route(_REPORT_PATH.format("{index:[0-9]}"), handle_request) for route in (web.get, web.post)]
+    async def send_inventory(request: web.Request) -> web.Response:
+        if (holder := file_holders.get(int(request.match_info["index"]))) is None:
+            raise web.HTTPNotFound
+        try:
+            return web.Response(body=msgspec.json.encode(await holder.read_inventory()))
+        except (SplitRankError, OSError) as error:
+            raise web.HTTPServiceUnavailable(text=str(error)) from error
+
+    return [
+        *(route(_REPORT_PATH.format("{index:[0-9]}"), handle_request) for route in (web.get, web.post)),
+        web.get(_INVENTORY_PATH.format("{index:[0-9]}"), send_inventory),
+    ]
 
 
 class ReportClient(PeerClient):
@@ -68,6 +82,10 @@ class ReportClient(PeerClient):
         return dict.fromkeys(node.name for node in nodes) | {
             node.name: report for node, report in zip(asked_nodes, reports, strict=True)
         }
+
+    async def fetch_inventory(self, node: NodeAddress, group_index: int) -> FileInventory | None:
+        body = await self.send_request(node, _INVENTORY_PATH.format(group_index))
+        return msgspec.json.decode(body, type=FileInventory) if body else None
 
     async def fetch_report(
         self, node: NodeAddress, group_index: int, override: Override | None = None, *, includes_log: bool

@@ -44,12 +44,14 @@ from splitrank.cluster.etcd.process import (
 from splitrank.cluster.etcd.raft_log import get_generation
 from splitrank.cluster.etcd.recovery import has_lost_log
 from splitrank.cluster.etcd.reports import ReportClient
+from splitrank.cluster.etcd.sectors import find_corrupt_file
 from splitrank.cluster.etcd.slow_disks import SLOW_COMMIT_SECONDS, move_leader_off_slow_disk
 from splitrank.cluster.etcd.status import VOTING_STATES
 from splitrank.cluster.node_changes import remove_lost_node
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, get_random, get_unix_time
 from splitrank.errors import SplitRankError
+from splitrank.files.disk_guard import DiskGuard
 from splitrank.files.keeper import delete_foreign_copies
 from splitrank.membership.connections import open_stores, open_topology_store
 from splitrank.membership.lost_nodes import add_lost_names, get_lost_names
@@ -100,11 +102,20 @@ def _has_leader(reports: dict[str, MemberReport | None]) -> bool:
 
 
 class MemberSupervisor:
-    def __init__(self, config: NodeConfig, group_index: int, report_client: ReportClient) -> None:
+    def __init__(
+        self,
+        config: NodeConfig,
+        group_index: int,
+        report_client: ReportClient,
+        report_disk_fault: Callable[[], None] = lambda: None,
+    ) -> None:
+        """`report_disk_fault` is called whenever the disk may have damaged the group's files too."""
         self._config = config
+        self._report_disk_fault = report_disk_fault
         self._group_index = group_index
         self._report_client = report_client
         self._process = EtcdProcess(config, group_index)
+        self._disk_guard = DiskGuard(self._process.directory)
         self._group = EtcdGroup(config, group_index)
         self._space_maintainer = SpaceMaintainer(self._group.store, self._fetch_free_bytes)
         self._load_disk_state()
@@ -352,6 +363,7 @@ class MemberSupervisor:
             self._members, self._exit_count, self._group.voter_mark = other_members, 0, None
         self._new_learner_id = 0
         if action is Action.REBUILD:
+            self._report_disk_fault()
             self._new_learner_id, peer_urls = await self._group.add_learner(name)
         elif action in (Action.RESEED, Action.RECOVER, Action.RESUME):
             await self._reseed_group(reports, action)
@@ -470,7 +482,9 @@ class MemberSupervisor:
                 return log is not None and log.member_id == learner_id and is_same_directory()
             exit_code = await self._process.wait_for_exit()
             is_observed = get_monotonic_time() - self._observed_time < _MAX_UNOBSERVED_SECONDS
-            self._exit_count += exit_code != -signal.SIGKILL  # A kill is no evidence of a damaged disk.
+            if exit_code != -signal.SIGKILL:  # A kill is no evidence of a damaged disk.
+                self._exit_count += 1
+                self._report_disk_fault()
             self._has_leader = self._is_leader = False
             self._set_state("etcd exited", logging.ERROR)
             return (
@@ -698,11 +712,32 @@ class MemberSupervisor:
             self._evictor.reset_absences()
         return EVICTION_INTERVAL_SECONDS
 
+    async def _has_majority(self, group_index: int) -> bool:
+        if group_index == self._group_index:
+            return not self._is_minority(self._members)
+        reports = await self._report_client.fetch_reports(group_index, includes_log=False)
+        quorum_size = get_quorum_size(len(get_topology(self._config).list_active_members(group_index)))
+        return any(
+            each and each.has_leader and sum(member.is_voter for member in each.members) >= quorum_size
+            for each in reports.values()
+        )
+
     async def _remove_lost_nodes(self) -> float:
-        """A removal lowers the quorum, so it waits until a majority of the earlier nodes has joined."""
-        if self._has_leader and not self._is_minority(self._members):
-            active_names = get_topology(self._config).list_active_members(self._group_index)
-            for name in sorted(set(active_names).intersection(get_lost_names(self._config))):
+        """A removal lowers the quorum, so it waits until each group of the node has a majority again.
+
+        The node's own groups may never get the declaration. One in no group goes first, or it could fill
+        another's vacancy.
+        """
+        if not self._has_leader:
+            return _MONITOR_INTERVAL_SECONDS
+        topology, lost_names = get_topology(self._config), get_lost_names(self._config)
+        group_indexes = {
+            node.name: [index for index, names in enumerate(topology.groups) if node.name in names]
+            for node in topology.active_nodes
+            if node.name in lost_names
+        }
+        for name, indexes in sorted(group_indexes.items(), key=lambda item: len(item[1])):
+            if all([await self._has_majority(index) for index in {self._group_index, *indexes}]):
                 await remove_lost_node(self._config, name)
         return _MONITOR_INTERVAL_SECONDS
 
@@ -726,6 +761,16 @@ class MemberSupervisor:
         usable_count = sum(bool(each and each.is_running and not each.is_damaged) for each in voters)
         return usable_count < get_quorum_size(len(voters)) < len(voters)
 
+    async def _has_corrupt_sector(self) -> bool:
+        """Return False for the only voter, because its page cache has the only valid copy."""
+        if (path := await find_corrupt_file(self._process.directory, self._disk_guard)) is None:
+            return False
+        is_only_voter = sum(member.is_voter for member in self._members) < 2
+        advice = "; run `splitrank store backup` before this machine restarts" * is_only_voter
+        logger.error("store group %d: %s has a corrupt sector%s", self._group_index, path, advice)
+        self._report_disk_fault()
+        return not is_only_voter
+
     async def _check_integrity(self) -> float | None:
         interval_seconds = self._config.store.integrity_check_interval_seconds
         trigger = self._group.check_request_revision, self._process.get_database_inode()
@@ -736,7 +781,7 @@ class MemberSupervisor:
         check_copy = functools.partial(
             self._group.is_local_copy_corrupt, self._process.directory, verified_names
         )
-        is_corrupt = await check_copy() and await check_copy()
+        is_corrupt = await self._has_corrupt_sector() or (await check_copy() and await check_copy())
         if is_corrupt:
             # This is reported first, so that two corrupt members see each other.
             self._exit_count = _DAMAGED_EXIT_COUNT

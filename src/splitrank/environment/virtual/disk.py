@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+from io import FileIO
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
@@ -28,7 +29,10 @@ class VirtualDisk(Disk):
     def __init__(self) -> None:
         self.free_bytes = _FREE_BYTES  # What the file system reports.
         self.writable_bytes = _FREE_BYTES  # Until a write fails, as when another program fills the disk.
-        self.sync_seconds = 0.0
+        self.sync_seconds = self.read_seconds = 0.0
+        self.device_contents: dict[
+            Path, bytes
+        ] = {}  # Of corrupt files, which only the page cache has intact.
         self._delay_seconds = 0.0
         self._durable_lengths: dict[Path, int] = {}  # Of the files that have unsynchronized content.
         self._name_changes: list[_NameChange] = []  # The unsynchronized ones, in order.
@@ -40,18 +44,23 @@ class VirtualDisk(Disk):
 
     def end_faults(self) -> None:
         self.free_bytes = self.writable_bytes = _FREE_BYTES
-        self.sync_seconds = 0.0
+        self.sync_seconds = self.read_seconds = 0.0
 
     def is_durable(self, path: Path) -> bool:
         changed_paths = (change.path for change in self._name_changes)
         return path not in self._durable_lengths and not any(map(path.is_relative_to, changed_paths))
 
     def forget_changes(self) -> None:
+        self.device_contents.clear()
         self._durable_lengths.clear()
         self._name_changes.clear()
 
     def lose_power(self, rng: Random) -> None:
         """Keep, drop or tear each unsynchronized change, independently."""
+        for path, device_content in self.device_contents.items():
+            if path.exists():
+                path.unlink()  # A process of the simulation may still have mapped the file.
+                path.write_bytes(device_content)
         for path, durable_length in self._durable_lengths.items():
             if (content := _read_if_present(path)) is not None and rng.random() < 0.75:
                 kept_content = content[: rng.randint(min(durable_length, len(content)), len(content))]
@@ -66,6 +75,16 @@ class VirtualDisk(Disk):
             if earlier_content is not None:
                 path.write_bytes(earlier_content)
         self.forget_changes()
+
+    def open_file(self, path: Path) -> FileIO:
+        self._delay_seconds = max(self._delay_seconds, self.read_seconds)
+        return super().open_file(path)
+
+    def read_uncached(self, path: Path, offset: int, length: int) -> bytes:
+        if path in self.device_contents:
+            return self.device_contents[path][offset : offset + length]
+        with self.open_file(path) as file:
+            return os.pread(file.fileno(), length, offset)
 
     def create_directory(self, path: Path) -> None:
         is_new = not path.exists()
@@ -94,6 +113,7 @@ class VirtualDisk(Disk):
     def rename_file(self, source: Path, destination: Path) -> None:
         earlier_content = _read_if_present(destination)
         super().rename_file(source, destination)
+        earlier_content = self.device_contents.pop(destination, earlier_content)
         self._name_changes.append(_NameChange(destination, source, earlier_content))
         self._durable_lengths.pop(destination, None)
         if source in self._durable_lengths:
@@ -102,6 +122,7 @@ class VirtualDisk(Disk):
     def delete_file(self, path: Path) -> None:
         if (content := _read_if_present(path)) is not None:
             super().delete_file(path)
+            content = self.device_contents.pop(path, content)
             self._name_changes.append(_NameChange(path, None, content))
             self._durable_lengths.pop(path, None)
 

@@ -10,6 +10,7 @@ from random import Random
 from typing import NoReturn
 
 from splitrank.catalog.blobs import BlobStore
+from splitrank.environment.virtual.disk import VirtualDisk
 from splitrank.errors import SplitRankError
 from splitrank.files.format import PAGE_BYTES
 from splitrank.files.keeper import read_file_list
@@ -67,6 +68,14 @@ def damage_copy(rng: Random, path: Path) -> str:
     return kind
 
 
+def damage_sector(rng: Random, disk: VirtualDisk, path: Path) -> str:
+    """Flip a bit on the device. The page cache hides that until the machine restarts."""
+    content = bytearray(path.read_bytes())
+    content[rng.randrange(len(content))] ^= 1 << rng.randrange(8)
+    disk.device_contents[path] = bytes(content)
+    return "sector"
+
+
 class FileFaults:
     def __init__(
         self, faults: ServerFaults, stores: Stores, checker: FileChecker, rng: Random, counts: Counter[str]
@@ -94,14 +103,20 @@ class FileFaults:
             if all(
                 not each.is_lost and checker.has_valid_copy(each, group_index, entry) for each in machines
             ):
-                checker.damaged_paths.add(path := get_copy_path(target, group_index, entry))
-                logger.info("%s of %s on %s", damage_copy(rng, path), entry.key, target.node.config.name)
+                path = get_copy_path(target, group_index, entry)
+                checker.damaged_paths[path] = target.disk_loss_count
+                disk = get_node_host(target.node).disk
+                kind = damage_sector(rng, disk, path) if rng.random() < 0.3 else damage_copy(rng, path)
+                logger.info("%s of %s on %s", kind, entry.key, target.node.config.name)
                 self._counts["fault damaged_file"] += 1
 
     async def _impair_disk(self) -> None:
         """This affects files only: etcd's simulation has its own disk."""
         rng = self._rng
-        machine, kind = self._draw_machine(self._faults.machines), rng.choice(("full", "filling", "slow"))
+        machine, kind = (
+            self._draw_machine(self._faults.machines),
+            rng.choice(("full", "filling", "slow", "stalled")),
+        )
         disk = get_node_host(machine.node).disk
         logger.info("the disk of %s is %s for files", machine.node.config.name, kind)
         self._counts[f"fault {kind}_file_disk"] += 1
@@ -110,6 +125,8 @@ class FileFaults:
                 disk.free_bytes = 0
             elif kind == "filling":
                 disk.writable_bytes = rng.randrange(2 * PAGE_BYTES)
+            elif kind == "stalled":
+                disk.read_seconds = rng.choice(_FAULT_SECONDS)
             else:
                 disk.sync_seconds = rng.choice((0.05, 0.5, 3.0))
             await asyncio.sleep(rng.choice(_FAULT_SECONDS))

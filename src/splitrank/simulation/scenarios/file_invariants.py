@@ -38,13 +38,17 @@ class FileChecker:
         # By machine and group: the machine's `disk_loss_count` when it last reported to be complete.
         self._rebuilt_loss_counts: dict[tuple[int, int], int] = {}
         self._valid_stamps: dict[Path, object] = {}
-        self.damaged_paths: set[Path] = set()  # By a fault, and not yet seen to be repaired.
-        # An old disk can undo a repair. By repaired path: the `disk_loss_count` when it was last seen valid.
-        self._valid_loss_counts: dict[Path, int] = {}
+        # By a fault, and not yet seen to be repaired. Each has its machine's `disk_loss_count` at that time.
+        self.damaged_paths: dict[Path, int] = {}
 
     def has_valid_copy(self, machine: Machine, group_index: int, entry: FileEntry) -> bool:
         path = get_copy_path(machine, group_index, entry)
-        if (stamp := get_file_stamp(path)) is None or not get_node_host(machine.node).disk.is_durable(path):
+        disk = get_node_host(machine.node).disk
+        if (
+            (stamp := get_file_stamp(path)) is None
+            or not disk.is_durable(path)
+            or path in disk.device_contents
+        ):
             return False
         if self._valid_stamps.get(path) != stamp or path in self.damaged_paths:
             try:
@@ -53,9 +57,7 @@ class FileChecker:
             except DamagedFileError:
                 return False
             self._valid_stamps[path] = stamp
-        if path in self.damaged_paths or path in self._valid_loss_counts:
-            self.damaged_paths.discard(path)
-            self._valid_loss_counts[path] = machine.disk_loss_count
+        self.damaged_paths.pop(path, None)
         return True
 
     def list_machines(self, names: Iterable[str]) -> list[Machine]:
@@ -75,12 +77,12 @@ class FileChecker:
                     ]
 
     def _is_copy_excused(self, machine: Machine, group_index: int, entry: FileEntry) -> bool:
+        """A node that reports a replaced disk as complete vouches for every copy on it."""
         path = get_copy_path(machine, group_index, entry)
         return (
             machine.is_lost
             or self._rebuilt_loss_counts.get((machine.index, group_index)) != machine.disk_loss_count
-            or path in self.damaged_paths
-            or self._valid_loss_counts.get(path, machine.disk_loss_count) != machine.disk_loss_count
+            or self.damaged_paths.get(path) == machine.disk_loss_count
         )
 
     def list_lacking_names(self, topology: Topology, group_index: int, entry: FileEntry) -> list[str]:
