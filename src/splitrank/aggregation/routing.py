@@ -2,9 +2,9 @@
 
 Each shard has two warm aggregators on consecutive nodes. Two that append at once slow each other down, so a
 gateway stays with one that is busy, or late while its node sends heartbeats. It moves to the other after a
-timeout or two missed heartbeats; after repeated errors, only once the other reports that it is ready. If
-neither is reachable, the next node loads the shard on demand. The gateway returns to the preferred
-aggregator once a probe finds it ready. See journal/upload-overload.md.
+timeout or two missed heartbeats; after repeated errors or a stall of the disk, only once the other reports
+that it is ready. If neither is reachable, the next node loads the shard on demand. The gateway returns to the
+preferred aggregator once a probe finds it ready. See journal/upload-overload.md.
 """
 
 import asyncio
@@ -23,6 +23,7 @@ from splitrank.aggregation.transport import (
     list_aggregators,
 )
 from splitrank.aggregation.uploads import UploadTable
+from splitrank.aggregation.verdicts import UploadStatus
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, MembershipFollower
@@ -119,6 +120,9 @@ class ShardRoute:
                 self._start_failover(connection)
         else:
             self._error_count = 0
+            is_probing = self._failover_task is not None and not self._failover_task.done()
+            if UploadStatus.UNREADABLE in reply.verdicts and not is_probing:
+                self._failover_task = asyncio.create_task(self._leave_stalled_disk(connection))
         self._is_failing = bool(reply.error)
         return reply
 
@@ -146,24 +150,39 @@ class ShardRoute:
             and self._membership.is_alive(connection.node.name)
         )
 
-    def _start_failover(self, failed: _Connection) -> None:
-        """Use only the first two candidates, so that a store outage loads the shard on no others.
-
-        An aggregator that answers with an error is left only for one that is ready. The error may be a store
-        election, caused by the loss of the very node that comes next. See journal/machine-loss.md.
-        """
+    def _list_standbys(self, failed: _Connection) -> list[_Connection]:
+        """Use only the first two candidates, so that a store outage loads the shard on no others."""
         candidates = list(filter(self._is_candidate, self._connections))
-        others = [connection for connection in candidates[:WARM_AGGREGATOR_COUNT] if connection is not failed]
+        return [connection for connection in candidates[:WARM_AGGREGATOR_COUNT] if connection is not failed]
+
+    def _start_failback(self) -> None:
+        if self._failback_task is None or self._failback_task.done():
+            self._failback_task = asyncio.create_task(self._probe_preferred_nodes())
+
+    async def _leave_stalled_disk(self, connection: _Connection) -> None:
+        """A lost file or an overload also makes uploads unreadable, but neither fails this probe."""
+        if not (reply := await self._send_probe(connection)).error or reply.is_busy:
+            return
+        for standby in self._list_standbys(connection)[:1]:
+            if await self._probe_node(standby) and self._current is connection:
+                self._current = standby
+        self._start_failback()
+
+    def _start_failover(self, failed: _Connection) -> None:
+        """An aggregator that answers with an error is left only for one that is ready.
+
+        The error may be an election, caused by the loss of the next node. See journal/machine-loss.md.
+        """
+        others = self._list_standbys(failed)
         if not failed.is_reachable:
             next_index = (self._connections.index(failed) + 1) % len(self._connections)
             self._current = others[0] if others else self._connections[next_index]
         elif others and (self._failover_task is None or self._failover_task.done()):
             self._failover_task = asyncio.create_task(self._switch_if_ready(failed, others[0]))
-        if self._failback_task is None or self._failback_task.done():
-            self._failback_task = asyncio.create_task(self._probe_preferred_nodes())
+        self._start_failback()
 
-    async def _probe_node(self, connection: _Connection) -> bool:
-        """Return whether the aggregator is ready, without occupying `connection`."""
+    async def _send_probe(self, connection: _Connection) -> AppendReply:
+        """It does not occupy `connection`."""
         probe = _Connection(connection.node, self._connector, self._membership)
         try:
             reply = await probe.exchange_messages(
@@ -172,7 +191,11 @@ class ShardRoute:
         finally:
             probe.close()
         connection.set_reachable(probe.is_reachable, is_timeout=probe.silent_since is not None)
-        return not reply.error
+        return reply
+
+    async def _probe_node(self, connection: _Connection) -> bool:
+        """Return whether the aggregator is ready."""
+        return not (await self._send_probe(connection)).error
 
     async def _switch_if_ready(self, failed: _Connection, candidate: _Connection) -> None:
         if await self._probe_node(candidate) and self._current is failed and self._is_failing:

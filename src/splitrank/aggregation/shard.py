@@ -47,6 +47,7 @@ from splitrank.aggregation.version_records import (
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
+from splitrank.files.disk_guard import DiskStalledError
 from splitrank.protocol.messages import UploadKind
 from splitrank.runtime.events import wait_for_event
 from splitrank.store.fencing import FencedError, fence_store
@@ -54,6 +55,7 @@ from splitrank.store.fencing import FencedError, fence_store
 logger = logging.getLogger(__name__)
 
 MAX_STORE_USAGE = 0.7
+_MAX_UNFILED_QUOTA_SHARE = 0.25  # Otherwise the shards could fill a small quota before any has a whole file.
 _MAX_BATCH_BYTES = 384 << 10
 _SEGMENT_BYTES = 256 << 10  # A sealed segment, its last batch and its seal fit in one commit.
 _MAX_QUEUED_REQUEST_COUNT = 1024
@@ -76,7 +78,9 @@ class ShardAggregator:
         self._log = log
         self._versions = versions
         self._run_directory = run_directory
-        self._segment_bytes = min(_SEGMENT_BYTES, settings.segment_file_bytes // 2 + 1)
+        unfiled_bytes = int(_MAX_UNFILED_QUOTA_SHARE * log.store.quota_bytes / settings.shard_count)
+        self._file_bytes = min(settings.segment_file_bytes, max(unfiled_bytes, _SEGMENT_BYTES))
+        self._segment_bytes = min(_SEGMENT_BYTES, self._file_bytes // 2 + 1)
         self._maintenance: asyncio.Task[None] | None = None
         self._revoked_devices = RevokedDevices(log, settings.shard_count)
         self._is_seal_requested = False
@@ -95,7 +99,7 @@ class ShardAggregator:
         if self._maintenance:
             self._maintenance.cancel()
         self._index = ShardIndex(self._log, self._run_directory)
-        self._filer = Filer(self._log, self._settings.segment_file_bytes)
+        self._filer = Filer(self._log, self._file_bytes)
         self._indexed_files: tuple[Rewrites, int] | None = None  # With the `deleted_sequence` of that time.
         self._applied_sequence = 0
         self._collected_sequence = 0  # This aggregator has deleted the segments up to this batch.
@@ -111,6 +115,11 @@ class ShardAggregator:
 
     async def submit_uploads(self, uploads: UploadTable) -> AppendReply:
         """Return the committed verdicts, or an error within REPLY_DEADLINE_SECONDS."""
+        if not len(uploads):  # A probe. With a stalled disk, only the uploads that need no read get verdicts.
+            try:
+                self._run_directory.guard.check_progress()
+            except DiskStalledError as error:
+                return create_failure_reply(str(error))
         while self._requests and self._requests[0].reply.done():
             self._requests.popleft()
         if len(self._requests) >= _MAX_QUEUED_REQUEST_COUNT:

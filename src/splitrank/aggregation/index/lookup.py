@@ -17,6 +17,7 @@ from splitrank.aggregation.index.tail import Matches
 from splitrank.aggregation.log_files import LogFiles, SegmentFile
 from splitrank.aggregation.uploads import RowArray, UploadTable, compute_device_keys, get_upload_prefixes
 from splitrank.aggregation.verdicts import Policy
+from splitrank.files.disk_guard import DiskGuard
 from splitrank.protocol.messages import UploadKind
 
 
@@ -73,6 +74,7 @@ class RunSet:
         policy: Policy,
         log_files: LogFiles,
         files: Mapping[str, SegmentFile],
+        guard: DiskGuard,
     ) -> Matches:
         """`tail` has the matches after the last run, and `files` the latest known entry of each key."""
         if not self.runs:
@@ -92,5 +94,5 @@ class RunSet:
         if not (candidates := candidates + self._list_erased_candidates(rows)):
             return tail
         reader = CandidateReader(candidates, log_files, files, policy.head.deleted_sequence)
-        await reader.read_candidates()
+        await reader.read_candidates(guard)
         return reader.add_matches(uploads, tail)

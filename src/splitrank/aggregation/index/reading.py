@@ -14,6 +14,7 @@ from splitrank.aggregation.log_files import LogFiles, SegmentFile
 from splitrank.aggregation.segment_files import read_local_upload
 from splitrank.aggregation.uploads import ERASED_KIND, UploadTable, compute_device_keys, concatenate_tables
 from splitrank.errors import SplitRankError
+from splitrank.files.disk_guard import DiskGuard, DiskStalledError
 from splitrank.files.format import DamagedFileError
 
 _READ_TIMEOUT_SECONDS = 0.5  # For all candidates of a table. Its other uploads wait meanwhile.
@@ -90,17 +91,17 @@ class CandidateReader:
         while self._remote_queue:
             await self._read_remote_candidate(*self._remote_queue.popleft())
 
-    async def read_candidates(self) -> None:
-        """Read as many as the timeout allows."""
+    async def read_candidates(self, guard: DiskGuard) -> None:
+        """Read as many as the timeout allows. Only this disk has the runs, so its stall allows none."""
         thread_count = min(len(self._candidates) // _CANDIDATES_PER_READER + 1, _MAX_READER_COUNT)
         try:
             async with asyncio.timeout(_READ_TIMEOUT_SECONDS):
                 await asyncio.gather(
-                    *(asyncio.to_thread(self._read_local_candidates) for _ in range(thread_count))
+                    *(guard.run_read(self._read_local_candidates) for _ in range(thread_count))
                 )
                 task_count = min(len(self._remote_queue), _MAX_READER_COUNT)
                 await asyncio.gather(*(self._read_remote_candidates() for _ in range(task_count)))
-        except TimeoutError:
+        except (TimeoutError, DiskStalledError):
             self._queue.clear()
 
     def add_matches(self, uploads: UploadTable, matches: Matches) -> Matches:

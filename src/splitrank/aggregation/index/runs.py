@@ -35,6 +35,7 @@ from splitrank.aggregation.index.fingerprints import (
 from splitrank.aggregation.log_files import LogFiles, SegmentFile
 from splitrank.aggregation.uploads import ERASED_KIND, RowArray
 from splitrank.environment import get_environment
+from splitrank.files.disk_guard import DiskGuard
 from splitrank.files.entries import compute_content_digest
 from splitrank.files.format import DamagedFileError, read_local_range, write_local_file
 from splitrank.protocol.messages import UploadKind
@@ -42,6 +43,7 @@ from splitrank.protocol.messages import UploadKind
 logger = logging.getLogger(__name__)
 
 _FORMAT = 2
+_STALL_SECONDS = 2.0  # Of a lookup's reads, after which gateways prefer another aggregator.
 _ROWS_PER_BUCKET = 4
 _ROW_NUMBER = struct.Struct("<I")
 _HEADER = struct.Struct("<II")  # The number of erased rows, and the highest base version of a comparison.
@@ -180,6 +182,7 @@ class RunDirectory:
 
     def __init__(self, data_directory: Path) -> None:
         self._path = data_directory / "index"
+        self.guard = DiskGuard(data_directory, _STALL_SECONDS)
         self._build_lock = asyncio.Lock()  # A build needs 40 bytes a row for a moment.
 
     def _list_names(self, shard: int) -> list[str]:
@@ -189,10 +192,10 @@ class RunDirectory:
             return []
 
     async def list_names(self, shard: int) -> list[str]:
-        return await asyncio.to_thread(self._list_names, shard)
+        return await self.guard.run_call(self._list_names, shard)
 
     async def load_run(self, shard: int, files: Sequence[SegmentFile]) -> Run | None:
-        return await asyncio.to_thread(_load_run, files, self._path / str(shard) / compute_run_name(files))
+        return await self.guard.run_call(_load_run, files, self._path / str(shard) / compute_run_name(files))
 
     async def build_run(self, shard: int, files: Sequence[SegmentFile], log_files: LogFiles) -> Run:
         async with self._build_lock:
@@ -200,7 +203,7 @@ class RunDirectory:
             for reader in map(log_files.open_file, files):
                 rows = await reader.read_rows()
                 await asyncio.to_thread(builder.add_file, rows, await reader.read_batch_sizes())
-            return await asyncio.to_thread(
+            return await self.guard.run_call(
                 builder.save_run, self._path / str(shard) / compute_run_name(files)
             )
 
@@ -212,4 +215,4 @@ class RunDirectory:
                 with contextlib.suppress(OSError):
                     get_environment().disk.delete_file(self._path / str(shard) / name)
 
-        await asyncio.to_thread(delete_files)
+        await self.guard.run_call(delete_files)

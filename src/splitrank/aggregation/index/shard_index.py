@@ -37,7 +37,9 @@ class ShardIndex:
 
     async def find_matches(self, uploads: UploadTable, policy: Policy) -> Matches:
         tail_matches = self.tail.find_matches(uploads)
-        return await self._run_set.add_matches(uploads, tail_matches, policy, self._log.files, self._files)
+        return await self._run_set.add_matches(
+            uploads, tail_matches, policy, self._log.files, self._files, self._directory.guard
+        )
 
     async def _list_files(self, after: int, through: int) -> list[SegmentFile]:
         """Return consecutive files from batch `after + 1` on, which include all that the runs cover."""
