@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import subprocess
 import sys
 
 import pytest
@@ -14,6 +15,7 @@ from splitrank.admin.backup import create_backup
 from splitrank.admin.lost_files import discard_lost_files
 from splitrank.admin.operator import open_operator
 from splitrank.aggregation.log import ShardLog
+from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND
 from splitrank.files.holders import FileLostError
 from splitrank.protocol.messages import (
     SYNC_PATH,
@@ -69,7 +71,9 @@ async def read_status(operator, token, response):
     return await wait_until(read_once, 120)
 
 
-async def check_recovery(cluster, operator, recover, is_folded, backup_path):
+async def check_recovery(
+    cluster, operator, recover, is_folded, backup_path, check_damage=lambda: asyncio.sleep(0)
+):
     first_upload, log = await send_upload(operator, 1, 1), ShardLog(operator.stores, 0)
     (file,) = await wait_until(lambda: log.files.list_files(0), 120)
     if is_folded:
@@ -87,6 +91,7 @@ async def check_recovery(cluster, operator, recover, is_folded, backup_path):
     with pytest.raises(FileLostError):
         await create_backup(operator, backup_path, lambda *_: None)
 
+    await check_damage()
     await recover()
     await cluster.wait_until_ready()
     expected_status = OutcomeStatus.COUNTED if is_folded else OutcomeStatus.LOST
@@ -115,10 +120,26 @@ async def test_lost_file_ends_in_a_new_epoch(tmp_path, is_folded, log_group_coun
 
 
 async def test_command_recovers_a_single_node(tmp_path):
-    async def run_command():
-        arguments = ("store", "recover", "--accept-data-loss", "--config", cluster.nodes[0].config_path)
-        process = await asyncio.create_subprocess_exec(sys.executable, "-m", "splitrank", *arguments)
-        assert await process.wait() == 0
+    async def run_command(*arguments):
+        arguments = ("-m", "splitrank", "store", *arguments, "--config", cluster.nodes[0].config_path)
+        process = await asyncio.create_subprocess_exec(sys.executable, *arguments, stderr=subprocess.PIPE)
+        output = " ".join((await process.communicate())[1].decode().split())
+        return process.returncode, output
+
+    async def recover():
+        assert (await run_command("recover", "--accept-data-loss"))[0] == 0
+
+    async def is_recovery_advised():
+        return any(OVERRIDE_COMMAND in warning for warning in (await operator.get_status()).warnings)
+
+    async def check_damage():
+        exit_code, output = await run_command("status")
+        assert exit_code == 1 and OVERRIDE_COMMAND in output
+        await wait_until(is_recovery_advised)
+
+    async def is_store_complete():
+        return (await run_command("status"))[0] == 0
 
     async with run_cluster(tmp_path / "cluster", create_items(20), settings=SETTINGS) as (cluster, operator):
-        await check_recovery(cluster, operator, run_command, True, tmp_path / "backup")
+        await check_recovery(cluster, operator, recover, True, tmp_path / "backup", check_damage)
+        await wait_until(is_store_complete)

@@ -2,10 +2,12 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
-from fixtures.aggregation import DAY_SECONDS, create_upload, erase_stores, open_harness
+from fixtures.aggregation import DAY_SECONDS, InterceptedStore, create_upload, erase_stores, open_harness
 from fixtures.cluster import create_items
+from fixtures.filed_logs import LogWriter
 from splitrank.access.revocations import record_erasures
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.epochs import finish_recovery, repeat_due_erasures
@@ -13,15 +15,20 @@ from splitrank.admin.operator import Operator
 from splitrank.admin.status import summarize_recent_versions
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.head import read_head
+from splitrank.cluster.etcd.resumption import describe_resume_losses
+from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.messages import OutcomeStatus, UploadKind
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.store.compatibility import ClusterFormat
 from splitrank.store.fencing import require_recovery
+from splitrank.store.interface import StoreUnavailableError, get_prefix_range
+from splitrank.store.stores import Stores
 from splitrank.versions.audit import audit_version
 from splitrank.versions.gated_manifests import decode_training_weights
 from splitrank.versions.manifests import count_versions_after, read_manifests
 from splitrank.versions.quality import get_reports_key
+from splitrank.versions.releases import publish_now
 from tests.admin.test_epochs import register_node
 
 pytestmark = pytest.mark.virtual_time
@@ -167,6 +174,60 @@ async def test_batches_of_a_lost_resume_are_not_folded_under_the_earlier_epoch(h
     assert await count_tallied_uploads(harness) == 1
 
 
+@pytest.mark.parametrize("harness", [2], indirect=True)
+@pytest.mark.parametrize("is_resume", [True, False])
+async def test_second_epoch_keeps_unfolded_uploads_whose_base_version_has_expired(harness, is_resume):
+    async def refuse_call(*_):
+        raise StoreUnavailableError("the log group has no quorum")
+
+    epoch, control = await resume_store(harness), harness.stores.control
+    positions = [await harness.submit(create_upload(version)) for version in (1, epoch)]
+    stores = Stores((control, InterceptedStore(harness.stores.groups[1], refuse_call)))
+    for _ in range(2):
+        await harness.advance_cluster_time(DAY_SECONDS + 1)
+        await publish_now(harness.config, stores)
+    assert (await read_latest_record(control)).expiry_floor >= epoch
+    await require_recovery(harness.stores.groups[1], is_resume=is_resume)
+    await finish_recovery(harness.operator)
+    assert await fetch_statuses(harness, positions) == [COUNTED] * 2
+
+
+@pytest.mark.parametrize("harness", [2], indirect=True)
+@pytest.mark.parametrize("has_earlier_digest", [False, True])
+@pytest.mark.parametrize("is_batch_replaced", [False, True])
+async def test_resume_checks_a_batch_that_an_earlier_release_has_folded(
+    harness, has_earlier_digest, is_batch_replaced
+):
+    control, log_groups = harness.stores.control, harness.stores.groups[1:]
+    for _ in range(2 * has_earlier_digest):
+        await harness.submit(create_upload(1))
+        await harness.publish()
+    first_images = await read_images(log_groups)
+    await LogWriter(harness.stores).append_batches([[create_upload(1), create_upload(1)]])
+    replaced_images = await read_images(log_groups)
+    await load_images(log_groups, first_images)
+    await harness.restart_aggregator()
+    position = await harness.submit(upload := create_upload(1))
+    digests = await control.get_range(*(key_range := get_prefix_range("versions/latest/folded-batches")), 1)
+    await harness.publish()
+    await control.commit(expected={}, puts={}, deleted_ranges=[key_range])
+    await control.commit(expected={}, puts=dict(digests))
+    if is_batch_replaced:
+        await load_images(log_groups, replaced_images)
+    await resume_store(harness)
+    assert await harness.submit(upload) == (RefusalCode.EXPIRED if is_batch_replaced else position)
+    assert ("in shard 0" in await describe_resume_losses(harness.stores, 0)) == is_batch_replaced
+
+
+async def test_heartbeat_from_before_the_upgrade_of_a_store_node_expires_nothing(harness):
+    position = await harness.submit(upload := create_upload(1))
+    heartbeat = msgspec.msgpack.encode(Heartbeat(0.0, True, protocol_version=ClusterFormat.RELEASE_0_4))
+    await harness.stores.control.commit(expected={}, puts={get_heartbeat_key(harness.config.name): heartbeat})
+    await resume_store(harness)
+    assert await harness.submit(upload) == position
+    assert not await describe_resume_losses(harness.stores, 0)
+
+
 async def test_recovery_after_a_resume_keeps_the_uploads_on_earlier_versions(harness):
     await resume_store(harness)
     position = await harness.submit(create_upload(1))
@@ -186,6 +247,8 @@ async def test_resume_that_coincides_with_a_recovery_or_an_upgrade_starts_an_ord
     epoch = await resume_store(harness)
     assert (await read_latest_record(control)).expiry_floor == epoch
     assert (await read_head(control)).catalog_id != catalog_id
+    assert "Libraries were reset" in await describe_resume_losses(harness.stores, 0)
+    assert not await describe_resume_losses(harness.stores, epoch)
 
 
 async def test_erasure_that_an_old_survivor_lacks_is_repeated_after_the_epoch_has_started(harness):

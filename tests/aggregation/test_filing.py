@@ -12,6 +12,8 @@ from msgspec.structs import replace
 from fixtures.aggregation import (
     Suspension,
     create_aggregator,
+    create_cohort_ids,
+    create_comparison,
     create_table,
     create_upload,
     erase_stores,
@@ -30,8 +32,11 @@ from splitrank.aggregation.uploads import concatenate_tables
 from splitrank.aggregation.verdicts import UploadStatus
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.files.client import FileStore
+from splitrank.files.holders import SpacePriority
+from splitrank.files.keeper import CopyKeeper
 from splitrank.protocol.framing import Message, ProtocolError
 from splitrank.store.interface import StoreUnavailableError, get_prefix_range
+from splitrank.store.quota import StoreFullError
 from splitrank.versions.audit import audit_version
 
 pytestmark = pytest.mark.virtual_time
@@ -251,8 +256,18 @@ async def test_release_without_files_fails_on_a_log_with_files(start_log):
             decode_versioned(value, record_type)
 
 
-@pytest.mark.parametrize("has_files", [True, False])
-async def test_backup_with_files_is_restored_and_erased_again(start_harness, tmp_path, has_files):
+@pytest.mark.parametrize(
+    ("has_files", "refused_sequences", "file_count"),
+    [(True, (), 3), (False, (), 0), (True, (2, 4, 6), 0), (True, (4,), 1), (True, (6,), 2), (True, (2,), 0)],
+)
+async def test_backup_with_files_is_restored_and_erased_again(
+    start_harness, tmp_path, monkeypatch, has_files, refused_sequences, file_count
+):
+    async def store_copy(keeper, entry, content, priority):
+        if priority is SpacePriority.LOW and int(entry.key.rpartition("/")[2]) in refused_sequences:
+            raise StoreFullError("the disk has too few free bytes")
+        await store_any_copy(keeper, entry, content, priority)
+
     source, target = [await start_harness(name, shard_count=1, with_aggregator=False) for name in "ab"]
     for harness in (source, target):
         await erase_stores(harness.stores)
@@ -267,6 +282,8 @@ async def test_backup_with_files_is_restored_and_erased_again(start_harness, tmp
     await writer.file_all_segments(TWO_BATCH_BYTES)
     await record_erasures(operator.get_access_records(source.stores), [device_id], 30)
     await create_backup(operator, path := tmp_path / "backup", lambda *_: None)
+    store_any_copy = CopyKeeper.store_copy
+    monkeypatch.setattr(CopyKeeper, "store_copy", store_copy)
     if not has_files:
         target.stores.control.file_holders = None
     manifest = await restore_backup(Operator(target.config, target.stores), path, lambda *_: None)
@@ -277,7 +294,31 @@ async def test_backup_with_files_is_restored_and_erased_again(start_harness, tmp
         each.uploads.slice_rows(1, 2) for each in batches
     ]
     assert not any(device_id in each.uploads.packed_rows for each in restored)
-    assert len(await LogWriter(target.stores).log.files.list_files(0)) == 3 * has_files
+    assert len(await (log := LogWriter(target.stores).log).files.list_files(0)) == file_count
+    assert (await log.read_rewrites()).filed_sequence == 2 * file_count
+
+
+async def test_lost_file_with_a_comparison_delays_only_its_shard(start_harness):
+    harness = await start_harness(shard_count=2, segment_file_bytes=1)
+    model = await harness.publish_override()
+    device_ids = {each[0] % 2: each for each in create_cohort_ids(model, 64)}
+    uploads = [create_comparison(model.version, device_ids[shard], True) for shard in range(2)]
+    positions = await harness.submit_all(uploads)
+    await wait_until(lambda: len(harness.list_file_copies()) == 2)
+    await asyncio.sleep(1)
+    content = (path := harness.list_file_copies()[0]).read_bytes()
+    path.unlink()
+    assert (await harness.publish()).log_ends == (0, 1)
+    path.write_bytes(content)
+    await harness.assert_counted_once(positions)
+
+
+async def test_small_quota_is_filed_before_it_refuses_uploads(start_harness):
+    harness = await start_harness(shard_count=1, quota_bytes=4 << 20)
+    for _ in range(12):
+        batch = create_table([create_upload() for _ in range(4000)])
+        await LogWriter(harness.stores).append_table(batch)
+    await wait_until(harness.list_file_copies, 60)
 
 
 async def test_only_a_file_with_unfolded_uploads_needs_every_holder(start_log, monkeypatch):

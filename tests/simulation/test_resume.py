@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 import pytest
+from aiohttp import web
 
 from fixtures.waiting import wait_until
 from splitrank.access.change_log import read_entries
@@ -11,13 +12,17 @@ from splitrank.admin.operator import open_operator
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.head import read_head
 from splitrank.catalog.item import CatalogItem
+from splitrank.cluster import store_node
 from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND, RESUME_COMMAND
 from splitrank.cluster.etcd.resumption import resume_groups
 from splitrank.cluster.etcd.status import fetch_member_statuses
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
+from splitrank.files.client import FileStore
+from splitrank.files.entries import get_entry_range
 from splitrank.membership.lost_nodes import get_lost_names
 from splitrank.membership.topology import get_topology
+from splitrank.simulation.scenarios.file_invariants import get_copy_path
 from splitrank.simulation.server_faults.procedures import retry_while_unavailable
 from splitrank.simulation.virtual.machines import VirtualFaults
 from splitrank.simulation.workload import TimelineEvent
@@ -160,3 +165,74 @@ async def test_refused_command_declares_nothing(tmp_path):
         with pytest.raises(SplitRankError, match=f"disk of node-2 is empty.*{OVERRIDE_COMMAND}"):
             await resume_groups(operator.config, ["node-3"], 120)
         assert not any(get_lost_names(machine.node.config) for machine in (first, second))
+
+
+async def lose_named_machines(faults, names):
+    for machine in faults.machines:
+        if machine.node.config.name in names:
+            await machine.destroy()
+    await crash_machines([machine for machine in faults.machines if not machine.is_lost])
+
+
+@pytest.mark.parametrize(
+    ("node_count", "names", "log_group_count"),
+    [(5, ["node-3", "node-4"], 0), (5, ["node-3", "node-5"], 0), (7, ["node-3", "node-6", "node-7"], 1)],
+)
+async def test_resume_removes_lost_nodes_that_are_in_no_group(tmp_path, node_count, names, log_group_count):
+    settings = {"member_count": 3, "log_group_count": log_group_count}
+    async with start_cluster(tmp_path, node_count, **settings) as (faults, operator):
+        await lose_named_machines(faults, names)
+        assert await resume_groups(operator.config, names, 120)
+        await assert_resumed(faults, operator)
+        await faults.procedures.wait_for_store()
+        assert not {node.name for node in get_topology(operator.config).nodes} & set(names)
+
+
+async def test_command_checks_the_nodes_that_are_in_no_group(tmp_path, monkeypatch):
+    def create_route(config):
+        route = create_stall_route(config)
+        return web.get("/other" if config.name == "node-4" else route.path, route.handler)
+
+    async with start_cluster(tmp_path, 4, member_count=3) as (faults, operator):
+        await lose_named_machines(faults, ["node-3"])
+        await asyncio.sleep(8)
+        with pytest.raises(SplitRankError, match="node-4 answers"):
+            await resume_groups(operator.config, ["node-3", "node-4"], 120)
+        async with faults.machines[3].keep_stopped():
+            with pytest.raises(SplitRankError, match="no answer from node-4"):
+                await resume_groups(operator.config, ["node-3"], 120)
+            create_stall_route = store_node.create_stall_route
+            monkeypatch.setattr(store_node, "create_stall_route", create_route)  # As in release 0.4.0.
+        with pytest.raises(SplitRankError, match="the release on node-4 cannot resume"):
+            await resume_groups(operator.config, ["node-3"], 120)
+        assert not any(get_lost_names(machine.node.config) for machine in faults.machines[:2])
+
+
+@pytest.mark.parametrize("second_copy", ["valid", "damaged", "absent", "deleted with its entry"])
+async def test_resume_requires_a_valid_copy_of_each_file_on_some_survivor(tmp_path, second_copy):
+    async with start_cluster(tmp_path) as (faults, operator):
+        first, second, lost = faults.machines
+        files = FileStore(operator.stores.control)
+        entry = await files.put_file("test/file", b"content", requires_all_holders=True)
+        await asyncio.sleep(3)
+        async with first.keep_stopped():
+            get_copy_path(first, 0, entry).write_bytes(b"damage")
+            if second_copy == "deleted with its entry":
+                ranges = [get_entry_range("test/", "test0")]
+                await retry_while_unavailable(
+                    lambda: operator.stores.control.commit(expected={}, puts={}, deleted_ranges=ranges)
+                )
+                assert await files.purge_files()
+            await lost.destroy()
+            async with second.keep_stopped():
+                if second_copy == "damaged":
+                    get_copy_path(second, 0, entry).write_bytes(b"damage")
+                elif second_copy == "absent":
+                    get_copy_path(second, 0, entry).unlink()
+        if second_copy in ("damaged", "absent"):
+            with pytest.raises(SplitRankError, match=f"valid copy of the file test/file.*{OVERRIDE_COMMAND}"):
+                await resume_groups(operator.config, ["node-3"], 120)
+            assert not any(get_lost_names(machine.node.config) for machine in (first, second))
+        else:
+            assert await resume_groups(operator.config, ["node-3"], 120)
+            await faults.procedures.wait_for_store()

@@ -22,6 +22,7 @@ from splitrank.admin.epoch_numbers import choose_epoch, load_saved_epoch
 from splitrank.admin.epochs import start_epoch
 from splitrank.admin.operator import Operator, ProgressCallback
 from splitrank.aggregation.log import ShardLog
+from splitrank.aggregation.log_files import decode_file_entry
 from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.catalog.blob_contents import split_into_chunks
 from splitrank.catalog.blobs import BlobStore, get_cache_directory
@@ -36,9 +37,11 @@ from splitrank.files.entries import (
     ENTRY_PREFIX,
     FILES_PREFIX,
     PENDING_PREFIX,
+    SHARD_KEY_PREFIX,
     FileEntry,
     compute_content_digest,
 )
+from splitrank.files.holders import get_space_priority
 from splitrank.files.local import LocalHolderSet
 from splitrank.membership.heartbeats import CONTROLS_KEY, is_node_record
 from splitrank.protocol.versions import Manifest
@@ -61,6 +64,7 @@ from splitrank.store.interface import (
     StoreUnavailableError,
     get_prefix_range,
 )
+from splitrank.store.quota import StoreFullError
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
 from splitrank.versions.follower import UNVERIFIED_EPOCH_KEY
@@ -69,9 +73,8 @@ from splitrank.versions.lineage import read_parent
 _SUMMARY_KEY = "backup/summary"
 # Replaces that key in a backup with files, which an earlier release would restore without them.
 _FILES_SUMMARY_KEY = "backup/summary-with-files"
-_SHARD_PREFIX = "shards/"
 _REPLACED_PREFIXES = (
-    _SHARD_PREFIX,
+    SHARD_KEY_PREFIX,
     "versions/",
     "validation/",
     "catalog/",
@@ -85,8 +88,9 @@ _FILE_TIMEOUT_SECONDS = 30.0  # An election must not discard minutes of a restor
 _RETRY_DELAY_SECONDS = 0.2
 _MAX_PUT_BYTES = MAX_COMMIT_BYTES - INCARNATION_BYTES  # The limit also covers compared values.
 _HAS_VERSIONS_MESSAGE = (
-    "this cluster already has versions; to replace them, stop every node, erase its data directory "
-    "(in an existing etcd, delete the prefix splitrank/), start the nodes and restore again"
+    "this cluster already has versions. If they are from an interrupted restore, that restore has finished, "
+    "and `splitrank credential list` shows what to confirm. To replace them, stop every node, erase its data "
+    "directory (in an existing etcd, delete the prefix splitrank/), start the nodes and restore again"
 )
 
 
@@ -226,7 +230,7 @@ def _parse_shard(key: str) -> int:
 def _get_destination(stores: Stores, key: str) -> Store:
     """`key` is that of a record or of a file."""
     key = key.removeprefix(ENTRY_PREFIX)
-    return stores.get_shard_store(_parse_shard(key)) if key.startswith(_SHARD_PREFIX) else stores.control
+    return stores.get_shard_store(_parse_shard(key)) if key.startswith(SHARD_KEY_PREFIX) else stores.control
 
 
 async def _verify_backup(
@@ -287,24 +291,15 @@ async def _merge_records(records: AccessRecords, backup: Store) -> None:
     await _write_entries(records.store, (await _merge_settings(records.store, backup)).items())
 
 
-async def _restore_file(stores: Stores, files: BackupFiles, entry: FileEntry) -> None:
+async def _restore_file(store: Store, files: BackupFiles, entry: FileEntry) -> None:
     """The file gets a new name, because a holder may be deleting the copy of an interrupted restore."""
-    store, content = _get_destination(stores, entry.key), await files.read_range(entry, 0, entry.size)
-    if store.file_holders is None and entry.key.startswith(_SHARD_PREFIX):
-        await ShardLog(stores, _parse_shard(entry.key)).write_file_as_segments(entry, bytes(content))
-        return
-    if store.file_holders is None and entry.key.startswith(CATALOG_KEY_PREFIX):
-        blob_name = entry.key.removeprefix(CATALOG_KEY_PREFIX)
-        await _write_entries(store, split_into_chunks(blob_name, content).items())
-        return
-    if store.file_holders is None:
-        raise SplitRankError(f"a store in an existing etcd cannot hold the backup's file {entry.key}")
+    content, priority = await files.read_range(entry, 0, entry.size), get_space_priority(entry.key)
     file_store, deadline = FileStore(store), get_monotonic_time() + _FILE_TIMEOUT_SECONDS
     restored = None
     while restored is None:
         try:
             restored = await file_store.put_file(
-                entry.key, content, metadata=entry.metadata, digest=entry.digest
+                entry.key, content, metadata=entry.metadata, priority=priority, digest=entry.digest
             )
             restored = restored or await file_store.get_entry(entry.key)  # An earlier attempt listed it.
         except StoreUnavailableError:
@@ -315,6 +310,59 @@ async def _restore_file(stores: Stores, files: BackupFiles, entry: FileEntry) ->
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
     if restored.digest != entry.digest:
         raise files.create_damage_error(entry)
+
+
+async def _restore_file_as_records(stores: Stores, files: BackupFiles, entry: FileEntry) -> None:
+    content = await files.read_range(entry, 0, entry.size)
+    if await asyncio.to_thread(compute_content_digest, content) != entry.digest:
+        raise files.create_damage_error(entry)
+    if entry.key.startswith(SHARD_KEY_PREFIX):
+        await ShardLog(stores, _parse_shard(entry.key)).write_file_as_segments(entry, bytes(content))
+    elif entry.key.startswith(CATALOG_KEY_PREFIX):
+        blob_name = entry.key.removeprefix(CATALOG_KEY_PREFIX)
+        await _write_entries(stores.control, split_into_chunks(blob_name, content).items())
+    else:
+        raise SplitRankError(f"the backup's file {entry.key} cannot become records")
+
+
+async def _restore_files(stores: Stores, files: BackupFiles, report_progress: ProgressCallback) -> None:
+    """A file becomes records in an existing etcd, and if it would take the disks' reserve."""
+    refusals: dict[FileEntry, str] = {}
+
+    async def restore_file(entry: FileEntry) -> None:
+        if (store := _get_destination(stores, entry.key)).file_holders is None:
+            refusals[entry] = ""
+            return
+        try:
+            await _restore_file(store, files, entry)
+        except StoreFullError as error:
+            refusals[entry] = str(error)
+
+    async def restore_records(entry: FileEntry) -> None:
+        if entry in refusals:
+            await _restore_file_as_records(stores, files, entry)
+
+    await files.process_entries(restore_file, partial(report_progress, "Restoring files"))
+    if not refusals:
+        return
+    for store in stores.groups:
+        refused = [entry for entry in refusals if _get_destination(stores, entry.key) is store]
+        if refused and (cause := refusals[refused[0]]):
+            byte_count = sum(entry.size for entry in refused)
+            if await store.get_usage_fraction() + byte_count / store.quota_bytes > 1:
+                raise SplitRankError(
+                    f"{cause}, and {byte_count:,} more bytes of records would exceed store.quota_bytes "
+                    f"({store.quota_bytes:,}); free that space or raise that setting, and repeat the restore"
+                )
+    await files.process_entries(restore_records, partial(report_progress, "Restoring files as records"))
+    first_sequences: dict[int, int] = {}  # A log's files must precede its records.
+    for entry in files.entries:
+        if entry in refusals and entry.key.startswith(SHARD_KEY_PREFIX):
+            first_sequences.setdefault(
+                _parse_shard(entry.key), decode_file_entry(entry).layout.first_sequence
+            )
+    for shard, first_sequence in first_sequences.items():
+        await ShardLog(stores, shard).unfile_segments(first_sequence - 1)
 
 
 async def _copy_records(
@@ -366,8 +414,7 @@ async def restore_backup(
             raise SplitRankError(_HAS_VERSIONS_MESSAGE)
         await _copy_records(backup, stores, summary, report_progress)
         if copies_files:
-            restore_file = partial(_restore_file, stores, files)
-            await files.process_entries(restore_file, partial(report_progress, "Restoring files"))
+            await _restore_files(stores, files, report_progress)
         else:
             await _write_entries(stores.control, ((each.store_key, each.encode()) for each in files.entries))
         # Gateways follow the catalog's head, so it comes after everything that it refers to.

@@ -15,7 +15,7 @@ from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.segments import MissingBatchError
 from splitrank.aggregation.uploads import ERASED_KIND, ROW_STRUCT, UploadTable
-from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION, VersionRecord
+from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION, RecordCache, VersionRecord
 from splitrank.files.holders import FileLostError
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message, MessageT
@@ -28,6 +28,7 @@ _FOLDED_KEY = f"{LATEST_KEY}/folded-batches"  # For each shard in a log group, a
 # An append follows a committed head, so normally only a shard's last batch can be uncommitted.
 _MAX_BATCH_COUNT = 4
 _PAGE_LENGTH = 8
+_MAX_EARLIER_FOLD_COUNT = 64  # Each may cost the read of a file.
 _ERASED_DIGEST_MASK = 0xFF  # These bits identify no device, and keep the outcome of an erased one's receipt.
 
 
@@ -98,14 +99,32 @@ async def encode_folded_batches(store: StoreReader, digests: Mapping[int, bytes]
     return {_FOLDED_KEY: encode_versioned(_FoldedBatches({**await _read_folded_digests(store), **digests}))}
 
 
+async def _is_digest_of_earlier_fold(log: ShardLog, parent: VersionRecord, digest: bytes) -> bool:
+    records, sequence, fold_count = RecordCache(log.control_store), parent.log_ends[log.shard], 0
+    for version in reversed(range(parent.epoch or 1, parent.version)):
+        if (log_end := (await records.require_record(version)).log_ends[log.shard]) < sequence:
+            if (fold_count := fold_count + 1) > _MAX_EARLIER_FOLD_COUNT or not log_end:
+                break
+            if await compute_batch_digest(log, sequence := log_end) == digest:
+                return True
+    return False
+
+
 async def has_folded_batches(log: ShardLog, parent: VersionRecord) -> bool:
-    """Return whether a log in its own group has the very batches that `parent` folded."""
+    """Return whether a log in its own group has the very batches that `parent` folded.
+
+    A fold by a release before 0.5.0 records no digest, and leaves an earlier one in place. Then a batch that
+    another follows is known to be committed, and the last one must have the counted number of uploads.
+    """
     head, log_end = await log.read_head(), parent.log_ends[log.shard]
     if not head.deleted_sequence < log_end <= head.sequence:
         return head.deleted_sequence == log_end
-    expected_digest = (await _read_folded_digests(log.control_store)).get(log.shard)
+    digest = (await _read_folded_digests(log.control_store)).get(log.shard)
     with contextlib.suppress(MissingBatchError, FileLostError):
-        return await compute_batch_digest(log, log_end) == expected_digest
+        if await compute_batch_digest(log, log_end) == digest:
+            return True
+        if digest is None or await _is_digest_of_earlier_fold(log, parent, digest):
+            return head.sequence > log_end or head.upload_count == parent.upload_counts[log.shard]
     return False
 
 

@@ -274,9 +274,8 @@ class ShardLog:
             await self.store.commit(expected={}, puts=puts)
 
     async def write_file_as_segments(self, entry: FileEntry, content: bytes) -> None:
-        """Restore a backup's file, after its records, to a store that has no files."""
+        """Restore a backup's file as records. Call `unfile_segments` afterwards, with an earlier batch."""
         await self._write_segments(decode_segment_file(decode_file_entry(entry).layout, content))
-        await self.store.commit(expected={}, puts={}, deleted_ranges=[get_key_range(self._rewrites_key)])
 
     async def read_seals(self, after: int, through: int) -> AsyncIterator[Seal]:
         """Yield the seals that lie wholly in (after, through]. They need not cover that range."""
@@ -373,6 +372,12 @@ class ShardLog:
                 puts, deleted_ranges = {self._rewrites_key: rewrites.encode(), marker_key: _FILED_MARKER}, []
             await self.store.commit(expected={}, puts=puts, deleted_ranges=deleted_ranges)
 
+    async def unfile_segments(self, after: int) -> None:
+        """Turn the files that begin after batch `after` into records. Every writer must be fenced."""
+        for file in await self.files.list_files(after):
+            await self._write_segments(await self.files.open_file(file).read_segments())
+        await self._cut_files(after)
+
     async def _has_every_file(self, after: int) -> bool:
         """Return whether the listed files have every filed batch after `after`."""
         for file in await self.files.list_files(0):
@@ -401,12 +406,14 @@ class ShardLog:
         if head.epoch < parent.epoch or (head.epoch > parent.epoch and ended_epochs):
             max_end = ended_epochs.get(parent.epoch, end)
             keeps_uploads &= parent.epoch in ended_epochs
+        # Only a log without a record of its epochs needs its rows to show which epoch they are from. In any
+        # other, a base version before `parent.epoch` is that of a late upload after a resume, however old.
+        is_epoch_unknown = head.epoch > parent.epoch and not ended_epochs
+        min_base_version = min(parent.epoch, parent.expiry_floor) if is_epoch_unknown else 0
         with contextlib.suppress(MissingBatchError, FileLostError):
             async for segment in self.read_segments(end, max_end):
                 base_versions = segment.uploads.rows["base_version"]
-                is_lost = (base_versions < min(parent.epoch, parent.expiry_floor)) | (
-                    base_versions > parent.version
-                )
+                is_lost = (base_versions < min_base_version) | (base_versions > parent.version)
                 row_count = is_lost.argmax() if is_lost.any() else len(is_lost)
                 batch_count = bisect_right(list(accumulate(segment.batch_sizes)), row_count)
                 end, upload_count = end + batch_count, upload_count + sum(segment.batch_sizes[:batch_count])

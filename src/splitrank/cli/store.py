@@ -48,20 +48,24 @@ app.add_typer(store_app, name="store")
 def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
     """Show each etcd member's role, or what it waits for. This works without a quorum.
 
-    The exit status is 1 unless every member votes and commits writes, no recovery is pending, and every
-    aggregator can append.
+    The exit status is 1 unless every member votes and commits writes, every node has a valid copy of each
+    file, no recovery is pending, and every aggregator can append.
 
     Example: splitrank store status
     """
     from splitrank.aggregation.status import check_aggregators
     from splitrank.cluster.etcd.recovery import check_recovery_finished
     from splitrank.cluster.etcd.status import check_group, fetch_member_statuses
+    from splitrank.cluster.file_service import create_sqlite_holder
     from splitrank.config.node import load_node_config
     from splitrank.membership.connections import open_stores
     from splitrank.membership.topology import list_zone_risks
 
-    async def check_uploads() -> None:
+    async def check_files_and_uploads() -> None:
         async with await open_stores(node_config) as stores:
+            holder = create_sqlite_holder(node_config, stores.control)
+            if holder and (problem := await holder.find_problem()):
+                raise SplitRankError(f"the store is damaged, because {problem}")
             await check_aggregators(node_config, stores)
 
     statuses = run_coroutine(fetch_member_statuses(node_config := load_node_config(config)))
@@ -81,9 +85,8 @@ def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONF
         raise typer.Exit(1)
     for group_index in sorted({status.group_index for status in statuses}):
         run_coroutine(check_group(node_config, group_index))
-    if statuses or node_config.store.external_endpoints:
-        run_coroutine(check_recovery_finished(node_config))
-        run_coroutine(check_uploads())
+    run_coroutine(check_recovery_finished(node_config))
+    run_coroutine(check_files_and_uploads())
 
 
 def _add_node(
@@ -224,20 +227,24 @@ def resume_store(
 
     Example: splitrank store resume --lost node-3
     """
-    from splitrank.cluster.etcd.resumption import resume_groups
+    from splitrank.admin.epoch_numbers import load_saved_epoch
+    from splitrank.cluster.etcd.resumption import describe_resume_losses, resume_groups
     from splitrank.config.node import load_node_config
     from splitrank.runtime.processes import get_process_age
 
     if not is_lost:
         raise SplitRankError(f"{', '.join(names)} can never return after a resume; pass --lost")
+    epoch = load_saved_epoch(node_config := load_node_config(config))
     with show_progress() as report_progress:
         report_progress("Waiting for a leader", 0)
         is_resumed = run_coroutine(
-            resume_groups(load_node_config(config), names, _RECOVERY_TIMEOUT_SECONDS, get_process_age())
+            resume_groups(node_config, names, _RECOVERY_TIMEOUT_SECONDS, get_process_age())
         )
     if not is_resumed:
         console.print("The store has a leader, so nothing was changed.")
-    elif suspended_credentials := _list_suspended_credentials(config):
+    elif losses := run_operator(config, lambda operator: describe_resume_losses(operator.stores, epoch)):
+        typer.echo(losses, err=True)
+    if is_resumed and (suspended_credentials := _list_suspended_credentials(config)):
         typer.echo(
             f"An old disk could lack a revocation, so credentials are suspended: {suspended_credentials}. "
             "Pass those that are still valid to `splitrank credential confirm`.",

@@ -3,6 +3,7 @@
 import contextlib
 import ssl
 from collections.abc import AsyncIterator, Iterable
+from http import HTTPStatus
 
 import aiohttp
 from aiohttp import web
@@ -59,6 +60,10 @@ async def serve_peers(
         await runner.cleanup()
 
 
+def _get_url(node: NodeAddress, path: str) -> str:
+    return f"https://{node.host}:{node.store_report_port}{path}"
+
+
 class PeerClient:
     def __init__(self, config: NodeConfig) -> None:
         context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=False)
@@ -70,10 +75,18 @@ class PeerClient:
 
     async def send_request(self, node: NodeAddress, path: str, body: bytes | None = None) -> bytes | None:
         """GET `path`, or POST `body` to it. Return the response's body, or None if the request failed."""
-        url = f"https://{node.host}:{node.store_report_port}{path}"
+        url = _get_url(node, path)
         try:
             async with self._session.request("GET" if body is None else "POST", url, data=body) as response:
                 return await response.read()
+        except (aiohttp.ClientError, OSError):
+            return None
+
+    async def has_route(self, node: NodeAddress, path: str) -> bool | None:
+        """Return whether the node's release serves `path`, without calling it, or None if it is silent."""
+        try:
+            async with self._session.options(_get_url(node, path), raise_for_status=False) as response:
+                return response.status != HTTPStatus.NOT_FOUND
         except (aiohttp.ClientError, OSError):
             return None
 

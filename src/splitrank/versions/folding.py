@@ -93,6 +93,18 @@ async def _assess_draft(store: Store, draft: Draft) -> tuple[StoredAlert | None,
     return stored, signal.evidence == 0 and signal.report_count >= min_report_count
 
 
+async def _find_unreadable_shards(stores: Stores, parent: Manifest, manifest: Manifest) -> dict[int, str]:
+    """Return the error of each shard whose reports cannot be listed. Its sums may be from seals alone."""
+    errors = {}
+    for shard, log_end in enumerate(manifest.log_ends):
+        log_ends = (*parent.log_ends[:shard], log_end, *parent.log_ends[shard + 1 :])
+        try:
+            await list_reports(stores, parent, replace(manifest, log_ends=log_ends))
+        except SplitRankError as error:
+            errors[shard] = str(error)
+    return errors
+
+
 async def fold_logs(
     settings: AggregationConfig, stores: Stores, parent: Version, heads: Sequence[Head | None]
 ) -> Draft:
@@ -123,6 +135,19 @@ async def fold_logs(
         settings, parent.manifest, VersionKind.FOLD, parent.manifest.model.feature_space, result.weights
     )
     manifest = replace(manifest, log_ends=tuple(log_ends), tallies=totals.list_tallies())
+    try:
+        packed_reports = await list_reports(stores, parent.manifest, manifest)
+    except SplitRankError:
+        if not (errors := await _find_unreadable_shards(stores, parent.manifest, manifest)):
+            raise
+        heads = list(heads)
+        for shard, error in errors.items():
+            logger.warning("shard %d is left for a later version: %s", shard, error)
+            sequence, upload_count = parent.record.log_ends[shard], parent.record.upload_counts[shard]
+            heads[shard] = (head := heads[shard]) and replace(
+                head, sequence=sequence, upload_count=upload_count
+            )
+        return await fold_logs(settings, stores, parent, heads)
     validation_head, conditions = await read_head_and_condition(stores.control)
     conditions[CONTROLS_KEY] = await stores.control.get_value(CONTROLS_KEY)
     is_paused = not (await read_controls(stores.control)).is_training_enabled
@@ -141,7 +166,7 @@ async def fold_logs(
     draft = Draft(
         manifest,
         tuple(upload_counts),
-        await list_reports(stores, parent.manifest, manifest),
+        packed_reports,
         {} if is_restore else conditions,
         puts=await encode_folded_batches(stores.control, batch_digests),
         counters=await fold_counters(totals.list_sums(), manifest.min_base_version, records),

@@ -62,6 +62,11 @@ def test_declaration_ends_the_timeout_after_which_four_members_start_without_one
     assert list_actions(reports) == [Action.RESUME, Action.WAIT, Action.WAIT]
 
 
+def test_four_members_start_without_one_once_the_declared_node_has_left():
+    reports = {name: create_report(name, 9, voters="ABDE", target_size=4, **DECLARED) for name in "ABD"}
+    assert list_actions(reports | {"E": None}) == [Action.START] * 3
+
+
 def test_interrupted_resume_continues_although_a_survivor_is_rebuilding():
     reseeded = create_report("A", 12, term=2**32 + 3, voters="A", **DECLARED)
     reports = {"A": reseeded, "B": MemberReport(members=create_members("A"), **DECLARED), "C": None}

@@ -224,9 +224,10 @@ def decide_without_quorum(
     if any(report.topology_revision > answers[name].topology_revision for report in answers.values()):
         return _OUTDATED_TOPOLOGY  # `reports` may lack nodes that hold acknowledged writes.
     # The nodes' timeouts end at different times, so one could start while another resumes.
-    decision = _decide_restart(name, reports, removed_names, has_timed_out and not answers[name].lost_names)
+    may_resume = not reports.keys().isdisjoint(answers[name].lost_names or ())
+    decision = _decide_restart(name, reports, removed_names, has_timed_out and not may_resume)
     if not accept_data_loss:
-        if answers[name].lost_names and OVERRIDE_COMMAND in decision.reason:
+        if may_resume and OVERRIDE_COMMAND in decision.reason:
             return _decide_resume(name, reports) or decision
         return decision
     usable = [key for key in _rank_logs(answers) if can_reseed(answers, key)]

@@ -22,7 +22,7 @@ from splitrank.environment import get_monotonic_time
 from splitrank.membership.topology import get_topology
 
 SLOW_COMMIT_SECONDS = 0.25
-_STALL_PATH = "/v1/disk-stalls"
+STALL_PATH = "/v1/disk-stalls"
 _WINDOW_SECONDS = 1.2  # Below PEER_TIMEOUT_SECONDS.
 _SAMPLE_INTERVAL_SECONDS = 0.05
 _MIN_STALL_SECONDS = 0.1
@@ -69,7 +69,7 @@ def create_stall_route(config: NodeConfig) -> web.RouteDef:
     async def handle_request(_: web.Request) -> web.Response:
         return web.Response(body=msgspec.json.encode(await meter.measure_stall_fraction()))
 
-    return web.get(_STALL_PATH, handle_request)
+    return web.get(STALL_PATH, handle_request)
 
 
 def select_next_leader(leader_name: str, stall_fractions: Mapping[str, float]) -> str | None:
@@ -88,7 +88,7 @@ async def move_leader_off_slow_disk(
     stall_fractions: dict[str, float] = {}
 
     async def fetch_stall_fraction(node: NodeAddress) -> None:
-        if body := await client.send_request(node, _STALL_PATH):  # Release 0.4.0 lacks the path.
+        if body := await client.send_request(node, STALL_PATH):  # Release 0.4.0 lacks the path.
             stall_fractions[node.name] = msgspec.json.decode(body, type=float)
 
     names = member_ids.keys() - group.stopping_names
