@@ -1,7 +1,6 @@
 """Group commit: the changes that arrive during one commit share the next."""
 
 import asyncio
-from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import nullcontext
 from contextvars import Context, copy_context
@@ -25,6 +24,7 @@ class _Request(NamedTuple):
     change: Change
     result: asyncio.Future[ChangeResult]
     context: Context
+    has_upserts: bool
 
     def refuse_if_revoked(self) -> None:
         try:
@@ -39,7 +39,7 @@ class ChangeQueue:
         self._store = store
         self._request_count = 0
         self._commit_changes = commit_changes
-        self._requests: deque[_Request] = deque()
+        self._requests: list[_Request] = []
         self._item_count = 0
         self._task: asyncio.Task[None] | None = None
 
@@ -63,29 +63,39 @@ class ChangeQueue:
             self._item_count -= change.item_count
 
     def _enqueue_change(self, change: Change) -> asyncio.Future[ChangeResult]:
-        self._requests.append(_Request(change, asyncio.get_running_loop().create_future(), copy_context()))
+        result = asyncio.get_running_loop().create_future()
+        self._requests.append(_Request(change, result, copy_context(), bool(change.upserts)))
         if self._task is None or self._task.done():
             self._task = asyncio.create_task(self._drain_queue(), context=create_neutral_context())
-        return self._requests[-1].result
+        return result
 
     async def _drain_queue(self) -> None:
         while self._requests:
-            batch, item_count = [], 0
-            while self._requests and item_count < _MAX_BATCH_ITEM_COUNT:
-                batch.append(self._requests.popleft())
-                item_count += batch[-1].change.item_count
-                batch[-1].refuse_if_revoked()
+            batch = self._take_batch()
+            for request in batch:
+                request.refuse_if_revoked()
             await self._commit_batch([request for request in batch if not request.result.done()])
 
+    def _take_batch(self) -> list[_Request]:
+        """Requests without upserts skip the queue. A batch keeps the order of arrival."""
+        requests, indexes, item_count = self._requests, set[int](), 0
+        for index in sorted(range(len(requests)), key=lambda each: requests[each].has_upserts):
+            if item_count >= _MAX_BATCH_ITEM_COUNT:
+                break
+            indexes.add(index)
+            item_count += requests[index].change.item_count
+        self._requests = [each for index, each in enumerate(requests) if index not in indexes]
+        return [requests[index] for index in sorted(indexes)]
+
     async def _commit_batch(self, batch: Sequence[_Request]) -> None:
-        upserts = [request for request in batch if request.change.upserts]
+        upserts = [request for request in batch if request.has_upserts]
         try:
             with forbid_waiting(), nullcontext() if upserts else allow_reserved_space():
                 results = await self._commit_changes([request.change for request in batch])
         except Exception as error:
             parts: list[Sequence[_Request]] = []
             if isinstance(error, StoreFullError):
-                parts = [[request for request in batch if not request.change.upserts], upserts]
+                parts = [[request for request in batch if not request.has_upserts], upserts]
             elif type(error) is CatalogError:  # Bisect to the request that caused it.
                 parts = [batch[: len(batch) // 2], batch[len(batch) // 2 :]]
             if parts and all(parts):
@@ -93,7 +103,7 @@ class ChangeQueue:
                     await self._commit_batch(part)
                 return
             results = [error] * len(batch)
-        for (_, future, _), result in zip(batch, results, strict=True):
+        for (_, future, *_), result in zip(batch, results, strict=True):
             if future.cancelled():
                 continue
             if isinstance(result, Exception):

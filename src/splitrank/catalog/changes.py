@@ -1,12 +1,10 @@
 """Committing changes of some items: upserts, removals, recalls and expirations."""
 
 import asyncio
-import dataclasses
 import math
 from collections import deque
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from itertools import compress
 
 import msgspec
 import numpy as np
@@ -17,13 +15,13 @@ from splitrank.catalog import indexing
 from splitrank.catalog.blobs import MissingBlobError
 from splitrank.catalog.change_queue import ChangeQueue
 from splitrank.catalog.committer import Committer
+from splitrank.catalog.conflicts import NameGraph, resolve_conflicts
 from splitrank.catalog.differences import (
     Change,
     ChangeResult,
     Differences,
     RecallResult,
     ResolvedBatch,
-    StoredItems,
     count_listing_changes,
     create_change,
     list_operations,
@@ -41,16 +39,15 @@ from splitrank.catalog.recalls import ItemFinder
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.segments import Segment
 from splitrank.catalog.shop_vectors import check_embedding_versions
-from splitrank.catalog.sku_changes import find_sku_owners
-from splitrank.catalog.source import SourceEntry, compute_item_keys, find_entries, find_skus, select_entries
+from splitrank.catalog.source import SourceEntry, find_entries, find_skus
+from splitrank.catalog.source_versions import Operation
+from splitrank.catalog.stored_items import CatalogLookup
 from splitrank.catalog.validation import clean_item_id
 from splitrank.catalog.view import (
     EXPIRATION_DTYPE,
     EXPIRATIONS,
     ITEMS,
-    KEYS,
     PASSED_DATES,
-    REVISION_DTYPE,
     SINGLE_KEY,
     CatalogView,
     ItemNumbers,
@@ -70,17 +67,34 @@ _MAX_REFRESHED_VARIANT_COUNT = 1000  # Likewise. Their price schedules delay the
 _Outcome = Differences | CatalogError
 
 
-def _list_accepted(outcomes: Sequence[_Outcome]) -> list[Change]:
-    return [each.change for each in outcomes if isinstance(each, Differences)]
+async def load_lookup(builder: RevisionBuilder, head: CatalogHead) -> CatalogLookup:
+    history_tables, tables = await builder.load_history_tables(head), await builder.load_tables(head.source)
+    return CatalogLookup(head, await builder.load_view(head), tables, history_tables)
 
 
-def _list_names(changes: Sequence[Change], entries: Mapping[str, SourceEntry]) -> set[str]:
-    """Return the items whose histories `changes` may read, if `entries` are the stored ones."""
-    names = (name for change in changes for name in (*change.list_item_ids(), *change.list_stated_skus()))
-    return {*entries, *names}
+def _prefetch_names(stored: CatalogLookup, changes: Sequence[Change]) -> None:
+    """Read in bulk what `changes` are likely to use."""
+    stored.load_names(item_id for change in changes for item_id in change.list_item_ids())
+    operations = [each for change in changes for each in change.operations]
+    stored.load_owners(
+        each.name for each in operations if each.name and not (each.upsert and each.name in stored.entries)
+    )
+    names = [sku for change in changes for sku in change.list_stated_skus()]
+    for each in operations:
+        if (
+            each.upsert is None
+            and each.source_version is not None
+            and (entry := stored.entries.get(each.item_id))
+        ):
+            names += entry.item.skus if entry.item else ()
+    stored.load_names(names)
 
 
-def _may_need_format_7(changes: Sequence[Change], stored: StoredItems) -> bool:
+def _list_operations(outcomes: Sequence[_Outcome]) -> list[list[Operation]]:
+    return [each.operations for each in outcomes if isinstance(each, Differences)]
+
+
+def _may_need_format_7(changes: Sequence[Change], stored: CatalogLookup) -> bool:
     """Unlisted variants need it, which a removal by SKU and a product's new `skus` can leave too."""
     return any(
         each.upsert.needs_format_7 or may_unlist_variants(each.upsert)
@@ -159,14 +173,16 @@ class ChangeWriter:
         self._journal = journal
         self._small_changes = ChangeQueue(store, self._commit_small_changes)
         self._large_changes = ChangeQueue(store, self._commit_large_changes)
+        self._large_removals = ChangeQueue(store, self._commit_large_changes)
 
     async def apply_changes(self, upserts: Sequence[Upsert], removed_item_ids: Iterable[str]) -> ChangeResult:
         """Add or change `upserts`, and remove the others. Repeating it is harmless."""
         return await self.submit_change(create_change(list_operations(upserts, removed_item_ids)))
 
     async def submit_change(self, change: Change) -> ChangeResult:
-        is_small = change.item_count <= MAX_SMALL_CHANGE_ITEM_COUNT
-        return await (self._small_changes if is_small else self._large_changes).submit_change(change)
+        if change.item_count <= MAX_SMALL_CHANGE_ITEM_COUNT:
+            return await self._small_changes.submit_change(change)
+        return await (self._large_changes if change.upserts else self._large_removals).submit_change(change)
 
     async def reset_source_versions(self) -> None:
         """Accept every version again. The items keep their fields, and a running import fails."""
@@ -256,20 +272,10 @@ class ChangeWriter:
             await self._committer.update_head(change_recalls)
         return results[0]
 
-    async def _load_items(self, head: CatalogHead, changes: Sequence[Change]) -> StoredItems:
-        tables, view = await self._builder.load_tables(head.source), await self._builder.load_view(head)
-
-        def find_items() -> tuple[dict[str, SourceEntry], set[str]]:
-            entries = find_entries(tables, {item_id for each in changes for item_id in each.list_item_ids()})
-            names = {each.name for change in changes for each in change.operations if each.name}
-            if not (names := names - entries.keys()):
-                return entries, set()
-            revisions = view.get_chain(KEYS).get_rows(compute_item_keys(names), REVISION_DTYPE)["revision"]
-            return entries | find_sku_owners(view, tables, names), {*compress(names, revisions.tolist())}
-
-        entries, removed_ids = await asyncio.to_thread(find_items)
-        names = _list_names(changes, entries) if head.histories else ()
-        return StoredItems(entries, await self._builder.load_histories(head, names), removed_ids)
+    async def _load_items(self, head: CatalogHead, changes: Sequence[Change]) -> CatalogLookup:
+        stored = await load_lookup(self._builder, head)
+        await asyncio.to_thread(_prefetch_names, stored, changes)
+        return stored
 
     async def _append_changes(
         self, head: CatalogHead, changes: Sequence[Change]
@@ -285,7 +291,7 @@ class ChangeWriter:
             check_embedding_versions(view, segment := indexing.index_changes(view, encoders, item_changes))
             return batch, segment
 
-        (outcomes, entries, histories, next_number), segment = await asyncio.to_thread(index_changes)
+        (outcomes, entries, histories, next_number, _), segment = await asyncio.to_thread(index_changes)
         item_count = head.item_count + count_listing_changes(stored.entries, entries)
         new_head = replace(head, item_count=item_count, next_item_number=next_number)
         if recalled := _list_recalled_entries(outcomes):
@@ -295,7 +301,7 @@ class ChangeWriter:
                 await builder.append_revision(new_head, segment, entries, stored.entries), changes
             )
         head = await builder.append_histories(head, histories.values())
-        return await self._journal.append_changes(head, _list_accepted(outcomes), rules.unix_time), outcomes
+        return await self._journal.append_changes(head, _list_operations(outcomes), rules.unix_time), outcomes
 
     async def _commit_small_changes(self, changes: Sequence[Change]) -> list[ChangeResult | Exception]:
         outcomes: list[_Outcome] = []
@@ -321,7 +327,7 @@ class ChangeWriter:
         return await self._commit_small_changes(changes)
 
     async def _prepare_and_commit(self, changes: Sequence[Change]) -> list[ChangeResult | Exception]:
-        """The results count the differences from the catalog as it was before the preparation."""
+        """The commit resolves again the operations that depend on what has changed meanwhile."""
         builder = self._builder
         base_head, view = await self._rebuilder.load_view()
         stored = await self._load_items(base_head, changes)
@@ -331,56 +337,45 @@ class ChangeWriter:
         if batch.next_number:
             first_number = await self._committer.reserve_item_numbers(batch.next_number)
             batch = await asyncio.to_thread(resolve_batch, stored, changes, first_number, base_rules)
-        outcomes, entries, accepted = batch.outcomes, batch.entries, _list_accepted(batch.outcomes)
-        item_ids = {item_id for change in accepted for item_id in change.list_item_ids()}
-        names = await asyncio.to_thread(_list_names, changes, stored.entries)
-        unknown_skus = frozenset(map(normalize_sku, item_ids - stored.entries.keys()))
-        recalled = await asyncio.to_thread(_list_recalled_entries, outcomes)
+        graph = await asyncio.to_thread(NameGraph, batch.name_groups)
+        recalled = await asyncio.to_thread(_list_recalled_entries, batch.outcomes)
         encoders = await builder.load_encoders(base_head)
-        encoded = await asyncio.to_thread(encode_delta, base_head, view, encoders, stored.entries, entries)
+        encoded = await asyncio.to_thread(
+            encode_delta, base_head, view, encoders, stored.entries, batch.entries
+        )
         await asyncio.to_thread(check_embedding_versions, view, encoded.segment)
         delta = await upload_delta(builder, view, encoded)
+        outcomes: list[_Outcome] = []
 
         async def append_delta(head: CatalogHead) -> CatalogHead:
             if is_rebuilt(base_head, head):
                 raise CatalogBusyError("the catalog was rebuilt during the preparation")
-            later, rules = (
-                await builder.load_later_entries(base_head, stored.entries, head),
-                await builder.load_rules(head, may_raise_format=may_raise_format),
-            )
-            later_histories = await builder.load_later_histories(base_head, stored.histories, head, names)
             if batch.histories and head.import_count != base_head.import_count:
                 raise CatalogBusyError("an import began during the preparation")
-            if later_histories.keys() - item_ids or find_skus(later.values(), unknown_skus):
-                raise CatalogBusyError("a concurrent change named the same SKU during the preparation")
+            rules = await builder.load_rules(head, may_raise_format=may_raise_format)
+            later = await builder.load_later_entries(base_head, stored.entries, head)
             changed_recalls = rules.recalled_item_ids ^ base_rules.recalled_item_ids
-            conflict_ids = item_ids & {
+            changed_names = {
                 *later,
-                *later_histories,
+                *(sku for entry in later.values() if entry.item for sku in entry.item.skus),
+                *await builder.load_later_histories(base_head, stored.histories, head),
                 *changed_recalls,
-                *find_skus([*entries, *recalled], changed_recalls),
+                *find_skus([*batch.entries, *recalled], changed_recalls),
             }
-            current = select_entries(sorted(conflict_ids), later, stored.entries)
-            histories = {key: entry for key, entry in batch.histories.items() if key not in conflict_ids}
-            current_histories = dataclasses.replace(
-                stored.histories,
-                entries={**stored.histories.entries, **later_histories, **histories},
-                import_count=head.import_count,
+            current = await load_lookup(builder, head)
+            resolved = await asyncio.to_thread(
+                resolve_conflicts, changes, batch, graph, changed_names, current, rules
             )
-            parts = [change.select_items(conflict_ids) for change in accepted]
-            part_outcomes, changed, changed_histories, _ = await asyncio.to_thread(
-                resolve_batch, StoredItems(current, current_histories, item_ids), parts, 0, rules
-            )
-            if len(_list_accepted(part_outcomes)) < len(parts):
-                raise CatalogBusyError("a concurrent change made an item invalid during the preparation")
-            final = select_entries(conflict_ids, {entry.item_id: entry for entry in changed}, current)
-            conflicts = {key: final[key].item if key in final else None for key in sorted(conflict_ids)}
-            if entries or changed:
-                head = await builder.bind_recalls(head, recalled)
-                head = _mark_refreshes(
-                    await delta.append_revision(head, stored.entries, current, conflicts), accepted
+            outcomes[:] = resolved.outcomes
+            if batch.entries or resolved.has_changed_item:
+                head = await builder.bind_recalls(
+                    head, await asyncio.to_thread(_list_recalled_entries, outcomes)
                 )
-            head = await builder.append_histories(head, (histories | changed_histories).values())
-            return await self._journal.append_changes(head, accepted, base_rules.unix_time)
+                await asyncio.to_thread(stored.load_names, resolved.items)
+                head = await delta.append_revision(head, stored.entries, current.entries, resolved.items)
+                head = _mark_refreshes(head, changes)
+            head = await builder.append_histories(head, resolved.histories.values())
+            return await self._journal.append_changes(head, _list_operations(outcomes), base_rules.unix_time)
 
-        return _create_results(outcomes, await self._committer.commit_next_head(append_delta))
+        head = await self._committer.commit_next_head(append_delta)
+        return _create_results(outcomes, head)

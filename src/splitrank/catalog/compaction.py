@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from splitrank.catalog.blobs import BlobStore
 from splitrank.catalog.head import CatalogHead
-from splitrank.catalog.histories import merge_history_blobs
+from splitrank.catalog.histories import compact_histories, merge_history_blobs
 from splitrank.catalog.revisions import (
     SMALL_DELTA_BYTES,
     Chain,
@@ -17,6 +17,7 @@ from splitrank.catalog.revisions import (
 from splitrank.catalog.segments import decode_segment, encode_segment
 from splitrank.catalog.source import compact_sources, decode_source
 from splitrank.catalog.view import compact_segments
+from splitrank.environment import get_unix_time
 
 MAX_DELTA_FRACTION = 0.3  # Of the snapshot's size.
 
@@ -77,6 +78,6 @@ async def merge_chains(blobs: BlobStore, head: CatalogHead, is_full: bool) -> tu
         await merge_chain(
             head.histories,
             merge_history_blobs,
-            lambda each: merge_history_blobs(each, head.min_source_version),
+            lambda each: compact_histories(each, head.min_source_version, get_unix_time()),
         ),
     )

@@ -1,35 +1,24 @@
 """Turning an import or a change into source entries, and giving new items their numbers."""
 
-from collections import ChainMap, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
-from dataclasses import dataclass, field, replace
-from itertools import chain, groupby
-from operator import attrgetter
+from dataclasses import dataclass, field, fields, replace
+from itertools import chain
 from typing import Annotated, NamedTuple
 
 import msgspec
 
 from splitrank.catalog.encoder import compute_numbering_key
-from splitrank.catalog.histories import Histories, HistoryEntry, encode_history
+from splitrank.catalog.histories import HistoryEntry
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch, Upsert
 from splitrank.catalog.products.format_6 import upgrade_item
 from splitrank.catalog.products.upserts import list_skipped_rows
+from splitrank.catalog.resolver import Resolver, Step
 from splitrank.catalog.rules import ChangeRules
-from splitrank.catalog.sku_changes import SkuOwners, can_name_sku, redirect_operation
-from splitrank.catalog.source import SourceEntry, apply_entries
-from splitrank.catalog.source_versions import (
-    AcceptedChange,
-    History,
-    Operation,
-    Outcome,
-    apply_change,
-    apply_import,
-    check_source_version,
-    is_superseded,
-    list_changes_after_import,
-)
+from splitrank.catalog.sku_changes import can_name_sku
+from splitrank.catalog.source import SourceEntry
+from splitrank.catalog.source_versions import Operation, check_source_version, find_edit
+from splitrank.catalog.stored_items import StoredItems as StoredItems
 from splitrank.catalog.validation import check_item, check_unique_ids, clean_item_id
 
 _MAX_ITEM_NUMBER = 2**32 - 1
@@ -69,7 +58,7 @@ class RecallResult(ChangeResult, frozen=True, kw_only=True):
 class Change:
     """One request, which is applied whole or not at all."""
 
-    operations: Sequence[Operation]  # Those of one item are adjacent.
+    operations: Sequence[Operation]  # They apply one at a time, in this order.
     refreshed_item_ids: Collection[str] = ()  # Items whose recall or expiration may have changed.
 
     @property
@@ -95,10 +84,10 @@ class Change:
             )
         ]
 
-    def select_items(self, item_ids: Collection[str]) -> "Change":
+    def select_names(self, names: Collection[str]) -> "Change":
         return Change(
-            [operation for operation in self.operations if operation.item_id in item_ids],
-            [item_id for item_id in self.refreshed_item_ids if item_id in item_ids],
+            [operation for operation in self.operations if operation.item_id in names],
+            [item_id for item_id in self.refreshed_item_ids if item_id in names],
         )
 
 
@@ -111,19 +100,6 @@ def list_operations(
     )
 
 
-def _group_operations(operations: Iterable[Operation]) -> list[Operation]:
-    """Only versions can order an upsert and a removal of one item."""
-    by_item = defaultdict(list)
-    for operation in operations:
-        by_item[operation.item_id].append(operation)
-    for item_id, group in by_item.items():
-        if len(group) > 1:
-            if len({each.upsert is None for each in group if each.source_version is None}) > 1:
-                raise CatalogError(f"item_id {item_id!r} is both changed and removed")
-            group.sort(key=lambda each: (each.source_version is None, each.source_version))
-    return [*chain.from_iterable(by_item.values())]
-
-
 def create_change(operations: Iterable[Operation], *, allows_skus: bool = False) -> Change:
     """With `allows_skus`, an `item_id` that the catalog lacks may be the SKU of a variant."""
     cleaned, removals = [], set()
@@ -134,8 +110,12 @@ def create_change(operations: Iterable[Operation], *, allows_skus: bool = False)
             removals.add((item_id, source_version))
         name = item_id if allows_skus and can_name_sku(upsert) else ""
         cleaned.append(Operation(item_id, upsert, check_source_version(source_version), name))
-    check_unique_ids(each.item_id for each in cleaned if each.upsert and each.source_version is None)
-    return Change(_group_operations(cleaned))
+    upserted_ids = [each.item_id for each in cleaned if each.upsert and each.source_version is None]
+    check_unique_ids(upserted_ids)
+    for item_id in upserted_ids if removals else ():
+        if (item_id, None) in removals:  # Only versions can order an upsert and a removal of one item.
+            raise CatalogError(f"item_id {item_id!r} is both changed and removed")
+    return Change(sorted(cleaned, key=lambda each: (each.source_version is None, each.source_version or 0)))
 
 
 @dataclass(slots=True)
@@ -148,33 +128,54 @@ class Differences:
     pending_item_ids: list[str] = field(default_factory=list)
     outdated_item_ids: list[str] = field(default_factory=list)
     recalled_item_ids: list[str] = field(default_factory=list)
-    unchanged_count: int = 0
-    unlisted_count: int = 0  # Of the `updates` that take an item's last listed variant.
-    relisted_count: int = 0  # Of those that give it one again.
-    change: Change = Change(())  # From `resolve_batch`: the request, with products in place of its SKUs.
+    unchanged_item_ids: list[str] = field(default_factory=list)
+    unlisted_item_ids: list[str] = field(default_factory=list)  # Updates that take the last listed variant.
+    relisted_item_ids: list[str] = field(default_factory=list)  # Those that give an item one again.
+    # Of a request: with products in place of its SKUs, and without prices that it only restates.
+    operations: list[Operation] = field(default_factory=list)
 
     @property
     def change_count(self) -> int:
         return len(self.removals) + len(self.updates) + len(self.added_items)
+
+    @property
+    def unchanged_count(self) -> int:
+        return len(self.unchanged_item_ids)
+
+    def replace_names(self, names: Collection[str], other: "Differences") -> "Differences":
+        """Return these differences with `other` in place of what they say about `names`."""
+        histories = {name: entry for name, entry in self.histories.items() if name not in names}
+        lists = {
+            each.name: [
+                *(
+                    value
+                    for value in getattr(self, each.name)
+                    if getattr(value, "item_id", value) not in names
+                ),
+                *getattr(other, each.name),
+            ]
+            for each in fields(self)
+            if each.name != "histories"
+        }
+        return Differences(histories=histories | other.histories, **lists)
 
     def list_entries(self, first_new_number: int) -> list[SourceEntry]:
         return self.removals + self.updates + number_items(self.added_items, first_new_number)
 
     def create_result(self, revision: int, *, is_journaled: bool = False) -> ChangeResult:
         """`is_journaled` says that a running import will replay the change on its own items."""
+        unlisted_count, relisted_count = len(self.unlisted_item_ids), len(self.relisted_item_ids)
         return ChangeResult(
             revision=revision,
-            added_count=len(self.added_items) + self.relisted_count,
-            updated_count=len(self.updates) - self.relisted_count - self.unlisted_count,
-            removed_count=len(self.removals) + self.unlisted_count,
+            added_count=len(self.added_items) + relisted_count,
+            updated_count=len(self.updates) - relisted_count - unlisted_count,
+            removed_count=len(self.removals) + unlisted_count,
             unchanged_count=self.unchanged_count,
             unknown_item_ids=[] if is_journaled else self.unknown_item_ids,
             pending_item_ids=[*dict.fromkeys(self.unknown_item_ids * is_journaled + self.pending_item_ids)],
             outdated_item_ids=sorted({*self.outdated_item_ids}),
             item_ids_by_sku={
-                each.name: each.item_id
-                for each in self.change.operations
-                if each.name not in ("", each.item_id)
+                each.name: each.item_id for each in self.operations if each.name not in ("", each.item_id)
             },
             recalled_item_ids=self.recalled_item_ids,
         )
@@ -191,130 +192,66 @@ def number_items(items: Sequence[CatalogItem], first_number: int) -> list[Source
     return [SourceEntry(item.item_id, number, item) for number, item in enumerate(ordered, first_number)]
 
 
-@dataclass(frozen=True, slots=True)
-class StoredItems:
-    """What the catalog stores about the items that some operations name."""
+def _report_step(differences: Differences, step: Step, resolver: Resolver) -> None:
+    operation, old, (item, _, is_outdated) = step
+    name, upsert = operation.name or operation.item_id, operation.upsert
+    if is_outdated:
+        differences.outdated_item_ids.append(name)
+    elif old is None and item is None:
+        is_pending = upsert and operation.source_version is not None and not resolver.is_import
+        (differences.pending_item_ids if is_pending else differences.unknown_item_ids).append(name)
+    elif old and item and isinstance(upsert, ItemPatch) and upsert.variants:
+        skipped_names = list_skipped_rows(upgrade_item(old), upsert, resolver.rules.unix_time)
+        differences.unknown_item_ids += skipped_names
+        resolver.used_names += skipped_names
+    if not resolver.is_import:
+        edit = isinstance(upsert, ItemPatch) and find_edit(old, upsert)
+        differences.operations.append(operation._replace(upsert=edit) if edit else operation)
 
-    entries: Mapping[str, SourceEntry]
-    histories: Histories = field(default_factory=Histories)
-    removed_item_ids: Collection[str] = ()  # Recently. A repeated removal must not take one for a SKU.
 
-
-class _Resolver:
-    def __init__(self, stored: StoredItems, rules: ChangeRules, import_number: int | None) -> None:
-        self.differences = Differences()
-        self._entries, self._histories = stored.entries, stored.histories
-        if import_number is None:  # A request may name a SKU, and also give it to a product.
-            entries = ChainMap(self.differences.histories, stored.histories.entries)
-            self._histories = replace(stored.histories, entries=entries)
-        self._rules = rules
-        self._import_number = import_number
-
-    def refresh_item(self, item_id: str) -> None:
-        if not (entry := self._entries.get(item_id)):
-            self.differences.unknown_item_ids.append(item_id)
-        elif entry.item and (restricted := self._rules.restrict_item(entry.item)) != entry.item:
-            self.differences.updates.append(SourceEntry(item_id, entry.item_number, restricted))
-        else:
-            self.differences.unchanged_count += 1
-
-    def change_item(self, item_id: str, operations: Iterable[Operation]) -> None:
-        differences, entry = self.differences, self._entries.get(item_id)
-        item = entry.item if entry else None
-        history = old_history = self._histories.get_history(item_id)
-        for operation in operations:
-            outcome = self._apply_operation(item, history, operation)
-            if self._histories.entries and outcome.item and outcome.item.skus:
-                outcome = self._adopt_pending_changes(item, outcome, operation)
-            if not operation.is_redirected:
-                self._report_operation(item, outcome, operation)
-            item, history, _ = outcome
-        if history is not old_history:
-            differences.histories[item_id] = encode_history(item_id, history)
-        if item is None:
-            differences.removals += [SourceEntry(item_id, entry.item_number, None)] if entry else []
-            return
-        if item.is_recalled:
-            differences.recalled_item_ids.append(item_id)
-        if not entry:
-            differences.added_items.append(check_item(item))
-        elif entry.item != item:
-            differences.updates.append(SourceEntry(item_id, entry.item_number, check_item(item)))
-            was_listed = bool(entry.item and entry.item.has_listed_variant)
-            differences.unlisted_count += was_listed > item.has_listed_variant
-            differences.relisted_count += was_listed < item.has_listed_variant
-        else:
-            differences.unchanged_count += 1
-
-    def _apply_operation(self, item: CatalogItem | None, history: History, operation: Operation) -> Outcome:
-        if self._import_number is not None:
-            if history.changes:
-                return apply_import(item, history, operation, self._rules, self._import_number)
-        elif history.changes or operation.source_version is not None:
-            return apply_change(item, history, operation, self._rules, self._histories.import_count)
-        upsert = operation.upsert
-        return Outcome(self._rules.apply_upsert(item, upsert) if upsert else None, history)
-
-    def _adopt_pending_changes(
-        self, old: CatalogItem | None, outcome: Outcome, operation: Operation
-    ) -> Outcome:
-        """Apply the changes that named a SKU before `operation` gave it to its product."""
-        item, history, _ = outcome
-        product = outcome.item
-        assert product
-        for sku in sorted({*product.skus}.difference(old.skus if old else (), [product.item_id])):
-            for each in self._list_pending_changes(sku, operation.source_version):
-                named = redirect_operation(Operation(sku, each.upsert, each.source_version), product)
-                with suppress(
-                    CatalogError
-                ):  # It was accepted for an unknown item, and may not suit this one.
-                    item, history, _ = apply_change(item, history, named, self._rules, each.import_count)
-        if history is not outcome.history:
-            item, history, _ = self._apply_operation(item, history, operation)
-        return outcome._replace(item=item, history=history)
-
-    def _list_pending_changes(self, sku: str, source_version: int | None) -> list[AcceptedChange]:
-        """A removal counts only if it follows the write with `source_version` that states `sku`."""
-        history = self._histories.get_history(sku)
-        if source_version is None and self._import_number is None:
-            later = []
-        else:
-            later = list_changes_after_import(history, self._import_number or 0, source_version)
-        return [
-            each
-            for each in history.changes
-            if each.is_pending and can_name_sku(each.upsert) and (each.upsert or each in later)
-        ]
-
-    def _report_operation(self, old: CatalogItem | None, outcome: Outcome, operation: Operation) -> None:
-        differences, upsert = self.differences, operation.upsert
-        name = operation.name or operation.item_id
-        if outcome.is_outdated:
-            differences.outdated_item_ids.append(name)
-        elif old is None and outcome.item is None:
-            is_pending = upsert and operation.source_version is not None and self._import_number is None
-            (differences.pending_item_ids if is_pending else differences.unknown_item_ids).append(name)
-        elif old and outcome.item and isinstance(upsert, ItemPatch) and upsert.variants:
-            differences.unknown_item_ids += list_skipped_rows(
-                upgrade_item(old), upsert, self._rules.unix_time
+def _report_item(differences: Differences, entry: SourceEntry | None, item: CatalogItem | None) -> None:
+    if item is None:
+        differences.removals += [SourceEntry(entry.item_id, entry.item_number, None)] if entry else []
+        return
+    if item.is_recalled:
+        differences.recalled_item_ids.append(item.item_id)
+    if not (entry and entry.item):
+        differences.added_items.append(check_item(item))
+    elif entry.item != item:
+        differences.updates.append(SourceEntry(item.item_id, entry.item_number, check_item(item)))
+        if entry.item.has_listed_variant != item.has_listed_variant:
+            item_ids = (
+                differences.relisted_item_ids if item.has_listed_variant else differences.unlisted_item_ids
             )
+            item_ids.append(item.item_id)
+    else:
+        differences.unchanged_item_ids.append(item.item_id)
+
+
+def _resolve_change(
+    resolver: Resolver, operations: Iterable[Operation], refreshed_item_ids: Iterable[str] = ()
+) -> Differences:
+    differences = Differences()
+    for item_id in refreshed_item_ids:
+        if not resolver.refresh_item(item_id):
+            differences.unknown_item_ids.append(item_id)
+    for operation in operations:
+        _report_step(differences, resolver.apply_operation(operation), resolver)
+    for item_id, item in resolver.items.items():
+        _report_item(differences, resolver.get_entry(item_id), item)
+    differences.histories = dict(resolver.encode_histories())
+    return differences
 
 
 def resolve_operations(
     stored: StoredItems,
     operations: Iterable[Operation],
     rules: ChangeRules,
-    refreshed_item_ids: Iterable[str] = (),
     *,
     import_number: int | None = None,
 ) -> Differences:
-    """The operations of one item must be adjacent. With `import_number`, they are those of that import."""
-    resolver = _Resolver(stored, rules, import_number)
-    for item_id in refreshed_item_ids:
-        resolver.refresh_item(item_id)
-    for item_id, group in groupby(operations, attrgetter("item_id")):
-        resolver.change_item(item_id, group)
-    return resolver.differences
+    """With `import_number`, the operations are those of that import."""
+    return _resolve_change(Resolver(stored, rules, import_number), operations)
 
 
 def resolve_changes(
@@ -327,60 +264,35 @@ def resolve_changes(
     return resolve_operations(StoredItems(stored_entries), list_operations(upserts, removed_item_ids), rules)
 
 
-def _resolve_sku(operation: Operation, stored: StoredItems, owners: SkuOwners) -> list[Operation]:
-    """A repeated operation must not reach another product that has its identifier as a SKU by then."""
-    name = operation.item_id
-    if name != operation.name or name in stored.entries or not (product := owners.find_product(name)):
-        return [operation]
-    redirected = redirect_operation(operation, product)
-    if operation.source_version is None:
-        return [operation if operation.upsert is None and name in stored.removed_item_ids else redirected]
-    if is_superseded(stored.histories.get_history(name), operation):
-        return [operation]
-    return [redirected, operation._replace(name="", is_redirected=True)]
-
-
 class ResolvedBatch(NamedTuple):
     outcomes: list[Differences | CatalogError]  # Of each change.
     entries: list[SourceEntry]  # The final ones of the changed items.
     histories: dict[str, HistoryEntry]  # Likewise.
     next_number: int
+    name_groups: list[list[str]]  # What each operation has read or written. See conflicts.py.
 
 
 def resolve_batch(
     stored: StoredItems, changes: Sequence[Change], next_number: int, rules: ChangeRules
 ) -> ResolvedBatch:
-    """Apply `changes` in order."""
-    current, removed_ids = dict(stored.entries), {*stored.removed_item_ids}
-    changed, histories = dict[str, SourceEntry](), dict[str, HistoryEntry]()
-    all_histories = replace(stored.histories, entries=ChainMap(histories, stored.histories.entries))
-    stored = StoredItems(current, all_histories, removed_ids)
-    names = {each.name for change in changes for each in change.operations if each.name}
-    owners = SkuOwners(names - current.keys(), current.values())
+    """Apply `changes` in order. The result is that of committing each on its own."""
+    resolver = Resolver(stored, rules, None)
     outcomes: list[Differences | CatalogError] = []
     for change in changes:
         try:
-            operations = _group_operations(
-                each for named in change.operations for each in _resolve_sku(named, stored, owners)
-            )
-            # Those that may name a SKU come first, so that an upsert which states that SKU finds them.
-            operations.sort(key=lambda each: each.item_id not in names or each.item_id in current)
-            differences = resolve_operations(stored, operations, rules, change.refreshed_item_ids)
+            differences = _resolve_change(resolver, change.operations, change.refreshed_item_ids)
         except CatalogError as error:
             outcomes.append(error)
+            resolver.finish_change([], {})
             continue
-        differences.change = replace(change, operations=operations)
         entries = differences.list_entries(next_number)
         next_number += len(differences.added_items)
-        apply_entries(current, entries)
-        owners.update_entries(entries)
-        changed.update((entry.item_id, entry) for entry in entries)
-        removed_ids.update(entry.item_id for entry in differences.removals)
-        histories.update(differences.histories)
+        resolver.finish_change(entries, differences.histories)
         outcomes.append(differences)
         if differences.recalled_item_ids:
-            rules = replace(rules, recalls=rules.recalls.bind_items(entries))
-    return ResolvedBatch(outcomes, list(changed.values()), histories, next_number)
+            resolver.rules = replace(resolver.rules, recalls=resolver.rules.recalls.bind_items(entries))
+    entries, histories = [*resolver.accepted_entries.values()], resolver.accepted_histories
+    return ResolvedBatch(outcomes, entries, histories, next_number, resolver.name_groups)
 
 
 def count_listing_changes(stored_entries: Mapping[str, SourceEntry], entries: Iterable[SourceEntry]) -> int:

@@ -1,6 +1,6 @@
 """The stored histories of source_versions.py. They have a chain of their own, which no gateway reads."""
 
-from collections.abc import Collection, Iterable, MutableMapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, MutableMapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -15,6 +15,8 @@ from splitrank.catalog.source import (
 )
 from splitrank.catalog.source_versions import History, restore_tuples
 
+PENDING_TIMEOUT_SECONDS = 90 * 86400.0  # After an absent item's last change.
+
 _HISTORY_DECODER = msgspec.msgpack.Decoder(History)
 
 
@@ -27,7 +29,8 @@ class HistoryEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 def encode_history(item_id: str, history: History) -> HistoryEntry:
-    last_version = history.changes[-1].source_version if history.changes else 0
+    last_version = history.changes[-1].source_version if history.changes else history.min_version
+    last_version = max(last_version, history.release_version)
     return HistoryEntry(item_id, last_version, msgspec.Raw(msgspec.msgpack.encode(history)))
 
 
@@ -44,14 +47,19 @@ class Histories:
             return History(min_version=self.min_version)
         history = _HISTORY_DECODER.decode(entry.history)
         changes = tuple(
-            replace(each, patch=each.patch and restore_tuples(each.patch))
+            replace(
+                each,
+                patch=each.patch and restore_tuples(each.patch),
+                edit=each.edit and restore_tuples(each.edit),
+            )
             for each in history.changes
             if each.source_version >= self.min_version
         )
         history = replace(history, changes=changes, min_version=max(history.min_version, self.min_version))
-        return (
-            history if history.recent_count <= len(changes) else replace(history, recent_count=0, base=None)
-        )
+        if history.recent_count <= len(changes):
+            return history
+        # An import rewrites the histories of its items, so this item was absent at that import's version.
+        return replace(history, recent_count=len(changes), base=None)
 
 
 def find_histories(
@@ -62,7 +70,46 @@ def find_histories(
     return {row[0]: HistoryEntry(row[0], row[1], row[2].copy()) for row in rows}
 
 
-def merge_history_blobs(blobs: Iterable[bytes | memoryview], min_version: int = 0) -> bytes:
-    """Pass `min_version` only with the whole chain. It drops the histories that have no later change."""
-    entries = find_histories([*map(decode_source, blobs)], None).values()
-    return encode_source(entry for entry in entries if entry.last_version >= min_version)
+def _read_last_entries(blobs: Iterable[bytes | memoryview]) -> Iterator[HistoryEntry]:
+    """Only the identifiers of the deltas are kept in memory."""
+    later_ids: set[str] = set()
+    for index, blob in reversed([*enumerate(blobs)]):
+        for row in read_encoded_entries([decode_source(blob)]):
+            if row[0] not in later_ids:
+                yield HistoryEntry(*row)
+                if index:
+                    later_ids.add(row[0])
+
+
+def merge_history_blobs(blobs: Iterable[bytes | memoryview]) -> bytes:
+    return encode_source(_read_last_entries(blobs))
+
+
+class _ChangeSummary(msgspec.Struct, array_like=True, gc=False):
+    """The start of an AcceptedChange."""
+
+    source_version: int
+    unix_time: float
+    import_count: int
+    item: msgspec.Raw = msgspec.Raw()
+    patch: msgspec.Raw = msgspec.Raw()
+    is_pending: bool = False
+
+
+class _HistorySummary(msgspec.Struct, array_like=True, gc=False):
+    changes: list[_ChangeSummary] = []
+
+
+def compact_histories(blobs: Iterable[bytes | memoryview], min_version: int, unix_time: float) -> bytes:
+    """Merge a whole chain, without the histories below `min_version` and those that have timed out."""
+    decoder, null = msgspec.msgpack.Decoder(_HistorySummary), msgspec.Raw(msgspec.msgpack.encode(None))
+
+    def has_timed_out(change: _ChangeSummary) -> bool:
+        is_old = change.unix_time < unix_time - PENDING_TIMEOUT_SECONDS
+        return is_old and change.is_pending and change.patch != null
+
+    def is_kept(entry: HistoryEntry) -> bool:
+        changes = decoder.decode(entry.history).changes
+        return entry.last_version >= min_version and not (changes and all(map(has_timed_out, changes)))
+
+    return encode_source(entry for entry in _read_last_entries(blobs) if is_kept(entry))

@@ -17,7 +17,6 @@ from numpy.typing import NDArray
 from splitrank.catalog.differences import (
     ChangeResult,
     Differences,
-    StoredItems,
     check_item_numbers,
     list_operations,
     resolve_operations,
@@ -32,6 +31,7 @@ from splitrank.catalog.patches import Upsert
 from splitrank.catalog.prepared import EncodedDelta, encode_delta, join_deltas
 from splitrank.catalog.rules import ChangeRules, has_description
 from splitrank.catalog.segments import Segment, assign_revision, create_table
+from splitrank.catalog.shop_vectors import check_embedding_versions
 from splitrank.catalog.source import (
     KeyRange,
     SourceEntry,
@@ -41,6 +41,7 @@ from splitrank.catalog.source import (
     find_entries_by_keys,
     list_item_keys,
 )
+from splitrank.catalog.stored_items import StoredItems
 from splitrank.catalog.view import KEYS, CatalogView
 from splitrank.runtime.workers import Workers
 
@@ -61,6 +62,8 @@ _CHANGES_DECODER = msgspec.msgpack.Decoder(_Changes)
 class ComparedPart:
     result: ChangeResult  # Without its revision.
     change_count: int
+    has_changed_history: bool
+    displaced_ids: list[str]  # Of the items that the file lacks, and that have changes which follow it.
     has_description: bool  # Whether any imported item has one.
     changes: memoryview  # Encoded _Changes.
     histories: memoryview  # An encoded list of those that change.
@@ -128,6 +131,8 @@ class ImportBase:
         part = ComparedPart(
             result=differences.create_result(0),
             change_count=differences.change_count,
+            has_changed_history=bool(differences.histories),
+            displaced_ids=sorted({*differences.outdated_item_ids}.difference(item_ids)),
             has_description=any(map(has_description, imported.items)),
             changes=memoryview(msgspec.msgpack.encode(changes)),
             histories=memoryview(msgspec.msgpack.encode([*differences.histories.values()])),
@@ -197,4 +202,6 @@ def encode_parts(
     tasks = zip((part.changes for part in parts), _assign_numbers(parts, first_number), strict=True)
     deltas = [*workers.map_tasks(_encode_part, _Context(head, segments, encoders), tasks)]
     workers.stop_processes()
-    return join_deltas(deltas)
+    delta = join_deltas(deltas)
+    check_embedding_versions(view, delta.segment)
+    return delta

@@ -2,22 +2,27 @@
 
 import dataclasses
 from collections import ChainMap, defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
-from splitrank.catalog.differences import StoredItems
-from splitrank.catalog.histories import HistoryEntry
+from splitrank.catalog.histories import Histories, HistoryEntry, encode_history
 from splitrank.catalog.identifiers import normalize_sku
+from splitrank.catalog.import_histories import follows_import, split_changes
 from splitrank.catalog.import_parts import ComparedPart, ImportBase
 from splitrank.catalog.import_sources import ImportSource
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.journal import JournalEntry, replay_operations
 from splitrank.catalog.rules import ChangeRules
-from splitrank.catalog.sku_changes import SkuOwners, redirect_operation
+from splitrank.catalog.sku_changes import (
+    choose_product,
+    mark_redirections,
+    redirect_operation,
+    restore_sku_operation,
+)
 from splitrank.catalog.source import (
     SourceEntry,
     SourceTable,
@@ -29,7 +34,8 @@ from splitrank.catalog.source import (
     find_skus,
     select_entries,
 )
-from splitrank.catalog.source_versions import list_changes_after_import, replay_changes
+from splitrank.catalog.source_versions import Operation, replay_changes
+from splitrank.catalog.stored_items import StoredItems
 
 
 class LaterChanges(NamedTuple):
@@ -64,6 +70,24 @@ class PreparedImport:
         owner_keys = [part.sku_keys[np.isin(part.sku_keys[:, 0], keys), 1] for part in self.parts]
         return find_entries_by_keys([self.table], np.concatenate(owner_keys)).values()
 
+    def _find_products(self, names: Collection[str]) -> dict[str, str]:
+        """Return the `item_id` of the changed product that has each of `names` as a SKU."""
+        owners = StoredItems({entry.item_id: entry for entry in self._find_sku_owners(names)})
+        products = {
+            name: choose_product(sku, (owners.entries[each].item for each in owners.list_owner_ids(sku)))
+            for name, sku in zip(names, map(normalize_sku, names), strict=True)
+        }
+        return {name: product.item_id for name, product in products.items() if product}
+
+    def _select_item_ids(self, names: Collection[str], later: LaterChanges) -> set[str]:
+        """Return those of `names` that identify an item of the import, or one that a later change adds."""
+        base_entries = find_entries(self.base.tables, names)
+        imported = select_entries(names, find_last_entries([self.table], names), base_entries)
+        added_ids = (name for name, entry in later.entries.items() if entry.item and name not in base_entries)
+        stated_ids = (each.item_id for each, _ in later.journal if each.upsert and not each.name)
+        displaced_ids = {name for part in self.parts for name in part.displaced_ids}
+        return {*imported.keys() - displaced_ids, *added_ids, *stated_ids}.intersection(names)
+
     def replay_changes(self, later: LaterChanges, rules: ChangeRules) -> Replay:
         base_entries = find_entries(self.base.tables, later.entries)
         base_histories = self.base.find_histories(later.histories).entries
@@ -71,15 +95,16 @@ class PreparedImport:
             entries=drop_equal_entries(later.entries, base_entries),
             histories={key: each for key, each in later.histories.items() if each != base_histories.get(key)},
         )
-        names = {*later.histories, *(entry.operation.name for entry in later.journal if entry.operation.name)}
-        names -= later.entries.keys()
-        unknown_names = (
-            names - find_entries(self.base.tables, names).keys() - find_entries([self.table], names).keys()
-        )
-        owners = SkuOwners(unknown_names, self._find_sku_owners(unknown_names))
-        operations = _group_operations(later.journal, owners, unknown_names)
-        products = filter(None, map(owners.find_product, unknown_names & later.histories.keys()))
-        versioned_ids = {*later.histories, *(product.item_id for product in products)}
+        history_names = {*later.histories, *(name for part in self.parts for name in part.displaced_ids)}
+        names = history_names.union(each.name for each, _ in later.journal if each.name)
+        named_ids = self._select_item_ids(names, later)
+        product_ids = self._find_products(names - named_ids)
+        operations = defaultdict(list)
+        for journaled, unix_time in later.journal:
+            for operation in _list_targets(journaled, named_ids, product_ids):
+                operations[operation.item_id].append(JournalEntry(operation, unix_time))
+        skus = history_names & product_ids.keys()
+        versioned_ids = {*later.histories, *(product_ids[sku] for sku in skus)}
         recalled_ids = find_skus(self._find_sku_owners(later.recalled_names), later.recalled_names)
         item_ids = sorted({*operations, *later.entries, *versioned_ids, *later.recalled_names, *recalled_ids})
         versioned_ids.update(self.base.find_histories(item_ids).entries, self.histories.keys() & item_ids)
@@ -98,21 +123,26 @@ class PreparedImport:
                 item = replay_operations(imported_item, operations.get(item_id, ()), item, rules)
             replay.items[item_id] = item
         if versioned_ids:
-            self._import_again(versioned_ids, later, operations, rules, replay)
+            self._import_again(versioned_ids, skus, later, operations, rules, replay)
         return replay
 
     def _import_again(
         self,
         item_ids: Collection[str],
+        skus: Collection[str],
         later: LaterChanges,
         operations: Mapping[str, Sequence[JournalEntry]],
         rules: ChangeRules,
         replay: Replay,
     ) -> None:
-        """Apply the file to the current state of items with a history, whose changes the journal lacks."""
+        """Apply the file to the current state of items with a history, whose changes the journal lacks.
+
+        `skus` are the names with a history that the import makes SKUs.
+        """
         base, imported = self.base, self.source.find_items(item_ids)
-        histories = base.find_histories(item_ids, imported.items)
+        histories = base.find_histories([*item_ids, *skus], imported.items)
         histories = dataclasses.replace(histories, entries=ChainMap(dict(later.histories), histories.entries))
+        self._mark_later_changes(histories, skus)
         file_items = {each.item_id: each for each in imported.items}
         for item_id in sorted(item_ids):
             part = imported._replace(items=[file_items[item_id]] if item_id in file_items else [])
@@ -123,19 +153,27 @@ class PreparedImport:
                 if item_id in operations:
                     item = replay_operations(item, operations[item_id], current_item, rules)
                     history = histories.get_history(item_id)
-                    changes = list_changes_after_import(history, base.number, base.source_version)
+                    _, changes = split_changes(current_item, history, base.number, base.source_version)
                     item = replay_changes(item, changes, rules)
                 replay.items[item_id] = item
                 replay.histories.update(differences.histories)
 
+    def _mark_later_changes(self, histories: Histories, skus: Collection[str]) -> None:
+        """Offer them to the products of `skus`, even if they found an item of that name."""
+        number, version = self.base.number, self.base.source_version
+        for sku in skus:
+            history = mark_redirections(
+                histories.get_history(sku), lambda each: follows_import(each, number, version)
+            )
+            histories.entries[sku] = encode_history(sku, history)
 
-def _group_operations(
-    journal: Sequence[JournalEntry], owners: SkuOwners, unknown_names: Collection[str]
-) -> dict[str, list[JournalEntry]]:
-    """Return each item's entries. Each of `unknown_names` may be a SKU of one of `owners`."""
-    operations = defaultdict(list)
-    for operation, unix_time in journal:
-        if operation.name in unknown_names and (product := owners.find_product(operation.name)):
-            operation = redirect_operation(operation, product)
-        operations[operation.item_id].append(JournalEntry(operation, unix_time))
-    return operations
+
+def _list_targets(
+    operation: Operation, item_ids: Collection[str], product_ids: Mapping[str, str]
+) -> Iterator[Operation]:
+    """Yield `operation`, and what its name means after the import. A product ignores a SKU that it lacks."""
+    yield operation
+    name = operation.name
+    if (target_id := name if name in item_ids else product_ids.get(name)) and target_id != operation.item_id:
+        named = operation if name == operation.item_id else restore_sku_operation(operation)
+        yield named if target_id == name else redirect_operation(named, target_id)

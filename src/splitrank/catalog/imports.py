@@ -143,7 +143,8 @@ class Importer:
                 )
             await asyncio.to_thread(source.check_comparison)
             change_count = sum(part.change_count for part in parts)
-            if not change_count and base.min_source_version <= base_head.min_source_version:
+            has_changes = change_count or any(part.has_changed_history for part in parts)
+            if not has_changes and base.min_source_version <= base_head.min_source_version:
                 await self._journal.confirm_unchanged_import()
                 return join_results(parts, base_head.revision)
             await self._import_parts(source, base, parts, base_head, base_view, report_progress)

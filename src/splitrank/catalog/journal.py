@@ -10,13 +10,14 @@ import zlib
 from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
 from contextvars import ContextVar
+from itertools import repeat
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from splitrank.catalog.committer import Committer
-from splitrank.catalog.differences import Change, list_operations
+from splitrank.catalog.differences import list_operations
 from splitrank.catalog.head import (
     FORMAT_VERSION,
     RELEASE_0_3_FORMAT_VERSION,
@@ -29,7 +30,7 @@ from splitrank.catalog.item import CatalogBusyError, CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch, Upsert
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.rules import ChangeRules
-from splitrank.catalog.source_versions import Operation, restore_tuples
+from splitrank.catalog.source_versions import Operation, mark_new_prices, restore_tuples
 from splitrank.catalog.validation import check_item
 from splitrank.environment import get_random, get_unix_time
 from splitrank.errors import SplitRankError
@@ -57,15 +58,20 @@ class _Record(msgspec.Struct, array_like=True):
     unix_time: float | None = None  # Release 0.3.0 neither writes nor reads it.
     commit_time: float = 0.0  # Only release 0.4.0 uses it.
     possible_skus: list[str] = []  # The identifiers that may be SKUs of the import's products.
+    patch_names: list[str] = []  # For each of `patches`, its `Operation.name`. Release 0.5.0 ignores them.
 
 
 def _encode_record(operations: Sequence[Operation], unix_time: float) -> bytes:
+    removed_ids = {each.item_id for each in operations if each.upsert is None}
+    # A record has its removals first. Only a change by SKU can have preceded one.
+    operations = [each for each in operations if not (each.upsert and each.item_id in removed_ids)]
     record = _Record(
         items=[each.upsert for each in operations if isinstance(each.upsert, CatalogItem)],
         patches=[each.upsert for each in operations if isinstance(each.upsert, ItemPatch)],
         removed_item_ids=[each.item_id for each in operations if each.upsert is None],
         unix_time=unix_time,
         possible_skus=[each.name for each in operations if each.name == each.item_id],
+        patch_names=[each.name for each in operations if isinstance(each.upsert, ItemPatch)],
     )
     return zlib.compress(msgspec.msgpack.encode(record), 1)
 
@@ -79,11 +85,17 @@ def _find_record_format(upserts: Sequence[Upsert]) -> int:
 
 def _decode_record(encoded: bytes) -> list[JournalEntry]:
     record = msgspec.msgpack.decode(zlib.decompress(encoded), type=_Record)
-    upserts: list[Upsert] = [*record.items, *map(restore_tuples, record.patches)]
     names = {name: name for name in record.possible_skus}
+    operations = [
+        *list_operations(record.items, record.removed_item_ids),
+        *(
+            Operation(patch.item_id, mark_new_prices(restore_tuples(patch)), name=name)
+            for patch, name in zip(record.patches, record.patch_names or repeat(""), strict=False)
+        ),
+    ]
     return [
-        JournalEntry(each._replace(name=names.get(each.item_id, "")), record.unix_time)
-        for each in list_operations(upserts, record.removed_item_ids)
+        JournalEntry(each._replace(name=each.name or names.get(each.item_id, "")), record.unix_time)
+        for each in operations
     ]
 
 
@@ -140,21 +152,24 @@ class Journal:
         await self._committer.update_head(cancel_imports)
 
     async def append_changes(
-        self, head: CatalogHead, changes: Sequence[Change], unix_time: float
+        self, head: CatalogHead, changes: Sequence[Sequence[Operation]], unix_time: float
     ) -> CatalogHead:
         """`unix_time` is that of the rules by which `changes` were applied."""
         min_start_time = get_unix_time() - IMPORT_TIMEOUT_SECONDS
         imports = head.imports if sum(blob.size for blob in head.journal) < MAX_JOURNAL_BYTES else ()
         head = keep_imports(head, (each for each in imports if each.start_time > min_start_time))
         # A change with a source version is in its item's history instead.
-        records = [[each for each in change.operations if each.source_version is None] for change in changes]
+        records = [[each for each in change if each.source_version is None] for change in changes]
         if not ((records := [*filter(None, records)]) and head.imports):
             return head
         content = await asyncio.to_thread(
             lambda: msgspec.msgpack.encode([_encode_record(each, unix_time) for each in records])
         )
         return replace(
-            raise_format(head, _find_record_format([each for change in changes for each in change.upserts])),
+            raise_format(
+                head,
+                _find_record_format([each.upsert for change in changes for each in change if each.upsert]),
+            ),
             journal=await self._builder.append_delta(
                 head.journal, content, lambda blobs: msgspec.msgpack.encode(_list_records(blobs))
             ),

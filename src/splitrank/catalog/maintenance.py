@@ -246,12 +246,11 @@ class _Indexer:
 
     async def compact_if_needed(self) -> None:
         head = await poll_head(self._store)
-        if head and (starts := {find_compaction_start(head.source), find_compaction_start(head.index)}) != {
-            None
-        }:
+        starts = [*map(find_compaction_start, (head.source, head.index, head.histories))] if head else []
+        if head and any(start is not None for start in starts):
             await self._writer.compact(is_full=False)
             logger.info("compacted the catalog at revision %d", head.revision)
-            if 0 in starts:
+            if 0 in starts[:2]:
                 await self._writer.improve_dictionary()
                 await self._writer.index_skus()
         elif head and get_monotonic_time() >= self._filing_due_at:

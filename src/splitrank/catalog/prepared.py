@@ -20,6 +20,7 @@ from splitrank.catalog.revisions import (
     upgrade_format,
 )
 from splitrank.catalog.segments import Segment, estimate_size, merge_segments
+from splitrank.catalog.shop_vectors import check_embedding_versions
 from splitrank.catalog.source import (
     SourceEntry,
     SourceTable,
@@ -113,13 +114,15 @@ class PreparedDelta:
         item_count = head.item_count + encoded.listing_change + count_listing_changes(current, corrected)
         item_count -= count_listing_changes(base, superseded.values())
         head = replace(head, item_count=item_count, next_item_number=next_number)
-        encoders = await self.builder.load_encoders(head)
+        encoders, view = await self.builder.load_encoders(head), await self.builder.load_view(head)
 
         def correct_segment() -> Segment:
             # A row of such an item is that of this delta if it has one, and otherwise that of `head`.
             changes = [indexing.list_changes(old, corrected) for old in (superseded, current)]
             corrections = [indexing.index_changes(self.base_view, encoders, each) for each in changes]
-            return merge_segments([encoded.segment, *corrections])
+            segment = merge_segments([encoded.segment, *corrections])
+            check_embedding_versions(view, segment)
+            return segment
 
         segment = await asyncio.to_thread(correct_segment)
         if self.source_blob:

@@ -54,6 +54,7 @@ def check_embedding_versions(view: CatalogView, changes: Segment) -> None:
     chain = view.get_chain(SKETCHES)
     keys = chain.list_keys()
     keys = keys[~np.isin(keys, table.keys)]
+    keys = keys[chain.get_rows(keys, np.dtype([("length", "<u4")]))["length"] > 0]
     new_versions, kept_versions = (
         {each[_SKETCH_SIZE:].decode() for each in contents if each}
         for contents in (
@@ -64,7 +65,8 @@ def check_embedding_versions(view: CatalogView, changes: Segment) -> None:
     if len(new_versions | kept_versions) > max(len(kept_versions), 1):
         raise CatalogError(
             "vectors must have one embedding_version, but this change would leave "
-            f"{sorted(new_versions | kept_versions)}; to change it, import the whole catalog"
+            f"{sorted(new_versions | kept_versions)}; to change it, stop sending the old vectors,"
+            " and then import the whole catalog"
         )
 
 

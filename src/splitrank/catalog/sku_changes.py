@@ -1,18 +1,14 @@
 """Requests that name a product by the SKU of a variant. An `item_id` takes precedence over a SKU."""
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Iterable
 
-import numpy as np
+from msgspec.structs import replace
 
 from splitrank.catalog.identifiers import normalize_sku
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, Upsert
 from splitrank.catalog.products.skus import create_sku_patch
-from splitrank.catalog.sku_index import UNLISTED_PREFIX, SkuIndex
-from splitrank.catalog.source import SourceEntry, SourceTable, compute_item_keys, find_entries
-from splitrank.catalog.source_versions import Operation
-from splitrank.catalog.view import ITEMS, SKUS, CatalogView
-from splitrank.protocol.displays import decode_display
+from splitrank.catalog.source_versions import AcceptedChange, History, Operation
 
 
 def can_name_sku(upsert: Upsert | None) -> bool:
@@ -24,46 +20,40 @@ def can_name_sku(upsert: Upsert | None) -> bool:
     )
 
 
-def find_sku_owners(
-    view: CatalogView, tables: Sequence[SourceTable], names: Iterable[str]
-) -> dict[str, SourceEntry]:
-    """Return the products that have one of `names` as a SKU, but only a few for each."""
-    index = SkuIndex(reversed(view.get_chain(SKUS).tables))
-    skus = list(map(normalize_sku, names))
-    keys = compute_item_keys([*skus, *(UNLISTED_PREFIX + sku for sku in skus)]).tolist()
-    numbers = np.array([number for key in keys for number in index.find_item_numbers(key)], np.uint32)
-    displays = filter(None, view.get_chain(ITEMS).get_contents(numbers))
-    return find_entries(tables, {decode_display(each, view.display_dictionary).item_id for each in displays})
+def choose_product(sku: str, items: Iterable[CatalogItem | None]) -> CatalogItem | None:
+    """A SKU of several products names none, unless it has been removed from all but one."""
+    products = [item for item in items if item and sku in item.skus]
+    if len(products) > 1:
+        products = [item for item in products if item.has_listed_variant and sku not in item.removed_skus]
+    return products[0] if len(products) == 1 else None
 
 
-class SkuOwners:
-    """The products that have some names as a SKU."""
+def redirect_operation(operation: Operation, product_id: str, release_version: int = 0) -> Operation:
+    """Return the operation on a product that its SKU in `operation.item_id` stands for.
 
-    def __init__(self, names: Collection[str], entries: Iterable[SourceEntry]) -> None:
-        self._skus = frozenset(map(normalize_sku, names))
-        self._item_ids: dict[str, set[str]] = {}
-        self._items: dict[str, CatalogItem | None] = {}
-        self.update_entries(entries)
-
-    def update_entries(self, entries: Iterable[SourceEntry]) -> None:
-        for entry in entries if self._skus else ():
-            skus = self._skus.intersection(entry.item.skus if entry.item else ())
-            if skus or entry.item_id in self._items:
-                self._items[entry.item_id] = entry.item
-            for sku in skus:
-                self._item_ids.setdefault(sku, set()).add(entry.item_id)
-
-    def find_product(self, name: str) -> CatalogItem | None:
-        """A SKU of several products names none, unless it has been removed from all but one."""
-        items = map(self._items.get, self._item_ids.get(sku := normalize_sku(name), ()))
-        products = [item for item in items if item and sku in item.skus]
-        if len(products) > 1:
-            products = [item for item in products if item.has_listed_variant and sku not in item.removed_skus]
-        return products[0] if len(products) == 1 else None
-
-
-def redirect_operation(operation: Operation, product: CatalogItem) -> Operation:
-    """Return the operation on `product` that its SKU in `operation.item_id` stands for."""
+    An upsert below the `release_version` of that SKU was meant for its former product.
+    """
     values = operation.upsert.values if isinstance(operation.upsert, ItemPatch) else None
-    patch = create_sku_patch(product.item_id, normalize_sku(operation.item_id), values)
-    return operation._replace(item_id=product.item_id, upsert=patch)
+    patch = create_sku_patch(product_id, normalize_sku(operation.item_id), values)
+    version = operation.source_version
+    awaits_sku = values is not None and version is not None and version >= release_version
+    return operation._replace(item_id=product_id, upsert=patch, awaits_sku=awaits_sku)
+
+
+def restore_sku_operation(operation: Operation) -> Operation:
+    """Undo `redirect_operation`."""
+    patch, name = operation.upsert, operation.name
+    assert isinstance(patch, ItemPatch)
+    if any(row.is_removal for row in patch.variants):
+        return operation._replace(item_id=name, upsert=None)
+    row_values = {key: value for row in patch.variants for key, value in row.values.items() if key != "skus"}
+    return operation._replace(item_id=name, upsert=ItemPatch(name, {**patch.values, **row_values}))
+
+
+def mark_redirections(history: History, is_selected: Callable[[AcceptedChange], bool]) -> History:
+    """Return the `history` of a SKU after a product has taken the selected changes."""
+    changes = (
+        replace(each, is_pending=False, is_redirected=True) if is_selected(each) else each
+        for each in history.changes
+    )
+    return replace(history, changes=tuple(changes))

@@ -13,7 +13,8 @@ from splitrank.catalog.identifiers import normalize_sku
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.segments import Segment, Table, create_table
 from splitrank.catalog.source import SourceEntry, compute_item_keys
-from splitrank.catalog.view import KEYS, REMOVALS, SKU_DTYPE, SKUS, CatalogView
+from splitrank.catalog.view import ITEMS, KEYS, REMOVALS, SKU_DTYPE, SKUS, CatalogView
+from splitrank.protocol.displays import decode_display
 
 PRODUCT_MASK = 0xFFFF
 # Precedes the SKUs of a product without a listed variant, so that only writers find it.
@@ -70,19 +71,41 @@ class SkuIndex:
             for table in tables
         ]
 
-    def find_item_numbers(self, sku_key: int) -> list[int]:
-        """Return up to two products with the SKU whose item key is `sku_key`."""
+    def find_item_numbers(self, sku_key: int, max_count: int = 2) -> list[int]:
+        """Return up to `max_count` products with the SKU whose item key is `sku_key`."""
         item_numbers, seen_keys, last_key = [], set(), sku_key | PRODUCT_MASK
         for keys, flags, numbers in self._tables:
             index = bisect_left(keys, last_key - PRODUCT_MASK)
             while index < len(keys) and (key := keys[index]) <= last_key:
                 if flags[index] and key not in seen_keys:
                     item_numbers.append(numbers[index])
-                    if len(item_numbers) == 2:
+                    if len(item_numbers) == max_count:
                         return item_numbers
                 seen_keys.add(key)
                 index += 1
         return item_numbers
+
+
+def find_owner_ids(view: CatalogView, skus: Sequence[str], max_count: int) -> dict[str, list[str]]:
+    """Return, by SKU, up to `max_count` listed and as many unlisted products. A collision may add another."""
+    if not (tables := view.get_chain(SKUS).tables):
+        return {}
+    keys, mask = compute_item_keys([*skus, *(UNLISTED_PREFIX + sku for sku in skus)]), np.uint64(PRODUCT_MASK)
+    has_rows = np.zeros(len(keys), np.bool_)
+    for table in tables:
+        has_rows |= table.keys.searchsorted(keys | mask, "right") > table.keys.searchsorted(keys & ~mask)
+    sku_index = SkuIndex(reversed(tables))
+    pairs = [
+        (skus[index % len(skus)], number)
+        for index in np.flatnonzero(has_rows).tolist()
+        for number in sku_index.find_item_numbers(int(keys[index]), max_count)
+    ]
+    displays = view.get_chain(ITEMS).get_contents(np.array([number for _, number in pairs], np.uint32))
+    owner_ids: dict[str, list[str]] = {}
+    for (sku, _), display in zip(pairs, displays, strict=True):
+        if display:
+            owner_ids.setdefault(sku, []).append(decode_display(display, view.display_dictionary).item_id)
+    return owner_ids
 
 
 def find_item_number(view: CatalogView, name: str) -> int | None:

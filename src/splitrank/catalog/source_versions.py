@@ -16,9 +16,9 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from splitrank.catalog.item import SALE_DATES, CatalogError, CatalogItem
+from splitrank.catalog.item import PRICE_FIELDS, SALE_DATES, CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch, Upsert, VariantMode
-from splitrank.catalog.products.repetitions import drop_restated_prices
+from splitrank.catalog.products.repetitions import drop_restated_prices, is_repetition
 from splitrank.catalog.rules import ChangeRules, has_description
 from splitrank.catalog.validation import check_item
 
@@ -27,7 +27,7 @@ MAX_RECENT_COUNT = 16
 RECENT_SECONDS = 86400.0
 MAX_HISTORY_LENGTH = 8192  # Twice the variants of an item. Beyond it, the oldest versions count as outdated.
 
-_Path = tuple[object, ...]  # Of a field. Setting a path also sets every path that starts with it.
+FieldPath = tuple[object, ...]  # Of a field. Setting a path also sets every path that starts with it.
 _VARIANTS = "variants"  # The variant's identifiers follow it, or None for all variants.
 _EFFECT = "effect"  # Starts a path that is no field, but something that only a like change repeats.
 _EMPTY_PATCH = ItemPatch("", {})
@@ -41,29 +41,40 @@ class Operation(NamedTuple):
     upsert: Upsert | None  # None removes the item.
     source_version: int | None = None
     name: str = ""  # The identifier as the request has it, if that may be a SKU. See sku_changes.py.
-    is_redirected: bool = False  # A SKU's operation that its product has taken. It only enters the history.
+    awaits_sku: bool = False  # See AcceptedChange.
 
 
-class AcceptedChange(msgspec.Struct, frozen=True, array_like=True):
+class AcceptedChange(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     source_version: int  # For a change without one, the highest that its item had.
     unix_time: float
     import_count: int  # It takes precedence over the imports with a number up to this.
     item: CatalogItem | None = None
     patch: ItemPatch | None = None
-    is_pending: bool = (
-        False  # It has found no item. Its name may be a SKU of a product that is yet to arrive.
-    )
+    is_pending: bool = False  # It has found no item. Its name may be a SKU of a later product.
+    # Release 0.5.0 ignores the next fields.
+    is_redirected: bool = False  # In the history of a SKU: a product has taken it.
+    is_unversioned: bool = False
+    awaits_sku: bool = False  # If its product lacks its SKU, it applies once a later change adds that.
+    edit: ItemPatch | None = None  # `patch` without the prices that it only restated, if there were any.
+    uses_edit: bool = False  # The state that `patch` was compared with is gone, so that is not repeated.
 
     @property
     def upsert(self) -> Upsert | None:
         return self.item or self.patch
 
+    @property
+    def named_sku(self) -> str:
+        return self.patch.variants[0].values["skus"][0] if self.patch and self.patch.is_named_by_sku else ""
 
-class History(msgspec.Struct, frozen=True, array_like=True):
+
+class History(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     changes: tuple[AcceptedChange, ...] = ()  # By version.
     min_version: int = 0  # Lower versions are outdated.
     recent_count: int = 0  # Of the last `changes`, between which none has been dropped.
     base: CatalogItem | None = None  # The state before those, if there are any. It may lack a description.
+    # Release 0.5.0 ignores the next fields.
+    release_version: int = 0  # Of the last change that took this name from a product's SKUs.
+    removal_time: float = 0.0  # When an item of this name was removed, which a product had as a SKU too.
 
     @property
     def older_count(self) -> int:
@@ -95,14 +106,40 @@ def restore_tuples(patch: ItemPatch) -> ItemPatch:
 
 
 def create_accepted_change(
-    upsert: Upsert | None, source_version: int, unix_time: float, import_count: int
+    operation: Operation, source_version: int, unix_time: float, import_count: int
 ) -> AcceptedChange:
-    if isinstance(upsert, CatalogItem):
-        return AcceptedChange(source_version, unix_time, import_count, item=upsert)
-    return AcceptedChange(source_version, unix_time, import_count, patch=upsert)
+    upsert = operation.upsert
+    return AcceptedChange(
+        source_version,
+        unix_time,
+        import_count,
+        item=upsert if isinstance(upsert, CatalogItem) else None,
+        patch=upsert if isinstance(upsert, ItemPatch) else None,
+        is_unversioned=operation.source_version is None,
+        awaits_sku=operation.awaits_sku,
+    )
 
 
-def _list_value_paths(values: Mapping[str, Any]) -> Iterator[_Path]:
+def clear_pending_marks(changes: Iterable[AcceptedChange]) -> tuple[AcceptedChange, ...]:
+    return tuple(replace(each, is_pending=False) if each.is_pending else each for each in changes)
+
+
+def find_edit(item: CatalogItem | None, patch: ItemPatch) -> ItemPatch | None:
+    """Return `patch` without the prices that it only restates of `item`, or None if it has none."""
+    if not (item and (item.variant_rows or item.has_derived_sale) and item.has_listed_variant):
+        return None
+    if is_repetition(item, patch):
+        names = (*PRICE_FIELDS, "offers")
+        return replace(patch, values={name: each for name, each in patch.values.items() if name not in names})
+    return edit if (edit := drop_restated_prices(item, patch)) != patch else None
+
+
+def mark_new_prices(patch: ItemPatch) -> ItemPatch:
+    """Return `patch` such that its prices count, even if an item already shows them."""
+    return patch if patch.variants or patch.is_import else replace(patch, has_new_prices=True)
+
+
+def _list_value_paths(values: Mapping[str, Any]) -> Iterator[FieldPath]:
     for name, value in values.items():
         if name == "offers" and value is not None:
             for region, offer in value.items():
@@ -117,7 +154,7 @@ def _list_value_paths(values: Mapping[str, Any]) -> Iterator[_Path]:
         yield from ((name,) for name in SALE_DATES)
 
 
-def _list_paths(upsert: Upsert | None) -> Iterator[_Path]:
+def _list_paths(upsert: Upsert | None) -> Iterator[FieldPath]:
     if not isinstance(upsert, ItemPatch):
         yield ()
         return
@@ -134,13 +171,13 @@ def _list_paths(upsert: Upsert | None) -> Iterator[_Path]:
         yield from ((_VARIANTS, skus, *path) for path in _list_paths(variant) if path != ("skus",))
 
 
-def _is_set(path: _Path, paths: set[_Path]) -> bool:
+def _is_set(path: FieldPath, paths: set[FieldPath]) -> bool:
     if path[:1] == (_VARIANTS,) and path[1] is not None and _is_set((_VARIANTS, None, *path[2:]), paths):
         return True
     return any(path[:length] in paths for length in range(len(path) + 1))
 
 
-def _is_overwritten(upsert: Upsert | None, later_paths: set[_Path]) -> bool:
+def is_overwritten(upsert: Upsert | None, later_paths: set[FieldPath]) -> bool:
     """A field of a whole product and that of one of its variants count as the same."""
     if not isinstance(upsert, ItemPatch):
         return bool(later_paths)
@@ -154,17 +191,17 @@ def _is_overwritten(upsert: Upsert | None, later_paths: set[_Path]) -> bool:
     )
 
 
-def _collect_paths(changes: Iterable[AcceptedChange]) -> set[_Path]:
+def collect_paths(changes: Iterable[AcceptedChange]) -> set[FieldPath]:
     return {path for change in changes for path in _list_paths(change.upsert)}
 
 
-def _sets_only(upsert: Upsert | None, paths: set[_Path]) -> bool:
+def _sets_only(upsert: Upsert | None, paths: set[FieldPath]) -> bool:
     return all(_is_set(path, paths) for path in _list_paths(upsert))
 
 
-def _drop_overwritten_changes(history: History) -> History:
+def drop_overwritten_changes(history: History) -> History:
     """Keep those of the older changes that are the last of them to set a path."""
-    kept, later_paths = [], set[_Path]()
+    kept, later_paths = [], set[FieldPath]()
     for change in reversed(history.changes[: history.older_count]):
         if not _sets_only(change.upsert, later_paths):
             kept.append(change)
@@ -174,21 +211,69 @@ def _drop_overwritten_changes(history: History) -> History:
     return replace(history, changes=changes, min_version=min_version)
 
 
-def _apply_upserts(
-    draft: CatalogItem | None, changes: Iterable[AcceptedChange], rules: ChangeRules
+def _apply_upsert(
+    draft: CatalogItem | None, change: AcceptedChange, rules: ChangeRules
 ) -> CatalogItem | None:
-    """The result may lack a description."""
-    for change in changes:
-        draft_rules = dataclasses.replace(rules, requires_description=False, unix_time=change.unix_time)
-        patched = draft_rules.apply_upsert(draft, upsert) if (upsert := change.upsert) else None
-        # The rows of variants create no draft: whether the shop sells them was removed with their product.
-        has_variants = change.patch and change.patch.variants
-        if not (patched and has_variants and rules.requires_description and not has_description(patched)):
-            draft = patched
+    upsert = (
+        mark_new_prices(change.edit or change.patch) if change.uses_edit and change.patch else change.upsert
+    )
+    if upsert is None:
+        return None
+    draft_rules = dataclasses.replace(rules, requires_description=False, unix_time=change.unix_time)
+    patched = draft_rules.apply_upsert(draft, upsert)
+    # The rows of variants create no draft: whether the shop sells them was removed with their product.
+    has_variants = change.patch and change.patch.variants
+    return draft if patched and has_variants and not _is_described(patched, rules) else patched
+
+
+def _is_described(draft: CatalogItem, rules: ChangeRules) -> bool:
+    return has_description(draft) or not rules.requires_description
+
+
+def _find_first_awaiting(changes: Sequence[AcceptedChange], end_index: int, skus: set[str]) -> int:
+    """Return the index of the first change that awaits one of `skus`, or `end_index` if none does.
+
+    A removal of the product, or a list of its variants without that SKU, supersedes such a change.
+    """
+    first_index = end_index
+    for index in reversed(range(end_index)):
+        if not (skus and (patch := (change := changes[index]).patch)):
+            break
+        if change.awaits_sku and change.named_sku in skus:
+            first_index = index
+        elif stated_skus := patch.values.get("skus"):
+            skus = skus.intersection(stated_skus)
+    return first_index
+
+
+def apply_upserts(
+    draft: CatalogItem | None,
+    changes: Sequence[AcceptedChange],
+    rules: ChangeRules,
+    start_index: int = 0,
+    end_index: int | None = None,
+) -> CatalogItem | None:
+    """Apply `changes[start_index:end_index]`. The result may lack a description."""
+    for index in range(start_index, len(changes) if end_index is None else end_index):
+        old, change = draft, changes[index]
+        draft = _apply_upsert(old, change, rules)
+        old_skus = old.skus if old and _is_described(old, rules) else ()
+        if not draft or draft.skus == old_skus:
+            continue
+        if (first_index := _find_first_awaiting(changes, index, {*draft.skus}.difference(old_skus))) < index:
+            for each in (*changes[first_index:index], _settle_edit(old, change)):
+                draft = _apply_upsert(draft, each, rules)
     return draft
 
 
-def _complete_item(draft: CatalogItem | None, rules: ChangeRules) -> CatalogItem | None:
+def _settle_edit(draft: CatalogItem | None, change: AcceptedChange) -> AcceptedChange:
+    """Return `change` such that it means in any state what it means for `draft`."""
+    if change.uses_edit or not change.patch:
+        return change
+    return replace(change, edit=find_edit(draft, change.patch), uses_edit=True)
+
+
+def complete_item(draft: CatalogItem | None, rules: ChangeRules) -> CatalogItem | None:
     return draft and rules.apply_upsert(None, check_item(draft))
 
 
@@ -196,17 +281,18 @@ def replay_changes(
     item: CatalogItem | None, changes: Sequence[AcceptedChange], rules: ChangeRules
 ) -> CatalogItem | None:
     """Return `item` after `changes`. Those of an absent item count too, if another one describes it."""
-    return _complete_item(_apply_upserts(item, changes, rules), rules)
+    return complete_item(apply_upserts(item, changes, rules), rules)
 
 
-def _restore_base(item: CatalogItem | None, history: History, rules: ChangeRules, is_used: bool) -> History:
+def restore_base(item: CatalogItem | None, history: History, rules: ChangeRules, *, is_used: bool) -> History:
     """Return `history` with a `base` from which its recent changes lead to `item`."""
     if history.recent_count:
-        recent = history.changes[history.older_count :]
         with suppress(CatalogError):
-            if not is_used or replay_changes(history.base, recent, rules) == _complete_item(item, rules):
+            if not is_used or complete_item(item, rules) == complete_item(
+                apply_upserts(history.base, history.changes, rules, history.older_count), rules
+            ):
                 return history
-    return replace(history, recent_count=0, base=item or _apply_upserts(None, history.changes, rules))
+    return replace(history, recent_count=0, base=item or apply_upserts(None, history.changes, rules))
 
 
 def _end_relabeled_sales(item: CatalogItem, patch: ItemPatch) -> ItemPatch:
@@ -225,24 +311,23 @@ def _end_relabeled_sales(item: CatalogItem, patch: ItemPatch) -> ItemPatch:
 def _advance_base(
     base: CatalogItem | None, changes: list[AcceptedChange], start: int, end: int, rules: ChangeRules
 ) -> CatalogItem | None:
-    """If `changes[start:end]` remove the last variant, make the last a removal, which no older one undoes."""
-    new_base = _apply_upserts(base, changes[start:end], rules)
-    if base and not new_base:
-        changes[end - 1] = replace(changes[end - 1], patch=None)
-    return new_base
+    """A change that removes the last variant is made a removal, which no older one undoes."""
+    for index in range(start, end):
+        old_base, base = base, apply_upserts(base, changes, rules, index, index + 1)
+        if old_base and not base:
+            changes[index] = replace(changes[index], patch=None, edit=None)
+    return base
 
 
-def _shorten_recent_changes(history: History, rules: ChangeRules) -> History:
+def shorten_recent_changes(history: History, rules: ChangeRules) -> History:
     changes, base, older_count = [*history.changes], history.base, history.older_count
     while older_count < len(changes) and (
         len(changes) - older_count > MAX_RECENT_COUNT
         or changes[older_count].unix_time < rules.unix_time - RECENT_SECONDS
     ):
-        if base and (patch := changes[older_count].patch):
-            patch = _end_relabeled_sales(base, patch)
-            if "price" in patch.values and drop_restated_prices(base, patch) == patch:
-                patch = replace(patch, has_new_prices=True)  # Applied again, it would find its own prices.
-            changes[older_count] = replace(changes[older_count], patch=patch)
+        if base and (change := _settle_edit(base, changes[older_count])).patch:
+            patch, edit = (each and _end_relabeled_sales(base, each) for each in (change.patch, change.edit))
+            changes[older_count] = replace(change, patch=patch, edit=edit)
         try:
             base, older_count = (
                 _advance_base(base, changes, older_count, older_count + 1, rules),
@@ -252,35 +337,51 @@ def _shorten_recent_changes(history: History, rules: ChangeRules) -> History:
             base, older_count = None, len(changes)
     if older_count == history.older_count:
         return history
-    history = History(tuple(changes), history.min_version, len(changes) - older_count, base)
-    return _drop_overwritten_changes(history)
+    history = replace(history, changes=tuple(changes), recent_count=len(changes) - older_count, base=base)
+    return drop_overwritten_changes(history)
 
 
 def _insert_change(
     item: CatalogItem | None, history: History, index: int, change: AcceptedChange, rules: ChangeRules
 ) -> tuple[CatalogItem | None, History]:
     is_last = item is not None and index == len(history.changes)
-    history = _restore_base(item, history, rules, not is_last)
+    history = restore_base(item, history, rules, is_used=not is_last)
     changes = [*history.changes[:index], change, *history.changes[index:]]
     base, older_count = history.base, history.older_count
     if is_older := index < older_count:
         older_count += 1
         base = _advance_base(base, changes, index if base else 0, older_count, rules)
     if is_last:
-        draft = _apply_upserts(item, [change], rules)
+        draft = apply_upserts(item, changes, rules, index)
     else:
-        draft = _apply_upserts(base, changes[older_count:], rules)
+        draft = apply_upserts(base, changes, rules, older_count)
     new_item = draft and rules.apply_upsert(item if is_last else None, check_item(draft))
-    if item or new_item:
-        changes = [replace(each, is_pending=False) for each in changes]
-    history = History(tuple(changes), history.min_version, len(changes) - older_count, base)
-    return new_item, _shorten_recent_changes(
-        _drop_overwritten_changes(history) if is_older else history, rules
-    )
+    marked = clear_pending_marks(changes) if item or new_item else tuple(changes)
+    history = replace(history, changes=marked, recent_count=len(changes) - older_count, base=base)
+    return new_item, shorten_recent_changes(drop_overwritten_changes(history) if is_older else history, rules)
 
 
 def _find_index(history: History, source_version: int) -> int:
     return bisect_left(history.changes, source_version, key=attrgetter("source_version"))
+
+
+def _find_insertion_index(history: History, upsert: Upsert | None, source_version: int) -> int:
+    """Within one version, a product's upserts come first, then those of its SKUs, and then the removals.
+
+    A removal often has the version of the deleted row. Of two like upserts, the first to arrive wins.
+    """
+    index, end_index = _find_index(history, source_version), _find_index(history, source_version + 1)
+    if upsert is None:
+        return end_index
+    if not (isinstance(upsert, ItemPatch) and upsert.is_named_by_sku):
+        return index
+    if upsert.variants[0].is_removal:
+        return end_index
+    while index < end_index and (each := history.changes[index]).upsert:
+        if each.named_sku or each.is_unversioned:
+            break
+        index += 1
+    return index
 
 
 def is_superseded(history: History, operation: Operation) -> bool:
@@ -289,75 +390,50 @@ def is_superseded(history: History, operation: Operation) -> bool:
         return False
     index = _find_index(history, version)
     end_index = max(history.older_count, _find_index(history, version + 1))
-    return version < history.min_version or _sets_only(
-        operation.upsert, _collect_paths(history.changes[index:end_index])
+    # A whole item sets every field, but precedes the changes of its SKUs with the same version.
+    is_row = isinstance(operation.upsert, ItemPatch) and operation.upsert.is_named_by_sku
+    later = (
+        each
+        for each in history.changes[index:end_index]
+        if not (is_row and each.item and each.source_version == version and not each.is_unversioned)
     )
+    return version < history.min_version or _sets_only(operation.upsert, collect_paths(later))
+
+
+def record_redirection(
+    history: History, operation: Operation, rules: ChangeRules, import_count: int
+) -> History:
+    """Add an operation that a product has taken to the history of its SKU, for a product that gets that."""
+    assert operation.source_version is not None
+    index = _find_insertion_index(history, operation.upsert, operation.source_version)
+    change = create_accepted_change(operation, operation.source_version, rules.unix_time, import_count)
+    changes = (*history.changes[:index], replace(change, is_redirected=True), *history.changes[index:])
+    recent_count = min(history.recent_count + (index >= history.older_count), MAX_RECENT_COUNT)
+    return drop_overwritten_changes(replace(history, changes=changes, recent_count=recent_count, base=None))
 
 
 def apply_change(
     item: CatalogItem | None, history: History, operation: Operation, rules: ChangeRules, import_count: int
 ) -> Outcome:
-    """An operation without a version follows all that have arrived, of which `history` must have one.
-
-    Of two upserts with one version, the first to arrive wins. A removal beats both, because it often has the
-    version of the row that was deleted.
-    """
+    """An operation without a version follows all that have arrived, of which `history` must have one."""
     if is_superseded(history, operation):
         return Outcome(item, history, True)
     upsert, changes = operation.upsert, history.changes
     if (version := operation.source_version) is not None:
-        index = _find_index(history, version if upsert else version + 1)
+        index = _find_insertion_index(history, upsert, version)
     elif upsert and item is None and not rules.apply_upsert(None, upsert):
         return Outcome(None, history)
     else:
         index, version = len(changes), changes[-1].source_version
-    later_paths = _collect_paths(changes[index:])
-    is_outdated = _is_overwritten(upsert, later_paths)
-    change = create_accepted_change(upsert, version, rules.unix_time, 0 if is_outdated else import_count)
-    if operation.is_redirected:
-        changes = (*changes[:index], change, *changes[index:])
-        recent_count = min(history.recent_count + (index >= history.older_count), MAX_RECENT_COUNT)
-        return Outcome(None, _drop_overwritten_changes(History(changes, history.min_version, recent_count)))
+    later_paths = collect_paths(changes[index:])
+    change = create_accepted_change(operation, version, rules.unix_time, import_count)
+    change = replace(change, is_pending=True, edit=change.patch and find_edit(item, change.patch))
     try:
-        new_item, history = _insert_change(item, history, index, replace(change, is_pending=True), rules)
+        new_item, history = _insert_change(item, history, index, change, rules)
     except CatalogError:
         if not _sets_only(upsert, later_paths):
             raise
         return Outcome(item, history, True)
     rows = (row for each in changes[index:] if each.patch for row in each.patch.variants)
     was_removed = not (item or new_item) and any(row.is_removal for row in rows)  # With its last variant.
-    return Outcome(new_item, history, is_outdated or was_removed)
-
-
-def list_changes_after_import(
-    history: History, import_number: int, source_version: int | None
-) -> list[AcceptedChange]:
-    """Return the changes that take precedence over an import, which may have a `source_version`."""
-    if source_version is None:
-        return [each for each in history.changes if each.import_count >= import_number]
-    return [each for each in history.changes if each.source_version > source_version]
-
-
-def apply_import(
-    item: CatalogItem | None, history: History, operation: Operation, rules: ChangeRules, import_number: int
-) -> Outcome:
-    """Without a version, an import follows the changes that were accepted before its registration.
-
-    With one, it is in no history, because the whole catalog then refuses the versions up to it.
-    """
-    later = list_changes_after_import(history, import_number, operation.source_version)
-    changes, index = history.changes, 0
-    if operation.source_version is None:
-        index = max((i for i, each in enumerate(changes, 1) if each.import_count < import_number), default=0)
-    version = changes[index - 1].source_version if index else 0
-    change = create_accepted_change(operation.upsert, version, rules.unix_time, import_number)
-    try:
-        new_item = replay_changes(item, [*changes[: 0 if item else index], change, *later], rules)
-    except CatalogError:  # The file is not refused for fields that are invalid only with those of a change.
-        imported = replay_changes(item, [change], rules)
-        new_item = item if later and item else imported
-    if new_item != item:
-        changes = (*changes[:index], change, *changes[index:]) if index else changes
-        changes = tuple(replace(each, is_pending=False) for each in changes)
-        history = _drop_overwritten_changes(History(changes, history.min_version))
-    return Outcome(new_item, history, bool(later))
+    return Outcome(new_item, history, is_overwritten(upsert, later_paths) or was_removed)

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from splitrank.catalog.changes import ChangeWriter
+from splitrank.catalog.changes import ChangeWriter, load_lookup
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.file_layout import FileLayout
 from splitrank.catalog.head import (
@@ -25,9 +25,9 @@ from splitrank.catalog.rebuilds import (
     Rebuilder,
 )
 from splitrank.catalog.revisions import RevisionBuilder
-from splitrank.catalog.sku_changes import SkuOwners, find_sku_owners
 from splitrank.catalog.source import find_entries, find_owner_ids
 from splitrank.catalog.spaces import SpaceWriter
+from splitrank.catalog.stored_items import find_named_items
 from splitrank.catalog.validation import clean_item_id
 from splitrank.environment import get_random
 from splitrank.store.interface import Store
@@ -104,12 +104,9 @@ class CatalogWriter:
     async def find_items(self, names: Iterable[str]) -> dict[str, CatalogItem]:
         """Return the item that each of `names` is the identifier of, or else the SKU."""
         _, head = await self._committer.require_head()
-        tables, names = await self._builder.load_tables(head.source), dict.fromkeys(map(clean_item_id, names))
-        items = {item_id: entry.item for item_id, entry in find_entries(tables, names).items()}
-        if skus := [name for name in names if name not in items]:
-            entries = find_sku_owners(await self._builder.load_view(head), tables, skus)
-            items |= zip(skus, map(SkuOwners(skus, entries.values()).find_product, skus), strict=True)
-        return {name: item for name, item in items.items() if item}
+        names = dict.fromkeys(map(clean_item_id, names))
+        stored = await load_lookup(self._builder, replace(head, histories=()))
+        return find_named_items(stored, names)
 
     async def find_products(self, item_ids: Collection[str], skus: Collection[str]) -> list[CatalogItem]:
         """Return the items with one of `item_ids`, or that one of `skus` names. Only `skus` need a scan."""

@@ -1,0 +1,270 @@
+"""Applying operations one at a time. Every writer's SKUs and source versions are resolved here.
+
+A change by SKU enters the history of its product, and that of the SKU. A product that gets the SKU takes from
+the latter the changes that have found no product, and those that have overtaken it.
+"""
+
+import dataclasses
+from collections import ChainMap
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from splitrank.catalog.histories import HistoryEntry, encode_history
+from splitrank.catalog.identifiers import normalize_sku
+from splitrank.catalog.import_histories import apply_import, follows_import
+from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.rules import ChangeRules
+from splitrank.catalog.sku_changes import can_name_sku, choose_product, mark_redirections, redirect_operation
+from splitrank.catalog.source import SourceEntry
+from splitrank.catalog.source_versions import (
+    RECENT_SECONDS,
+    AcceptedChange,
+    History,
+    Operation,
+    Outcome,
+    apply_change,
+    is_superseded,
+    record_redirection,
+)
+from splitrank.catalog.stored_items import StoredItems
+
+_MAX_DECODED_HISTORY_COUNT = 256
+
+
+class Step(NamedTuple):
+    operation: Operation  # With the product in place of a SKU.
+    old_item: CatalogItem | None
+    outcome: Outcome
+
+
+class _Adoption(NamedTuple):
+    operation: Operation  # On the product.
+    import_count: int
+
+
+class Resolver:
+    """It has three layers: `stored`, the accepted changes, and the operations of the current change."""
+
+    def __init__(self, stored: StoredItems, rules: ChangeRules, import_number: int | None) -> None:
+        self.rules = rules
+        self.is_import = import_number is not None
+        self.accepted_entries: dict[str, SourceEntry] = {}
+        self.accepted_histories: dict[str, HistoryEntry] = {}
+        self.items: dict[str, CatalogItem | None] = {}  # Those that the current change has reached.
+        self.used_names: list[str] = []  # That the last operation has read or written, starting with its own.
+        self.name_groups: list[list[str]] = []  # Likewise for every operation, except in an import.
+        self._stored = stored
+        self._import_number = import_number
+        self._decoded_histories: dict[str, History] = {}  # The last ones that the current change has set.
+        self._encoded_histories: dict[str, HistoryEntry] = {}  # Its earlier ones.
+        entries = ChainMap(self._encoded_histories, self.accepted_histories, stored.histories.entries)
+        self._histories = (
+            stored.histories if self.is_import else dataclasses.replace(stored.histories, entries=entries)
+        )
+        self._new_owner_ids: dict[str, set[str]] = {}  # By SKU.
+        self._removed_ids: set[str] = set()  # That the current change removes without a version.
+
+    def get_entry(self, item_id: str) -> SourceEntry | None:
+        """Return the entry before the current change."""
+        entry = self.accepted_entries.get(item_id) or self._stored.entries.get(item_id)
+        return entry if entry and entry.item else None
+
+    def refresh_item(self, item_id: str) -> bool:
+        """Apply the recalls and the time. Return whether the item exists."""
+        self._start_operation(item_id)
+        if item := self._get_item(item_id):
+            self.items[item_id] = self.rules.restrict_item(item)
+        return item is not None
+
+    def apply_operation(self, operation: Operation) -> Step:
+        self._start_operation(operation.item_id)
+        if operation.name:
+            operation = self._resolve_name(operation)
+        item_id = operation.item_id
+        old, history = self._get_item(item_id), self._get_history(item_id)
+        outcome = self._apply_to_item(old, history, operation)
+        old_skus, skus = (each.skus if each else () for each in (old, outcome.item))
+        if skus != old_skus and (adoptions := self._adopt_changes({*skus}.difference(old_skus), operation)):
+            outcome = self._apply_with_adoptions(old, history, operation, adoptions)
+        self._store_outcome(item_id, history, outcome)
+        if old_skus and not self.is_import:
+            if operation.upsert is None and operation.source_version is None:
+                self._removed_ids.add(item_id)
+            self._release_skus({*old_skus}.difference(outcome.item.skus if outcome.item else ()), operation)
+        return Step(operation, old, outcome)
+
+    def encode_histories(self) -> dict[str, HistoryEntry]:
+        """Return those that the current change has changed."""
+        for name, history in self._decoded_histories.items():
+            self._encoded_histories[name] = encode_history(name, history)
+        self._decoded_histories.clear()
+        return self._encoded_histories
+
+    def finish_change(self, entries: Iterable[SourceEntry], histories: Mapping[str, HistoryEntry]) -> None:
+        """Accept `entries` and `histories`, and discard the rest of the current change."""
+        self.accepted_entries.update((entry.item_id, entry) for entry in entries)
+        self.accepted_histories.update(histories)
+        for layer in (self.items, self._removed_ids, self._decoded_histories, self._encoded_histories):
+            layer.clear()
+
+    def _start_operation(self, name: str) -> None:
+        self.used_names = [name]
+        if not self.is_import:
+            self.name_groups.append(self.used_names)
+            self._stored.load_names(self.used_names)
+
+    def _use_name(self, name: str) -> None:
+        if name != self.used_names[0]:
+            self.used_names.append(name)
+            self._stored.load_names([name])
+
+    def _get_item(self, item_id: str) -> CatalogItem | None:
+        self._use_name(item_id)
+        if item_id in self.items:
+            return self.items[item_id]
+        return entry.item if (entry := self.get_entry(item_id)) else None
+
+    def _get_history(self, name: str) -> History:
+        self._use_name(name)
+        return self._decoded_histories.get(name) or self._histories.get_history(name)
+
+    def _set_history(self, name: str, history: History) -> None:
+        if len(self._decoded_histories) >= _MAX_DECODED_HISTORY_COUNT:
+            self.encode_histories()
+        self._decoded_histories[name] = history
+
+    def _store_outcome(self, item_id: str, old_history: History, outcome: Outcome) -> None:
+        if not self.is_import and outcome.item and (skus := outcome.item.skus):
+            old = self._get_item(item_id)
+            for sku in {*skus}.difference(old.skus if old else ()):
+                self._new_owner_ids.setdefault(sku, set()).add(item_id)
+                self.used_names.append(sku)
+        self.items[item_id] = outcome.item
+        if outcome.history is not old_history:
+            self._set_history(item_id, outcome.history)
+
+    def _list_owner_ids(self, sku: str) -> set[str]:
+        """Some of them may have lost `sku`."""
+        self._use_name(sku)
+        return {*self._stored.list_owner_ids(sku), *self._new_owner_ids.get(sku, ())}
+
+    def _find_product(self, name: str) -> CatalogItem | None:
+        sku = normalize_sku(name)
+        return choose_product(sku, map(self._get_item, self._list_owner_ids(sku)))
+
+    def _resolve_name(self, operation: Operation) -> Operation:
+        """A repeated operation on an item must not reach a product that has its identifier as a SKU."""
+        name, rules = operation.name, self.rules
+        is_plain_removal = operation.upsert is None and operation.source_version is None
+        if self._get_item(name):
+            product = self._find_product(name) if is_plain_removal and rules.has_format_7 else None
+            if product and product.item_id != name:
+                self._set_history(name, replace(self._get_history(name), removal_time=rules.unix_time))
+            return operation
+        if not (product := self._find_product(name)):
+            if operation.upsert and operation.source_version is None:
+                self._check_product_is_kept(normalize_sku(name))
+            return operation
+        if operation.source_version is None:
+            removal_time = self._get_history(name).removal_time if is_plain_removal else 0.0
+            is_repetition = removal_time > max(rules.unix_time - RECENT_SECONDS, 0)
+            return operation if is_repetition else redirect_operation(operation, product.item_id)
+        self._adopt_pending_changes(name, product)  # Release 0.5.0 has left some.
+        if is_superseded(history := self._get_history(name), operation):
+            return operation
+        self._set_history(name, record_redirection(history, operation, rules, self._histories.import_count))
+        return redirect_operation(operation, product.item_id, history.release_version)
+
+    def _check_product_is_kept(self, sku: str) -> None:
+        """Only versions can order the removal of a product and an upsert of its SKU."""
+        entries = filter(None, map(self.get_entry, self._list_owner_ids(sku)))
+        product = choose_product(sku, (entry.item for entry in entries))
+        if product and product.item_id in self._removed_ids:
+            raise CatalogError(f"item_id {product.item_id!r} is both changed and removed")
+
+    def _apply_to_item(self, item: CatalogItem | None, history: History, operation: Operation) -> Outcome:
+        if self._import_number is not None:
+            if history.changes:
+                return apply_import(item, history, operation, self.rules, self._import_number)
+        elif history.changes or operation.source_version is not None:
+            return apply_change(item, history, operation, self.rules, self._histories.import_count)
+        upsert = operation.upsert
+        return Outcome(self.rules.apply_upsert(item, upsert) if upsert else None, history)
+
+    def _adopt_changes(self, skus: Collection[str], operation: Operation) -> list[_Adoption]:
+        """Return the changes of `skus` that apply to the product to which `operation` gives them."""
+        number, version = self._import_number, operation.source_version
+        if self.is_import and not self._histories.entries:
+            return []
+
+        def is_adopted(change: AcceptedChange) -> bool:
+            if number is not None:
+                is_later = follows_import(change, number, version)
+            else:
+                is_later = version is not None and change.source_version >= version
+            if not change.is_pending:
+                return change.is_redirected and is_later
+            # A removal has no effect before `operation`, unless that only completes the product.
+            return change.upsert is not None or is_later or (number is None and version is not None)
+
+        return [
+            adoption
+            for sku in sorted(skus)
+            if sku != operation.item_id and (self.is_import or not self._get_item(sku))
+            for adoption in self._take_changes(sku, operation.item_id, is_adopted)
+        ]
+
+    def _take_changes(
+        self, sku: str, product_id: str, is_selected: Callable[[AcceptedChange], bool]
+    ) -> list[_Adoption]:
+        history = self._get_history(sku)
+        if not (
+            changes := [each for each in history.changes if is_selected(each) and can_name_sku(each.upsert)]
+        ):
+            return []
+        if any(each.is_pending for each in changes):
+            self._set_history(sku, mark_redirections(history, changes.__contains__))
+        operations = (Operation(sku, each.upsert, each.source_version) for each in changes)
+        return [
+            _Adoption(redirect_operation(operation, product_id, history.release_version), change.import_count)
+            for operation, change in zip(operations, changes, strict=True)
+        ]
+
+    def _apply_adoptions(self, outcome: Outcome, adoptions: Iterable[_Adoption]) -> Outcome:
+        item, history, _ = outcome
+        for operation, import_count in sorted(adoptions, key=lambda each: each.operation.source_version or 0):
+            with suppress(CatalogError):  # It was accepted for an unknown item, and may not suit this one.
+                item, history, _ = apply_change(item, history, operation, self.rules, import_count)
+        return outcome._replace(item=item, history=history)
+
+    def _apply_with_adoptions(
+        self, item: CatalogItem | None, history: History, operation: Operation, adoptions: Sequence[_Adoption]
+    ) -> Outcome:
+        """They apply in the order of their versions. An import finds its own position among them."""
+        earlier, later, version = list[_Adoption](), list[_Adoption](), operation.source_version
+        for each in adoptions:
+            is_later = (
+                not self.is_import and version is not None and (each.operation.source_version or 0) >= version
+            )
+            (later if is_later else earlier).append(each)
+        item, history, _ = self._apply_adoptions(Outcome(item, history), earlier)
+        return self._apply_adoptions(self._apply_to_item(item, history, operation), later)
+
+    def _adopt_pending_changes(self, sku: str, product: CatalogItem) -> None:
+        if adoptions := self._take_changes(sku, product.item_id, lambda change: change.is_pending):
+            history = self._get_history(product.item_id)
+            self._store_outcome(
+                product.item_id, history, self._apply_adoptions(Outcome(product, history), adoptions)
+            )
+
+    def _release_skus(self, skus: Collection[str], operation: Operation) -> None:
+        """A SKU that two products had may name one of them again."""
+        for sku in sorted(skus):
+            history, version = self._get_history(sku), operation.source_version or 0
+            if version > history.release_version and sku != operation.item_id:
+                self._set_history(sku, replace(history, release_version=version))
+            if any(each.is_pending for each in history.changes) and (product := self._find_product(sku)):
+                self._adopt_pending_changes(sku, product)
