@@ -135,7 +135,17 @@ class ItemsResult(msgspec.Struct):
 
 def create_catalog_routes(operator: Operator) -> RouteTable:
     routes = RouteTable(Scope.CATALOG)
-    pending_bytes = pending_count = 0
+    pending_bytes = pending_count = pending_recall_count = 0
+
+    async def set_recalls(item_ids: list[str], *, is_recalled: bool) -> RecallResult:
+        nonlocal pending_recall_count
+        if pending_recall_count >= MAX_PENDING_REQUEST_COUNT:  # Before it costs an entry in the change log.
+            raise CatalogBusyError(f"{pending_recall_count} requests with recalls are pending; try again")
+        pending_recall_count += 1
+        try:
+            return await operator.set_recalls(item_ids, is_recalled=is_recalled)
+        finally:
+            pending_recall_count -= 1
 
     @routes.add("POST", "/v1/catalog/changes", body_type=CatalogChangesBody)
     async def apply_changes(request: web.Request) -> ChangeResult:
@@ -181,12 +191,12 @@ def create_catalog_routes(operator: Operator) -> RouteTable:
     @routes.add("POST", "/v1/catalog/recalls")
     async def recall_items(body: Recalls) -> RecallResult:
         """Hide items in every region, through all later imports and changes, until the recall is lifted."""
-        return await operator.set_recalls(body.item_ids, is_recalled=True)
+        return await set_recalls(body.item_ids, is_recalled=True)
 
     @routes.add("DELETE", "/v1/catalog/recalls")
     async def lift_recalls(item_id: list[str]) -> RecallResult:
         """Show recalled items again."""
-        return await operator.set_recalls(item_id, is_recalled=False)
+        return await set_recalls(item_id, is_recalled=False)
 
     @routes.add("PUT", "/v1/catalog/orders")
     async def import_orders(body: OrdersBody) -> RelationCounts:

@@ -1,15 +1,10 @@
 """Committing changes of some items: upserts, removals, recalls and expirations."""
 
 import asyncio
-import math
-from collections import deque
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
-import msgspec
-import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from splitrank.catalog import indexing
 from splitrank.catalog.blobs import MissingBlobError
@@ -20,49 +15,38 @@ from splitrank.catalog.differences import (
     Change,
     ChangeResult,
     Differences,
-    RecallResult,
     ResolvedBatch,
     count_listing_changes,
     create_change,
     list_operations,
     resolve_batch,
 )
+from splitrank.catalog.expirations import DueItems
 from splitrank.catalog.head import CatalogHead
-from splitrank.catalog.identifiers import normalize_sku
-from splitrank.catalog.item import CatalogBusyError, CatalogError, CatalogItem
+from splitrank.catalog.item import CatalogBusyError, CatalogError
 from splitrank.catalog.journal import Journal, keep_imports
 from splitrank.catalog.patches import Upsert
 from splitrank.catalog.prepared import encode_delta, upload_delta
 from splitrank.catalog.products.upserts import may_unlist_variants
 from splitrank.catalog.rebuilds import RebuildBase, Rebuilder, is_rebuilt
-from splitrank.catalog.recalls import ItemFinder
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.segments import Segment
 from splitrank.catalog.shop_vectors import check_embedding_versions
-from splitrank.catalog.source import SourceEntry, find_entries, find_skus
+from splitrank.catalog.sku_changes import list_stated_skus
+from splitrank.catalog.source import SourceEntry, find_skus
 from splitrank.catalog.source_versions import Operation
 from splitrank.catalog.stored_items import CatalogLookup
-from splitrank.catalog.validation import clean_item_id
 from splitrank.catalog.view import (
-    EXPIRATION_DTYPE,
     EXPIRATIONS,
-    ITEMS,
-    PASSED_DATES,
-    SINGLE_KEY,
-    CatalogView,
-    ItemNumbers,
 )
 from splitrank.environment import get_unix_time
-from splitrank.protocol.displays import decode_display
 from splitrank.store.interface import Store
 from splitrank.store.quota import allow_reserved_space
 
-MAX_RECALL_COUNT = 100_000
 MAX_SMALL_CHANGE_ITEM_COUNT = 100  # A larger change is prepared while the small ones commit.
 _MAX_OPTIMISTIC_ITEM_COUNT = 1000
 _MAX_PREPARATION_COUNT = 3
-_MAX_EXPIRED_ITEM_COUNT = 50_000  # For one commit.
-_MAX_REFRESHED_VARIANT_COUNT = 1000  # Likewise. Their price schedules delay the next expiration.
+_MAX_REFRESHED_VARIANT_COUNT = 1000  # For one commit. Their price schedules delay the next expiration.
 
 _Outcome = Differences | CatalogError
 
@@ -79,7 +63,7 @@ def _prefetch_names(stored: CatalogLookup, changes: Sequence[Change]) -> None:
     stored.load_owners(
         each.name for each in operations if each.name and not (each.upsert and each.name in stored.entries)
     )
-    names = [sku for change in changes for sku in change.list_stated_skus()]
+    names = [sku for each in operations for sku in list_stated_skus(each.upsert)]
     for each in operations:
         if (
             each.upsert is None
@@ -128,35 +112,6 @@ def _mark_refreshes(head: CatalogHead, changes: Sequence[Change]) -> CatalogHead
     return replace(head, withdrawal_revision=head.revision) if is_due else head
 
 
-def _list_expired_ids(view: CatalogView, unix_time: float, since_time: float) -> list[str]:
-    """Return the items that were written before a date in (since_time, unix_time].
-
-    If `since_time` is 0, also return those that were written after a date that has not passed.
-    """
-
-    def list_numbers(name: str, is_passed: bool) -> ItemNumbers:
-        def is_due(times: NDArray[np.uint32]) -> NDArray[np.bool_]:
-            return (times > since_time) & (times <= unix_time) if is_passed else times > unix_time
-
-        chain = view.get_chain(name)
-        keys = np.concatenate(
-            [SINGLE_KEY[:0], *(each.keys[is_due(each.columns["time"])] for each in chain.tables)]
-        )
-        # A later row may have replaced a due one.
-        return keys.compress(is_due(chain.get_rows(keys, EXPIRATION_DTYPE)["time"]))
-
-    numbers = list_numbers(EXPIRATIONS, True)
-    numbers = np.union1d(numbers, numbers if since_time else list_numbers(PASSED_DATES, False))
-    numbers = numbers[:_MAX_EXPIRED_ITEM_COUNT]
-    displays = view.get_chain(ITEMS).get_contents(numbers)
-    return [decode_display(each, view.display_dictionary).item_id for each in displays]
-
-
-def _find_next_expiration(item: CatalogItem) -> float:
-    dates = (date for date in item.list_expiration_dates() if date > item.passed_expiration_date)
-    return min(dates, default=math.inf)
-
-
 class ChangeWriter:
     def __init__(
         self,
@@ -197,87 +152,24 @@ class ChangeWriter:
 
     async def expire_items(self) -> None:
         """Apply the dates that have passed since an item's last write, and undo those of a wrong clock."""
-        # Products that only change their variant take several commits, each with the expirations due by then.
-        products, since_time = deque[tuple[float, CatalogItem]](), 0.0
+        due_items = DueItems()
         while True:
             head, view = await self._rebuilder.load_view()
-            unix_time, item_ids = get_unix_time(), dict[str, None]()
             if view.get_max_revision(EXPIRATIONS):
-                item_ids = dict.fromkeys(
-                    await asyncio.to_thread(_list_expired_ids, view, unix_time, since_time)
-                )
-            if item_ids:
                 tables = await self._builder.load_tables(head.source)
-                for entry in (await asyncio.to_thread(find_entries, tables, item_ids)).values():
-                    if entry.item and entry.item.has_variants:
-                        products.append((_find_next_expiration(entry.item), entry.item))
-                        del item_ids[entry.item_id]
-            item_ids |= dict.fromkeys(item.item_id for date, item in products if date <= unix_time)
-            products = deque(each for each in products if each[0] > unix_time)
-            variant_count, since_time = 0, unix_time
-            while products and variant_count < _MAX_REFRESHED_VARIANT_COUNT:
-                _, item = products.popleft()
-                variant_count += len(item.variants)
-                item_ids[item.item_id] = None
-            if item_ids:
+                await asyncio.to_thread(due_items.find_due_items, view, tables, get_unix_time())
+            if item_ids := due_items.take_item_ids(get_unix_time(), _MAX_REFRESHED_VARIANT_COUNT):
                 with allow_reserved_space():
-                    await self._commit_large_changes([Change((), [*item_ids])])
-            if not products:
+                    await self._commit_large_changes([Change((), item_ids)])
+            if due_items.is_empty:
                 return
-
-    async def list_recalls(self) -> list[str]:
-        _, head = await self._committer.require_head()
-        return sorted((await self._builder.load_recalls(head)).by_name)
-
-    async def set_recalls(self, item_ids: Iterable[str], *, is_recalled: bool) -> RecallResult:
-        """Start or lift recalls, by item identifier or SKU. They also apply to items that are added later."""
-        skus = {name: normalize_sku(name) or name for name in map(clean_item_id, item_ids)}
-        builder, finder = self._builder, ItemFinder([*skus, *skus.values()])
-        results: list[RecallResult] = []
-
-        async def change_recalls(head: CatalogHead) -> CatalogHead:
-            old, entries = await builder.load_recalls(head), await builder.find_items(head, finder)
-            # Unless a name is an `item_id`, it also stands for the SKU as that is stored.
-            aliases = {name: name if name in entries else sku for name, sku in skus.items()}
-            names = dict.fromkeys([*aliases, *aliases.values()])
-            new = old.add_names(names, entries) if is_recalled else old.remove_names(names)
-            if (count := len(new.by_name)) > MAX_RECALL_COUNT:
-                raise CatalogError(f"a catalog has at most {MAX_RECALL_COUNT} recalls, got {count}")
-            if new.by_name != old.by_name:
-                head = await builder.save_recalls(head, new)
-            matched_ids = old.match_items(names, entries)
-            refreshed_ids = dict.fromkeys(each for matches in matched_ids.values() for each in matches)
-            head, (outcome,) = await self._append_changes(head, [Change((), refreshed_ids)])
-            assert isinstance(outcome, Differences)
-            tables = await builder.load_tables(head.source)
-            stored = await asyncio.to_thread(find_entries, tables, refreshed_ids)
-            hidden_ids = {key for key, entry in stored.items() if entry.item and entry.item.is_recalled}
-            result = replace(
-                outcome.create_result(head.revision),
-                unknown_item_ids=[
-                    name
-                    for name, alias in aliases.items()
-                    if stored.keys().isdisjoint([*matched_ids[name], *matched_ids[alias]])
-                ],
-                recalled_item_ids=[each for each in refreshed_ids if each in hidden_ids],
-            )
-            exempt_ids = sorted(stored.keys() - hidden_ids) if is_recalled else []
-            results[:] = [RecallResult(**msgspec.structs.asdict(result), exempt_item_ids=exempt_ids)]
-            return head
-
-        await self._rebuilder.migrate()
-        with suppress(MissingBlobError):  # Other writers then wait only for the scan of later blobs.
-            await builder.find_items((await self._committer.require_head())[1], finder)
-        with allow_reserved_space():
-            await self._committer.update_head(change_recalls)
-        return results[0]
 
     async def _load_items(self, head: CatalogHead, changes: Sequence[Change]) -> CatalogLookup:
         stored = await load_lookup(self._builder, head)
         await asyncio.to_thread(_prefetch_names, stored, changes)
         return stored
 
-    async def _append_changes(
+    async def append_changes(
         self, head: CatalogHead, changes: Sequence[Change]
     ) -> tuple[CatalogHead, list[_Outcome]]:
         builder = self._builder
@@ -308,7 +200,7 @@ class ChangeWriter:
 
         async def change_items(head: CatalogHead) -> CatalogHead:
             if head.index:
-                head, outcomes[:] = await self._append_changes(head, changes)
+                head, outcomes[:] = await self.append_changes(head, changes)
             return head
 
         is_optimistic = sum(change.item_count for change in changes) <= _MAX_OPTIMISTIC_ITEM_COUNT

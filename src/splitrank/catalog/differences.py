@@ -72,18 +72,6 @@ class Change:
     def list_item_ids(self) -> list[str]:
         return [*self.refreshed_item_ids, *(each.item_id for each in self.operations)]
 
-    def list_stated_skus(self) -> list[str]:
-        """Return the SKUs that it may give to products."""
-        return [
-            sku
-            for each in self.upserts
-            for sku in (
-                (*(each.values.get("skus") or ()), *each.added_skus)
-                if isinstance(each, ItemPatch)
-                else each.skus
-            )
-        ]
-
     def select_names(self, names: Collection[str]) -> "Change":
         return Change(
             [operation for operation in self.operations if operation.item_id in names],

@@ -1,7 +1,8 @@
 """Applying operations one at a time. Every writer's SKUs and source versions are resolved here.
 
 A change by SKU enters the history of its product, and that of the SKU. A product that gets the SKU takes from
-the latter the changes that have found no product, and those that have overtaken it.
+the latter the changes that have found no product, and those that have overtaken it. A late change also goes
+to the SKU's former products. Each product ignores it, unless it has the SKU at that version.
 """
 
 import dataclasses
@@ -17,7 +18,15 @@ from splitrank.catalog.identifiers import normalize_sku
 from splitrank.catalog.import_histories import apply_import, follows_import
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.rules import ChangeRules
-from splitrank.catalog.sku_changes import can_name_sku, choose_product, mark_redirections, redirect_operation
+from splitrank.catalog.sku_changes import (
+    can_name_sku,
+    choose_product,
+    find_release_versions,
+    list_stated_skus,
+    mark_redirections,
+    record_release,
+    redirect_operation,
+)
 from splitrank.catalog.source import SourceEntry
 from splitrank.catalog.source_versions import (
     RECENT_SECONDS,
@@ -26,6 +35,7 @@ from splitrank.catalog.source_versions import (
     Operation,
     Outcome,
     apply_change,
+    cancel_awaiting_changes,
     is_superseded,
     record_redirection,
 )
@@ -86,14 +96,22 @@ class Resolver:
         item_id = operation.item_id
         old, history = self._get_item(item_id), self._get_history(item_id)
         outcome = self._apply_to_item(old, history, operation)
-        old_skus, skus = (each.skus if each else () for each in (old, outcome.item))
-        if skus != old_skus and (adoptions := self._adopt_changes({*skus}.difference(old_skus), operation)):
+        old_skus, skus = old.skus if old else (), outcome.item.skus if outcome.item else ()
+        new_skus = {*skus}.difference(old_skus) if skus != old_skus else set()
+        if outcome.is_outdated and not self.is_import:  # The product had them earlier than was known.
+            new_skus.update(list_stated_skus(operation.upsert) if outcome.history is not history else ())
+        if new_skus and (adoptions := self._adopt_changes(new_skus, operation)):
             outcome = self._apply_with_adoptions(old, history, operation, adoptions)
         self._store_outcome(item_id, history, outcome)
-        if old_skus and not self.is_import:
+        if not self.is_import:
             if operation.upsert is None and operation.source_version is None:
                 self._removed_ids.add(item_id)
-            self._release_skus({*old_skus}.difference(outcome.item.skus if outcome.item else ()), operation)
+            # A late operation may state a SKU that its product has lost since.
+            lost_skus = {*old_skus, *list_stated_skus(operation.upsert)} - {item_id}
+            if lost_skus := lost_skus.difference(outcome.item.skus if outcome.item else ()):
+                self._release_skus(item_id, lost_skus)
+            if operation.name not in ("", item_id) and normalize_sku(operation.name) not in old_skus:
+                outcome = outcome._replace(is_outdated=True)
         return Step(operation, old, outcome)
 
     def encode_histories(self) -> dict[str, HistoryEntry]:
@@ -164,19 +182,37 @@ class Resolver:
             if product and product.item_id != name:
                 self._set_history(name, replace(self._get_history(name), removal_time=rules.unix_time))
             return operation
-        if not (product := self._find_product(name)):
-            if operation.upsert and operation.source_version is None:
+        product = self._find_product(name)
+        if operation.source_version is not None:
+            return self._redirect_versioned(operation, operation.source_version, product)
+        if not product:
+            if operation.upsert:
                 self._check_product_is_kept(normalize_sku(name))
             return operation
-        if operation.source_version is None:
-            removal_time = self._get_history(name).removal_time if is_plain_removal else 0.0
-            is_repetition = removal_time > max(rules.unix_time - RECENT_SECONDS, 0)
-            return operation if is_repetition else redirect_operation(operation, product.item_id)
-        self._adopt_pending_changes(name, product)  # Release 0.5.0 has left some.
-        if is_superseded(history := self._get_history(name), operation):
+        removal_time = self._get_history(name).removal_time if is_plain_removal else 0.0
+        is_repetition = removal_time > max(rules.unix_time - RECENT_SECONDS, 0)
+        return operation if is_repetition else redirect_operation(operation, product.item_id)
+
+    def _redirect_versioned(
+        self, operation: Operation, version: int, product: CatalogItem | None
+    ) -> Operation:
+        name, import_count = operation.name, self._histories.import_count
+        if product:  # Release 0.5.0 has left some changes pending.
+            self._adopt_into(
+                product.item_id, self._take_changes(name, product.item_id, lambda each: each.is_pending)
+            )
+        history = self._get_history(name)
+        former_ids = [item_id for release_version, item_id in history.releases if version < release_version]
+        product_ids = dict.fromkeys([product.item_id, *former_ids] if product else former_ids)
+        if not product_ids or is_superseded(history, operation):
             return operation
-        self._set_history(name, record_redirection(history, operation, rules, self._histories.import_count))
-        return redirect_operation(operation, product.item_id, history.release_version)
+        self._set_history(name, record_redirection(history, operation, self.rules, import_count))
+        first, *others = (
+            redirect_operation(operation, each, history.release_version) for each in product_ids
+        )
+        for each in others:
+            self._adopt_into(each.item_id, [_Adoption(each, import_count)])
+        return first
 
     def _check_product_is_kept(self, sku: str) -> None:
         """Only versions can order the removal of a product and an upsert of its SKU."""
@@ -253,18 +289,35 @@ class Resolver:
         item, history, _ = self._apply_adoptions(Outcome(item, history), earlier)
         return self._apply_adoptions(self._apply_to_item(item, history, operation), later)
 
-    def _adopt_pending_changes(self, sku: str, product: CatalogItem) -> None:
-        if adoptions := self._take_changes(sku, product.item_id, lambda change: change.is_pending):
-            history = self._get_history(product.item_id)
-            self._store_outcome(
-                product.item_id, history, self._apply_adoptions(Outcome(product, history), adoptions)
-            )
+    def _adopt_into(self, product_id: str, adoptions: Sequence[_Adoption]) -> None:
+        if adoptions:
+            old = Outcome(self._get_item(product_id), self._get_history(product_id))
+            self._store_outcome(product_id, old.history, self._apply_adoptions(old, adoptions))
 
-    def _release_skus(self, skus: Collection[str], operation: Operation) -> None:
-        """A SKU that two products had may name one of them again."""
+    def _release_skus(self, former_id: str, skus: Collection[str]) -> None:
+        versions = find_release_versions(self._get_history(former_id), skus)
         for sku in sorted(skus):
-            history, version = self._get_history(sku), operation.source_version or 0
-            if version > history.release_version and sku != operation.item_id:
-                self._set_history(sku, replace(history, release_version=version))
-            if any(each.is_pending for each in history.changes) and (product := self._find_product(sku)):
-                self._adopt_pending_changes(sku, product)
+            if not self._get_item(sku):
+                self._release_sku(former_id, sku, versions.get(sku, 0))
+
+    def _release_sku(self, former_id: str, sku: str, version: int) -> None:
+        """`version` is 0 if it is unknown."""
+
+        def is_earlier(change: AcceptedChange) -> bool:
+            return (change.is_pending or change.is_redirected) and change.source_version < version
+
+        def is_later(change: AcceptedChange) -> bool:  # It may have arrived while the SKU was shared.
+            return change.is_pending or (change.is_redirected and 0 < version <= change.source_version)
+
+        history = self._get_history(sku)
+        if version > history.min_version and (version, former_id) not in history.releases:
+            self._set_history(sku, record_release(history, former_id, version))
+        if not history.changes:
+            return
+        if product := self._find_product(sku):
+            item_id, product_history = product.item_id, self._get_history(product.item_id)
+            outcome = cancel_awaiting_changes(product, product_history, sku, version, self.rules)
+            if outcome.history is not product_history:
+                self._store_outcome(item_id, product_history, outcome)
+            self._adopt_into(item_id, self._take_changes(sku, item_id, is_later))
+        self._adopt_into(former_id, self._take_changes(sku, former_id, is_earlier))

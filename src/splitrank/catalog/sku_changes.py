@@ -1,6 +1,6 @@
 """Requests that name a product by the SKU of a variant. An `item_id` takes precedence over a SKU."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -9,6 +9,15 @@ from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, Upsert
 from splitrank.catalog.products.skus import create_sku_patch
 from splitrank.catalog.source_versions import AcceptedChange, History, Operation
+
+_MAX_RELEASE_COUNT = 4
+
+
+def list_stated_skus(upsert: Upsert | None) -> Sequence[str]:
+    """Return the SKUs that `upsert` may give to its product."""
+    if isinstance(upsert, ItemPatch):
+        return (*(upsert.values.get("skus") or ()), *upsert.added_skus)
+    return upsert.skus if upsert else ()
 
 
 def can_name_sku(upsert: Upsert | None) -> bool:
@@ -57,3 +66,21 @@ def mark_redirections(history: History, is_selected: Callable[[AcceptedChange], 
         for each in history.changes
     )
     return replace(history, changes=tuple(changes))
+
+
+def find_release_versions(history: History, skus: Collection[str]) -> dict[str, int]:
+    """Return the version at which the product of `history` has lost each of `skus`, if that is known."""
+    versions: dict[str, int] = {}
+    for change in history.changes:
+        stated_skus = {*list_stated_skus(change.upsert)}
+        if not change.patch or change.patch.values.get("skus"):
+            versions = dict.fromkeys(skus, change.source_version) | versions
+        for sku in stated_skus.intersection(versions):
+            del versions[sku]
+    return versions
+
+
+def record_release(history: History, product_id: str, source_version: int) -> History:
+    """Return the `history` of a SKU after a product has lost it."""
+    releases = sorted({*history.releases, (source_version, product_id)})[-_MAX_RELEASE_COUNT:]
+    return replace(history, releases=tuple(releases))

@@ -73,12 +73,18 @@ class History(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     recent_count: int = 0  # Of the last `changes`, between which none has been dropped.
     base: CatalogItem | None = None  # The state before those, if there are any. It may lack a description.
     # Release 0.5.0 ignores the next fields.
-    release_version: int = 0  # Of the last change that took this name from a product's SKUs.
+    releases: tuple[
+        tuple[int, str], ...
+    ] = ()  # The last products that lost this SKU, each after its version.
     removal_time: float = 0.0  # When an item of this name was removed, which a product had as a SKU too.
 
     @property
     def older_count(self) -> int:
         return len(self.changes) - self.recent_count
+
+    @property
+    def release_version(self) -> int:
+        return self.releases[-1][0] if self.releases else 0
 
 
 class Outcome(NamedTuple):
@@ -410,6 +416,24 @@ def record_redirection(
     changes = (*history.changes[:index], replace(change, is_redirected=True), *history.changes[index:])
     recent_count = min(history.recent_count + (index >= history.older_count), MAX_RECENT_COUNT)
     return drop_overwritten_changes(replace(history, changes=changes, recent_count=recent_count, base=None))
+
+
+def cancel_awaiting_changes(
+    item: CatalogItem, history: History, sku: str, end_version: int, rules: ChangeRules
+) -> Outcome:
+    """Undo the recent changes of `sku` below `end_version`, which were meant for its former product."""
+    changes = tuple(
+        replace(each, awaits_sku=False)
+        if each.named_sku == sku and each.source_version < end_version
+        else each
+        for each in history.changes
+    )
+    if changes != history.changes:
+        with suppress(CatalogError):
+            new_history = replace(restore_base(item, history, rules, is_used=True), changes=changes)
+            draft = apply_upserts(new_history.base, changes, rules, new_history.older_count)
+            return Outcome(complete_item(draft, rules), new_history)
+    return Outcome(item, history)
 
 
 def apply_change(

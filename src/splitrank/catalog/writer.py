@@ -24,6 +24,7 @@ from splitrank.catalog.planner import Planner
 from splitrank.catalog.rebuilds import (
     Rebuilder,
 )
+from splitrank.catalog.recall_changes import RecallWriter
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.source import find_entries, find_owner_ids
 from splitrank.catalog.spaces import SpaceWriter
@@ -61,8 +62,10 @@ class CatalogWriter:
         self.submit_change = changes.submit_change
         self.reset_source_versions = changes.reset_source_versions
         self.expire_items = changes.expire_items
-        self.list_recalls = changes.list_recalls
-        self.set_recalls = changes.set_recalls
+
+        recalls = RecallWriter(store, builder, committer, rebuilder, changes)
+        self.list_recalls = recalls.list_recalls
+        self.set_recalls = recalls.set_recalls
 
         planner = Planner(store, builder, committer, rebuilder)
         self.plan_libraries = planner.plan_libraries
