@@ -1,0 +1,15 @@
+# A Wix update changes the wrong variant if the variants have no SKU
+
+**Found by** an independent test of the clients.
+
+**Symptom.** A product has S, M and L at 20, 30 and 40, without SKUs. An update of `visible` that hides S left the tile at 20. With S hidden by the
+import, an update of `inventory` that sells out M gave 30 instead of 40. In process, such updates also showed a sold-out product, and sold a hidden
+variant.
+
+**Cause.** `catalog/readers/wix.py` ignores the option columns, so `_match_identifiers` in `catalog/products/matching.py` pairs such rows with stored
+variants by position. A hidden variant without an identifier is not stored (`catalog/products/variant_rows.py`), and an update lists hidden rows last
+(`catalog/readers/file_patches.py`), so the positions differ.
+
+**Open.**
+
+**Test.** `tests/open_bugs/test_wix_update_confuses_variants_without_sku.py`.
