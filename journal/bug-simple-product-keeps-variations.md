@@ -4,7 +4,7 @@
 
 **Symptom.** An update with titles and prices has a formerly variable product as `simple`. Its variations stayed, with the new price. The later
 removal of the deleted variation's SKU then removed the product. An import of the same row is right. In process, a Wix product that lost its variants
-disappeared in 2 of about 1,200 random histories.
+disappeared in two random histories.
 
 **Cause.** `create_update_patch` in `catalog/readers/file_patches.py` treats every WooCommerce row that is no variation as a parent's, and ignores
 `may_have_variants`, so the patch changes all stored variants instead of replacing them.
