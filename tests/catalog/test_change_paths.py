@@ -1,6 +1,7 @@
 """The same changes give the same catalog and the same responses, by every path and in every batching."""
 
 import asyncio
+from itertools import permutations
 from random import Random
 
 import pytest
@@ -130,3 +131,24 @@ def test_skus_that_move_between_products_have_the_result_of_their_versions(seed)
     random.shuffle(deliveries)
     actual = resolve_singly(map(create_request, deliveries))
     assert describe_variants(actual) == describe_variants(expected), deliveries
+
+
+@pytest.mark.parametrize("sku_version", [9, 10])
+@pytest.mark.parametrize("order", [*permutations(range(3))])
+def test_change_by_sku_needs_no_higher_version_than_its_product(sku_version, order):
+    events = [
+        {"item_id": "r", "title": "Cap", "price": "20", "skus": ["D", "E"], "source_version": 10},
+        {"item_id": "D", "available": False, "source_version": sku_version},
+        {"item_id": "E", "price": "25", "source_version": sku_version},
+    ]
+    for requests in ([create_request(events[index]) for index in order], [create_request(*events)]):
+        variants = resolve_singly(requests)["r"].variants
+        expected_price = "25" if sku_version == 10 else "20"
+        assert [(each.price, each.available) for each in variants] == [("20", False), (expected_price, True)]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_removal_of_a_variant_beats_its_price_with_the_same_version(step):
+    events = [{"item_id": "A", "price": "5"}, {"item_id": "A", "is_removal": True}][::step]
+    items = resolve_singly(create_request(each | {"source_version": 5}) for each in events)
+    assert items["p"].removed_skus == {"A"}

@@ -74,7 +74,8 @@ class ChangeQueue:
             batch = self._take_batch()
             for request in batch:
                 request.refuse_if_revoked()
-            await self._commit_batch([request for request in batch if not request.result.done()])
+            if batch := [request for request in batch if not request.result.done()]:
+                await self._commit_batch(batch)
 
     def _take_batch(self) -> list[_Request]:
         """Requests without upserts skip the queue. A batch keeps the order of arrival."""

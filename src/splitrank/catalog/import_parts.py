@@ -24,6 +24,7 @@ from splitrank.catalog.differences import (
 from splitrank.catalog.encoder import ItemEncoder, compute_numbering_key
 from splitrank.catalog.head import CatalogHead
 from splitrank.catalog.histories import Histories, HistoryEntry, find_histories
+from splitrank.catalog.import_histories import follows_import
 from splitrank.catalog.import_sources import Comparison, ImportedItems
 from splitrank.catalog.indexing import select_input_tables
 from splitrank.catalog.item import CatalogItem
@@ -63,7 +64,8 @@ class ComparedPart:
     result: ChangeResult  # Without its revision.
     change_count: int
     has_changed_history: bool
-    displaced_ids: list[str]  # Of the items that the file lacks, and that have changes which follow it.
+    # The new SKUs with a later change that has found an item. Another part may keep that item.
+    contested_skus: list[str]
     has_description: bool  # Whether any imported item has one.
     changes: memoryview  # Encoded _Changes.
     histories: memoryview  # An encoded list of those that change.
@@ -112,6 +114,19 @@ class ImportBase:
         operations = list_operations(create_upserts(), removed_ids, self.source_version)
         return resolve_operations(stored, operations, rules, import_number=self.number)
 
+    def _list_contested_skus(self, items: Sequence[CatalogItem], stored: StoredItems) -> Iterator[str]:
+        for item in items if stored.histories.entries else ():
+            entry = stored.entries.get(item.item_id)
+            for sku in {*item.skus}.difference(
+                [item.item_id], entry.item.skus if entry and entry.item else ()
+            ):
+                if any(
+                    follows_import(each, self.number, self.source_version)
+                    for each in stored.histories.get_history(sku).changes
+                    if not (each.is_pending or each.is_redirected)
+                ):
+                    yield sku
+
     def compare_part(self, key_range: KeyRange, imported: ImportedItems) -> Comparison[ComparedPart]:
         item_ids, stored = [item.item_id for item in imported.items], {}
         if self.tables:
@@ -132,7 +147,7 @@ class ImportBase:
             result=differences.create_result(0),
             change_count=differences.change_count,
             has_changed_history=bool(differences.histories),
-            displaced_ids=sorted({*differences.outdated_item_ids}.difference(item_ids)),
+            contested_skus=[*self._list_contested_skus(owners, StoredItems(stored, histories))],
             has_description=any(map(has_description, imported.items)),
             changes=memoryview(msgspec.msgpack.encode(changes)),
             histories=memoryview(msgspec.msgpack.encode([*differences.histories.values()])),

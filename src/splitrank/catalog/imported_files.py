@@ -85,8 +85,7 @@ class PreparedImport:
         imported = select_entries(names, find_last_entries([self.table], names), base_entries)
         added_ids = (name for name, entry in later.entries.items() if entry.item and name not in base_entries)
         stated_ids = (each.item_id for each, _ in later.journal if each.upsert and not each.name)
-        displaced_ids = {name for part in self.parts for name in part.displaced_ids}
-        return {*imported.keys() - displaced_ids, *added_ids, *stated_ids}.intersection(names)
+        return {*imported, *added_ids, *stated_ids}.intersection(names)
 
     def replay_changes(self, later: LaterChanges, rules: ChangeRules) -> Replay:
         base_entries = find_entries(self.base.tables, later.entries)
@@ -95,7 +94,7 @@ class PreparedImport:
             entries=drop_equal_entries(later.entries, base_entries),
             histories={key: each for key, each in later.histories.items() if each != base_histories.get(key)},
         )
-        history_names = {*later.histories, *(name for part in self.parts for name in part.displaced_ids)}
+        history_names = {*later.histories, *(name for part in self.parts for name in part.contested_skus)}
         names = history_names.union(each.name for each, _ in later.journal if each.name)
         named_ids = self._select_item_ids(names, later)
         product_ids = self._find_products(names - named_ids)

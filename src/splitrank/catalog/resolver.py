@@ -98,8 +98,11 @@ class Resolver:
         outcome = self._apply_to_item(old, history, operation)
         old_skus, skus = old.skus if old else (), outcome.item.skus if outcome.item else ()
         new_skus = {*skus}.difference(old_skus) if skus != old_skus else set()
-        if outcome.is_outdated and not self.is_import:  # The product had them earlier than was known.
-            new_skus.update(list_stated_skus(operation.upsert) if outcome.history is not history else ())
+        stated_skus = (
+            () if self.is_import else self._list_stated_skus(operation, Outcome(old, history), outcome)
+        )
+        if outcome.is_outdated or (outcome.item and not old):  # It had them earlier than was known.
+            new_skus.update(stated_skus)
         if new_skus and (adoptions := self._adopt_changes(new_skus, operation)):
             outcome = self._apply_with_adoptions(old, history, operation, adoptions)
         self._store_outcome(item_id, history, outcome)
@@ -107,7 +110,7 @@ class Resolver:
             if operation.upsert is None and operation.source_version is None:
                 self._removed_ids.add(item_id)
             # A late operation may state a SKU that its product has lost since.
-            lost_skus = {*old_skus, *list_stated_skus(operation.upsert)} - {item_id}
+            lost_skus = {*old_skus, *stated_skus} - {item_id}
             if lost_skus := lost_skus.difference(outcome.item.skus if outcome.item else ()):
                 self._release_skus(item_id, lost_skus)
             if operation.name not in ("", item_id) and normalize_sku(operation.name) not in old_skus:
@@ -163,6 +166,16 @@ class Resolver:
         self.items[item_id] = outcome.item
         if outcome.history is not old_history:
             self._set_history(item_id, outcome.history)
+
+    @staticmethod
+    def _list_stated_skus(operation: Operation, old: Outcome, new: Outcome) -> Collection[str]:
+        """Return those that take effect with `operation`. The changes of an absent item have had none."""
+        if new.history is old.history:  # It is superseded, or the item has no versions.
+            return ()
+        changes = old.history.changes if new.item and not old.item else ()
+        version = operation.source_version
+        upserts = [each.upsert for each in changes if version is not None and each.source_version >= version]
+        return {sku for upsert in (*upserts, operation.upsert) for sku in list_stated_skus(upsert)}
 
     def _list_owner_ids(self, sku: str) -> set[str]:
         """Some of them may have lost `sku`."""

@@ -132,12 +132,13 @@ def clear_pending_marks(changes: Iterable[AcceptedChange]) -> tuple[AcceptedChan
 
 def find_edit(item: CatalogItem | None, patch: ItemPatch) -> ItemPatch | None:
     """Return `patch` without the prices that it only restates of `item`, or None if it has none."""
-    if not (item and (item.variant_rows or item.has_derived_sale) and item.has_listed_variant):
+    if item is None:
         return None
     if is_repetition(item, patch):
         names = (*PRICE_FIELDS, "offers")
         return replace(patch, values={name: each for name, each in patch.values.items() if name not in names})
-    return edit if (edit := drop_restated_prices(item, patch)) != patch else None
+    edit = drop_restated_prices(item, patch)
+    return None if edit is patch or edit == patch else edit
 
 
 def mark_new_prices(patch: ItemPatch) -> ItemPatch:
@@ -454,10 +455,15 @@ def apply_change(
     change = replace(change, is_pending=True, edit=change.patch and find_edit(item, change.patch))
     try:
         new_item, history = _insert_change(item, history, index, change, rules)
-    except CatalogError:
-        if not _sets_only(upsert, later_paths):
+    except CatalogError as error:
+        if _sets_only(upsert, later_paths):
+            return Outcome(item, history, True)
+        if operation.source_version is None:
             raise
-        return Outcome(item, history, True)
+        # No later change can show whether it is invalid, or only needs one that is still to arrive.
+        raise CatalogError(
+            f"{error}; if source_version {version} depends on a delayed change, repeat it after that one"
+        ) from None
     rows = (row for each in changes[index:] if each.patch for row in each.patch.variants)
     was_removed = not (item or new_item) and any(row.is_removal for row in rows)  # With its last variant.
     return Outcome(new_item, history, is_overwritten(upsert, later_paths) or was_removed)

@@ -1,0 +1,205 @@
+"""Which changes take precedence over an import, whatever their versions and names."""
+
+import struct
+from contextlib import asynccontextmanager
+from functools import partial
+from random import Random
+
+import pytest
+
+from fixtures.catalog import create_item, create_items, open_catalog, pause_build
+from fixtures.catalog_requests import create_request
+from fixtures.seeds import list_seeds
+from splitrank.catalog.head import read_head
+from splitrank.catalog.import_sources import ItemList
+from splitrank.catalog.item import CatalogError
+from splitrank.catalog.patches import describe_item
+from splitrank.catalog.readers.files import read_catalog
+from splitrank.catalog.writer import CatalogWriter
+
+HEADER = "item_id,item_group_id,title,price,available,sales_rank\n"
+SIZES = {"S": 20, "M": 25, "L": 30}
+
+
+def format_rows(prices, group="shirt", rank=1):
+    rows = "".join(f"{sku},{group},Shirt,{price},true,{rank}\n" for sku, price in prices.items())
+    return HEADER + rows + "mug,,Mug,12,true,9\n"
+
+
+class Shop:
+    def __init__(self, catalog, directory):
+        self.catalog, self._directory = catalog, directory
+
+    def _read_file(self, content):
+        (path := self._directory / "products.csv").write_text(content)
+        file = read_catalog(path)
+        return ItemList(file.items + file.unavailable_items, file.create_import_patch)
+
+    async def import_file(self, content, source_version=None):
+        return await self.catalog.writer.import_items(self._read_file(content), source_version=source_version)
+
+    @asynccontextmanager
+    async def run_import(self, content, is_prepared, source_version=None):
+        """The body runs after the comparison with the catalog if `is_prepared`, and otherwise before it."""
+        importer, source = CatalogWriter(self.catalog.store, self._directory), self._read_file(content)
+        if is_prepared:
+            async with pause_build(partial(importer.import_items, source, source_version=source_version)):
+                yield
+        else:
+            async with importer.start_import():
+                yield
+                await importer.import_items(source, source_version=source_version)
+
+    async def send_event(self, item_id, source_version=None, **fields):
+        event = {"item_id": item_id, "source_version": source_version, **fields}
+        return await self.catalog.writer.submit_change(create_request(event))
+
+    async def list_prices(self):
+        return {key: each.offer.price for key, each in (await self.catalog.get_served_items()).items()}
+
+
+@asynccontextmanager
+async def open_shop(directory, content):
+    async with open_catalog(directory) as catalog:
+        await (shop := Shop(catalog, directory)).import_file(content)
+        yield shop
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize("is_newer_during", [False, True])
+@pytest.mark.parametrize("fields", [{"is_removal": True}, {"price": "4", "available": False}])
+async def test_late_withdrawal_wins_over_a_running_import(tmp_path, is_prepared, is_newer_during, fields):
+    async with open_shop(tmp_path, format_rows(SIZES)) as shop:
+        if not is_newer_during:
+            await shop.send_event("mug", 11, price="5")
+        async with shop.run_import(format_rows(SIZES, rank=2), is_prepared):
+            await shop.send_event("mug", 11, price="5")
+            await shop.send_event("mug", 10, **fields)
+        assert await shop.list_prices() == {"shirt": "20"}
+        if "price" in fields:
+            await shop.send_event("mug", 12, available=True)
+            assert (await shop.list_prices())["mug"] == ("5" if is_newer_during else "12")
+
+
+@pytest.mark.parametrize("rank", [1, 2])
+async def test_order_stays_exact_across_an_import_with_a_version(tmp_path, rank):
+    async with open_shop(tmp_path, format_rows(SIZES)) as shop:
+        await shop.send_event("shirt", 1, brand="Brand")
+        await shop.send_event("M", 4, price="18")
+        await shop.import_file(format_rows(SIZES, rank=rank), 1)
+        await shop.send_event("shirt", 2, is_removal=True)
+        await shop.send_event("shirt", 3, title="Shirt", price="30", skus=["S", "M"])
+        assert await shop.list_prices() == {"shirt": "18", "mug": "12"}
+
+
+async def test_import_that_changes_no_field_is_newer_than_the_versions_so_far(tmp_path):
+    async with open_shop(tmp_path, format_rows(SIZES)) as shop:
+        await shop.send_event("mug", 10, brand="Brand")
+        await shop.import_file(format_rows(SIZES))
+        assert (await shop.send_event("mug", 9, price="1")).outdated_item_ids == ["mug"]
+        assert (await shop.list_prices())["mug"] == "12"
+        await shop.import_file(format_rows(SIZES))
+        histories = (await read_head(shop.catalog.store)).histories
+        await shop.import_file(format_rows(SIZES))
+        assert (await read_head(shop.catalog.store)).histories == histories
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize("source_version", [None, 5])
+async def test_item_that_is_sent_back_during_an_import_sets_no_price(tmp_path, is_prepared, source_version):
+    async with open_shop(tmp_path, format_rows({"S": 20, "L": 50})) as shop:
+        async with shop.run_import(format_rows({"S": 22, "L": 55}), is_prepared):
+            item = (await shop.catalog.writer.find_items(["shirt"]))["shirt"]
+            await shop.send_event(source_version=source_version, **describe_item(item) | {"title": "Linen"})
+        await shop.send_event("S", available=False)
+        assert (await shop.list_prices())["shirt"] == "55"
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize("source_version", [None, 5])
+async def test_price_that_equals_the_imported_lowest_one_reaches_all_variants(
+    tmp_path, is_prepared, source_version
+):
+    async with open_shop(tmp_path, format_rows({"S": 20, "L": 50})) as shop:
+        async with shop.run_import(format_rows({"S": 22, "L": 55}), is_prepared):
+            await shop.send_event("shirt", source_version, title="Shirt", price="22", skus=["S", "L"])
+        await shop.send_event("S", available=False)
+        assert (await shop.list_prices())["shirt"] == "22"
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize(("source_version", "import_version"), [(None, None), (5, None), (None, 4), (5, 4)])
+@pytest.mark.parametrize(("old_group", "new_group"), [("shirt", "renamed"), ("", "shirt"), ("shirt", "")])
+async def test_change_follows_a_variant_that_an_import_regroups(
+    tmp_path, is_prepared, source_version, import_version, old_group, new_group
+):
+    async with open_shop(tmp_path, format_rows(SIZES, old_group)) as shop:
+        async with shop.run_import(format_rows(SIZES, new_group), is_prepared, import_version):
+            await shop.send_event("S", source_version, is_removal=True)
+            await shop.send_event("M", source_version, available=False)
+        assert await shop.list_prices() == {new_group or "L": "30", "mug": "12"}
+
+
+@pytest.mark.parametrize(("old_group", "new_group"), [("shirt", "renamed"), ("", "shirt"), ("shirt", "")])
+async def test_higher_version_follows_a_variant_that_a_later_import_regroups(tmp_path, old_group, new_group):
+    async with open_shop(tmp_path, format_rows(SIZES, old_group)) as shop:
+        await shop.send_event("S", 5, is_removal=True)
+        await shop.send_event("M", 6, available=False)
+        await shop.import_file(format_rows(SIZES, new_group), 4)
+        assert await shop.list_prices() == {new_group or "L": "30", "mug": "12"}
+
+
+async def test_removal_of_a_sku_that_was_an_item_id(tmp_path):
+    async with open_shop(tmp_path, format_rows(SIZES, "")) as shop:
+        await shop.import_file(format_rows(SIZES))
+        assert (await shop.send_event("S", is_removal=True)).item_ids_by_sku == {"S": "shirt"}
+        assert (await shop.list_prices())["shirt"] == "25"
+
+
+async def test_import_leaves_one_embedding_version(tmp_path):
+    def create_embedded(index, version):
+        return create_item(index, vector=struct.pack("<2f", 1, index), embedding_version=version)
+
+    async with open_catalog(tmp_path, [create_embedded(0, "old"), *create_items(3)[1:]]) as catalog:
+        with pytest.raises(CatalogError, match="one embedding_version"):
+            async with pause_build(partial(catalog.writer.import_items, [create_embedded(0, "new")])):
+                await catalog.writer.apply_changes([create_embedded(5, "old")], [])
+        items = await catalog.writer.find_items(["item-0", "item-5"])
+        assert [each.embedding_version for each in items.values()] == ["old", "old"]
+
+
+@pytest.mark.parametrize("seed", list_seeds(24))
+async def test_export_and_shuffled_stream_converge(tmp_path, seed):
+    """The model has each variant's price and stock. An export may regroup the variants."""
+    random, variants = Random(seed), {sku: (price, True) for sku, price in SIZES.items()}
+    events, states = [], [dict(variants)]
+    for version in range(1, 13):
+        sku, fields = (
+            random.choice([*variants]),
+            random.choice([{"price": str(version)}, {"available": random.random() < 0.5}]),
+        )
+        variants[sku] = int(fields.get("price", variants[sku][0])), fields.get("available", variants[sku][1])
+        events.append({"item_id": sku, "source_version": version, **fields})
+        states.append(dict(variants))
+    deliveries = random.sample(events + random.choices(events, k=4), 16)
+    async with open_shop(tmp_path, format_rows(SIZES, group := random.choice(["a", ""]))) as shop:
+        for import_version in sorted(random.sample(range(9), 2)):
+            group = random.choice([group, "a", "b", ""])
+            rows = (
+                f"{sku},{group},Shirt,{price},{stock},1\n"
+                for sku, (price, stock) in states[import_version].items()
+            )
+            for _ in range(random.randrange(5)):
+                await shop.send_event(**deliveries.pop())
+            async with shop.run_import(
+                HEADER + "".join(rows) + "mug,,Mug,12,true,9\n", random.random() < 0.5, import_version
+            ):
+                for _ in range(random.randrange(4)):
+                    await shop.send_event(**deliveries.pop())
+        for event in deliveries:
+            await shop.send_event(**event)
+        prices = {sku: price for sku, (price, has_stock) in variants.items() if has_stock}
+        expected = {group: min(prices.values())} if group and prices else prices
+        assert await shop.list_prices() == {
+            key: str(price) for key, price in (expected | {"mug": 12}).items()
+        }
