@@ -193,6 +193,24 @@ def test_new_variant_has_the_sale_of_its_product_after_another_got_its_own(creat
     assert catalog.list_prices() == {"p": "15"}
 
 
+def test_skus_with_a_price_list_a_variant_that_has_waited_for_one(create_product):
+    catalog = create_product(S="20", M="25")
+    assert send_change(catalog, "p", skus=["L"]) is None
+    assert send_change(catalog, "p", skus=["L"], price="30") == "30"
+
+
+def test_sku_of_a_skipped_row_does_not_name_the_other_variants(create_product):
+    catalog = create_product(S="20", M="25")
+    assert catalog.update_file("item_id,variant_id,stock\np,L,1\n").unknown_item_ids == ["L"]
+    assert send_change(catalog, "L", available=False) == send_change(catalog, "L") == "20"
+
+
+def test_new_variant_has_the_sale_of_an_imported_row_without_a_sku(create_product):
+    catalog = create_product(S="20", M="20")
+    catalog.import_file("item_id,title,price,sale_price\np,P,20,12\n")
+    assert send_change(catalog, "p", skus=["L"]) == "12"
+
+
 def test_import_without_prices_gives_no_variant_the_price_of_the_cheapest(create_product):
     catalog = create_product(S="20", M="25")
     for _ in range(2):

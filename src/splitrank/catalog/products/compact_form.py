@@ -62,7 +62,8 @@ def compact_item(item: CatalogItem) -> CatalogItem:
     shown = first.create_item()
 
     def mark_offer(offer: Offer) -> Offer:
-        stock = first.get_offer(offer.region).available if offer.region in first.hidden_regions else None
+        is_hidden = offer.available is False and not offer.is_sold_out
+        stock = first.get_offer(offer.region).available if is_hidden else None
         return offer if stock is None else replace(offer, own_stock=(stock,))
 
     return replace(

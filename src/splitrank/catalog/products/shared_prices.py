@@ -47,7 +47,7 @@ def mark_shared_prices(item: CatalogItem, patch: ItemPatch, patched: CatalogItem
     """`patched` is `item` after `patch`. A price stays shared until no variant has it any more."""
     if not (patched.skus or patched.variant_rows):  # No change can add a second variant.
         return replace(patched, shared_prices=()) if patched.shared_prices else patched
-    is_whole = not (patch.variants or patch.is_import)
+    is_whole = not (patch.variants or (patch.is_import and "skus" in patch.values))
     stated_keys: set[FieldKey] = set()
     if is_whole and (item.skus or item.variant_rows):
         by_region = list_values_by_region(patch)

@@ -60,10 +60,20 @@ def replace_skus(item: CatalogItem, patch: ItemPatch) -> Sequence[Variant]:
         return [replace(first, skus=each) for each in names]
     dropped_skus, template = {*item.skus} - skus, Template(item, stored)
     price = ItemPatch("", {"price": patch.values["price"]} if patch.values.get("price") else {})
+
+    def relist_variant(variant: Variant) -> Variant:
+        if skus.isdisjoint(variant.skus):
+            return variant
+        if price.values and Unlisting.NO_PRICE in variant.unlisted_by:
+            variant = replace(
+                variant, unlisted_by=tuple(each for each in variant.unlisted_by if each != Unlisting.NO_PRICE)
+            )
+        return (
+            template.restore_prices(variant, price) if Unlisting.REMOVAL in variant.unlisted_by else variant
+        )
+
     variants = [
-        template.restore_prices(each, price)
-        if Unlisting.REMOVAL in each.unlisted_by and not skus.isdisjoint(each.skus)
-        else each
+        relist_variant(each)
         for each in stored
         if not (each.is_placeholder or (skus.isdisjoint(each.skus) and dropped_skus.intersection(each.skus)))
     ]

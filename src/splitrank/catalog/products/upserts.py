@@ -62,6 +62,7 @@ def _patch_rows(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Catalo
             return None
         if not (patch.variant_mode is VariantMode.REMOVE or patch.is_named_by_sku):
             patch = select_description(patch, variants, len(skipped_names))
+            patch = _drop_skipped_skus(patch, variants) if item.variant_rows or item.skus else patch
     else:
         variants = [*_list_meant_variants(product, patch)]
     patched = mark_shared_prices(product, patch, _patch_all_variants(product, variants, patch, unix_time))
@@ -70,6 +71,16 @@ def _patch_rows(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Catalo
     keeps_rows = patch.has_other_rows or (len(variants) > 1 if is_whole else item.variant_rows)
     is_new_list = patch.variants and len(variants) > max(len(item.skus), 1)
     return patched if keeps_rows or is_new_list else compact_item(patched)
+
+
+def _drop_skipped_skus(patch: ItemPatch, variants: Sequence[Variant]) -> ItemPatch:
+    """The SKU of a row that adds no variant would count as the product's own, and so name all variants."""
+    names = {name for row in patch.variants for name in row.values["skus"]}
+    if not (skipped_skus := names.difference(*(each.skus for each in variants))):
+        return patch
+    skus = {*patch.added_skus, *(patch.values.get("skus") or ())} - skipped_skus
+    values = {name: value for name, value in patch.values.items() if name != "skus"}
+    return replace(patch, values=values, added_skus=tuple(sorted(skus)))
 
 
 def _resolve_single_row(item: CatalogItem, patch: ItemPatch) -> tuple[CatalogItem, ItemPatch]:

@@ -44,7 +44,7 @@ def apply_rows(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Applied
             if stored:
                 row = replace(row, replaced_offer_fields=row.replaced_offer_fields or ())
         else:
-            base = stored[index]
+            base = replace(stored[index], is_placeholder=False) if names else stored[index]
             if is_whole:  # It lists the variant, unless that still lacks a price.
                 is_waiting = Unlisting.NO_PRICE in base.unlisted_by and not has_price_column(row)
                 base = replace(base, unlisted_by=(Unlisting.NO_PRICE.value,) if is_waiting else ())

@@ -368,7 +368,7 @@ def _has_other_rows(rows: ProductRows, fields: RowFields) -> bool:
 
 def _has_implied_regions(item: CatalogItem) -> bool:
     """Whether the product, or one of its variants, has had regional rows only."""
-    return any("regions" in each.implied_fields for each in (item, *item.variants))
+    return item.has_implied_regions or any(each.implied_fields for each in item.variant_rows or item.variants)
 
 
 def _has_earlier_regional_form(item: CatalogItem) -> bool:
