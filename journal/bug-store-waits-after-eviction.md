@@ -1,4 +1,4 @@
-# Open: five nodes wait for the operator after an eviction and two lost disks
+# Five nodes waited for the operator after an eviction and two lost disks
 
 **Symptom.** After `overlapping faults with empty disks` (`python -m benchmarks.independent_check --nodes 5 --seed 904`), the control group did not start again. Every node reported
 `node-4 cannot start`, and named `store recover --accept-data-loss`. Only two disks of five were lost, and the two most recent logs were intact.
@@ -16,7 +16,13 @@ With node 5's record in place of node 1's, the table reseeds: two disks of four 
 | Option | State |
 |---|---|
 | Among equal logs, use the shorter record | Not tried. A shorter record may instead predate an addition, and the table would then overlook a voter |
-| Read the members from the log, or store the record's Raft index | Not tried. It orders the records, and is the next step |
+| Read the members from the log, or store the record's Raft index | Chosen: the index |
 | Report that etcd exited as a removed member, and drop that member from the record | Not tried |
 
-It was found too late to change the table, whose errors lose data, and to repeat the seeds. The expected failure is in `tests/cluster/etcd/test_decision_table.py`.
+**Fix.** Once the group has settled, a node adds to its record a committed term and index at which the group had those members: it lists them, commits through its own member, reads the index, and lists them again.
+The table takes the record of the most recent log, or a later record of the same generation whose position that log has reached. That log's node could have saved the same record, so the table sees no new kind of state.
+While a node of 0.5.0 answers, or the first record has no position, the choice stays as it was, because every node must make the same one.
+
+**Cost.** One more write of the record after each change of the members.
+
+**Test.** `tests/cluster/etcd/test_decision_table.py`, and `tests/simulation/test_member_records.py` on whole nodes.

@@ -452,25 +452,33 @@ def test_three_survivors_of_five_restart_once_a_lost_node_is_removed(removed_nam
     assert decide_without_quorum("A", reports, removed_names=removed_names).action is expected
 
 
-@pytest.mark.parametrize(
-    "first_voters",
-    [
-        "ABCE",
-        pytest.param(
-            "ABCDE",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the first log's list of members is outdated"
-            ),
-        ),
-    ],
-)
-def test_group_reseeds_after_an_eviction_and_the_loss_of_two_disks_of_five(first_voters):
+def create_reports_after_eviction(first_voters, first_position, first_index=9, second_position=(2, 8)):
     """D was evicted, so its etcd exits at each start. A's log has the eviction, and E has recorded it."""
-    reports = {
-        "A": create_report("A", 9, voters=first_voters, is_running=True),
-        "B": EMPTY,
-        "C": EMPTY,
-        "D": create_report("D", 5, voters="ABCDE", is_damaged=True),
-        "E": create_report("E", 9, voters="ABCE", is_running=True),
+    empty = replace(EMPTY, members_position=(0, 0))
+    return {
+        "A": create_report(
+            "A", first_index, voters=first_voters, is_running=True, members_position=first_position
+        ),
+        "B": empty,
+        "C": empty,
+        "D": create_report("D", 5, voters="ABCDE", is_damaged=True, members_position=(2, 3)),
+        "E": create_report("E", 9, voters="ABCE", is_running=True, members_position=second_position),
     }
+
+
+@pytest.mark.parametrize("first_index", [9, 12])
+@pytest.mark.parametrize(("first_voters", "first_position"), [("ABCE", (2, 7)), ("ABCDE", (2, 3))])
+def test_group_reseeds_after_an_eviction_and_the_loss_of_two_disks_of_five(
+    first_voters, first_position, first_index
+):
+    reports = create_reports_after_eviction(first_voters, first_position, first_index)
     assert [decide_without_quorum(name, reports).action for name in reports].count(RESEED) == 1
+
+
+@pytest.mark.parametrize(
+    ("first_position", "second_position"),
+    [((2, 3), None), ((0, 0), (2, 8)), ((2, 9), (2, 8)), ((2, 3), (3, 10))],
+)
+def test_record_that_is_not_known_to_be_later_and_in_the_log_is_ignored(first_position, second_position):
+    reports = create_reports_after_eviction("ABCDE", first_position, second_position=second_position)
+    assert {decide_without_quorum(name, reports).action for name in reports} == {WAIT}

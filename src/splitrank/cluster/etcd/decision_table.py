@@ -68,6 +68,8 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     file_problem: str = ""  # Empty if the node has all of the group's files, by `topology_revision`.
     lost_names: tuple[str, ...] | None = None  # Its declaration. None before release 0.5.0.
     is_idle: bool = False  # Its supervisor has decided to wait, and has seen no leader since.
+    # A committed term and index at which the group had `members`, or zeros. None up to release 0.5.0.
+    members_position: tuple[int, int] | None = None
 
 
 class Override(msgspec.Struct, frozen=True):
@@ -469,7 +471,7 @@ def _decide_restart(
 
     ranking = _rank_logs(answers)
     ranking = [key for key in ranking if not _is_rebuilding(answers, key)] or ranking
-    members = next((answers[key].members for key in ranking if answers[key].members), ())
+    members = _select_members(answers, ranking)
     voter_ids = {member.member_id for member in members if member.is_voter}
     # A removed member that has not learned of its removal would vote for an old disk that still lists it.
     member_ids = {member.member_id for member in members}
@@ -522,6 +524,29 @@ def _decide_restart(
     if is_learner and len(voter_ids) % 2 and len(usable) - len(stopped) >= quorum_size:
         return Decision(Action.START, "this learner may have been promoted, and its vote is then needed")
     return Decision(Action.WAIT, "the members with more recent logs start first")
+
+
+def _select_members(answers: Mapping[str, MemberReport], ranking: Sequence[str]) -> tuple[GroupMember, ...]:
+    """Return the record of the most recent log, or a later record of a change that this log holds.
+
+    A node records a change some time after its log has it, so it may have crashed in between.
+    """
+    recorded = [answers[key] for key in ranking if answers[key].members]
+    if not recorded:
+        return ()
+    first = recorded[0]
+    is_comparable = all(report.members_position is not None for report in answers.values())
+    if not (is_comparable and first.log and first.members_position and any(first.members_position)):
+        return first.members  # Every node must make the same choice.
+    members, position = first.members, first.members_position
+    for report in recorded[1:]:
+        if (
+            report.members_position
+            and position < report.members_position <= first.log.position
+            and get_generation(position[0]) == get_generation(first.log.position[0])
+        ):
+            members, position = report.members, report.members_position
+    return members
 
 
 def _predates_member(report: MemberReport, member_id: int, members: Sequence[GroupMember]) -> bool:

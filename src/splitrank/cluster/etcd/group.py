@@ -120,6 +120,15 @@ class EtcdGroup:
             for member in sorted(response.members, key=lambda member: member.ID)
         )
 
+    async def fetch_members_position(self, members: tuple[GroupMember, ...]) -> tuple[int, int]:
+        """Return a committed term and index at which the group had `members`, as listed before, or zeros.
+
+        The local log then also has that index as committed, so a restart does not undo their last change.
+        """
+        await self.local_member.commit_probe()
+        status = await self.local_member.get_status()
+        return (status.raftTerm, status.raftIndex) if await self.list_members() == members else (0, 0)
+
     async def add_learner(self, name: str) -> tuple[int, dict[str, str]]:
         """Return the learner's identifier, and the peer URLs by member name with which it must start."""
         request = rpc.MemberAddRequest(

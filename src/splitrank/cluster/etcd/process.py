@@ -77,6 +77,7 @@ class UnusableCopyError(StoreUnavailableError):
 class _MembersFile(msgspec.Struct):
     format_version: int
     members: tuple[GroupMember, ...]
+    position: tuple[int, int] = (0, 0)  # See `MemberReport.members_position`.
 
 
 @functools.cache
@@ -185,21 +186,28 @@ class EtcdProcess:
             self._log_task = stamp, asyncio.ensure_future(asyncio.to_thread(read_raft_log, self.directory))
         return await asyncio.shield(self._log_task[1])
 
-    def load_members(self) -> tuple[GroupMember, ...]:
+    def _load_members_file(self) -> _MembersFile:
         try:
             if is_corrupt(encoded := self._members_path.read_bytes()):
-                return ()
+                return _MembersFile(STORE_FORMAT_VERSION, ())
             content = msgspec.json.decode(encoded, type=_MembersFile)
         except (FileNotFoundError, msgspec.DecodeError):
-            return ()
+            return _MembersFile(STORE_FORMAT_VERSION, ())
         if content.format_version != STORE_FORMAT_VERSION:
             raise SplitRankError(
                 f"{self._members_path} has format {content.format_version}; upgrade SplitRank"
             )
-        return content.members
+        return content
 
-    def save_members(self, members: tuple[GroupMember, ...]) -> None:
-        write_atomically(self._members_path, encode_checksummed(_MembersFile(STORE_FORMAT_VERSION, members)))
+    def load_members(self) -> tuple[GroupMember, ...]:
+        return self._load_members_file().members
+
+    def load_members_position(self) -> tuple[int, int]:
+        return self._load_members_file().position
+
+    def save_members(self, members: tuple[GroupMember, ...], position: tuple[int, int] = (0, 0)) -> None:
+        content = _MembersFile(STORE_FORMAT_VERSION, members, position)
+        write_atomically(self._members_path, encode_checksummed(content))
 
     def load_voter_mark(self) -> VoterMark | None:
         try:

@@ -136,6 +136,7 @@ class MemberSupervisor:
     def _load_disk_state(self) -> None:
         undo_partial_installation(self._process.directory)
         self._members = self._process.load_members()  # Always equal to what the disk holds.
+        self._members_position = self._process.load_members_position()
         self._group.voter_mark = self._process.load_voter_mark()
 
     def _set_state(self, state: str, level: int = logging.INFO) -> None:
@@ -187,6 +188,7 @@ class MemberSupervisor:
             has_retained_copy=self._process.has_retained_copy,
             lost_names=get_lost_names(self._config),
             is_idle=self._is_idle,
+            members_position=self._members_position,
         )
 
     async def run(self) -> NoReturn:
@@ -361,6 +363,7 @@ class MemberSupervisor:
             )
             await asyncio.to_thread(self._process.erase_log, other_members, retains_copy=retains_copy)
             self._members, self._exit_count, self._group.voter_mark = other_members, 0, None
+            self._members_position = 0, 0
         self._new_learner_id = 0
         if action is Action.REBUILD:
             self._report_disk_fault()
@@ -677,7 +680,7 @@ class MemberSupervisor:
             # etcd saves its commit index only with the next entry. Until then, a restart undoes the change.
             await self._group.commit_probe()
             await asyncio.to_thread(self._process.save_members, members)
-            self._members, self._change_time = members, get_monotonic_time()
+            self._members, self._members_position, self._change_time = members, (0, 0), get_monotonic_time()
         if own_entry.is_voter and len(voter_names) > 1 and self._process.has_retained_copy:
             await asyncio.to_thread(self._process.delete_retained_copy)
         if not own_entry.is_voter:
@@ -696,6 +699,11 @@ class MemberSupervisor:
             await self._group.remove_write_barrier()
         # During a recovery, each new member waits until the voters have recorded it.
         is_settled = len(voter_names) == len(members) and not self._group.has_write_barrier
+        if is_settled and not any(self._members_position):
+            async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
+                position = await self._group.fetch_members_position(members)
+            await asyncio.to_thread(self._process.save_members, members, position)
+            self._members_position = position
         return _SLOW_POLL_SECONDS if is_settled else self._get_membership_poll_delay()
 
     def _is_change_recent(self) -> bool:
