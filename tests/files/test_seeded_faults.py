@@ -17,6 +17,7 @@ from splitrank.files.client import FileStore
 from splitrank.files.entries import get_entry_range
 from splitrank.files.holders import FileUnavailableError
 from splitrank.files.maintenance import FileHolder
+from splitrank.files.scrubbing import CopyScrubber
 from splitrank.membership.connections import open_stores
 from splitrank.simulation.scenarios import file_invariants
 from splitrank.simulation.scenarios.file_faults import FileFaults, override_attribute, shorten_scrub_cycle
@@ -126,7 +127,10 @@ async def simulate_files(directory, seed):
                 await process.wait_for_exit()
                 assert not process.main_task.done() or process.main_task.result() is None
             await faults.procedures.wait_for_store()
-            await file_faults._damage_copies()  # No later write replaces these files.
+            machine = await file_faults._damage_copies()  # No later write replaces these files.
+            if seed % 2:
+                async with machine.roll_back_disk():  # Its image has the damage.
+                    pass
             await checker.check_healed()
             await commands.check_files(stores)
         watcher.cancel()
@@ -180,6 +184,17 @@ def omit_scrubbing(monkeypatch):
     monkeypatch.setattr(FileHolder, "_scrub_copies", do_nothing)
 
 
+def scrub_page_cache(monkeypatch):
+    monkeypatch.setattr(
+        VirtualDisk, "read_uncached", lambda _, path, start, length: path.read_bytes()[start:][:length]
+    )
+
+
+def trust_existing_copies(monkeypatch):
+    monkeypatch.setattr(CopyScrubber, "run", do_nothing)
+    monkeypatch.setattr(CopyScrubber, "select_unverified", lambda *_: set())
+
+
 def omit_deletion(monkeypatch):
     monkeypatch.setattr(keeper.CopyKeeper, "delete_garbage", do_nothing)
 
@@ -192,6 +207,8 @@ def omit_deletion(monkeypatch):
         list_with_one_copy,
         delete_pending_files,
         omit_scrubbing,
+        scrub_page_cache,
+        trust_existing_copies,
         omit_deletion,
     ],
 )

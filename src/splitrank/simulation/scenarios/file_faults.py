@@ -92,7 +92,7 @@ class FileFaults:
     def _draw_machine(self, machines: Sequence[Machine]) -> Machine:
         return self._rng.choice([each for each in machines if each.node.config.name not in self.spared_names])
 
-    async def _damage_copies(self) -> None:
+    async def _damage_copies(self) -> Machine:
         """A copy is damaged only while every holder has one, so that a disk may be lost besides."""
         rng, checker = self._rng, self._checker
         group_index = rng.randrange(len(self._stores.groups))
@@ -109,6 +109,7 @@ class FileFaults:
                 kind = damage_sector(rng, disk, path) if rng.random() < 0.3 else damage_copy(rng, path)
                 logger.info("%s of %s on %s", kind, entry.key, target.node.config.name)
                 self._counts["fault damaged_file"] += 1
+        return target
 
     async def _impair_disk(self) -> None:
         """This affects files only: etcd's simulation has its own disk."""

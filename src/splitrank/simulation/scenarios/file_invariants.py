@@ -30,6 +30,12 @@ def get_copy_path(machine: Machine, group_index: int, entry: FileEntry) -> Path:
     return get_files_directory(machine.node.config, group_index) / entry.name
 
 
+def _has_content(path: Path, entry: FileEntry) -> bool:
+    with contextlib.suppress(DamagedFileError):
+        return hashlib.sha256(read_local_file(path)).hexdigest().startswith(entry.digest)
+    return False
+
+
 class FileChecker:
     """A bad disk counts as a copy until its node has reported that it is complete."""
 
@@ -51,10 +57,7 @@ class FileChecker:
         ):
             return False
         if self._valid_stamps.get(path) != stamp or path in self.damaged_paths:
-            try:
-                if not hashlib.sha256(read_local_file(path)).hexdigest().startswith(entry.digest):
-                    return False
-            except DamagedFileError:
+            if not _has_content(path, entry):
                 return False
             self._valid_stamps[path] = stamp
         self.damaged_paths.pop(path, None)
@@ -71,10 +74,26 @@ class FileChecker:
         loss_counts = {machine.node.config.name: machine.disk_loss_count for machine in self._faults.machines}
         for status in await fetch_member_statuses(self._faults.cluster.config):
             for machine in self.list_machines([status.node_name] if status.is_voting else []):
-                if status.node_name in loss_counts:
-                    self._rebuilt_loss_counts[machine.index, status.group_index] = loss_counts[
-                        status.node_name
-                    ]
+                key, loss_count = (machine.index, status.group_index), loss_counts.get(status.node_name)
+                if loss_count is not None and self._rebuilt_loss_counts.get(key) != loss_count:
+                    self._rebuilt_loss_counts[key] = loss_count
+                    await self._check_rebuilt_disk(machine, status.group_index)
+
+    async def _check_rebuilt_disk(self, machine: Machine, group_index: int) -> None:
+        """A copy may be absent, because its file may have been listed after the node's report."""
+        if not machine.disk_loss_count:
+            return
+        corrupt_names = [
+            entry.name
+            for entry in (await read_file_list(self._stores.groups[group_index])).entries.values()
+            if (path := get_copy_path(machine, group_index, entry)).exists()
+            and not (_has_content(path, entry) or self._is_copy_excused(machine, group_index, entry))
+        ]
+        self._ledger.expect(
+            "a rebuilt disk has no corrupt copy",
+            not corrupt_names,
+            f"{machine.node.config.name}: {corrupt_names}",
+        )
 
     def _is_copy_excused(self, machine: Machine, group_index: int, entry: FileEntry) -> bool:
         """A node that reports a replaced disk as complete vouches for every copy on it."""
