@@ -2,12 +2,14 @@
 
 import os
 import random
+import shutil
 
 import pytest
 
 from fixtures.aggregation import erase_stores, intercept_stores
 from fixtures.cluster import create_items
 from fixtures.seeds import list_seeds
+from splitrank.access.revocations import record_erasures
 from splitrank.admin import backup_files
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.operator import Operator, open_operator
@@ -93,6 +95,20 @@ async def test_backup_keeps_a_file_that_is_deleted_after_its_snapshot(operator, 
     assert purge_results == [False] and await FileStore(control).purge_files()
     await restore_backup(new_operator, tmp_path / "backup", ignore_progress)
     assert await read_files(new_operator) == expected
+
+
+async def test_backup_whose_file_an_erasure_has_deleted_names_that_cause(operator, tmp_path):
+    async def erase_after_snapshot(name, keywords, call):
+        if (result := await call()) is None and name == "read_snapshot":
+            await record_erasures(operator.get_access_records(operator.stores), [bytes(16)], 30)
+            shutil.rmtree(operator.stores.control.file_holders.local_path)
+        return result
+
+    await put_files(operator, [100])
+    with pytest.raises(SplitRankError, match="An erasure ran meanwhile"):
+        await create_backup(
+            intercept_operator(operator, erase_after_snapshot), tmp_path / "backup", ignore_progress
+        )
 
 
 async def test_no_backup_is_written_from_a_corrupt_last_copy(operator, tmp_path):

@@ -17,6 +17,7 @@ from splitrank.access.change_log import CHANGES_PREFIX, merge_change_logs
 from splitrank.access.credentials import suspend_credentials
 from splitrank.access.formats import CREDENTIALS_NAME
 from splitrank.access.records import ACCESS_PREFIX, AccessRecords, list_record_names, read_stored_record
+from splitrank.access.revocations import read_erased_revisions
 from splitrank.admin.backup_files import BackupFiles, list_backup_entries
 from splitrank.admin.epoch_numbers import choose_epoch, load_saved_epoch
 from splitrank.admin.epochs import start_epoch
@@ -210,7 +211,17 @@ async def create_backup(operator: Operator, path: Path, report_progress: Progres
         raise exists_error
     with create_staging_directory(path.parent) as directory:
         temporary_path = directory / "backup"
-        summary, files = await _write_backup(operator, temporary_path, report_progress)
+        erased_revisions = await read_erased_revisions(operator.stores.control)
+        try:
+            summary, files = await _write_backup(operator, temporary_path, report_progress)
+        except StoreUnavailableError as error:
+            with contextlib.suppress(StoreUnavailableError):
+                if await read_erased_revisions(operator.stores.control) != erased_revisions:
+                    raise SplitRankError(
+                        "no backup was written. An erasure ran meanwhile, which ends a backup that seems to "
+                        f"have stopped; repeat the backup ({error})"
+                    ) from error
+            raise
         report_progress("Restoring a trial copy", 0)
         await _restore_trial_copy(operator.config, temporary_path, files, summary.version)
         temporary_path.chmod(0o600)
