@@ -15,7 +15,7 @@ def _read_aligned(path: Path, flags: int, offset: int, length: int) -> bytes:
     buffer_bytes = -(-max(skipped_bytes + length, 1) // _DIRECT_ALIGNMENT_BYTES) * _DIRECT_ALIGNMENT_BYTES
     descriptor = os.open(path, os.O_RDONLY | flags)
     try:
-        with mmap.mmap(-1, buffer_bytes, mmap.MAP_PRIVATE) as buffer:
+        with mmap.mmap(-1, buffer_bytes) as buffer:  # Shared, so a concurrent fork cannot corrupt the read.
             byte_count = os.preadv(descriptor, [buffer], offset - skipped_bytes)
             return buffer[skipped_bytes : min(skipped_bytes + length, byte_count)]
     finally:

@@ -19,6 +19,7 @@ def _differs_from_cache(path: Path, offset: int, length: int) -> bool:
     """Return True only if the cached bytes are the same before and after the device is read."""
     with path.open("rb", buffering=0) as file:
         cached = os.pread(file.fileno(), length, offset)
+        os.fsync(file.fileno())
         return (
             get_environment().disk.read_uncached(path, offset, length) != cached
             and os.pread(file.fileno(), length, offset) == cached
