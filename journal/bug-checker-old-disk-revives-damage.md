@@ -6,3 +6,5 @@
 A declared loss with old disks restored the image, and with it the damage. The node found it again by itself, 1 s after the checker did.
 
 **Fix.** A repaired copy is excused again from its disk's replacement until it is next seen valid. Copies that no fault damaged are judged as before, and all must still be repaired by the end of a run.
+
+That excuse hid [a real bug](bug-rebuilt-disk-keeps-corrupt-files.md), and went with its fix.
