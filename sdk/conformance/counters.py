@@ -2,9 +2,12 @@
 
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 
 from fixtures.scripted_gateway import START_TIME, VirtualPhone, create_items
+from splitrank.model.weights import create_initial_weights, encode_weights
+from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.rules import CampaignRule, CounterRules, FeedRules, RuleAction
 
 _ITEM_COUNT = 40
@@ -55,3 +58,35 @@ def create_counter_case(create_response, is_reranking_enabled, arm_codes):
         model, [table], [], block_count=1, rules=rules, is_reranking_enabled=is_reranking_enabled
     )
     return {"body": body.hex(), "unix_time": START_TIME, "calls": _CALLS}
+
+
+def create_changing_case(create_response):
+    """Each response arrives between two tiles of a session, and a session without a response follows it."""
+    model, weights = VirtualPhone().gateway.model, encode_weights(2 * create_initial_weights())
+    changes = [
+        (b"aaaabbbb", True, {}),
+        (b"aaaabbbb", True, {}),
+        (b"ccccbbbb", True, {}),
+        (b"ccccbbbb", True, {"weights": weights, "weights_digest": compute_digest(weights)}),
+        (b"ccccbbbb", True, {"reset_version": 5}),
+        (b"ccccbbbb", True, {"feature_space": b"B" * 16}),
+        (b"", False, {}),
+        (b"bbbb", True, {}),
+    ]
+    bodies = []
+    for version, (arm_codes, is_reranking_enabled, fields) in enumerate(changes, 1):
+        model = msgspec.structs.replace(model, version=version, **fields)
+        table = replace(create_items(model.feature_space, 0, _ITEM_COUNT), slots=np.arange(_ITEM_COUNT))
+        counters = CounterRules(fraction=0.5, arm_codes=arm_codes)
+        rules = FeedRules(digest=bytes([version]) * 7, counters=counters)
+        body = create_response(
+            model, [table], [], block_count=1, rules=rules, is_reranking_enabled=is_reranking_enabled
+        )
+        bodies.append(body.hex())
+    tile, counters = ["get_next_tiles", "", 1], ["take_counters", [0.0], [0.0, 0.5]]
+    calls = [
+        call
+        for body in bodies[1:]
+        for call in (tile, ["record_tap", 0], ["install", body], tile, counters, counters)
+    ]
+    return {"body": bodies[0], "unix_time": START_TIME, "calls": calls}

@@ -18,7 +18,7 @@ from fixtures.scripted_gateway import (
     create_vectors,
 )
 from sdk.conformance.compact import create_compact_syncs
-from sdk.conformance.counters import create_counter_case
+from sdk.conformance.counters import create_changing_case, create_counter_case
 from sdk.conformance.datagrams import create_exchanges
 from sdk.conformance.personal_slates import create_personal_slate_case
 from sdk.conformance.schedules import create_retry_url_schedule, create_schedule
@@ -325,7 +325,9 @@ def create_inputs():
         "compact_syncs": [{"responses": create_compact_syncs()}],
         "campaigns": [{"steps": create_campaign_steps(is_enabled)} for is_enabled in (False, True)],
         "counters": [
-            create_counter_case(create_response, *each) for each in ((False, b""), (True, bytes(range(20))))
+            create_counter_case(create_response, False, b""),
+            create_counter_case(create_response, True, bytes(range(20))),
+            create_changing_case(create_response),
         ],
         "personal_slates": [create_personal_slate_case(create_response)],
         "surfaces": [create_surface_case(create_response, is_enabled) for is_enabled in (False, True)],

@@ -105,6 +105,7 @@ def create_personal_slate_case(create_response):
 def evaluate_personal_slates(calls):
     phone = VirtualPhone()
     device, tiles, results = phone.device, [], []
+    device._cursor_nonce = 0
     for name, argument in calls:
         if name == "record_dwell":
             device.record_dwell(tiles[argument], 9000)

@@ -7,7 +7,7 @@ import numpy as np
 
 from fixtures.scripted_gateway import DICTIONARY, START_TIME, VirtualPhone, create_items, create_overlay
 from splitrank.catalog.display_encoder import encode_displays
-from splitrank.device.counters import create_subject, select_source
+from splitrank.device.counters import select_source
 from splitrank.model.weights import create_starting_weights, encode_weights
 from splitrank.privacy.counters import encode_counter
 from splitrank.protocol.displays import DisplayFields
@@ -138,11 +138,15 @@ def evaluate_surfaces(body, unix_time, calls):
         elif name == "start_session":
             device._feed.end_session()
             device._feed.start_session()
+        elif name == "install":
+            phone.answer = lambda *_, body=arguments[0]: (200, bytes.fromhex(body))
+            device.request_sync()
+            phone.run_for(2)
         elif name == "take_counters":
-            state, counted = device.client.cache.state, device._feed.take_examples().tiles
-            for source in [select_source(state, unix_time, each) for each in arguments[0]]:
-                subject = create_subject(state, source)
-                outcomes = [counted.sample_outcome(source, subject.arm_codes, each) for each in arguments[1]]
+            cache, counted = device.client.cache, device._feed.take_examples().tiles
+            for source in [select_source(cache.state, unix_time, each) for each in arguments[0]]:
+                subject = counted.create_subject(cache, source)
+                outcomes = [counted.sample_outcome(source, each) for each in arguments[1]]
                 results.append([encode_counter(outcome, subject).hex() for outcome in outcomes])
         elif name == "rank_items":
             items = device.rank_items(arguments[0], order_weight=arguments[1])

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fixtures.scripted_gateway import START_TIME, VirtualPhone
 from splitrank.device.counters import SessionTiles
+from splitrank.model.weights import create_initial_weights, encode_weights
 from splitrank.privacy.budget import PrivacyLimits
 from splitrank.privacy.counters import CounterSubject, TileOutcome, decode_counter
 from splitrank.protocol.digests import compute_item_key
@@ -85,25 +86,62 @@ def test_cart_addition_counts_for_the_surface_of_the_latest_tap():
         tiles.add_tiles([tile])
         tiles.record_tap(tile)
     tiles.record_cart_addition(compute_item_key(home_tile.item_id))
-    outcomes = [tiles.sample_outcome(source, b"", 0) for source in ("", "all")]
+    outcomes = [tiles.sample_outcome(source, 0) for source in ("", "all")]
     assert outcomes == [TileOutcome.TAPPED, TileOutcome.CARTED]
 
 
-@pytest.mark.parametrize("change", ["consent", "logout", "feature_space", "arms", "none"])
-def test_tiles_from_before_a_change_are_not_counted(change):
-    phone = create_exact_phone(arm_codes=b"abcd")
-    phone.device.record_tap(phone.device.get_next_tiles(1)[0])
+def change_ranking(phone, change):
+    gateway = phone.gateway
+    if change == "arms":
+        set_counters(phone, arm_codes=b"efghijkl")
+    elif change == "switch":
+        gateway.response_overrides["is_reranking_enabled"] = False
+        phone.sync_again()
+        gateway.response_overrides["is_reranking_enabled"] = True
+    else:
+        fields = {
+            "fold": {},
+            "weights": {"weights": encode_weights(2 * create_initial_weights())},
+            "rollback": {"reset_version": len(gateway.models) + 1},
+            "feature_space": {"feature_space": b"another space"},
+        }[change]
+        gateway.publish(privacy=gateway.model.privacy, **fields)
+    phone.sync_again()
+
+
+@pytest.mark.parametrize("has_tile", [False, True])
+@pytest.mark.parametrize("change", ["fold", "weights", "rollback", "feature_space", "switch", "arms"])
+def test_counter_names_only_the_weights_and_arms_of_the_whole_session(change, has_tile):
+    phone = create_exact_phone(arm_codes=b"abcdefgh")
+    for tile in phone.device.get_next_tiles(int(has_tile)):
+        phone.device.record_tap(tile)
+    change_ranking(phone, change)
+    subject = CounterSubject(
+        False, 0, change in ("fold", "arms"), b"efgh" if change == "arms" else b"abcdefgh"
+    )
+    assert finish_counter(phone) == (TileOutcome.TAPPED if has_tile else TileOutcome.ABSENT, subject)
+    phone.sent.clear()
+    phone.open_feed()
+    subject = CounterSubject(False, 0, True, b"efghijkl" if change == "arms" else b"abcdefgh")
+    assert finish_counter(phone) == (TileOutcome.ABSENT, subject)
+
+
+@pytest.mark.parametrize("has_tile", [False, True])
+@pytest.mark.parametrize("change", ["consent", "logout"])
+def test_session_with_a_change_of_consent_or_shopper_trains_instead(change, has_tile):
+    phone = create_exact_phone()
+    for tile in phone.device.get_next_tiles(int(has_tile)):
+        phone.device.record_tap(tile)
     if change == "consent":
         phone.device.set_consent(False)
         phone.device.set_consent(True)
-    elif change == "logout":
+    else:
         phone.device.reset()
-    elif change == "feature_space":
-        phone.gateway.publish(feature_space=b"another space", privacy=phone.gateway.model.privacy)
-    elif change == "arms":
-        set_counters(phone, arm_codes=b"efgh")
     phone.sync_again()
-    assert finish_counter(phone)[0] == (TileOutcome.TAPPED if change == "none" else TileOutcome.ABSENT)
+    phone.device.end_session()
+    phone.run_session()
+    (first, delta), (second, _) = phone.observer.trained
+    assert (first.kind, delta.any(), second.kind) == (UploadKind.DELTA, False, UploadKind.COUNTER)
 
 
 def test_share_and_sources_follow_the_rules():

@@ -246,4 +246,45 @@ def test_damaged_slate_is_refused_and_the_held_one_stays():
     assert count_items(phone) == len(ITEM_IDS)
     phone.storage.records[PERSONAL_SLATE_KEY] = phone.storage.records[PERSONAL_SLATE_KEY][:-1]
     phone.restart()
-    assert phone.device.get_personal_slate_status() == ("0.", 0, True)
+    cursor, item_count, needs_renewal = phone.device.get_personal_slate_status()
+    assert (cursor.partition(".")[1:], item_count, needs_renewal) == ((".", ""), 0, True)
+
+
+def erase_slate(phone, erasure):
+    if erasure == "withdrawal":
+        phone.device.set_consent(False)
+    elif erasure == "logout":
+        phone.device.reset()
+        phone.token = create_token(nonce_byte=9)
+        phone.device.set_token(phone.token)
+    else:
+        phone.token = create_token(2)
+        phone.restart()
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("erasure", ["withdrawal", "logout", "start with another identity"])
+def test_images_of_an_erased_slate_are_deleted_and_not_listed_again(erasure, is_restarted):
+    def fetch_images(urls):
+        for url in urls:
+            files[url] = 1000
+            for deleted_url in phone.device.record_cached_image(url, 1000):
+                del files[deleted_url]
+
+    phone, files = open_phone(), {}
+    renew_slate(phone)
+    personal_urls = {tile.image for tile in list_personal_tiles(phone).values()}
+    fetch_images(phone.device.get_prefetch_urls(is_metered=False))
+    listed = [url for url in phone.device.get_prefetch_urls(is_metered=False) if url in personal_urls]
+    fetch_images(listed[:5])
+    assert len(listed) == len(ITEM_IDS) and len(personal_urls & files.keys()) == 5
+    erase_slate(phone, erasure)
+    if is_restarted:
+        phone.restart()
+    if is_restarted or "start" in erasure:
+        phone.device.set_cached_images(files)
+    fetch_images(listed[5:6])  # It was being downloaded.
+    assert not any(map(phone.device.images.can_show_image, personal_urls))
+    urls = phone.device.get_prefetch_urls(is_metered=False)
+    fetch_images(urls)
+    assert urls and not personal_urls & {*urls, *files}

@@ -739,3 +739,20 @@ async def test_frozen_tab_does_not_undo_an_erasure_in_a_cleared_storage(open_tab
     next_tab = await open_tab(GO_OFFLINE)
     assert await next_tab.evaluate("device.client.feed.behaviour.hiddenItems.size") == 0
     assert await next_tab.evaluate("device.client.state.cache.slate.references.length") == 0
+
+
+async def test_daily_cap_covers_the_unsaved_impressions_of_other_tabs(site, open_tab):
+    operator, tile_counts = site[3], []
+    fields = {"item_ids": ["item-207"], "action": "pin", "positions": [1], "segments": ["capped"]}
+    await operator.set_campaign("capped", **fields, label="Sponsored", daily_cap=2)
+    token = operator.issue_token("capped", segment="capped")
+    tabs = [await open_tab(token=token)]
+    await tabs[0].wait_for_function(
+        "device.client.feed.pool.campaigns.length > 0 || void device.requestSync()", polling=500
+    )
+    tabs.append(await open_tab(token=token))
+    for index in range(4):
+        tab = tabs[index] if index < 2 else await open_tab(token=token)
+        await tab.wait_for_function(f"[...storage.sharedCounts.counts.values(), 0][0] === {min(index, 2)}")
+        tile_counts.append(await tab.evaluate("device.getNextTiles(4).filter((tile) => tile.label).length"))
+    assert tile_counts == [1, 1, 0, 0]

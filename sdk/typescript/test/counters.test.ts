@@ -4,6 +4,7 @@ import { expect, test, vi } from "vitest";
 import {
   COMPARISON_UPLOAD,
   COUNTER_UPLOAD,
+  DELTA_UPLOAD,
   FeedRules,
   type Model,
   SyncRequest,
@@ -11,6 +12,7 @@ import {
   UploadRequest,
 } from "../src/protocol/messages.js";
 import { WEIGHT_COUNT } from "../src/model/weights.js";
+import { computeDigest } from "../src/protocol/framing.js";
 import { decodeMessage } from "../src/protocol/wire.js";
 import { type SlateOptions, createSlate } from "./gateway.js";
 import { Phone, phone, restartClock, runFor } from "./phone.js";
@@ -40,28 +42,56 @@ function createTruthfulSource() {
   return (array: Uint32Array) => array.map(() => ++count);
 }
 
-test.each([
-  ["nothing", 3],
-  ["consent", 0],
-  ["logout", 0],
-  ["feature space", 0],
-  ["arms", 0],
-])("after a change of %s, a tile that led to the cart has outcome %i", async (change, expected) => {
+const OTHER_WEIGHTS = new Uint8Array(4 * WEIGHT_COUNT);
+
+test.each<[string, object, SlateOptions, number[]]>([
+  ["the version alone", {}, { model: { version: 2 } }, [2, 1, 2, 3, 4]],
+  [
+    "the weights",
+    {},
+    { model: { version: 2, weights: OTHER_WEIGHTS, weightsDigest: computeDigest(OTHER_WEIGHTS) } },
+    [0, 1, 2, 3, 4],
+  ],
+  ["the reset version", {}, { model: { version: 2, resetVersion: 2 } }, [0, 1, 2, 3, 4]],
+  ["the feature space", {}, { model: { version: 2, featureSpace: Uint8Array.of(9) } }, [0, 1, 2, 3, 4]],
+  ["the arm", { armCodes: Uint8Array.of(4, 3, 2, 1) }, {}, [2]],
+  ["another experiment", { armCodes: Uint8Array.of(4, 3, 2, 1, 1, 2, 3, 4) }, {}, [2, 1, 2, 3, 4]],
+])(
+  "after a change of %s, a counter names what ranked the whole session",
+  async (_, counters, options, expected) => {
+    const [flags, ...armCodes] = expected;
+    for (const tileCount of [0, 1]) {
+      const member = Object.assign(new Phone(), { slate: createSlate({ rules: createRules() }) });
+      const { device } = await member.restart(true, { getRandomValues: createTruthfulSource() });
+      device.startSession();
+      await runFor(2);
+      for (const tile of device.getNextTiles(tileCount)) {
+        device.recordTap(tile);
+        device.recordCartAddition(tile.itemId);
+      }
+      member.slate = createSlate({ rules: createRules(counters), ...options });
+      await runFor(100);
+      await device.endSession();
+      const uploads = await listUploads(member);
+      expect(uploads.map(({ kind, payload }) => [kind, ...payload])).toEqual([
+        [COUNTER_UPLOAD, 3 * tileCount, flags, 0, 0, 0, 0, ...armCodes],
+      ]);
+      await device.close();
+    }
+  },
+);
+
+test.each(["consent", "shopper"])("a session with a change of %s trains instead", async (change) => {
   setCounters();
-  await phone.restart(true, { getRandomValues: createTruthfulSource() });
   phone.device.startSession();
   await runFor(2);
-  const [tile] = phone.device.getNextTiles(1);
-  phone.device.recordTap(tile);
-  phone.device.recordCartAddition(tile.itemId);
+  phone.device.recordTap(phone.device.getNextTiles(1)[0]);
   if (change === "consent") await phone.device.setConsent(false).then(() => phone.device.setConsent(true));
-  if (change === "logout") await phone.device.reset();
-  if (change === "feature space") setCounters({}, { model: { version: 2, featureSpace: Uint8Array.of(9) } });
-  if (change === "arms") setCounters({ armCodes: Uint8Array.of(4, 3, 2, 1) });
+  else await phone.device.reset();
   await runFor(100);
   await phone.device.endSession();
-  const uploads = await listUploads();
-  expect(uploads.map(({ kind, payload }) => [kind, payload[0]])).toEqual([[COUNTER_UPLOAD, expected]]);
+  await phone.runSession();
+  expect((await listUploads()).map(({ kind }) => kind)).toEqual([DELTA_UPLOAD, COUNTER_UPLOAD]);
 });
 
 test("the outcome passes through randomized response over four values", async () => {

@@ -220,8 +220,8 @@ export const evaluators: Record<string, (input: any) => object> = {
   },
 
   personal_slates: ({ calls }) => evaluatePersonalSlates(calls, installResponse),
-  surfaces: (input) => evaluateSurfaces(installResponse(EMPTY_CACHE, input.body), input),
-  counters: (input) => evaluateSurfaces(installResponse(EMPTY_CACHE, input.body), input),
+  surfaces: (input) => evaluateSurfaces(input, installResponse),
+  counters: (input) => evaluateSurfaces(input, installResponse),
 
   models({ body, sessions }) {
     const pool = runSteps(createPool(installResponse(EMPTY_CACHE, body), 0));

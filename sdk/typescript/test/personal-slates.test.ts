@@ -2,6 +2,7 @@
 
 import { expect, test, vi } from "vitest";
 import { PersonalSlate } from "../src/device/personal-slate.js";
+import { type Photo, PhotoCache, type PhotoStore } from "../src/device/photos.js";
 import type { DeviceOptions } from "../src/index.js";
 import { NO_BYTES, encodeFrame, encodeText, joinBytes } from "../src/protocol/framing.js";
 import { createRange, createSlate } from "./gateway.js";
@@ -164,4 +165,77 @@ test.each([undefined, "", "{}", formatSlate("0.").slice(0, -2)])("the slate %s i
   await setSlateAndGoOffline();
   await expect(phone.device.setPersonalSlate(slate!)).rejects.toThrow("slate must be the unchanged text");
   expect(countPersonalTiles()).toBe(NUMBERS.length);
+});
+
+const isPersonalUrl = (url: string) => NUMBERS.includes(Number(url.split("/").pop()));
+const ERASURES: [string, () => Promise<unknown>][] = [
+  ["a logout", () => phone.device.reset()],
+  ["a withdrawal", () => phone.device.setConsent(false)],
+];
+
+test.each(
+  ERASURES.flatMap((erasure) => [false, true].map((isRestarted) => [...erasure, isRestarted] as const)),
+)("after %s, the slate's images are deleted and not listed again (%#)", async (_, erase, isRestarted) => {
+  const files = new Map<string, number>();
+  function fetchImages(urls: string[]) {
+    for (const url of urls) {
+      files.set(url, 1000);
+      for (const deletedUrl of phone.device.recordCachedImage(url, 1000)) files.delete(deletedUrl);
+    }
+    return urls;
+  }
+  const listUrls = () => phone.device.getPrefetchUrls({ isMetered: false });
+  await setSlateAndGoOffline();
+  fetchImages(listUrls());
+  const listed = listUrls().filter(isPersonalUrl);
+  expect(fetchImages(listed.slice(0, 5))).toHaveLength(5);
+  await erase();
+  if (isRestarted) (await phone.restart()).device.setCachedImages(files);
+  fetchImages(listed.slice(5, 6)); // It was being downloaded.
+  const urls = fetchImages(listUrls());
+  expect([urls.length > 0, [...urls, ...files.keys()].filter(isPersonalUrl)]).toEqual([true, []]);
+});
+
+test.each(ERASURES)(
+  "%s stops a PhotoCache's downloads for the slate, and deletes its photos",
+  async (_, erase) => {
+    const photos = new Map<string, Photo>();
+    const store: PhotoStore = {
+      listByteCounts: async () => new Map(),
+      readPhoto: async (url) => photos.get(url),
+      writePhoto: async (url, photo) => void photos.set(url, photo),
+      deletePhoto: async (url) => void photos.delete(url),
+    };
+    let erasing: Promise<unknown> | undefined;
+    const laterUrls: string[] = [];
+    async function fetchPhoto(url: unknown) {
+      if (erasing) laterUrls.push(`${url}`);
+      else if ([...photos.keys()].some(isPersonalUrl)) erasing = erase();
+      return new Response("photo");
+    }
+    await phone.runSession(2, 0);
+    await phone.device.setPersonalSlate(fetchSlate());
+    phone.device.setMetered(false);
+    const opening = PhotoCache.open(phone.device, store, fetchPhoto);
+    await runFor(100);
+    await opening;
+    phone.device.startSession();
+    await runFor(5);
+    await erasing;
+    expect([laterUrls.length > 0, [...laterUrls, ...photos.keys()].filter(isPersonalUrl)]).toEqual([
+      true,
+      [],
+    ]);
+  },
+);
+
+test("a logout erases the photos of the shopper's product pages", async () => {
+  const store: any = { listByteCounts: async () => new Map(), readPhoto: async () => undefined };
+  const opening = PhotoCache.open(phone.device, store, async () => new Response("photo"));
+  await runFor(1);
+  const [cache, url] = [await opening, "https://i.test/related"];
+  cache.loadPagePhotos([url]);
+  expect(await cache.readPhoto(url)).toBeDefined();
+  await phone.device.reset();
+  expect(await cache.readPhoto(url)).toBeUndefined();
 });

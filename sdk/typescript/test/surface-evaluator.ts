@@ -1,9 +1,9 @@
 /** The `surfaces` and `counters` vectors. sdk/conformance/surfaces.py defines their calls. */
 
-import type { Cache } from "../src/device/cache.js";
+import { type Cache, EMPTY_CACHE } from "../src/device/cache.js";
 import { createPool } from "../src/device/candidates.js";
 import { runSteps } from "../src/device/clock.js";
-import { encodeCounter, selectSource } from "../src/device/counters.js";
+import { selectSource } from "../src/device/counters.js";
 import { Device } from "../src/device/device.js";
 import { Feed, type Tile } from "../src/device/feed.js";
 import { ImagePlanner } from "../src/device/images.js";
@@ -11,12 +11,20 @@ import { toHex } from "./support.js";
 
 const toCamelCase = (name: string) => name.replace(/_[a-z]/g, (match) => match[1].toUpperCase());
 
-export function evaluateSurfaces(cache: Cache, { unix_time, calls }: any) {
+export function evaluateSurfaces(
+  { body, unix_time, calls }: any,
+  installResponse: (cache: Cache, body: string) => Cache,
+) {
   const feed = new Feed(new ImagePlanner({} as never));
   const priceTime = Date.now() / 1000;
-  feed.installPool(
-    runSteps(createPool({ ...cache, priceTime, clockOffset: unix_time - priceTime }, priceTime)),
-  );
+  let cache = EMPTY_CACHE;
+  function installBody(responseBody: string) {
+    cache = installResponse(cache, responseBody);
+    feed.installPool(
+      runSteps(createPool({ ...cache, priceTime, clockOffset: unix_time - priceTime }, priceTime)),
+    );
+  }
+  installBody(body);
   const device = new (Device as any)({ feed }, new Set());
   const feeds: Record<string, any> = { "": device };
   const results: string[][] = [];
@@ -26,12 +34,13 @@ export function evaluateSurfaces(cache: Cache, { unix_time, calls }: any) {
     if (name === "openSurface") feeds[values[0]] = device.openSurface(...values);
     else if (name === "startSession") (feed.endSession(), feed.startSession());
     else if (name === "setRelatedItems") device.setRelatedItems(call[1]);
+    else if (name === "install") installBody(call[1]);
     else if (name === "takeCounters") {
       const counted = feed.takeSession().tiles;
       for (const source of values[0].map((each: number) => selectSource(cache.cursor, unix_time, each)))
         results.push(
           values[1].map((each: number) =>
-            toHex(encodeCounter(counted.sampleOutcome(source, each), cache.cursor, source)),
+            toHex(counted.encodeCounter(counted.sampleOutcome(source, each), source)),
           ),
         );
     } else if (name === "rankItems")

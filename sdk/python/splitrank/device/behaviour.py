@@ -17,7 +17,15 @@ from splitrank.device.records import RecordStore, read_record
 from splitrank.device.storage import BUDGET_KEY
 from splitrank.device.trainers import LearningState
 from splitrank.device.uploads import UPLOADS_KEY, UploadQueue
-from splitrank.model.history import EVENT_DTYPE, History, decode_history, encode_history
+from splitrank.model.history import (
+    EVENT_DTYPE,
+    MAX_INTEREST_COUNT,
+    MAX_SKIP_COUNT,
+    EventArray,
+    History,
+    decode_history,
+    encode_history,
+)
 from splitrank.model.training_log import TrainingLog
 from splitrank.protocol.framing import Message, ProtocolError, UInt32, decode_frame, encode_frame, read_frame
 
@@ -65,6 +73,11 @@ class PageState(NamedTuple):
     compressed_items: bytes = b""  # Any prefix of it holds a prefix of the items.
 
 
+class EventCounts(NamedTuple):
+    interest_count: UInt32 = 0
+    skip_count: UInt32 = 0
+
+
 class Behaviour(NamedTuple):
     history: History = History()
     feature_space: bytes = b""  # The tag of the history's vectors.
@@ -78,6 +91,22 @@ class Behaviour(NamedTuple):
     viewed_items: tuple[ExcludedItem, ...] = ()  # Since the end of the previous session, oldest first.
     has_identifiers: bool = False  # Otherwise `display_bitmap` and `short_session_numbers` have item numbers.
     page: PageState = PageState()
+    # How many of the history's latest events followed the grant of consent. None without consent.
+    consented_counts: EventCounts | None = EventCounts()
+
+    def add_event(self, event: EventArray) -> "Behaviour":
+        history, counts = self.history.add_events(event), self.consented_counts
+        if counts is not None:
+            is_skip = history.interests is self.history.interests
+            counts = EventCounts(
+                min(counts.interest_count + (not is_skip), MAX_INTEREST_COUNT),
+                min(counts.skip_count + is_skip, MAX_SKIP_COUNT),
+            )
+        return self._replace(history=history, consented_counts=counts)
+
+    def get_consented_history(self) -> History:
+        """Return the only part of the history that may enter an upload."""
+        return self.history.select_latest(*(self.consented_counts or EventCounts()))
 
     def replace_skus(self, sku_codes: set[int], product: ExcludedItem) -> "Behaviour":
         def replace_items(items: tuple[ExcludedItem, ...]) -> tuple[ExcludedItem, ...]:
@@ -118,6 +147,12 @@ class _SessionRecord(Message, frozen=True):
     viewed_items: tuple[ExcludedItem, ...] = ()
     has_identifiers: bool = False
     page: PageState = PageState()
+
+
+class _ConsentRecord(Message, frozen=True):
+    """A third frame. Releases up to 0.5.0 have padding in its place."""
+
+    consented_counts: EventCounts | None = None
 
 
 def _limit_tag(feature_space: bytes) -> bytes:
@@ -164,13 +199,16 @@ def _apply_mask(nonce: bytes, content: bytes) -> bytes:
 def _decode_behaviour(
     records: Mapping[str, bytes], device_id: bytes
 ) -> tuple[Behaviour, LearningState] | None:
-    stored, session = records[BEHAVIOUR_KEY], _SessionRecord()
+    stored, session, consent = records[BEHAVIOUR_KEY], _SessionRecord(), _ConsentRecord()
     if len(stored) == BEHAVIOUR_RECORD_SIZE:
         padded = _apply_mask(stored[:_NONCE_SIZE], stored[_NONCE_SIZE:])
         end = read_frame(padded)[1]
         record = decode_frame(padded[:end], _BehaviourRecord)
         if padded[end:].strip(b"\0"):
-            session = decode_frame(padded[end : read_frame(padded, end)[1]], _SessionRecord)
+            start, end = end, read_frame(padded, end)[1]
+            session = decode_frame(padded[start:end], _SessionRecord)
+        if padded[end:].strip(b"\0"):
+            consent = decode_frame(padded[end : read_frame(padded, end)[1]], _ConsentRecord)
         stored_device_id = record.device_id
     else:
         record = decode_frame(stored, _BehaviourRecord)
@@ -196,6 +234,7 @@ def _decode_behaviour(
         session.viewed_items,
         session.has_identifiers,
         session.page,
+        consent.consented_counts,
     )
     return behaviour, learning
 
@@ -210,7 +249,7 @@ def load_behaviour(
         _logger.warning("ignoring the stored history: %s", error)
         content = None
     if content is None or len(records[BEHAVIOUR_KEY]) != BEHAVIOUR_RECORD_SIZE or BUDGET_KEY not in records:
-        content = content or (Behaviour(), LearningState())
+        content = content or (Behaviour(consented_counts=None), LearningState())
         save_behaviour(store, *content, device_id, random_source, must_replace=True)
     return content
 
@@ -232,7 +271,9 @@ def save_behaviour(
     frame = encode_frame(
         _BehaviourRecord(feature_space, history, device_id, *behaviour[2:6], _encode_learning(learning))
     )
-    frame += _encode_session(behaviour, BEHAVIOUR_RECORD_SIZE - _NONCE_SIZE - len(frame))
+    consent_frame = encode_frame(_ConsentRecord(behaviour.consented_counts))
+    free_size = BEHAVIOUR_RECORD_SIZE - _NONCE_SIZE - len(frame) - len(consent_frame)
+    frame += _encode_session(behaviour, free_size) + consent_frame
     nonce = random_source.randbytes(_NONCE_SIZE)
     padding = bytes(BEHAVIOUR_RECORD_SIZE - _NONCE_SIZE - len(frame))
     is_saved = store.try_commit(BEHAVIOUR_KEY, nonce + _apply_mask(nonce, frame + padding))

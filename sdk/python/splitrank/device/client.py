@@ -44,10 +44,10 @@ from splitrank.protocol.token_format import get_device_id, parse_token
 from splitrank.protocol.wire import decode_response, encode_message
 
 TRAINING_TIMEOUT_SECONDS = 0.8 * QUIET_PERIOD_SECONDS  # The rest is for randomizing and the commit.
+LOGOUT_KEY = "logout"
 _INSTALL_SECONDS_FACTOR = 4
 _MAX_INSTALL_STEP_SECONDS = 16  # Bounds the wait after an app was suspended during an install.
 _GATEWAYS_KEY = "gateways"
-_LOGOUT_KEY = "logout"
 _MAX_RECEIPT_BYTES = 128
 _STORAGE_RETRY_SECONDS = 16.0
 _CDN_RETRY_SECONDS = 2.0
@@ -113,7 +113,7 @@ class ProtocolClient:
         self.scheduler = Scheduler(
             options.clock, options.random_source, networks, has_retry_url=self.gateways.has_retry_url
         )
-        self.logout_token_digest = records.get(_LOGOUT_KEY)  # From `log_out` until the next token.
+        self.logout_token_digest = records.get(LOGOUT_KEY)  # From `log_out` until the next token.
         # Storage without a budget was restored, possibly on a machine with another uptime.
         self.boot_time = read_record(records, BOOT_TIME_KEY, BootTime) if BUDGET_KEY in records else None
         self._stored_network_state = self._get_network_state()
@@ -223,12 +223,12 @@ class ProtocolClient:
         self._run_logged(self.uploader.discard_queued)
         self._handle_change()
 
-    def log_out(self) -> None:
-        """Delete queued uploads, and what the server chose for the token's shopper.
+    def log_out(self, token_digest: bytes) -> None:
+        """Delete queued uploads, and what the server chose for the shopper whose token has `token_digest`.
 
-        A sync with this token brings the latter back, so the next token deletes it again.
+        A sync with that token brings the latter back, so the next token deletes it again.
         """
-        self._remove_personalization(compute_digest(self._token))
+        self._remove_personalization(token_digest)
         self.discard_uploads()
 
     def save_state(self, changes: Changes) -> None:
@@ -620,7 +620,7 @@ class ProtocolClient:
             TICKETS_KEY: encode_frame(self.tickets.get_record()),
             NETWORKS_KEY: encode_frame(self.scheduler.networks.record),
             PACK_SPENDING_KEY: encode_frame(self.packs.spending),
-            _LOGOUT_KEY: self.logout_token_digest,
+            LOGOUT_KEY: self.logout_token_digest,
             BOOT_TIME_KEY: encode_frame(self.boot_time) if self.boot_time else None,
         }
         self.store.commit({**changes, **own_changes})

@@ -6,20 +6,33 @@ The comment on CounterRules in splitrank.proto is the specification.
 import zlib
 from collections.abc import Iterable
 from dataclasses import dataclass
+from typing import NamedTuple
 
-from splitrank.device.cache import SyncState
+from splitrank.device.cache import Cache, SyncState
 from splitrank.device.tiles import Tile
 from splitrank.privacy.counters import MAX_ARM_CODES_SIZE, CounterSubject, TileOutcome
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.rules import RuleAction
 
 MAX_COUNTED_TILE_COUNT = 20_000
+_ARM_CODE_SIZE = 4
 
 Source = str | int  # Of tiles: the name of a surface, which is empty for the home feed, or a `campaign_id`.
 
 
-def get_arm_codes(state: SyncState) -> bytes:
-    return state.rules.counters.arm_codes[:MAX_ARM_CODES_SIZE] if state.rules.counters else b""
+class _RankingContext(NamedTuple):
+    weights_id: tuple[bytes, bytes, int] | None  # None with a frozen model, or in server order.
+    arm_codes: tuple[bytes, ...]
+
+
+def _get_ranking_context(cache: Cache) -> _RankingContext:
+    model, rules = cache.model, cache.state.rules
+    codes = rules.counters.arm_codes[:MAX_ARM_CODES_SIZE] if rules.counters else b""
+    is_ranked_by_base = cache.state.is_reranking_enabled and not rules.frozen_model
+    return _RankingContext(
+        (model.weights, model.feature_space, model.reset_version) if model and is_ranked_by_base else None,
+        tuple(codes[start : start + _ARM_CODE_SIZE] for start in range(0, len(codes), _ARM_CODE_SIZE)),
+    )
 
 
 def select_source(state: SyncState, server_time: float, uniform_value: float) -> Source:
@@ -34,28 +47,39 @@ def select_source(state: SyncState, server_time: float, uniform_value: float) ->
     return sources[index] if index < len(sources) else ""
 
 
-def create_subject(state: SyncState, source: Source) -> CounterSubject:
-    return CounterSubject(
-        is_campaign=isinstance(source, int),
-        code=source if isinstance(source, int) else zlib.crc32(source.encode()),
-        is_ranked_by_base=state.is_reranking_enabled and not state.rules.frozen_model,
-        arm_codes=get_arm_codes(state),
-    )
-
-
 @dataclass(slots=True)
 class _CountedTile:
     outcome: TileOutcome = TileOutcome.SHOWN
 
 
 class SessionTiles:
-    """The tiles that a session has returned under `arm_codes`. They are never stored."""
+    """The tiles that a session has returned, and what may have ranked them. They are never stored."""
 
-    def __init__(self, arm_codes: bytes = b"") -> None:
-        self.arm_codes = arm_codes
+    def __init__(self, *, is_complete: bool = True) -> None:
+        self.is_complete = (
+            is_complete  # False after a change of consent or shopper, which precludes a counter.
+        )
+        self._contexts: set[_RankingContext] = set()
         self._tiles: dict[tuple[str, str], _CountedTile] = {}  # By surface and `item_id`.
         self._tiles_by_source: dict[Source, list[_CountedTile]] = {}
         self._last_taps: dict[bytes, _CountedTile] = {}  # By the item's key.
+
+    def add_cache(self, cache: Cache) -> None:
+        """Pass every cache of the session, from any thread. Which of them gave tiles depends on behaviour."""
+        if cache.slate or cache.library.block_count:
+            self._contexts.add(_get_ranking_context(cache))
+
+    def create_subject(self, cache: Cache, source: Source) -> CounterSubject:
+        """Name only the weights and the arms of `cache` that applied during the whole session."""
+        (weights_id, arm_codes), contexts = _get_ranking_context(cache), self._contexts.copy()
+        return CounterSubject(
+            is_campaign=isinstance(source, int),
+            code=source if isinstance(source, int) else zlib.crc32(source.encode()),
+            is_ranked_by_base=bool(weights_id) and all(each.weights_id == weights_id for each in contexts),
+            arm_codes=b"".join(
+                code for code in arm_codes if all(code in each.arm_codes for each in contexts)
+            ),
+        )
 
     def add_tiles(self, tiles: Iterable[Tile], campaign_id: int | None = None) -> None:
         for tile in tiles:
@@ -75,7 +99,7 @@ class SessionTiles:
         if counted := self._last_taps.get(item_key):
             counted.outcome = TileOutcome.CARTED
 
-    def sample_outcome(self, source: Source, arm_codes: bytes, uniform_value: float) -> TileOutcome:
+    def sample_outcome(self, source: Source, uniform_value: float) -> TileOutcome:
         """Return the outcome of one tile of `source`, in constant time. `uniform_value` is in [0, 1)."""
-        tiles = self._tiles_by_source.get(source) if arm_codes == self.arm_codes else None
+        tiles = self._tiles_by_source.get(source)
         return tiles[int(len(tiles) * uniform_value)].outcome if tiles else TileOutcome.ABSENT

@@ -1,6 +1,7 @@
 """The app's interface: a feed on the event path, and a protocol client behind it."""
 
 import math
+import secrets
 import threading
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
@@ -9,10 +10,10 @@ from typing import Any, TypeVar
 
 from splitrank.device.behaviour import load_behaviour, save_behaviour
 from splitrank.device.cache import Cache
-from splitrank.device.client import DownloadFile, ProtocolClient, validate_consent
+from splitrank.device.client import LOGOUT_KEY, DownloadFile, ProtocolClient, validate_consent
 from splitrank.device.feed import Feed
 from splitrank.device.given_items import GivenItem, normalize_item_id, parse_given_item, parse_given_items
-from splitrank.device.images import IMAGE_SPENDING_KEY, ImagePlanner, ImageSpending
+from splitrank.device.images import IMAGE_ERASURE_KEY, IMAGE_SPENDING_KEY, ImagePlanner, ImageSpending
 from splitrank.device.list_ranking import DEFAULT_ORDER_WEIGHT, MAX_ORDER_WEIGHT, rank_given_items
 from splitrank.device.observer import guard_observer
 from splitrank.device.options import DEFAULT_OPTIONS, DeviceOptions
@@ -44,6 +45,7 @@ from splitrank.device.uploads import UPLOADS_KEY, UploadQueue
 from splitrank.model.history import EventKind, join_events
 from splitrank.model.training_log import TrainingLog
 from splitrank.privacy.budget import PrivacyBudget
+from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import GatewayAddress
 from splitrank.protocol.token_format import get_device_id, parse_token
@@ -52,6 +54,7 @@ MAX_SYNC_WAIT_SECONDS = 1.0  # For a device that has stored items.
 DEFAULT_TILE_COUNT = 10
 MAX_RANKED_COUNT = 10_000
 MAX_CART_LENGTH = 1000
+_CURSOR_NONCE_BITS = 32
 
 GivenItemT = TypeVar("GivenItemT", bound=GivenItem)
 
@@ -82,27 +85,30 @@ class Device:
         self._dispatched_erasures: list[
             str
         ] = []  # Not yet applied, so an earlier one must keep their marker.
-        interrupted_erasures: list[str] = []
+        interrupted_erasures: dict[str, bytes] = {}
 
         def create_feed(store: RecordStore, records: Mapping[str, bytes]) -> None:
             if not records:  # First, so that any other record without a budget indicates a restore.
                 store.try_commit(BUDGET_KEY, encode_frame(PrivacyBudget()))
-            interrupted_erasures.extend(key for key in ERASURE_KEYS if key in records)
+            interrupted_erasures.update({key: records[key] for key in ERASURE_KEYS if key in records})
             behaviour, self._learning = load_behaviour(
                 store, records, get_device_id(self._token), self._random
             )
             queue = read_record(records, UPLOADS_KEY, UploadQueue)
             # Any session with consent sets the log's tag, so this condition does not depend on behaviour.
-            if not has_consent and (self._learning.feature_space or (queue and queue.queued)):
+            had_consent = (
+                behaviour.consented_counts is not None
+                or self._learning.feature_space
+                or (queue and queue.queued)
+                or PERSONAL_SLATE_KEY in records
+            )
+            if had_consent and not has_consent:
                 store.mark_erasure(PENDING_WITHDRAWAL_KEY)
-                interrupted_erasures.append(PENDING_WITHDRAWAL_KEY)
+                interrupted_erasures[PENDING_WITHDRAWAL_KEY] = b""
             self._personal_items = PersonalItems()
             if PERSONAL_SLATE_KEY in records:
                 record = read_record(records, PERSONAL_SLATE_KEY, PersonalSlateRecord)
-                if not has_consent:
-                    store.mark_erasure(PENDING_WITHDRAWAL_KEY)
-                    interrupted_erasures.append(PENDING_WITHDRAWAL_KEY)
-                elif not (record and record.device_id == get_device_id(self._token)):
+                if not (record and record.device_id == get_device_id(self._token)):
                     store.try_commit(PERSONAL_SLATE_KEY, None)
                 elif not interrupted_erasures:
                     self._personal_items = PersonalItems(record.slate)
@@ -112,7 +118,16 @@ class Device:
                 getattr(storage, "previews", MemoryStorage()), options.image_policy.preview_bytes
             )
             self.images = ImagePlanner(options.image_policy, spending, options.clock, previews)
+            self._is_image_erasure_saved = IMAGE_ERASURE_KEY in records
+            # A start with the token of another shopper is also a logout.
+            is_other_shopper = queue and queue.device_id not in (b"", get_device_id(self._token))
+            logout_digest = records.get(LOGOUT_KEY, compute_digest(self._token))
+            if is_other_shopper or logout_digest != compute_digest(self._token):
+                self._mark_image_erasure(store)
+            self.images.must_repeat_erasure = self._is_image_erasure_saved
             self._feed = Feed(behaviour, self.images, self.observer, options.clock)
+            if behaviour.consented_counts is None or PENDING_WITHDRAWAL_KEY in interrupted_erasures:
+                self._feed.change_consent(has_consent)
 
         self.client = ProtocolClient(
             gateways=gateways,
@@ -129,7 +144,7 @@ class Device:
         self._is_logged_out = self.client.logout_token_digest is not None
         self._install_lock = threading.RLock()
         self._installed_cache = Cache()  # Without the personal slate.
-        self._erasure_count = 0
+        self._cursor_nonce = secrets.randbits(_CURSOR_NONCE_BITS)  # No other `Device` has it.
         self._is_personal_slate_confirmed = False  # Since the start of the session.
         self._pending_shopper_change_count = 0  # Not yet applied by the client's thread.
         if (
@@ -144,7 +159,9 @@ class Device:
         )
         self.client.download_previews = self.download_previews
         if PENDING_LOGOUT_KEY in interrupted_erasures:
-            self.reset()
+            self._log_out(interrupted_erasures[PENDING_LOGOUT_KEY] or compute_digest(self._token))
+            self.client.set_token(token)  # Unless it is the one that was logged out, it ends the logout.
+            self._is_logged_out = self.client.logout_token_digest is not None
         if PENDING_WITHDRAWAL_KEY in interrupted_erasures:
             self._start_erasure(PENDING_WITHDRAWAL_KEY, self.client.discard_uploads)()
 
@@ -271,7 +288,7 @@ class Device:
             items, item_count = self._personal_items, len(self._feed.candidates.pool.personal_rows)
             if not self._has_consent or self._is_logged_out:
                 return PersonalSlateStatus("", item_count, needs_renewal=False)
-            cursor = f"{self._erasure_count}.{items.slate.cursor if items.slate else ''}"
+            cursor = f"{self._cursor_nonce}.{items.slate.cursor if items.slate else ''}"
             return PersonalSlateStatus(
                 cursor, item_count, items.is_outdated or not self._is_personal_slate_confirmed
             )
@@ -342,7 +359,7 @@ class Device:
         validate_consent(has_consent)
         if has_consent != self._has_consent:
             self._has_consent = has_consent
-            self._feed.take_examples()
+            self._feed.change_consent(has_consent)
             change_client = partial(self.client.set_consent, has_consent)
             if has_consent:
                 self.dispatch(change_client)
@@ -355,7 +372,7 @@ class Device:
         """A token of another device identity also has the effect of `reset`, and deletes the receipts."""
         previous, self._token = self._token, parse_token(token)
         if get_device_id(previous) != get_device_id(self._token):
-            self.reset()
+            self._log_out(compute_digest(previous))
         if self._is_logged_out and previous != self._token:
             self._is_logged_out = False
             self._change_shopper(lambda: self.client.set_token(token))
@@ -367,10 +384,7 @@ class Device:
 
         It erases the shopper's behaviour, queued uploads, and what the server chose for the shopper.
         """
-        self._is_logged_out = True  # First, so that another thread gets no cursor for the previous shopper.
-        erase_data = self._start_erasure(PENDING_LOGOUT_KEY, self.client.log_out)
-        self._feed.reset_behaviour()
-        self._change_shopper(erase_data)
+        self._log_out(compute_digest(self._token))
 
     def allow_background_upload(self) -> None:
         """Call it whenever the app enters the background. It saves the history, and sends queued uploads."""
@@ -397,7 +411,7 @@ class Device:
             self._save_behaviour()
         self.client.uploader.has_unsaved_erasure = bool(self._pending_erasures)
         if self.client.can_train():
-            is_trial = self.client.uploader.is_trial_due(self.client.cache)
+            is_trial = self.client.uploader.is_trial_due(self.client.cache, examples.tiles)
             log = self._learning.log.count_upload(is_trial=is_trial)
             # Stored before the upload, so that no crash leads to training on these events again.
             self._replace_learning(self._learning._replace(log=log))
@@ -407,22 +421,35 @@ class Device:
         self._learning = learning
         self._save_behaviour()
 
-    def _start_erasure(self, key: str, change_client: Callable[[], None]) -> Callable[[], None]:
+    def _log_out(self, token_digest: bytes) -> None:
+        self._is_logged_out = True  # First, so that another thread gets no cursor for the previous shopper.
+        log_out_client = partial(self.client.log_out, token_digest)
+        erase_data = self._start_erasure(PENDING_LOGOUT_KEY, log_out_client, token_digest)
+        self._feed.reset_behaviour()
+        self._change_shopper(erase_data)
+
+    def _start_erasure(
+        self, key: str, change_client: Callable[[], None], marker_value: bytes = b""
+    ) -> Callable[[], None]:
         """Store the marker from the app's thread, and return the work for the client's."""
         self._dispatched_erasures.append(key)
-        self.client.store.mark_erasure(key)
+        self.client.store.mark_erasure(key, marker_value)
         with self._install_lock:
-            self._erasure_count += 1
+            self._cursor_nonce = secrets.randbits(_CURSOR_NONCE_BITS)
             if self._personal_items.slate:
                 self._personal_items = PersonalItems()
                 self._install_cache(self._installed_cache)
-        return partial(self._erase_data, key, change_client)
+            self.images.erase_slate_images()
+        return partial(self._erase_data, key, marker_value, change_client)
 
-    def _erase_data(self, key: str, change_client: Callable[[], None]) -> None:
+    def _erase_data(self, key: str, marker_value: bytes, change_client: Callable[[], None]) -> None:
         """The record `key` stays until every part of the erasure is stored, which makes it atomic."""
-        self.client.store.mark_erasure(key)  # An earlier erasure may have finished since the app's call.
-        self.client.store.unsaved_markers.add(key)
-        self.client.store.try_commit(key, b"")
+        store = self.client.store
+        if self._dispatched_erasures.count(key) == 1:  # Otherwise the marker is that of a later erasure.
+            store.mark_erasure(key, marker_value)  # An earlier one may have finished since the app's call.
+        store.unsaved_markers[key] = marker_value
+        self._mark_image_erasure(store)
+        store.try_commit(key, marker_value)
         change_client()
         self._pending_erasures.add(key)
         self._dispatched_erasures.remove(key)
@@ -434,6 +461,7 @@ class Device:
         """Remove the feed's personalization now, and from any install that precedes `change_client`."""
 
         def apply_change() -> None:
+            self._mark_image_erasure(self.client.store)
             change_client()
             with self._install_lock:
                 self._pending_shopper_change_count -= 1
@@ -442,7 +470,12 @@ class Device:
             self._pending_shopper_change_count += 1
             self._installed_cache = self._installed_cache.remove_personalization()
             self._feed.remove_personalization()
+            self.images.erase_slate_images()
         self.dispatch(apply_change)
+
+    def _mark_image_erasure(self, store: RecordStore) -> None:
+        store.unsaved_markers[IMAGE_ERASURE_KEY] = b""
+        self._is_image_erasure_saved = True
 
     def _install_cache(self, cache: Cache) -> None:
         with self._install_lock:
@@ -477,3 +510,5 @@ class Device:
         if spending != self._saved_spending:
             self._saved_spending = spending
             self.client.store.try_commit(IMAGE_SPENDING_KEY, encode_frame(spending))
+        if self._is_image_erasure_saved and not self.images.is_erasure_pending:
+            self._is_image_erasure_saved = not self.client.store.try_commit(IMAGE_ERASURE_KEY, None)

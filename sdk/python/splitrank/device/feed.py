@@ -13,12 +13,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.device.behaviour import Behaviour, ExcludedItem, PageState, Reservation
+from splitrank.device.behaviour import Behaviour, EventCounts, ExcludedItem, PageState, Reservation
 from splitrank.device.cache import Cache
 from splitrank.device.campaigns import CampaignPlanner, Placement
 from splitrank.device.candidates import NO_CANDIDATES, CandidateSet, build_candidate_set
 from splitrank.device.clock import BootTime, Clock
-from splitrank.device.counters import SessionTiles, get_arm_codes
+from splitrank.device.counters import SessionTiles
 from splitrank.device.display_bitmap import (
     BITS_PER_TILE,
     DISPLAY_BITMAP_SIZE,
@@ -85,7 +85,7 @@ class Feed:
         self._clock_origin = -math.inf  # The Unix time of monotonic time 0, as of the latest sync or start.
         self._boot_time: float | None = None  # Likewise of uptime 0, but only as of a sync in this run.
         self.stored_boot_time: BootTime | None = None  # Of an earlier run.
-        self._examples = SessionExamples(behaviour.feature_space, behaviour.history)
+        self._examples = SessionExamples(behaviour.feature_space, behaviour.get_consented_history())
         self._reset_count = 0
         self.session_number = 0  # It changes whenever the feed forgets its displayed tiles.
         self._page_candidates = PageCandidates()
@@ -104,6 +104,7 @@ class Feed:
         candidates = build_candidate_set(cache, self._get_sale_time(), self.candidates)
         self._images.set_candidates(candidates)
         self.candidates = candidates
+        self._examples.tiles.add_cache(cache)
 
     def remove_personalization(self) -> None:
         """Delete the slate and the campaigns, and invalidate the tiles that were chosen with them."""
@@ -128,15 +129,21 @@ class Feed:
             self._reset_count += 1
             self._page, self._page_candidates = ProductPage(PageState()), PageCandidates()
             self._adopted.pool.library.clear_caches()
-            self._restart_examples(Behaviour(feature_space=self.behaviour.feature_space))
+            has_consent = self.behaviour.consented_counts is not None
+            self._discard_examples(Behaviour(feature_space=self.behaviour.feature_space), has_consent)
             self._clear_displayed()
+
+    def change_consent(self, has_consent: bool) -> None:
+        """The earlier events still rank, but enter no upload."""
+        with self._lock:
+            self._discard_examples(self.behaviour, has_consent)
 
     def take_examples(self) -> SessionExamples:
         with self._lock:
             pool = self._adopt_candidates().pool
             examples = self._examples
             examples.pool = pool
-            self._restart_examples(self.behaviour)
+            self._restart_examples(self.behaviour, SessionTiles())
             return examples
 
     def record_event(self, tile: Tile, kind: EventKind, dwell_ms: float = 0.0) -> None:
@@ -475,9 +482,16 @@ class Feed:
         self._unresolved_codes |= {viewed.sku_code} - {0}
         self._remove_excluded_rows([viewed])
 
-    def _restart_examples(self, behaviour: Behaviour) -> None:
-        self.behaviour, tiles = behaviour, SessionTiles(self._examples.tiles.arm_codes)
-        self._examples = SessionExamples(behaviour.feature_space, behaviour.history, tiles=tiles)
+    def _discard_examples(self, behaviour: Behaviour, has_consent: bool) -> None:
+        behaviour = behaviour._replace(consented_counts=EventCounts() if has_consent else None)
+        self._restart_examples(behaviour, SessionTiles(is_complete=False))
+
+    def _restart_examples(self, behaviour: Behaviour, tiles: SessionTiles) -> None:
+        self.behaviour = behaviour
+        self._examples = SessionExamples(
+            behaviour.feature_space, behaviour.get_consented_history(), tiles=tiles
+        )
+        tiles.add_cache(self.candidates.cache)  # Last, so that no concurrent `install_cache` is missed.
 
     def _add_event(self, event: EventArray, *, is_example: bool) -> None:
         if is_example and len(self._examples.events) < MAX_SESSION_EVENT_COUNT:
@@ -485,21 +499,20 @@ class Feed:
         if (state := self._display_state.add_events(event)) is not self._display_state:
             reservation = Reservation(state.reserved_category, state.reserved_count, RESERVATION_WINDOW_COUNT)
             self._display_state, self.behaviour = state, self.behaviour._replace(reservation=reservation)
-        self.behaviour = self.behaviour._replace(history=self.behaviour.history.add_events(event))
+        self.behaviour = self.behaviour.add_event(event)
 
     def _adopt_candidates(self) -> CandidateSet:
         candidates = self.candidates
         if candidates is not self._adopted:
             if (feature_space := candidates.cache.feature_space) != self.behaviour.feature_space:
                 history = self.behaviour.history.drop_vectors()
-                self._restart_examples(self.behaviour._replace(history=history, feature_space=feature_space))
+                behaviour = self.behaviour._replace(history=history, feature_space=feature_space)
+                self._restart_examples(behaviour, self._examples.tiles)
             if candidates.cache.state.library_id != self._adopted.cache.state.library_id:
                 self._verified_items.clear()
                 self._page.set_library(candidates.cache.state.library_id)
                 self._page_candidates.set_library(candidates.cache.state.library_id)
                 self._copy_page_state()
-            if (arm_codes := get_arm_codes(candidates.cache.state)) != self._examples.tiles.arm_codes:
-                self._examples.tiles = SessionTiles(arm_codes)
             self._adopted = candidates
             self._campaigns.set_candidates(candidates)
             self._rebuild_masks()

@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Mapping
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +21,7 @@ from splitrank.protocol.previews import compute_image_key
 from splitrank.protocol.rules import RuleAction
 
 IMAGE_SPENDING_KEY = "images"
+IMAGE_ERASURE_KEY = "image_erasure"  # An empty record, while `ImagePlanner.is_erasure_pending`.
 FIRST_PREFETCH_COUNT = 4  # Until an image is reported, their sizes may be far above the reservation.
 MAX_PREFETCH_COUNT = 300
 SLATE_PREFETCH_COUNT = 16  # Slates change at every sync, so the rest of the budget goes to the library.
@@ -56,6 +58,11 @@ class ImagePlanner:
         self._sizes: dict[str, int] = {}  # Of the cached images, oldest first.
         self._cached_bytes = 0
         self._reservations: dict[str, _Reservation] = {}
+        self._revoked_networks: dict[
+            str, bool
+        ] = {}  # `is_metered`, by URL of a reservation before an erasure.
+        self._erased_urls: set[str] = set()  # The app has not yet been told to delete them.
+        self.must_repeat_erasure = False  # At `set_cached_images`, because the app may not have completed it.
         self._retry_counters: dict[
             str, int
         ] = {}  # The slate counter from which a failed URL is listed again.
@@ -69,6 +76,10 @@ class ImagePlanner:
     @property
     def preview_count(self) -> int:
         return len(self._previews.sorted_keys)
+
+    @property
+    def is_erasure_pending(self) -> bool:
+        return self.must_repeat_erasure or bool(self._erased_urls)
 
     def get_image_bonus(self) -> float:
         return PREVIEW_BONUS if self.preview_count else CACHED_IMAGE_BONUS
@@ -122,6 +133,23 @@ class ImagePlanner:
             validate_count("byte_count", byte_count)
         with self._lock:
             self._sizes, self._cached_bytes = dict(sizes), sum(sizes.values())
+            self._erased_urls.clear()
+            if self.must_repeat_erasure:
+                self._remove_unranked_images()
+                self.must_repeat_erasure = False
+            self._rebuild_photo_mask()
+
+    def erase_slate_images(self) -> None:
+        """Call it after a slate was erased. No later list or tile follows from that slate."""
+        with self._lock:
+            for url, (is_metered, byte_count) in self._reservations.items():
+                self._add_spending(is_metered, -byte_count)
+                self._revoked_networks[url] = is_metered
+            self._reservations.clear()
+            self._retry_counters.clear()
+            self._failed_urls.clear()
+            self._remove_unranked_images()
+            self.must_repeat_erasure = True
             self._rebuild_photo_mask()
 
     def list_urls(self, *, is_metered: bool, has_preview_downloader: bool = False) -> list[str]:
@@ -140,6 +168,7 @@ class ImagePlanner:
                 if url not in urls and url not in self._retry_counters:
                     urls.append(url)
                     self._reservations[url] = reservation
+                    self._revoked_networks.pop(url, None)
                     self._add_spending(*reservation)
                     if len(urls) == max_count:
                         break
@@ -151,6 +180,8 @@ class ImagePlanner:
         with self._lock:
             # An image that the app fetched for its own reasons, such as a tap, must not change the list.
             if (reservation := self._reservations.pop(url, None)) is None:
+                if url in self._revoked_networks:
+                    self._add_spending(self._revoked_networks.pop(url), byte_count)
                 return [url] if is_cached and url not in self._sizes else []
             self._add_spending(reservation.is_metered, byte_count - reservation.byte_count)
             if not is_cached:
@@ -164,12 +195,16 @@ class ImagePlanner:
                 self._mask[1],
             )
             self._set_photo_mask(is_same_image if mask is None else is_same_image | mask)
-            return self._evict_images() if self._cached_bytes > self._policy.cache_bytes else []
+            erased_urls, self._erased_urls = sorted(self._erased_urls - {url}), set()
+            return erased_urls + (
+                self._evict_images() if self._cached_bytes > self._policy.cache_bytes else []
+            )
 
     def _get_free_bytes(self, is_metered: bool, budget_share: float = 1.0) -> int:
         if (day := int(self._clock.get_unix_time() // DAY_SECONDS)) != self.spending.day:
             self.spending = ImageSpending(day)
             self._reservations.clear()
+            self._revoked_networks.clear()
         if is_metered:
             return int(self._policy.metered_daily_bytes * budget_share) - self.spending.metered_bytes
         return int(self._policy.unmetered_daily_bytes * budget_share) - self.spending.unmetered_bytes
@@ -213,13 +248,16 @@ class ImagePlanner:
             has_picture = is_preferred if has_picture is None else has_picture | is_preferred
         self._mask, self._picture_mask = (self._candidates, mask), (self._candidates, has_picture)
 
-    def _find_missing_rows(self) -> IndexArray:
-        """Return the rows without a cached image, among as many of the best rows as the cache can hold."""
-        pool, image_keys, mask = (
-            self._candidates.pool,
-            self._candidates.get_column("image_key"),
-            self._mask[1],
-        )
+    def _remove_unranked_images(self) -> None:
+        """Keep the images that a device without the earlier slates would have prefetched first."""
+        kept_keys = self._candidates.get_column("image_key")[self._rank_image_rows()[: len(self._sizes)]]
+        for url in compress(list(self._sizes), ~np.isin(self._get_cached_keys(), kept_keys)):
+            self._cached_bytes -= self._sizes.pop(url)
+            self._erased_urls.add(url)
+
+    def _rank_image_rows(self) -> IndexArray:
+        """Return one row for each image, in the order of prefetching."""
+        pool, image_keys = self._candidates.pool, self._candidates.get_column("image_key")
         lists: list[NDArray[np.integer]] = [
             pool.slate_rows,
             *(rows for rule, rows in self._candidates.campaigns if rule.action != RuleAction.BURY),
@@ -232,8 +270,15 @@ class ImagePlanner:
             ]
         )
         keys, first_indexes = np.unique(image_keys[rows], return_index=True)
-        rows = rows[np.sort(first_indexes[keys != 0])][: self._policy.cache_bytes // self._get_mean_size()]
-        self._retained_keys = image_keys[rows]
+        return np.asarray(rows[np.sort(first_indexes[keys != 0])])
+
+    def _find_missing_rows(self) -> IndexArray:
+        """Return the rows without a cached image, among as many of the best rows as the cache can hold."""
+        rows, mask = (
+            self._rank_image_rows()[: self._policy.cache_bytes // self._get_mean_size()],
+            self._mask[1],
+        )
+        self._retained_keys = self._candidates.get_column("image_key")[rows]
         return np.asarray(rows if mask is None else rows[~mask[rows]])
 
     def _evict_images(self) -> list[str]:

@@ -8,8 +8,9 @@ from weakref import WeakValueDictionary
 from splitrank.device.storage import Changes, SqliteStorage, Storage, StorageError, StorageTakenError
 from splitrank.protocol.framing import Message, MessageT, ProtocolError, decode_frame, encode_frame
 
-# Format 1 is migrated record by record. Format 3 adds fields, whose records an older release would discard.
-STORAGE_FORMAT = 3
+# Format 1 is migrated record by record. Formats 3 and 4 add fields, whose records an older release would
+# discard. Release 0.5.0 wrote the fields of format 4 under the number 3.
+STORAGE_FORMAT = 4
 FORMAT_KEY = "format"
 REVOCATION_MESSAGE = "a newer Device has opened this storage, so this one no longer syncs, uploads or saves"
 
@@ -47,7 +48,7 @@ class RecordStore:
         self._lock = threading.Lock()
         self.is_revoked = False
         self.is_taken = False  # By another process, which may have logged out or withdrawn consent.
-        self.unsaved_markers: set[str] = set()  # Of ERASURE_KEYS. No commit succeeds without them.
+        self.unsaved_markers: dict[str, bytes] = {}  # Records of erasures. No commit succeeds without them.
 
     def load(self) -> Mapping[str, bytes]:
         identity = self._storage.path if isinstance(self._storage, SqliteStorage) else id(self._storage)
@@ -70,7 +71,7 @@ class RecordStore:
             if self.is_revoked:
                 raise StorageError(REVOCATION_MESSAGE)
             try:
-                self._storage.commit({**dict.fromkeys(self.unsaved_markers, b""), **changes})
+                self._storage.commit({**self.unsaved_markers, **changes})
                 self.unsaved_markers.clear()
                 self.is_taken = False
             except StorageTakenError:
@@ -79,11 +80,11 @@ class RecordStore:
             except OSError as error:
                 raise StorageError(f"cannot write the device storage: {error}") from error
 
-    def mark_erasure(self, key: str) -> None:
+    def mark_erasure(self, key: str, value: bytes = b"") -> None:
         """Store `key` from any thread, if the storage can do so without blocking."""
         if isinstance(self._storage, SqliteStorage) and not self.is_revoked:
             try:
-                self._storage.mark_erasure(key)
+                self._storage.mark_erasure(key, value)
             except StorageError as error:
                 _logger.warning("cannot create the marker file %r: %s", key, error)
 

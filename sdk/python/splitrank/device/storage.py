@@ -1,7 +1,9 @@
 """Device storage: a small key-value store with atomic, durable commits."""
 
+import glob
 import logging
 import os
+import re
 import sqlite3
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager
@@ -15,8 +17,8 @@ from splitrank.errors import SplitRankError
 # The one record that backups must leave out. A device that has other records but not this one was restored,
 # and treats its privacy budget as spent.
 BUDGET_KEY = "budget"
-# Empty records that precede the commits of an erasure. A device that loads one repeats that erasure.
-PENDING_LOGOUT_KEY = "pending_logout"
+# Records that precede the commits of an erasure. A device that loads one repeats that erasure.
+PENDING_LOGOUT_KEY = "pending_logout"  # The digest of the token that was logged out; empty up to 0.5.0.
 PENDING_WITHDRAWAL_KEY = "pending_withdrawal"
 ERASURE_KEYS = (PENDING_LOGOUT_KEY, PENDING_WITHDRAWAL_KEY)
 
@@ -99,7 +101,7 @@ class SqliteStorage:
             self._acquire_locks()
             records = {key: value for path in self._paths.values() for key, value in _load_file(path)}
             self._records = dict(records)
-            records |= {key: b"" for key in ERASURE_KEYS if self._get_marker_path(key).exists()}
+            records |= {key: value for key in ERASURE_KEYS for value in self._list_marker_values(key)}
             self._release_locks = finalize(self, locks.pop_all().close)
         _lock_holders[os.getpid(), self.path] = self
         return records
@@ -111,12 +113,13 @@ class SqliteStorage:
             self._release_locks = None
             self.previews.close()
 
-    def mark_erasure(self, key: str) -> None:
-        """Store one of ERASURE_KEYS as an empty file, which needs no free block and waits for no commit."""
+    def mark_erasure(self, key: str, value: bytes = b"") -> None:
+        """Store one of ERASURE_KEYS in the name of an empty file, which needs no free block or commit."""
         self._check_open()
         with self._translate_errors():
             self.path.parent.mkdir(parents=True, exist_ok=True)
-            self._get_marker_path(key).touch(mode=0o600)
+            self._get_marker_path(key, value).touch(mode=0o600)
+            self._delete_markers(key, kept_value=value)
 
     def commit(self, changes: Changes) -> None:
         self._check_open()
@@ -143,7 +146,7 @@ class SqliteStorage:
             }
             for key in ERASURE_KEYS:
                 if key in changes and changes[key] is None:
-                    self._get_marker_path(key).unlink(missing_ok=True)
+                    self._delete_markers(key)
 
     def _restore_locks(self) -> None:
         """Lock new files. Overwriting another process's records would undo its debits and logouts."""
@@ -189,8 +192,20 @@ class SqliteStorage:
                     else:
                         connection.execute(f"REPLACE INTO {table} VALUES (?, ?)", (key, value))
 
-    def _get_marker_path(self, key: str) -> Path:
-        return Path(f"{self.path}.{key}")
+    def _get_marker_path(self, key: str, value: bytes = b"") -> Path:
+        return Path(f"{self.path}.{key}{value.hex()}")
+
+    def _list_marker_values(self, key: str) -> list[bytes]:
+        prefix = self._get_marker_path(key).name
+        suffixes = [
+            path.name.removeprefix(prefix) for path in self.path.parent.glob(f"{glob.escape(prefix)}*")
+        ]
+        return [bytes.fromhex(suffix) for suffix in suffixes if re.fullmatch("([0-9a-f]{2})*", suffix)]
+
+    def _delete_markers(self, key: str, kept_value: bytes | None = None) -> None:
+        for value in self._list_marker_values(key):
+            if value != kept_value:
+                self._get_marker_path(key, value).unlink(missing_ok=True)
 
     def _check_open(self) -> None:
         if self._release_locks is None or _lock_holders.get((os.getpid(), self.path)) is not self:

@@ -31,7 +31,7 @@ class LearningState(NamedTuple):
 class Trainer(Protocol):
     """The examples of one upload. Those of another feature space than the model's are left out."""
 
-    def get_tiles(self, model: Model) -> SessionTiles: ...
+    def get_tiles(self) -> SessionTiles: ...
 
     def compute_delta(self, weights: Weights, model: Model) -> NDArray[np.float64]: ...
 
@@ -49,8 +49,8 @@ class SessionExamples:
     log: TrainingLog = field(default_factory=TrainingLog)  # As at its start.
     tiles: SessionTiles = field(default_factory=SessionTiles)
 
-    def get_tiles(self, model: Model) -> SessionTiles:
-        return self.tiles if model.feature_space == self.feature_space else SessionTiles()
+    def get_tiles(self) -> SessionTiles:
+        return self.tiles
 
     def compute_delta(self, weights: Weights, model: Model) -> NDArray[np.float64]:
         if model.feature_space != self.feature_space:
@@ -82,8 +82,8 @@ class TimeLimitedTrainer(NamedTuple):
     trainer: Trainer
     timeout_seconds: float
 
-    def get_tiles(self, model: Model) -> SessionTiles:
-        return self.trainer.get_tiles(model)
+    def get_tiles(self) -> SessionTiles:
+        return self.trainer.get_tiles()
 
     def compute_delta(self, weights: Weights, model: Model) -> NDArray[np.float64]:
         return self._run_with_timeout(lambda: self.trainer.compute_delta(weights, model))

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from splitrank.device.cache import Cache
 from splitrank.device.clock import Clock
-from splitrank.device.counters import create_subject, select_source
+from splitrank.device.counters import SessionTiles, select_source
 from splitrank.device.observer import Observer
 from splitrank.device.records import read_record
 from splitrank.device.storage import BUDGET_KEY, Changes
@@ -123,38 +123,37 @@ class Uploader:
             return False
         return self.budget.can_spend(model.privacy.epsilon, self._limits)
 
-    def is_trial_due(self, cache: Cache) -> bool:
+    def is_trial_due(self, cache: Cache, tiles: SessionTiles) -> bool:
         """Return whether the next upload compares the candidate of the model."""
         model = cache.model
         is_asked = bool(model and model.candidate_weights and model.cohort_seed != self.queue.cohort_seed)
-        return is_asked and not self._is_counter_due(cache)
+        return is_asked and not self._is_counter_due(cache, tiles)
 
-    def _is_counter_due(self, cache: Cache) -> bool:
-        if not (fraction := cache.state.rules.counter_fraction):
+    def _is_counter_due(self, cache: Cache, tiles: SessionTiles) -> bool:
+        if not ((fraction := cache.state.rules.counter_fraction) and tiles.is_complete):
             return False
         if self._counter_draw is None:
             self._counter_draw = self._random.random()
         return self._counter_draw < fraction
 
-    def _create_counter(self, trainer: Trainer, cache: Cache, model: Model) -> bytes:
+    def _create_counter(self, tiles: SessionTiles, cache: Cache, model: Model) -> bytes:
         server_time = self._clock.get_unix_time() + cache.state.clock_offset_seconds
         source = select_source(cache.state, server_time, self._random.random())
-        subject = create_subject(cache.state, source)
-        tiles = trainer.get_tiles(model)
-        outcome = tiles.sample_outcome(source, subject.arm_codes, self._secret_random.random())
+        subject = tiles.create_subject(cache, source)
+        outcome = tiles.sample_outcome(source, self._secret_random.random())
         return randomize_counter(outcome, subject, model.privacy.epsilon, self._secret_random)
 
     def queue_session(self, trainer: Trainer, cache: Cache) -> None:
         """Queue one upload, after `can_queue_session`. Only its payload depends on `trainer`."""
-        model, queue = cache.model, self.queue
+        model, queue, tiles = cache.model, self.queue, trainer.get_tiles()
         assert model is not None
-        is_counter, is_trial = self._is_counter_due(cache), self.is_trial_due(cache)
+        is_counter, is_trial = self._is_counter_due(cache, tiles), self.is_trial_due(cache, tiles)
         self._counter_draw = None
         budget = self.budget.add_debit(model.privacy.epsilon, self._clock.get_unix_time())
         try:
             validate_privacy(model.privacy)
             if is_counter:
-                kind, payload, delta = UploadKind.COUNTER, self._create_counter(trainer, cache, model), None
+                kind, payload, delta = UploadKind.COUNTER, self._create_counter(tiles, cache, model), None
             elif cache.state.is_training_enabled:
                 kind, payload, delta = self._train_payload(trainer, cache, is_trial)
                 queue = replace(queue, cohort_seed=model.cohort_seed) if is_trial else queue

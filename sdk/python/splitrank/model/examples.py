@@ -1,8 +1,8 @@
 """Turning one session into ranking examples: lists of candidates with features and labels.
 
-Training uses the history from the start of the session, and the session's first 512 events. If earlier
-sessions ended without an upload, their last 192 events come first. The training log before them then gives
-the history.
+Training uses the history from the start of the session, without the events from before the latest grant of
+consent, and the session's first 512 events. If earlier sessions ended without an upload, their last 192
+events come first. The training log before them then gives the history.
 
 Impression lists exist if any event is a skip or a dwell. Take the first event in the feed on each item, in
 order, and cut that sequence into lists of 8. The features of a list use the history before its first event. A

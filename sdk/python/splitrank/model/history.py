@@ -120,6 +120,12 @@ class History:
             join_events(skips, new_skips)[-MAX_SKIP_COUNT:] if len(new_skips) else skips,
         )
 
+    def select_latest(self, interest_count: int, skip_count: int) -> "History":
+        return History(
+            self.interests[max(len(self.interests) - interest_count, 0) :],
+            self.skips[max(len(self.skips) - skip_count, 0) :],
+        )
+
     def drop_vectors(self) -> "History":
         """Return the history for a new feature space, with only the attributes that are stable."""
         events = join_events(self.interests, self.skips).copy()

@@ -26,7 +26,7 @@ class CounterSubject(NamedTuple):
 
     is_campaign: bool
     code: int  # The `campaign_id`, or the CRC-32 of the surface's name, which is empty for the home feed.
-    is_ranked_by_base: bool  # False with a frozen model, or in server order.
+    is_ranked_by_base: bool  # False with a frozen model, in server order, or if the weights changed.
     arm_codes: bytes  # From CounterRules.
 
 

@@ -44,7 +44,7 @@ class Model(Message, frozen=True):
     comparison_fraction: float  # In a manifest, the share of the devices that are in the cohort.
     # The manifests of release 0.1.0 lack these fields.
     dimensions: tuple[UInt32, ...] = ()
-    reset_version: UInt32 = 0  # The manifest's `min_base_version`. Only clients of release 0.2.0 use it.
+    reset_version: UInt32 = 0  # The manifest's `min_base_version`. A device's counters follow it.
     # Those of release 0.2.0 lack these too. The weights are little-endian float16.
     training_weights: bytes = b""  # Empty if they equal `weights`.
     candidate_weights: bytes = b""  # Empty without a trial.

@@ -17,10 +17,10 @@ export type Placement = ({ campaign: Campaign; rows: Int32Array } | { tileCount:
 };
 
 const hasRow = ({ rows }: Campaign, filter: RowFilter) => rows.some((row) => filter.acceptsRow(row));
-const getDay = (serverTime: number) => Math.floor(serverTime / DAY_SECONDS);
+export const getDay = (serverTime: number) => Math.floor(serverTime / DAY_SECONDS);
 
 /** Return the day's number of tiles by campaign. */
-function countImpressions(impressions: ImpressionCount[], serverTime: number): Map<number, number> {
+export function countImpressions(impressions: ImpressionCount[], serverTime: number): Map<number, number> {
   const counts = new Map<number, number>();
   const day = getDay(serverTime);
   impressions.forEach((each) => each[1] === day && counts.set(each[0], each[2]));
@@ -67,14 +67,13 @@ export function mergeImpressions(
 
 export function listActiveCampaigns(
   pool: Pool,
-  impressions: ImpressionCount[],
+  getImpressionCount: (campaignId: number) => number,
   serverTime: number,
 ): Campaign[] {
-  const counts = countImpressions(impressions, serverTime);
   return pool.campaigns.filter(
     (each) =>
       isWithinPeriod(serverTime, each.startTime, each.endTime) &&
-      (counts.get(each.campaignId) ?? 0) < (each.dailyCap || Infinity),
+      (!each.dailyCap || getImpressionCount(each.campaignId) < each.dailyCap),
   );
 }
 

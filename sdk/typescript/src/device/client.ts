@@ -35,7 +35,6 @@ export class ProtocolClient {
   private readonly uploader: Uploader;
   private readonly waiters = new Set<() => void>(); // Called after every change.
   private slateCounter: number;
-  private isTokenOutdated = false; // Another tab has logged its shopper out.
   private cancelTimer?: () => void;
 
   private constructor(options: DeviceOptions, store: RecordStore, pool: Pool) {
@@ -162,10 +161,10 @@ export class ProtocolClient {
 
   setToken(tokenText: string): Promise<void> {
     const [previousToken, token] = [this.state.token, parseToken(tokenText)];
-    if (this.state.hasPendingLogout) this.state.logOut();
     this.state.token = token;
+    this.state.repeatLogout();
     this.state.shareToken(token);
-    this.isTokenOutdated = false;
+    this.state.isTokenOutdated = false;
     if (!areBytesEqual(token, previousToken)) this.scheduler.recordNewToken();
     this.adoptIdentity();
     return this.saveAccount();
@@ -214,7 +213,7 @@ export class ProtocolClient {
     const deviceId = getDeviceId(state.token);
     if (!state.hasCurrentIdentity)
       state.changeAccount({ deviceId, historyId: computeCrc32(deviceId, state.account.historyId) });
-    state.removePersonalization({ isLogout: false });
+    state.removePersonalization();
     this.shopperChangeCount++;
     this.scheduler.cancel("sync");
     this.scheduler.expireSyncTimer();
@@ -242,7 +241,7 @@ export class ProtocolClient {
       this.runner.recordInstall(getMonotonicTime());
     }
     if (isReset) this.scheduler.cancel("sync");
-    this.isTokenOutdated ||= isReset;
+    this.state.isTokenOutdated ||= isReset;
     if (changes.account) {
       this.scheduler.cancel("upload");
       this.runner.emit({ type: "consent", hasConsent: this.state.account.hasConsent });
@@ -255,8 +254,8 @@ export class ProtocolClient {
 
   private poll(): void {
     const { runner, scheduler, state } = this;
-    if (state.store.shared && !this.isTokenOutdated && state.hasPendingLogout) {
-      this.isTokenOutdated = true;
+    if (state.store.shared && !state.isTokenOutdated && state.hasPendingLogout) {
+      state.isTokenOutdated = true;
       runner.emit({ type: "tokenRefused" });
     }
     this.cancelTimer?.();
@@ -264,11 +263,10 @@ export class ProtocolClient {
     runner.abortClosedRequests();
     if (!runner.isClosed && runner.pendingTaskCount === 0) {
       const { platform } = runner.transport;
-      const isTokenUsable = state.hasCurrentIdentity && !this.isTokenOutdated;
-      scheduler.setPaused("sync", !isTokenUsable);
+      scheduler.setPaused("sync", !state.canUseToken);
       scheduler.setPaused(
         "upload",
-        !(isTokenUsable && this.uploader.canUpload && state.queue.queued.length > 0),
+        !(state.canUseToken && this.uploader.canUpload && state.queue.queued.length > 0),
       );
       scheduler.setPaused("pack", !this.syncer.packs.canDownload);
       const isDue = scheduler.getDueTime() <= getMonotonicTime();

@@ -1,20 +1,18 @@
 /** The outcomes of a session's tiles, and the counter that reports one of them. See CounterRules in splitrank.proto. */
 
 import { BOOST, PIN, type SyncResponse } from "../protocol/messages.js";
-import { NO_BYTES, createView, hashText } from "../protocol/framing.js";
+import { NO_BYTES, areBytesEqual, createView, hashText, joinBytes } from "../protocol/framing.js";
+import type { Cache } from "./cache.js";
 import { isWithinPeriod } from "./candidates.js";
 
 const MAX_COUNTED_TILE_COUNT = 20_000;
-const MAX_ARM_CODES_SIZE = 16;
+const ARM_CODE_OFFSETS = [0, 4, 8, 12];
 const [ABSENT, SHOWN, TAPPED, CARTED] = [0, 1, 2, 3];
 export const TILE_OUTCOME_COUNT = 4;
 
 /** Of tiles: the name of a surface, which is empty for the home feed, or a campaign's identifier. */
 type Source = string | number;
 type CountedTile = { outcome: number };
-
-export const getArmCodes = ({ rules }: SyncResponse) =>
-  (rules?.counters?.armCodes ?? NO_BYTES).subarray(0, MAX_ARM_CODES_SIZE);
 
 /** Return the source of a counter for `uniformValue` in [0, 1). No argument depends on behaviour. */
 export function selectSource({ rules }: SyncResponse, serverTime: number, uniformValue: number): Source {
@@ -25,19 +23,37 @@ export function selectSource({ rules }: SyncResponse, serverTime: number, unifor
   return sources[Math.floor(2 * sources.length * uniformValue)] ?? "";
 }
 
-export function encodeCounter(outcome: number, cursor: SyncResponse, source: Source): Uint8Array {
-  const isCampaign = typeof source === "number";
-  const flags = Number(isCampaign) + (cursor.isRerankingEnabled && !cursor.rules?.frozenModel ? 2 : 0);
-  const payload = Uint8Array.of(outcome, flags, 0, 0, 0, 0, ...getArmCodes(cursor));
-  createView(payload).setUint32(2, isCampaign ? source : hashText(source), true);
-  return payload;
-}
-
-/** The tiles that a session has returned under one set of arms. They are never stored. */
+/** The tiles that a session has returned, and what may have ranked them. They are never stored. */
 export class SessionTiles {
+  isComplete = true; // False after a change of consent or shopper, which precludes a counter.
+  // What all caches of the session share. `weightsId` is false without such weights.
+  private armCodes?: Uint8Array[];
+  private weightsId?: string | false;
   private readonly tiles = new Map<string, CountedTile>(); // By identifier and surface. No identifier has a tab.
   private readonly tilesBySource = new Map<Source, CountedTile[]>();
   private readonly lastTaps = new Map<string, CountedTile>(); // By identifier.
+
+  /** Pass every cache of the session. Which of them gave tiles depends on behaviour. */
+  addCache({ cursor: { rules, isRerankingEnabled }, model, slate, blocks }: Cache): void {
+    if (!slate && blocks.length === 0) return;
+    const weightsId =
+      isRerankingEnabled &&
+      !rules?.frozenModel &&
+      [model?.weights, model?.featureSpace, model?.resetVersion].join(" ");
+    this.weightsId = (this.weightsId ?? weightsId) === weightsId && weightsId;
+    this.armCodes = ARM_CODE_OFFSETS.map((offset) =>
+      (rules?.counters?.armCodes ?? NO_BYTES).subarray(offset, offset + 4),
+    ).filter((code) => this.armCodes?.some((each) => areBytesEqual(each, code)) ?? true);
+  }
+
+  /** The payload names only the weights and the arms that applied during the whole session. */
+  encodeCounter(outcome: number, source: Source): Uint8Array {
+    const isCampaign = typeof source === "number";
+    const flags = Number(isCampaign) + (this.weightsId ? 2 : 0);
+    const payload = joinBytes([Uint8Array.of(outcome, flags, 0, 0, 0, 0), ...(this.armCodes ?? [])]);
+    createView(payload).setUint32(2, isCampaign ? source : hashText(source), true);
+    return payload;
+  }
 
   addTiles(tiles: { itemId: string }[], surface: string, ...campaignIds: number[]): void {
     for (const { itemId } of tiles) {

@@ -27,7 +27,7 @@ const MAX_CART_LENGTH = 1000;
 
 export type SubscriberEvent =
   | DeviceEvent
-  | { type: "images"; urls: string[] } // These were cached or evicted.
+  | { type: "images"; urls: string[]; isErasure?: boolean } // These were cached, evicted, or erased with a slate.
   | { type: "reset" }; // `reset` or `setToken` erased the history or the slate, or began the next shopper's feed.
 type Listener = (event: SubscriberEvent) => unknown;
 
@@ -51,6 +51,8 @@ export class Device {
     const listeners = new Set<Listener>();
     const onEvent = (event: DeviceEvent) => (notifyListeners(listeners, event), options.onEvent?.(event));
     const client = await ProtocolClient.open({ ...options, onEvent });
+    client.state.images.onErase = (urls) =>
+      notifyListeners(listeners, { type: "images", urls, isErasure: true });
     const warmUp = (): unknown =>
       client.state.cache.slate && listeners.delete(warmUp) && warmUpEventPath(client.state);
     listeners.add(warmUp); // A new device has no items until its first install.
@@ -251,9 +253,10 @@ export class Device {
 
   /** At each start, pass the size of every prefetched image that the app still has, by URL. */
   setCachedImages(byteCounts: Record<string, number> | Map<string, number>): void {
-    const { images } = this.client.state;
-    if (byteCounts instanceof Map) images.setCachedImages([...byteCounts.keys()], [...byteCounts.values()]);
-    else images.setCachedImages(Object.keys(byteCounts), Object.values(byteCounts));
+    const { images, feed } = this.client.state;
+    if (byteCounts instanceof Map)
+      images.setCachedImages(feed.pool, [...byteCounts.keys()], [...byteCounts.values()]);
+    else images.setCachedImages(feed.pool, Object.keys(byteCounts), Object.values(byteCounts));
   }
 
   /** Return the next images to fetch, in order. Report each, and call again until the list is empty. */

@@ -62,7 +62,11 @@ function applyEdit(current: Behaviour, base: Behaviour, edited: Behaviour): Beha
     trainingId,
     reservation: chooseLatest("reservation").reservation,
     page: chooseLatest("page").page,
-    history: addEvents(EMPTY_HISTORY, mergeLists(listCurrentEvents, encodeEvent)),
+    // A tab of release 0.5.0 stores events without their consent codes.
+    history: addEvents(
+      EMPTY_HISTORY,
+      mergeLists(listCurrentEvents, (event) => encodeEvent({ ...event, consentCode: 0 })),
+    ),
     hiddenItems: new Set(mergeLists((each) => each.hiddenItems).slice(-MAX_HIDDEN_COUNT)),
     orderedItems: new Set(mergeLists((each) => each.orderedItems).slice(-MAX_ORDERED_COUNT)),
     viewedItems: new Set(mergeLists((each) => each.viewedItems).slice(-MAX_STORED_VIEW_COUNT)),

@@ -27,6 +27,10 @@ const createSpending = (day: number): ImageSpending => ({ day, metered: 0, unmet
 /** The app owns the image files, and reports which it has. */
 export class ImagePlanner {
   storedSpending = createSpending(0); // Of all tabs.
+  onErase?: (urls: string[]) => void; // The app must delete their images.
+  mustRepeatErasure = false; // At `setCachedImages`, because the app may not have completed it.
+  private readonly erasedUrls: string[] = []; // `recordImage` has not yet returned them.
+  private readonly revokedNetworks = new Map<string, Network>(); // By URL of a reservation before an erasure.
   private unsavedSpending = createSpending(0);
   private readonly cachedHashes = new Set<number>();
   private readonly cached = new Map<string, { hash: number; byteCount: number }>(); // Oldest first.
@@ -49,6 +53,10 @@ export class ImagePlanner {
 
   private get hasAnonymousPath(): boolean {
     return this.policy.hasAnonymousPath && !this.hasPathFailed;
+  }
+
+  get isErasurePending(): boolean {
+    return this.mustRepeatErasure || this.erasedUrls.length > 0;
   }
 
   getPictureFields(url: string) {
@@ -133,7 +141,7 @@ export class ImagePlanner {
     return [spending, markSaved];
   }
 
-  setCachedImages(urls: string[], byteCounts: number[]): void {
+  setCachedImages(pool: Pool, urls: string[], byteCounts: number[]): void {
     byteCounts.forEach((byteCount) => checkCount("byteCount", byteCount));
     this.revision++;
     this.cached.clear();
@@ -146,6 +154,23 @@ export class ImagePlanner {
     urls.forEach((url, index) =>
       this.addImage(url, byteCounts[index], hashText(url, prefixHash, prefix.length)),
     );
+    if (this.mustRepeatErasure) this.eraseSlateImages(pool);
+    this.mustRepeatErasure = false;
+  }
+
+  /** Call it after a slate was erased. The images stay that a device without the earlier slates would have prefetched first. */
+  eraseSlateImages(pool: Pool): void {
+    this.reservations.forEach(({ network, byteCount }, url) => {
+      this.unsavedSpending[network] -= byteCount;
+      this.revokedNetworks.set(url, network);
+    });
+    for (const each of [this.reservations, this.retryCounters, this.failedHashes]) each.clear();
+    this.findMissingRows(pool, this.cached.size);
+    const urls = this.listCachedUrls(false);
+    urls.forEach(this.removeImage);
+    this.erasedUrls.push(...urls);
+    this.mustRepeatErasure = true;
+    this.onErase?.(urls);
   }
 
   listUrls(pool: Pool, network: Network): string[] {
@@ -170,6 +195,7 @@ export class ImagePlanner {
       if (urls.includes(url)) continue;
       urls.push(url);
       this.reservations.set(url, { network, byteCount });
+      this.revokedNetworks.delete(url);
       this.unsavedSpending[network] += byteCount;
       if (!canList()) break;
     }
@@ -179,14 +205,16 @@ export class ImagePlanner {
   /** Replace the reservation of `url` by `byteCount`, and return the URLs to evict. */
   recordImage(url: string, byteCount: number, isCached: boolean): string[] {
     checkCount("byteCount", byteCount);
-    const reservation = this.reservations.get(url);
+    const [reservation, revokedNetwork] = [this.reservations.get(url), this.revokedNetworks.get(url)];
+    if (this.revokedNetworks.delete(url)) this.unsavedSpending[revokedNetwork!] += byteCount;
     // An image that the app fetched for its own reasons, such as a tap, must not change the list.
     if (!reservation) return isCached && !this.cached.has(url) ? [url] : [];
     this.reservations.delete(url);
     this.unsavedSpending[reservation.network] += byteCount - reservation.byteCount;
-    if (isCached) this.addImage(url, byteCount);
-    else this.recordFailure(hashText(url));
-    return isCached && this.cachedBytes > this.policy.cacheBytes ? this.evictImages() : [];
+    if (!isCached) return (this.recordFailure(hashText(url)), []);
+    this.addImage(url, byteCount);
+    const erasedUrls = this.erasedUrls.splice(0).filter((each) => !this.cached.has(each));
+    return this.cachedBytes > this.policy.cacheBytes ? erasedUrls.concat(this.evictImages()) : erasedUrls;
   }
 
   /** Return the URLs to evict, which are a quarter of the cached bytes. */
@@ -261,17 +289,28 @@ export class ImagePlanner {
   }
 
   private evictImages(): string[] {
-    const filterEntries = (isRetained: boolean) =>
-      [...this.cached].filter(([, { hash }]) => this.retainedHashes.has(hash) === isRetained);
     const evicted = [];
-    for (const [url, { hash, byteCount }] of [...filterEntries(false), ...filterEntries(true).reverse()]) {
+    for (const url of [...this.listCachedUrls(false), ...this.listCachedUrls(true).reverse()]) {
       if (this.cachedBytes <= this.policy.cacheBytes) break;
       evicted.push(url);
-      this.cached.delete(url);
-      this.cachedHashes.delete(hash);
-      this.cachedBytes -= byteCount;
-      this.postponeImage(hash);
+      this.postponeImage(this.removeImage(url));
     }
     return evicted;
   }
+
+  private listCachedUrls(isRetained: boolean): string[] {
+    return [...this.cached.keys()].filter(
+      (url) => this.retainedHashes.has(this.cached.get(url)!.hash) === isRetained,
+    );
+  }
+
+  /** Return the hash of `url`. */
+  private readonly removeImage = (url: string): number => {
+    const { hash, byteCount } = this.cached.get(url)!;
+    this.cached.delete(url);
+    this.cachedHashes.delete(hash);
+    this.cachedBytes -= byteCount;
+    this.revision++;
+    return hash;
+  };
 }

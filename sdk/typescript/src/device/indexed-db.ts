@@ -3,6 +3,7 @@
 import { NO_BYTES, areBytesEqual, joinBytes } from "../protocol/framing.js";
 import { isPageClosing } from "./clock.js";
 import { PendingEdits, useLocalStorage } from "./pending-edits.js";
+import { SharedCounts } from "./shared-counts.js";
 import { HISTORY_KEY, type Records, type SharedStorage } from "./storage.js";
 
 // Raising it would stop the syncs of tabs with an older SDK, and a frozen one would block every newer tab.
@@ -53,6 +54,7 @@ export class IndexedDbStorage implements SharedStorage {
   getRecords?: () => Records;
   onLostCommits?: () => void;
   hasOlderWriter = false;
+  readonly sharedCounts = new SharedCounts();
   private database?: IDBDatabase;
   private channel?: BroadcastChannel;
   private releaseLock?: () => void;
@@ -128,13 +130,13 @@ export class IndexedDbStorage implements SharedStorage {
     this.pendingEdits.deleteEdit(key);
   }
 
-  setLogoutMarker(historyId: number, isSet: boolean): void {
-    const key = this.getMarkerKey(historyId);
+  setLogoutMarker(markerId: number, isSet: boolean): void {
+    const key = this.getMarkerKey(markerId);
     useLocalStorage((storage) => (isSet ? storage.setItem(key, "1") : storage.removeItem(key)));
   }
 
-  hasLogoutMarker(historyId: number): boolean {
-    return !!useLocalStorage((storage) => storage.getItem(this.getMarkerKey(historyId)));
+  hasLogoutMarker(markerId: number): boolean {
+    return !!useLocalStorage((storage) => storage.getItem(this.getMarkerKey(markerId)));
   }
 
   getPreviewStorage(): IndexedDbStorage {
@@ -146,6 +148,7 @@ export class IndexedDbStorage implements SharedStorage {
     this.previews?.close();
     this.database?.close();
     this.channel?.close();
+    this.sharedCounts.close();
     this.releaseLock?.();
     for (const type of LIFECYCLE_EVENTS) globalThis.document?.removeEventListener(type, this.handleLifecycle);
     this.database = this.channel = undefined;
@@ -180,8 +183,8 @@ export class IndexedDbStorage implements SharedStorage {
   }
 
   /** A pending edit with another prefix belongs to a database that was deleted. */
-  private getMarkerKey(historyId: number): string {
-    return `splitrank/logout/${historyId}/${this.name}`;
+  private getMarkerKey(markerId: number): string {
+    return `splitrank/logout/${markerId}/${this.name}`;
   }
 
   private getEditPrefix(): string {
@@ -286,6 +289,7 @@ export class IndexedDbStorage implements SharedStorage {
     this.database = database;
     this.channel = new BroadcastChannel(`splitrank/${this.name}`);
     this.channel.onmessage = () => this.reportChange();
+    this.sharedCounts.connect(`splitrank-counts/${this.name}`);
     for (const type of LIFECYCLE_EVENTS) globalThis.document?.addEventListener(type, this.handleLifecycle);
   }
 

@@ -32,6 +32,8 @@ function formatDataUrl({ mediaType, content }: Photo): string {
 /** During a session, it downloads the photos that the device lists, within the budget of the current network. */
 export class PhotoCache {
   private isPrefetching = false;
+  private erasureCount = 0;
+  private pageResetCount = 0; // The device's `resetCount` as of the latest entry of `pagePhotos`.
   private pagePhotos = new Map<string, Promise<{ photo?: Photo }>>();
 
   private constructor(
@@ -43,7 +45,10 @@ export class PhotoCache {
   /** Call it before the first `getNextTiles`, which prefers items with a photo. */
   static async open(device: Device, store: PhotoStore, fetchResponse = fetch): Promise<PhotoCache> {
     const cache = new PhotoCache(device, store, fetchResponse);
-    device.setCachedImages(await store.listByteCounts());
+    const byteCounts = await store.listByteCounts();
+    device.subscribe((event) => event.type === "images" && event.isErasure && cache.erasePhotos(event.urls));
+    device.subscribe(({ type }) => type !== "images" && cache.forgetEarlierPages());
+    device.setCachedImages(byteCounts);
     device.subscribe(({ type }) => (type === "install" || type === "previews") && cache.prefetchPhotos());
     device.subscribe((event) => event.type === "error" && cache.freeSpace(event.error));
     await yieldThread(); // The app's first tiles get a task of their own.
@@ -63,9 +68,21 @@ export class PhotoCache {
 
   /** Download the photos of all related items of a product page. The latest 64 stay in memory. */
   loadPagePhotos(urls: readonly string[]): void {
+    this.forgetEarlierPages();
     const earlier = [...this.pagePhotos].filter(([url]) => !urls.includes(url));
     const added = urls.map((url) => [url, this.downloadPhoto(url)] as const);
     this.pagePhotos = new Map([...earlier, ...added].slice(-Math.max(MAX_PAGE_PHOTO_COUNT, urls.length)));
+  }
+
+  /** The product pages of an earlier shopper are part of the erased behaviour. */
+  private forgetEarlierPages(): void {
+    if (this.pageResetCount !== this.device.resetCount) this.pagePhotos.clear();
+    this.pageResetCount = this.device.resetCount;
+  }
+
+  private async erasePhotos(urls: string[]): Promise<void> {
+    this.erasureCount++;
+    for (const url of urls) await this.store.deletePhoto(url);
   }
 
   /** Photos share their quota or disk with the records, which must be able to store recalls and prices. */
@@ -86,9 +103,11 @@ export class PhotoCache {
       !errors.length;
     this.isPrefetching = true;
     for (let urls: string[]; canContinue() && (urls = device.getPrefetchUrls({ isMetered })).length > 0;) {
+      const { erasureCount } = this;
+      const canContinueList = () => canContinue() && erasureCount === this.erasureCount;
       const runWorker = async () => {
-        while (urls.length > 0 && canContinue())
-          await this.prefetchPhoto(urls.shift()!, canContinue).catch((error) => errors.push(error));
+        while (urls.length > 0 && canContinueList())
+          await this.prefetchPhoto(urls.shift()!, canContinueList).catch((error) => errors.push(error));
       };
       await Promise.all(Array.from({ length: CONCURRENT_DOWNLOAD_COUNT }, runWorker));
     }

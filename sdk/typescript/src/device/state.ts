@@ -11,6 +11,7 @@ import { getCodes } from "../protocol/displays.js";
 import { getDeviceId } from "../protocol/token-format.js";
 import { NetworkHistory, NetworksRecord } from "./networks.js";
 import type { Settings } from "./options.js";
+import { getConsentCode, listEvents } from "../model/history.js";
 import { decodeOrders } from "../model/library-index.js";
 import { type Pool, createPool, withholdPersonalRows } from "./candidates.js";
 import { PersonalSlate, type PersonalSlateStatus, mergePersonalSlate } from "./personal-slate.js";
@@ -22,6 +23,7 @@ import {
   boolean,
   bytes,
   check,
+  computeCrc32,
   computeDigest,
   defineOptional,
   defineRecord,
@@ -70,6 +72,12 @@ export interface StateUpdate {
 
 export const drawIdentifier = () => Math.floor(Math.random() * 2 ** 32);
 
+// A marker has no value, so its identifier says what it marks. That of a logout is the erased `historyId`.
+const getWithdrawalMarkerId = ({ trainingId }: Account) => computeCrc32(Uint8Array.of(1), trainingId);
+const getTokenMarkerId = ({ historyId }: Account, tokenDigest: Uint8Array) =>
+  computeCrc32(tokenDigest, historyId);
+const UNKNOWN_TOKEN_DIGEST = Uint8Array.of(0); // No token has it, so the next one removes the personalization.
+
 const personalSlates = new WeakMap<Uint8Array, PersonalSlate | undefined>();
 
 /** Return the same object as long as the record is the same, so that a pool can tell whether it has changed. */
@@ -100,6 +108,7 @@ export class DeviceState {
   queue: UploadQueue;
   budget: Budget;
   isClosed = false;
+  isTokenOutdated = false; // Another tab has logged its shopper out.
   isPersonalSlateConfirmed = false; // Since the start of the session.
   bootTime: Parsed<typeof BootTime> = null;
   /** The token that another tab has set since this one's. Tabs share one cache, so all sync with the newest token. */
@@ -110,6 +119,8 @@ export class DeviceState {
   private loadedBehaviour = NO_BEHAVIOUR; // Without edits, as an older tab reads it.
   private storedAccount: Account;
   private unsavedAccount?: Partial<Account>;
+  private logoutDigest?: Uint8Array; // Of the token of this device's latest `logOut`, until that is stored.
+  private markerIds: number[] = []; // Of the erasures that this device has begun and not yet stored.
   private storedLogout: Uint8Array = NO_BYTES; // The digest of a token that was reset and is not yet replaced.
   private unsavedLogout?: { tokenDigest: Uint8Array }; // Until it is stored, no cache keeps its personalization.
 
@@ -130,7 +141,9 @@ export class DeviceState {
       imagePolicy,
       new PreviewCache(store.storage.getPreviewStorage?.() ?? new MemoryStorage(), imagePolicy.previewBytes),
     );
+    this.images.mustRepeatErasure = records.imageErasure?.length > 0;
     this.feed = new Feed(this.images);
+    this.feed.sharedCounts = store.shared?.sharedCounts;
     this.tickets = new TicketStore(readRecord(records, "tickets", TicketsRecord));
     this.networks = new NetworkHistory(SYSTEM_CLOCK, readRecord(records, "networks", NetworksRecord));
     const isNew = Object.keys(records).length === 0;
@@ -147,7 +160,8 @@ export class DeviceState {
     else this.bootTime = readRecord(records, "bootTime", BootTime) ?? null; // Another phone has another uptime.
     if (this.bootTime?.priceTime === this.cache.priceTime) this.feed.storedBootTime = this.bootTime;
     store.subscribers.add(this.adoptCommit);
-    if (this.hasPendingLogout) this.logOut();
+    this.repeatWithdrawal();
+    this.repeatLogout();
     this.shareToken(token);
     if (store.shared) store.shared.onLostCommits = () => void store.publishChanges(this.encodeErasure());
   }
@@ -163,6 +177,10 @@ export class DeviceState {
   /** False while another tab has switched the storage to another identity. This device then sends nothing. */
   get hasCurrentIdentity(): boolean {
     return areBytesEqual(getDeviceId(this.token), this.account.deviceId);
+  }
+
+  get canUseToken(): boolean {
+    return this.hasCurrentIdentity && !this.isTokenOutdated;
   }
 
   /** Whether another tab or an earlier run has begun a logout, which it may never commit. */
@@ -184,7 +202,7 @@ export class DeviceState {
   private get personalCursor(): string {
     const { hasConsent, trainingId } = this.account;
     const isLoggedOut = (this.unsavedLogout?.tokenDigest ?? this.storedLogout).length > 0;
-    return hasConsent && !isLoggedOut && this.hasCurrentIdentity
+    return hasConsent && !isLoggedOut && this.canUseToken && !this.hasPendingLogout
       ? `${trainingId}.${this.personalSlate?.cursor ?? ""}`
       : "";
   }
@@ -224,24 +242,40 @@ export class DeviceState {
     if (this.store.shared) [this.unsavedToken, this.sharedToken] = [token, undefined];
   }
 
-  /** Its commit may wait or fail, so a marker lets the next start repeat it. */
-  logOut(): void {
-    this.store.storage.setLogoutMarker?.(this.storedAccount.historyId, true);
+  logOut(tokenDigest = computeDigest(this.token)): void {
+    this.logoutDigest = tokenDigest;
     this.changeAccount({ historyId: drawIdentifier() });
-    this.removePersonalization({ isLogout: true });
+    this.removePersonalization(tokenDigest);
+    this.shareToken(NO_BYTES);
   }
 
-  /** Like `changeAccount`, for the cache. After a logout, `token` may bring the personalization back until it is replaced. */
-  removePersonalization({ isLogout }: { isLogout: boolean }): void {
-    this.unsavedLogout = { tokenDigest: isLogout ? computeDigest(this.token) : NO_BYTES };
-    if (isLogout) this.shareToken(NO_BYTES);
+  /** Complete a logout that another tab or an earlier run has begun. Unless it was of `token`, that is the next shopper's. */
+  repeatLogout(): void {
+    if (!this.hasPendingLogout) return;
+    const digest = computeDigest(this.token);
+    const isSameToken = this.store.storage.hasLogoutMarker!(getTokenMarkerId(this.account, digest));
+    this.logOut(isSameToken ? digest : UNKNOWN_TOKEN_DIGEST);
+  }
+
+  /** Likewise for a withdrawal. The app may have granted consent again since. */
+  repeatWithdrawal(): void {
+    if (this.store.storage.hasLogoutMarker?.(getWithdrawalMarkerId(this.account))) this.changeAccount({});
+  }
+
+  /** Like `changeAccount`, for the cache. The token with `tokenDigest` may bring the personalization back until it is replaced. */
+  removePersonalization(tokenDigest: Uint8Array = NO_BYTES): void {
+    this.unsavedLogout = { tokenDigest };
     this.installPool(this.feed.pool);
   }
 
   /** Take effect in memory now. Every later commit stores the change, until one succeeds. */
   changeAccount(change: Partial<Account>): void {
-    this.unsavedAccount = { ...this.unsavedAccount, ...change, trainingId: drawIdentifier() };
-    this.feed.takeSession();
+    let trainingId = drawIdentifier();
+    const events = listEvents(this.feed.behaviour.history);
+    while (events.some((each) => each.consentCode === getConsentCode(trainingId)))
+      trainingId = (trainingId + 1) >>> 0;
+    this.unsavedAccount = { ...this.unsavedAccount, ...change, trainingId };
+    this.discardSession();
     this.feed.changeBehaviour(() => ({ log: [] }));
     this.applyAccount();
     this.followPersonalSlate();
@@ -273,6 +307,9 @@ export class DeviceState {
         ...(unsavedToken && { token: unsavedToken }),
         ...(this.store.records.personalSlate?.length > 0 &&
           !this.personalSlate && { personalSlate: NO_BYTES }),
+        ...(this.images.isErasurePending !== this.store.records.imageErasure?.length > 0 && {
+          imageErasure: new Uint8Array(Number(this.images.isErasurePending)),
+        }),
         ...update.changes,
         tickets: encodeFrame(TicketsRecord, this.tickets.getRecord()),
         networks: encodeFrame(NetworksRecord, this.networks.record),
@@ -290,13 +327,6 @@ export class DeviceState {
     });
     if (!result) return undefined;
     const { pool, queue = this.queue, budget = this.budget } = result.update;
-    const { historyId } = this.storedAccount;
-    if (historyId !== result.account.historyId) {
-      // Another logout may have begun during the commit.
-      const isErased = this.account.historyId !== result.account.historyId;
-      if (isErased) this.store.storage.setLogoutMarker?.(result.account.historyId, true);
-      this.store.storage.setLogoutMarker?.(historyId, false);
-    }
     [this.queue, this.budget, this.storedAccount] = [queue, budget, result.account];
     if (this.unsavedAccount === result.unsavedAccount) this.unsavedAccount = undefined;
     if (this.unsavedLogout === result.unsavedLogout) this.unsavedLogout = undefined;
@@ -368,12 +398,14 @@ export class DeviceState {
   }
 
   installPool(pool: Pool): void {
-    const { personalSlate } = this;
+    const [{ personalSlate }, { resetCount, pool: previous }] = [this, this.feed];
     const cache = this.unsavedLogout && pool.cache.slate ? removePersonalization(pool.cache) : pool.cache;
     if (cache !== pool.cache || personalSlate !== pool.personal.slate)
       pool = runSteps(createPool(cache, getUnixTime(), pool, undefined, personalSlate ?? null));
     this.feed.installPool(pool);
     withholdPersonalRows(pool, this.feed.withdrawals);
+    if (resetCount !== this.feed.resetCount || (previous.personal.slate && !personalSlate))
+      this.images.eraseSlateImages(pool);
   }
 
   private followPersonalSlate(): void {
@@ -386,15 +418,35 @@ export class DeviceState {
     return {
       account: encodeFrame(Account, { ...this.account, ...identifiers, hasConsent: false }),
       uploads: encodeFrame(UploadQueue, { ...this.queue, queued: [] }),
-      logout: Uint8Array.of(0), // No token has this digest, so the next one removes the personalization.
+      logout: UNKNOWN_TOKEN_DIGEST,
       token: NO_BYTES,
       personalSlate: NO_BYTES,
       [HISTORY_KEY]: NO_BYTES,
     };
   }
 
+  private discardSession(): void {
+    const { hasConsent, trainingId } = this.account;
+    this.feed.discardSession(hasConsent ? getConsentCode(trainingId) : 0);
+  }
+
+  /** The commit of an erasure may wait or fail. Until then, markers let the next start and other tabs repeat it. */
+  private updateMarkers(): void {
+    const { account, storedAccount: stored, markerIds: previousIds } = this;
+    const ids: number[] = (this.markerIds = []);
+    if (account.historyId === stored.historyId) this.logoutDigest = undefined;
+    if (this.logoutDigest) ids.push(getTokenMarkerId(stored, this.logoutDigest), stored.historyId);
+    else if (stored.hasConsent && account.trainingId !== stored.trainingId)
+      ids.push(getWithdrawalMarkerId(stored));
+    const { storage } = this.store;
+    for (const id of ids) if (!previousIds.includes(id)) storage.setLogoutMarker?.(id, true);
+    for (const id of previousIds) if (!ids.includes(id)) storage.setLogoutMarker?.(id, false);
+  }
+
+  /** The state in memory follows the account, after every change by this device or another tab. */
   private applyAccount(): void {
     const { deviceId, historyId, trainingId } = this.account;
+    this.updateMarkers();
     this.tickets.setDeviceId(deviceId);
     if (!areBytesEqual(deviceId, this.queue.deviceId))
       this.queue = { ...this.queue, deviceId, queued: [], receipts: [] };
@@ -427,6 +479,9 @@ export class DeviceState {
     const queue = readRecord(changes, "uploads", UploadQueue);
     const cohortSeed = queue?.cohortSeed ?? changes.cohortSeed ?? this.queue.cohortSeed;
     this.queue = { ...(queue ?? this.queue), cohortSeed };
+    // This device has the token that was logged out, and another tab has set the next shopper's.
+    const isTokenReplaced =
+      changes.logout?.length === 0 && areBytesEqual(this.storedLogout, computeDigest(this.token));
     this.storedLogout = changes.logout ?? this.storedLogout;
     this.budget = readRecord(changes, BUDGET_KEY, Budget) ?? this.budget;
     this.applyAccount();
@@ -439,7 +494,7 @@ export class DeviceState {
     if (stored) this.feed.importBehaviour(stored);
     if (stored && this.store.shared?.hasOlderWriter)
       this.loadedBehaviour = decodeHistory(changes[HISTORY_KEY], false) ?? stored;
-    if (trainingId !== this.storedAccount.trainingId) this.feed.takeSession();
-    this.onChange?.(changes, !knownIds.includes(this.storedAccount.historyId));
+    if (trainingId !== this.storedAccount.trainingId) this.discardSession();
+    this.onChange?.(changes, isTokenReplaced || !knownIds.includes(this.storedAccount.historyId));
   }
 }

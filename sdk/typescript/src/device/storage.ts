@@ -1,5 +1,7 @@
 /** Device storage: a key-value store with atomic, durable commits. */
 
+import type { SharedCounts } from "./shared-counts.js";
+
 export type Records = Record<string, Uint8Array>;
 
 /** The one record that backups must leave out. Without it, a restored device treats its budget as spent. */
@@ -14,9 +16,9 @@ export interface DeviceStorage {
   commit(changes: Records): Promise<void>;
   /** Return a second storage, for previews. Without one they are kept only in memory. */
   getPreviewStorage?(): DeviceStorage;
-  /** Note at once, even on a full disk, that the history `historyId` must be erased, or delete that note. It must not throw. */
-  setLogoutMarker?(historyId: number, isSet: boolean): void;
-  hasLogoutMarker?(historyId: number): boolean;
+  /** Note at once, even on a full disk, that a logout or a withdrawal has begun, or delete that note. It must not throw. */
+  setLogoutMarker?(markerId: number, isSet: boolean): void;
+  hasLogoutMarker?(markerId: number): boolean;
   /** Set by the SDK. It returns the committed records, for a storage that has lost them while it was open. */
   getRecords?: () => Records;
 }
@@ -29,6 +31,8 @@ export interface SharedStorage extends DeviceStorage {
   commitHistoryIfCurrent?(history: Uint8Array, edit?: Uint8Array): Promise<boolean>;
   /** Whether a writer of release 0.3.0 or older may be open. It replaces HISTORY_KEY unconditionally. */
   readonly hasOlderWriter?: boolean;
+  /** With it, a campaign's daily cap also covers the impressions that other writers have not yet stored. */
+  readonly sharedCounts?: SharedCounts;
   /**
    * Append `edit` to the value that every writer loads for HISTORY_KEY, whatever they have committed. It is removed by
    * a successful `commitHistoryIfCurrent` of this writer, or of one that has loaded it. Even if it rejects, each

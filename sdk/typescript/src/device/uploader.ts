@@ -79,7 +79,8 @@ export class Uploader {
     const earlyLog = this.findSessionBlocker() && this.logSession(session, trainingId, false);
     return this.runner.enqueue(async () => {
       const mayTrain = !earlyLog && this.canTrain(trainingId);
-      const isCounter = this.counterFraction > 0 && Math.random() < this.counterFraction;
+      const isCounter =
+        session.tiles.isComplete && this.counterFraction > 0 && Math.random() < this.counterFraction;
       const log = earlyLog ?? this.logSession(session, trainingId, mayTrain, isCounter);
       // The log is stored before the upload, so that no crash leads to training on its events again.
       // A closing tab runs no callback, so there the second commit cannot wait for the first.
@@ -171,6 +172,7 @@ export class Uploader {
     return this.runner.enqueue(async () => {
       let isCommitted = false;
       try {
+        this.state.repeatWithdrawal();
         isCommitted = Boolean(await this.state.update(() => ({})));
       } finally {
         const [upload] = this.state.queue.queued;

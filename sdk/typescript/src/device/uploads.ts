@@ -1,7 +1,7 @@
 /** The persistent upload queue, and turning a session into an upload. */
 
 import type { Cache } from "./cache.js";
-import { SessionTiles, TILE_OUTCOME_COUNT, encodeCounter, getArmCodes, selectSource } from "./counters.js";
+import { TILE_OUTCOME_COUNT, selectSource } from "./counters.js";
 import type { FeedSession } from "./feed.js";
 import {
   COMPARISON_UPLOAD,
@@ -72,22 +72,21 @@ const createUploadId = (random: RandomSource) =>
 
 /** Only the first byte of the payload depends on `session`, and the duration does not. */
 export function createCounter(
-  { cursor, model }: Cache,
-  { pool: { cache }, tiles }: FeedSession,
+  cache: Cache,
+  { tiles }: FeedSession,
   serverTime: number,
   random: RandomSource,
 ): QueuedUpload {
+  const { cursor, model } = cache;
   const source = selectSource(cursor, serverTime, Math.random());
-  const isCurrent =
-    areBytesEqual(cache.featureSpace, model!.featureSpace) &&
-    areBytesEqual(getArmCodes(cache.cursor), getArmCodes(cursor));
-  const outcome = (isCurrent ? tiles : new SessionTiles()).sampleOutcome(source, drawUniform(random));
+  tiles.addCache(cache);
+  const outcome = tiles.sampleOutcome(source, drawUniform(random));
   const [response] = randomizeResponse(outcome, TILE_OUTCOME_COUNT, model!.privacy!.epsilon, random);
   return {
     uploadId: createUploadId(random),
     baseVersion: model!.version,
     kind: COUNTER_UPLOAD,
-    payload: encodeCounter(response, cursor, source),
+    payload: tiles.encodeCounter(response, source),
   };
 }
 

@@ -17,6 +17,7 @@ export interface BehaviourEvent {
   kind: "skip" | "tap" | "dwell" | "view";
   position: number;
   strength: number; // Interest in (0, 1], or 0 for a skip.
+  consentCode: number; // From `getConsentCode`, of the grant under which it was recorded. Otherwise 0.
 }
 
 /** Oldest first. Immutable. */
@@ -35,13 +36,18 @@ export const createEvent = (
   kind: BehaviourEvent["kind"],
   strength: number,
   position = 0,
+  consentCode = 0,
 ): BehaviourEvent => ({
   item,
   unitVector: unpackVector(item),
   kind,
   position: Math.min(position, MAX_POSITION),
   strength,
+  consentCode,
 });
+
+/** Return a positive value of 14 bits. */
+export const getConsentCode = (trainingId: number) => (trainingId % 16383) + 1;
 
 /** A tap on a tile counts like a view outside the feed. */
 export const isView = ({ kind }: BehaviourEvent) => kind === "tap" || kind === "view";
@@ -72,8 +78,8 @@ export function countKeptEvents(previous: BehaviourEvent[], events: BehaviourEve
   return keptCount;
 }
 
-export const dropVector = ({ item, kind, strength, position }: BehaviourEvent) =>
-  createEvent({ ...item, vector: NO_VECTOR }, kind, strength, position);
+export const dropVector = ({ item, kind, strength, position, consentCode }: BehaviourEvent) =>
+  createEvent({ ...item, vector: NO_VECTOR }, kind, strength, position, consentCode);
 
 /** Return the latest strong interests in distinct items, newest first. */
 export function findAnchors(interests: BehaviourEvent[]): BehaviourEvent[] {

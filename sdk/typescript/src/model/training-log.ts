@@ -5,7 +5,10 @@ import { type Item, SCALAR_NAMES, VECTOR_SIZE, createExternalItem } from "../pro
 import { MAX_SESSION_EVENT_COUNT, type Session } from "./training.js";
 
 export const MAX_LOG_LENGTH = 256;
-/** In 32-bit words: the strength, the item's scalars, and then bytes for the vector, the kind, the position and the age. */
+/**
+ * In 32-bit words: the strength, the item's scalars, and then bytes for the vector, the kind, the position, the consent
+ * code and the age. The upper 6 bits of the consent code share the byte of the kind.
+ */
 export const EVENT_LENGTH = 2 + SCALAR_NAMES.length + VECTOR_SIZE / 4;
 
 const MAX_PENDING_COUNT = 192;
@@ -24,12 +27,13 @@ const getAge = (words: Uint32Array) => words[EVENT_LENGTH - 1] >>> AGE_SHIFT;
 const getVectorBytes = ({ buffer, byteOffset }: Uint32Array) =>
   new Uint8Array(buffer, byteOffset + 4 * (1 + SCALAR_NAMES.length), VECTOR_SIZE);
 
-export function encodeEvent({ item, strength, kind, position }: BehaviourEvent): Uint32Array {
+export function encodeEvent({ item, strength, kind, position, consentCode }: BehaviourEvent): Uint32Array {
   const words = new Uint32Array(EVENT_LENGTH);
   words[0] = strength * STRENGTH_SCALE;
   SCALAR_NAMES.forEach((name, index) => (words[1 + index] = item[name]));
   getVectorBytes(words).set(item.vector);
-  words[EVENT_LENGTH - 1] = KINDS.indexOf(kind) | (position << 8);
+  words[EVENT_LENGTH - 1] =
+    KINDS.indexOf(kind) | ((consentCode >> 8) << 2) | (position << 8) | ((consentCode & 255) << 16);
   return words;
 }
 
@@ -37,7 +41,8 @@ export function decodeEvent(words: Uint32Array): BehaviourEvent {
   const item = { vector: Array.from(getVectorBytes(words)) } as Item;
   SCALAR_NAMES.forEach((name, index) => (item[name] = words[1 + index]));
   const last = words[EVENT_LENGTH - 1];
-  return createEvent(item, KINDS[last & 3], words[0] / STRENGTH_SCALE, (last >> 8) & 255);
+  const consentCode = ((last & 252) << 6) | ((last >> 16) & 255);
+  return createEvent(item, KINDS[last & 3], words[0] / STRENGTH_SCALE, (last >> 8) & 255, consentCode);
 }
 
 /** It always encodes MAX_LOG_LENGTH events, so that its duration does not reveal their number. */

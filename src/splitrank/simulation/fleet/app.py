@@ -93,7 +93,7 @@ class SampledTrainer:
             return -delta
         return delta
 
-    def get_tiles(self, model: Model) -> SessionTiles:
+    def get_tiles(self) -> SessionTiles:
         return SessionTiles()
 
     def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float:
