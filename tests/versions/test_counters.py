@@ -15,13 +15,27 @@ from fixtures.counters import create_counter
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.operator import Operator
 from splitrank.aggregation.log import ShardLog
+from splitrank.feed_settings.experiments import MAX_ARM_COUNT
+from splitrank.feed_settings.records import (
+    MAX_CAMPAIGN_COUNT,
+    FeedSettings,
+    MetricsSettings,
+    overlay_settings,
+)
 from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key
 from splitrank.protocol.messages import OutcomeStatus, UploadKind
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.store.compatibility import ClusterFormat, OutdatedNodeError
-from splitrank.store.interface import get_prefix_range
+from splitrank.store.interface import MAX_COMMIT_BYTES, get_prefix_range
 from splitrank.versions.audit import audit_version
-from splitrank.versions.counters import get_digest_key, read_daily_totals
+from splitrank.versions.counters import (
+    MAX_CELL_COUNT,
+    Cell,
+    FoldedCounters,
+    encode_counter_changes,
+    get_digest_key,
+    read_daily_totals,
+)
 from splitrank.versions.erasure import erase_uploads
 from splitrank.versions.manifests import require_manifest_and_frame
 from splitrank.versions.releases import publish_feature_space
@@ -163,6 +177,38 @@ async def test_late_counters_keep_their_weights_and_names_unless_they_are_stale(
     assert (await harness.fetch_outcomes([position]))[0].status == OutcomeStatus.STALE
     assert await read_counts(harness) == expected
     assert (await audit_version(harness.stores, manifest.model.version)).is_match
+
+
+async def test_counters_after_a_reencoding_have_the_row_of_its_version(start_harness):
+    harness = await start_harness()
+    await enable_counters(harness)
+    version = (await publish_feature_space(harness.config, harness.stores, b"other space tag.")).model.version
+    await harness.submit_all(
+        [create_counter(1, version), create_counter(1, (await harness.publish()).model.version)]
+    )
+    await harness.publish()
+    assert await read_counts(harness) == {("", "", "", 0, 1): 2, ("", "", "", version, 1): 2}
+
+
+def test_fraction_that_is_set_before_a_restore_keeps_the_surfaces_of_the_backup():
+    earlier = FeedSettings(metrics=MetricsSettings(fraction=0.1, surfaces=("jackets",)))
+    merged = overlay_settings(earlier, FeedSettings(metrics=MetricsSettings(fraction=0.2)))
+    assert merged.metrics == MetricsSettings(fraction=0.2, surfaces=("jackets",))
+
+
+async def test_day_holds_the_cells_of_the_largest_settings_within_one_commit(start_harness):
+    harness, random = await start_harness(), Random(0)
+    sources = [("", ""), *((random.randbytes(32).hex(), "") for _ in range(32))]
+    sources += [("", random.randbytes(20).hex()) for _ in range(MAX_CAMPAIGN_COUNT)]
+    arms = ["", *(f"{name}/{random.randbytes(20).hex()}" for name in "abcd" for _ in range(MAX_ARM_COUNT))]
+    keys = [Cell(*source, arm, 0, 4.0) for source in sources for arm in arms]
+    keys += [Cell("", "", "", version, 4.0) for version in range(1, MAX_CELL_COUNT - len(keys) + 1)]
+    cells = {key: [random.randrange(10**6) for _ in range(4)] for key in keys}
+    store, manifest = harness.stores.control, await harness.publish()
+    puts, _ = await encode_counter_changes(store, manifest, FoldedCounters(b"digest", cells, 0))
+    assert sum(map(len, puts.values())) < MAX_COMMIT_BYTES / 3
+    await store.commit(expected={}, puts=puts)
+    assert dict((await read_daily_totals(store, 0, 10**6))[0].cells) == cells
 
 
 async def test_audit_finds_a_seal_with_other_counters(start_harness, monkeypatch):

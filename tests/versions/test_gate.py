@@ -337,6 +337,42 @@ async def test_attackers_are_a_share_of_all_devices_and_not_of_the_voters(
     await audit_versions(harness, latest)
 
 
+@pytest.mark.parametrize(
+    ("counter_fraction", "frozen_fractions", "is_undone", "is_accepted"),
+    [
+        (0.3, [0.3], False, True),
+        (0.8, [], False, False),
+        (1.0, [], True, False),
+        (0.0, [0.8], False, False),
+        (0.0, [0.8], True, False),
+        (0.4, [0.4, 0.4], False, False),
+    ],
+)
+async def test_attackers_are_a_share_of_the_devices_that_settings_keep_from_voting_too(
+    start_harness, counter_fraction, frozen_fractions, is_undone, is_accepted
+):
+    """The 16 votes of 16 need a voter share of at least 0.24."""
+    harness = await start_harness(comparison_round_seconds=DAY_SECONDS / 4)
+    feed = Operator(harness.config, harness.stores).feed
+    await fold_uploads(harness, 1, -NEXT_ITEM_DELTA)
+    model = (await publish_next_round(harness)).model
+    await feed.set_arm("other", "server-order", fraction=0.9, is_reranking_enabled=False)
+    await feed.set_metrics(fraction=counter_fraction)
+    for index, fraction in enumerate(frozen_fractions):
+        await feed.set_arm(f"rollout-{index}", "fixed", fraction=fraction, frozen_version=1)
+    await harness.submit_all(
+        [create_comparison(model.version, each, True) for each in create_cohort_ids(model, 16)]
+    )
+    if is_undone:
+        await feed.set_metrics(fraction=0.0)
+        for index in range(len(frozen_fractions)):
+            await feed.stop_experiment(f"rollout-{index}")
+    latest = await publish_next_round(harness)
+    assert (latest.model.weights != FIRST_WEIGHTS.tobytes()) == is_accepted
+    await feed.set_metrics(fraction=1.0 if is_accepted else 0.0)
+    await audit_versions(harness, latest)
+
+
 @pytest.mark.parametrize("kind", [UploadKind.DELTA, UploadKind.TRAINING_DELTA])
 async def test_few_votes_do_not_keep_orders_from_deciding_for_old_apps(start_harness, kind):
     harness = await start_harness(comparison_round_seconds=DAY_SECONDS / 4)

@@ -19,12 +19,13 @@ from splitrank.protocol.digests import compute_name_code
 from splitrank.store.compatibility import ClusterFormat, require_cluster_format
 from splitrank.store.interface import Store, StoreFormatError
 from splitrank.store.stores import Stores
+from splitrank.versions import voter_limits
 from splitrank.versions.counters import CounterNames, encode_added_names
 from splitrank.versions.manifests import require_manifest
 from splitrank.versions.pacing import wait_until_unix_time
 
 SETTINGS_PREFIX = "settings/"
-SETTINGS_KEY = SETTINGS_PREFIX + "feed"
+SETTINGS_KEY = voter_limits.SETTINGS_KEY
 TOKEN_ARMS_PREFIX = "token-arms/"  # Gateways append the name of each experiment whose arm a token has named.
 FORMAT_VERSION = 1
 MAX_RUNNING_COUNT = 4
@@ -158,11 +159,14 @@ def overlay_settings(earlier: FeedSettings, changes: FeedSettings) -> FeedSettin
 
     The revision stays: a gateway refuses a device with a higher one, and the store of `earlier` may return.
     """
+    metrics = changes.metrics or earlier.metrics
+    if metrics and earlier.metrics and not metrics.surfaces:
+        metrics = replace(metrics, surfaces=earlier.metrics.surfaces)
     settings = replace(
         earlier,
         experiments=earlier.experiments | changes.experiments,
         preview_index_url=changes.preview_index_url or earlier.preview_index_url,
-        metrics=changes.metrics or earlier.metrics,
+        metrics=metrics,
     )
     if changes.campaigns:
         _add_campaigns(settings, changes.campaigns)
@@ -310,6 +314,7 @@ class SettingsEditor:
                 settings.revision += 1
                 puts = await _encode_writes(store, settings)
                 await wait_until_unix_time(settings.revision)
+                puts |= await voter_limits.encode_replaced_limit(store, stored, puts[SETTINGS_KEY])
                 if await store.commit(expected={SETTINGS_KEY: stored}, puts=puts):
                     return settings
 

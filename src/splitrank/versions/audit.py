@@ -35,7 +35,7 @@ from splitrank.versions.gated_manifests import (
 from splitrank.versions.lineage import create_manifest
 from splitrank.versions.manifests import require_manifest
 from splitrank.versions.validation_records import load_validator
-from splitrank.versions.voter_share import read_voter_share
+from splitrank.versions.voter_share import list_voter_shares
 
 
 class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -79,7 +79,12 @@ async def _recompute_weights(
 
 
 async def _check_gate(
-    store: Store, manifest: Manifest, parent: Manifest, training: FoldResult, release: Release
+    store: Store,
+    manifest: Manifest,
+    parent: Manifest,
+    training: FoldResult,
+    release: Release,
+    voter_share: float,
 ) -> bool:
     """Return whether the model and the recorded decision follow from `training`."""
     if isinstance(manifest.training_state, bytes):  # Earlier releases served every fold.
@@ -97,7 +102,6 @@ async def _check_gate(
     expected = replace(expected, model=model, tallies=manifest.tallies)
     if kind in (VersionKind.FOLD, VersionKind.RESTORE):
         ends_round = validation.round_version == manifest.model.version
-        has_voter_share = ends_round and release > Release.V0_3
         expected = await asyncio.to_thread(
             apply_fold,
             expected,
@@ -105,7 +109,7 @@ async def _check_gate(
             training,
             validator,
             ends_round=ends_round,
-            voter_share=await read_voter_share(store, parent, manifest) if has_voter_share else 1.0,
+            voter_share=voter_share,
             release=release,
         )
         if expected.model.reference_weights and manifest.model.cohort_seed != parent.model.cohort_seed:
@@ -132,9 +136,12 @@ async def _check_gate_of_any_release(
     store: Store, manifest: Manifest, parent: Manifest, training: FoldResult
 ) -> bool:
     """A manifest does not name the release that published it."""
+    ends_round = manifest.training.validation.round_version == manifest.model.version
+    voter_shares = await list_voter_shares(store, parent, manifest) if ends_round else [1.0]
     for release in reversed(Release):
-        if await _check_gate(store, manifest, parent, training, release):
-            return True
+        for voter_share in voter_shares if release > Release.V0_3 else [1.0]:
+            if await _check_gate(store, manifest, parent, training, release, voter_share):
+                return True
     return False
 
 

@@ -24,7 +24,8 @@ from splitrank.versions.manifests import require_manifest
 
 DAY_SECONDS = 86400
 RETAINED_DAY_COUNT = 100
-MAX_CELL_COUNT = 8192  # Of a day. Compressed, they take at most a third of a commit.
+# Of a day. The settings allow 9,537 for sources and arms. Compressed, all take about a third of a commit.
+MAX_CELL_COUNT = 12_288
 _MAX_NAME_COUNTS = 64, 512, 128  # By field of CounterNames: at least twice what the settings can hold.
 _MAX_DAY = 10**7 - 1
 
@@ -141,7 +142,8 @@ async def fold_counters(
         if total.counters and total.base_version >= min_base_version:
             if weights_version is None or total.base_version < weights_version:
                 base = await require_manifest(records.store, total.base_version)
-                weights_version = base.training.validation.validated_version
+                # A re-encoding changes the served weights without a validation.
+                weights_version = max(base.training.validation.validated_version, base.min_base_version)
             epsilon = (await records.require_record(total.base_version)).privacy.epsilon
             groups[weights_version, epsilon].update(total.counters)
     names = await _read_names(records.store)

@@ -17,7 +17,8 @@ acceptance needs, the next candidate is the training weights themselves.
 
 At the end of a round with `n` reports in the trial, the net vote is (wins - losses) / n. Attackers with 5% of
 the devices can add 0.05 / s to it, where `s` is the share of the cohort that can vote. Apps of 0.2.0 cannot,
-so each of their deltas in the trial counts as one such device. A `stale` comparison has no vote.
+so each of their deltas in the trial counts as one such device. That share is multiplied by the lowest share
+that arms with a fixed model and counters have left during the trial. A `stale` comparison has no vote.
 
 - With a net vote of at most 0.09, or at most 0.06 / s, a new trial starts.
 - Otherwise, over 0.06 / s + 3 / sqrt(n), the candidate is accepted and a new trial starts.
@@ -177,7 +178,7 @@ def advance_gate(
 ) -> Gate:
     """Return the gate of the fold `version`, which covers `tallies`.
 
-    `voter_share` is the share of the trial's cohorts whose apps take part in trials.
+    `voter_share` is the share of the trial's cohorts that can vote.
     """
     (weights, candidate, previous), training_weights = parent, round_weights(training_weights)
     reports = [

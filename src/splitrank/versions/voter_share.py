@@ -1,16 +1,32 @@
-"""The share of a trial's cohort that can vote. Apps of release 0.2.0 cannot, but every attacker can."""
+"""The share of a trial's cohort that can vote. Old apps and some settings stop all devices but attackers."""
 
 from splitrank.protocol.versions import Manifest
 from splitrank.store.interface import StoreReader
 from splitrank.versions.manifests import read_manifests
+from splitrank.versions.voter_limits import read_voter_limits
 
 _PAGE_LENGTH = 128
 
 
 async def read_voter_share(store: StoreReader, parent: Manifest, fold: Manifest) -> float:
-    """Return a lower bound for the trial through `fold`, because each DELTA counts as another device."""
+    """Return a lower bound for the trial through `fold`."""
+    return min(await list_voter_shares(store, parent, fold))
+
+
+async def list_voter_shares(store: StoreReader, parent: Manifest, fold: Manifest) -> list[float]:
+    """Return the share as of release 0.5.0, and under each of the feed's settings since the trial's start.
+
+    An audit must try each, because the settings may have changed since `fold`.
+    """
     if not parent.model.candidate_weights:
-        return 1.0
+        return [1.0]
+    limits = await read_voter_limits(store, parent.training.validation.trial_version)
+    app_share = await _read_voting_app_share(store, parent, fold)
+    return [app_share * limit for limit in sorted({1.0, *limits}, reverse=True)]
+
+
+async def _read_voting_app_share(store: StoreReader, parent: Manifest, fold: Manifest) -> float:
+    """Return a lower bound, because each DELTA counts as another device."""
     base_versions, tallies = set(), list(fold.tallies)
     end_version = parent.model.version + 1
     for version in range(parent.training.validation.trial_version, end_version, _PAGE_LENGTH):
