@@ -1,4 +1,5 @@
 import os
+import pwd
 
 import pytest
 
@@ -44,9 +45,30 @@ def test_file_of_another_fingerprint_is_not_used(directory):
 
 @pytest.mark.parametrize("name", ["", FIRST])
 @pytest.mark.parametrize("mode", [0o775, 0o757, 0o1777])
-def test_file_that_another_user_can_write_is_not_used(directory, name, mode):
+def test_file_that_another_user_can_write_is_not_used(directory, monkeypatch, name, mode):
+    other_user = pwd.struct_passwd(("other", "", 12345, directory.stat().st_gid, "", "", ""))
+    monkeypatch.setattr(pwd, "getpwall", lambda: [other_user])
     (directory / name).chmod(mode)
     assert read_code(FIRST, b"new") == b"new"
+
+
+@pytest.mark.parametrize("mode", [0o2775, 0o777])
+def test_shared_volume_behind_a_link_keeps_the_kernels(tmp_path, monkeypatch, mode):
+    (volume := tmp_path / "volume").mkdir()
+    volume.chmod(mode)
+    (tmp_path / "link").symlink_to(volume)
+    monkeypatch.setenv(DIRECTORY_VARIABLE, str(tmp_path / "link"))
+    assert read_code(FIRST, b"cached") == read_code(FIRST, b"new") == b"cached"
+
+
+def test_kernels_outlast_the_mount_of_a_volume_with_an_fs_group(directory, monkeypatch):
+    """At each mount, Kubernetes makes every file writable for a group that only the pod has."""
+    group_id = os.getegid() or 54321
+    monkeypatch.setattr(os, "getgroups", lambda: [group_id])
+    for path in (directory, *directory.iterdir()):
+        os.chown(path, -1, group_id)
+        path.chmod(path.stat().st_mode | 0o060)
+    assert read_code(FIRST, b"new") == b"cached"
 
 
 def test_directory_of_another_user_is_not_used(directory, monkeypatch):
@@ -63,9 +85,10 @@ def test_next_directory_is_used_if_one_cannot_be_written(tmp_path, monkeypatch):
     assert read_code(FIRST, b"cached") == read_code(FIRST, b"new") == b"cached"
 
 
-def test_kernels_load_without_any_writable_directory(monkeypatch):
+def test_kernels_load_without_any_writable_directory(monkeypatch, caplog):
     monkeypatch.setenv(DIRECTORY_VARIABLE, "/dev/null/cache")
     assert read_code(FIRST, b"new") == b"new"
+    assert "/dev/null/cache: Not a directory" in caplog.text
 
 
 def test_old_files_are_deleted_and_foreign_ones_are_kept(directory):

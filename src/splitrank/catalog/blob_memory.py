@@ -13,6 +13,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import IO
 
+from splitrank.runtime.memory_files import create_memory_file
+
 
 class BlobMemory:
     def __init__(
@@ -39,7 +41,7 @@ class BlobMemory:
 
     def map_new_copy(self, file: IO[bytes]) -> mmap.mmap | None:
         """Return None, or raise OSError or ValueError, unless `file` starts with the blob."""
-        with open(os.memfd_create(self._name), "wb", buffering=0) as memory:
+        with open(create_memory_file(self._name), "wb", buffering=0) as memory:
             while os.sendfile(memory.fileno(), file.fileno(), None, self._size - memory.tell()):
                 pass
             return self._map_verified(memory)

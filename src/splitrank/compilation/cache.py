@@ -2,8 +2,11 @@
 
 import contextlib
 import fcntl
+import grp
 import hashlib
+import logging
 import os
+import pwd
 import stat
 import tempfile
 from collections.abc import Callable, Iterator
@@ -13,11 +16,14 @@ DIRECTORY_VARIABLE = "SPLITRANK_KERNEL_CACHE"
 _MAX_FILE_COUNT = 256
 _DIGEST_SIZE = 32
 
+logger = logging.getLogger(__name__)
+
 
 def list_directories() -> list[Path]:
     """Return the candidates for the cache directory, in order of preference."""
     if configured := os.environ.get(DIRECTORY_VARIABLE):
-        return [Path(configured)]
+        directory = Path(configured).resolve()
+        return [directory, directory / f"user-{os.geteuid()}"]  # Others may write to a volume's root.
     return [
         Path(__file__).parent / "__pycache__" / "kernels",
         Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")) / "splitrank" / "kernels",
@@ -58,10 +64,22 @@ def _compute_digest(fingerprint: str, object_code: bytes) -> bytes:
     return hashlib.sha256(fingerprint.encode() + object_code).digest()
 
 
+def _is_private_group(group_id: int) -> bool:
+    """Return whether this user is its only member. Kubernetes lets such a group write all of a volume."""
+    if not group_id or group_id not in (os.getegid(), *os.getgroups()):
+        return False
+    users = pwd.getpwall()
+    member_names = {user.pw_name for user in users if user.pw_gid == group_id}
+    with contextlib.suppress(KeyError):
+        member_names.update(grp.getgrgid(group_id).gr_mem)
+    return member_names <= {user.pw_name for user in users if user.pw_uid in (0, os.geteuid())}
+
+
 def _check_writers(descriptor: int) -> None:
     status = os.fstat(descriptor)
-    if status.st_uid not in (0, os.geteuid()) or status.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
-        raise PermissionError("another user can write to the kernel cache")
+    is_shared = status.st_mode & stat.S_IWGRP and not _is_private_group(status.st_gid)
+    if status.st_uid not in (0, os.geteuid()) or status.st_mode & stat.S_IWOTH or is_shared:
+        raise PermissionError("another user can write to it")
 
 
 @contextlib.contextmanager
@@ -77,6 +95,7 @@ def _open_directory(directory: Path) -> Iterator[int]:
 
 @contextlib.contextmanager
 def _lock_writable_directory() -> Iterator[int | None]:
+    causes = []
     for directory in list_directories():
         with contextlib.ExitStack() as stack:
             try:
@@ -86,10 +105,12 @@ def _lock_writable_directory() -> Iterator[int | None]:
                 lock = os.open(".lock", os.O_WRONLY | os.O_CREAT, 0o600, dir_fd=descriptor)
                 stack.callback(os.close, lock)
                 fcntl.flock(lock, fcntl.LOCK_EX)
-            except OSError:
+            except OSError as error:
+                causes.append(f"{directory}: {error.strerror or error}")
                 continue
             yield descriptor
             return
+    logger.warning("each start compiles the kernels, because no cache is writable (%s)", "; ".join(causes))
     yield None
 
 

@@ -13,6 +13,7 @@ from splitrank.compilation.errors import CompilationError
 from splitrank.compilation.fingerprint import Fingerprinter
 from splitrank.compilation.machine_code import CompiledFunction, load_object_files
 from splitrank.compilation.signatures import read_signature
+from splitrank.runtime.memory_files import create_memory_file
 
 
 def load_modules(modules: dict[str, list[Callable[..., Any]]]) -> dict[Callable[..., Any], CompiledFunction]:
@@ -36,7 +37,7 @@ def _run_compiler(module_names: dict[str, str]) -> dict[str, bytes]:
     environment.pop("PROMETHEUS_MULTIPROC_DIR", None)  # The compiler imports the modules' metrics too.
     environment |= {"PYTHONPATH": os.pathsep.join(sys.path), "OPENBLAS_NUM_THREADS": "1"}
     with (
-        open(os.memfd_create("compiler-errors"), "w+", errors="replace") as errors,
+        open(create_memory_file("compiler-errors"), "w+", errors="replace") as errors,
         subprocess.Popen(
             [sys.executable, "-P", "-m", "splitrank.compilation.compiler", msgspec.json.encode(module_names)],
             env=environment,
