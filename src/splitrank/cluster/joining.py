@@ -6,8 +6,8 @@ import contextlib
 import functools
 import hmac
 import logging
+import math
 import random
-import shutil
 import ssl
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -38,6 +38,7 @@ from splitrank.cluster.deployment import (
 from splitrank.cluster.key_summaries import KEY_SUMMARY_HEADER, KeySummary, encode_key_summary
 from splitrank.cluster.peers import GATEWAY_PATH_PREFIX, KEEPALIVE_SECONDS, PEER_TIMEOUT_SECONDS
 from splitrank.cluster.prerequisites import lock_data_directory
+from splitrank.cluster.staged_join import install_staged_join, stage_join
 from splitrank.config.node import (
     MAX_WEIGHT,
     MIN_WEIGHT,
@@ -65,6 +66,7 @@ from splitrank.store.interface import Store, StoreUnavailableError
 
 JOIN_PATH = GATEWAY_PATH_PREFIX + "join"
 JOIN_TIMEOUT_SECONDS = 60.0
+_REJOIN_ATTEMPT_COUNT = 3  # A node that has the files of an earlier join then starts with those.
 _REFRESH_INTERVAL_SECONDS = 5.0
 _RETRY_INTERVAL_SECONDS = 0.5
 _ANSWER_CACHE_SECONDS = 60
@@ -361,15 +363,48 @@ def _has_joined(config: NodeConfig, address: NodeAddress, context: ssl.SSLContex
     return False
 
 
-async def _are_unreachable(store_nodes: Sequence[NodeAddress]) -> bool:
-    async def is_reachable(node: NodeAddress) -> bool:
-        with contextlib.suppress(OSError):
-            async with asyncio.timeout(PEER_TIMEOUT_SECONDS):
-                (await asyncio.open_connection(node.host, node.store_report_port))[1].close()
-            return True
-        return False
+async def _request_join(
+    files: SecretFiles,
+    address: NodeAddress,
+    store_nodes: Sequence[NodeAddress],
+    credential: str,
+    max_attempt_count: float,
+) -> _JoinResponse:
+    context, secret = _parse_join_credential(credential)
+    endpoints = [f"{node.host}:{node.store_report_port}" for node in store_nodes]
+    deadline, attempt_count = get_monotonic_time() + JOIN_TIMEOUT_SECONDS, 0
+    while True:
+        try:
+            shuffled_endpoints = get_random().sample(endpoints, len(endpoints))
+            async with _create_session() as session:
+                return await _fetch_secrets(
+                    session, files, address, shuffled_endpoints, context, f"Bearer {secret}"
+                )
+        except StoreUnavailableError:
+            attempt_count += 1
+            if attempt_count >= max_attempt_count or get_monotonic_time() > deadline:
+                raise
+            await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
 
-    return not any(await asyncio.gather(*map(is_reachable, store_nodes)))
+
+def _save_join(
+    files: SecretFiles,
+    response: _JoinResponse,
+    address: NodeAddress,
+    core_count: int,
+    settings: Mapping[str, Any],
+) -> None:
+    _save_secrets(files, response)
+    weight = min(max(round(response.weight_per_core * core_count, 3), MIN_WEIGHT), MAX_WEIGHT)
+    own_settings = {
+        "name": address.name,
+        "gateway_node": msgspec.to_builtins(replace(address, weight=weight)),
+        "data_directory": "data",
+        "secrets_directory": SECRETS_DIRECTORY_NAME,
+    }
+    config = convert_settings(merge_settings(response.settings | own_settings, settings))
+    write_atomically(files.directory / CONFIG_FILE_NAME, format_node_config(config).encode())
+    save_topology(replace(config, secrets_directory=files.directory), response.topology)
 
 
 async def join_cluster(
@@ -389,49 +424,30 @@ async def join_cluster(
     config_path, files = directory / CONFIG_FILE_NAME, SecretFiles(directory / SECRETS_DIRECTORY_NAME)
     if config_path.exists() and not load_node_config(config_path).is_gateway_node:
         raise SplitRankError(f"{directory} holds a store node; choose another directory")
-    context, secret = _parse_join_credential(credential)
+    context, _ = _parse_join_credential(credential)
     if config_path.exists():
         lock_data_directory(load_node_config(config_path)).close()
-        if _has_joined(load_node_config(config_path), address, context) and await _are_unreachable(
-            store_nodes
-        ):
-            logger.warning("no store node answers, so this node keeps the files of its last join")
-            return config_path
-    files.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    # A machine image may hold the files of another node, cluster or release.
-    shutil.rmtree(files.access_directory, ignore_errors=True)
-    for pattern in (files.topology.name, "node.*", "gateway.*", "*-credential"):
-        for path in files.directory.glob(pattern):
-            path.unlink()
-    if tls_directory:
-        for link in (files.gateway_certificate, files.gateway_key):
-            (target := tls_directory.absolute() / link.name).stat()
-            link.symlink_to(target)
-    endpoints = [f"{node.host}:{node.store_report_port}" for node in store_nodes]
-    deadline = get_monotonic_time() + JOIN_TIMEOUT_SECONDS
-    while True:
-        try:
-            shuffled_endpoints = get_random().sample(endpoints, len(endpoints))
-            async with _create_session() as session:
-                response = await _fetch_secrets(
-                    session, files, address, shuffled_endpoints, context, f"Bearer {secret}"
-                )
-            break
-        except StoreUnavailableError:
-            if get_monotonic_time() > deadline:
-                raise
-            await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
-    _save_secrets(files, response)
-    weight = min(max(round(response.weight_per_core * core_count, 3), MIN_WEIGHT), MAX_WEIGHT)
-    own_settings = {
-        "name": address.name,
-        "gateway_node": msgspec.to_builtins(replace(address, weight=weight)),
-        "data_directory": "data",
-        "secrets_directory": SECRETS_DIRECTORY_NAME,
-    }
-    config = convert_settings(merge_settings(response.settings | own_settings, settings))
-    write_atomically(config_path, format_node_config(config).encode())
-    save_topology(load_node_config(config_path), response.topology)
+    install_staged_join(files, config_path)  # A crash may have interrupted that.
+    has_joined = config_path.exists() and _has_joined(load_node_config(config_path), address, context)
+    tls_paths = [
+        tls_directory.absolute() / path.name
+        for path in (files.gateway_certificate, files.gateway_key)
+        if tls_directory
+    ]
+    for path in tls_paths:
+        path.stat()
+    try:
+        with stage_join(files) as new_files:
+            for path in tls_paths:
+                (new_files.directory / path.name).symlink_to(path)
+            attempt_count = _REJOIN_ATTEMPT_COUNT if has_joined else math.inf
+            response = await _request_join(new_files, address, store_nodes, credential, attempt_count)
+            _save_join(new_files, response, address, core_count, settings)
+    except (StoreUnavailableError, OSError) as error:
+        if not has_joined:
+            raise
+        logger.warning("keeping the files and settings of this node's last join: %s", error)
+    install_staged_join(files, config_path)
     return config_path
 
 
