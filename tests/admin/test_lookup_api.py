@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 
 import aiohttp
 import pytest
@@ -10,11 +11,17 @@ from msgspec.structs import replace
 from fixtures.admin import create_headers, serve_api
 from fixtures.catalog import create_items
 from fixtures.cluster import run_cluster
+from fixtures.virtual_shop import open_shop
 from fixtures.waiting import wait_until
 from splitrank.access.credentials import Scope
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
+from splitrank.environment import get_monotonic_time
+from splitrank.environment.virtual.process import VirtualProcess
+from splitrank.environment.virtual.runner import get_current_process
+from splitrank.gateway.freshness import LEASE_SECONDS
 from splitrank.protocol.personal_slates import parse_personal_slate
+from splitrank.simulation.virtual.machines import get_node_host
 
 CANDIDATES_PATH, SLATE_PATH = "/v1/catalog/candidates", "/v1/catalog/personal-slate"
 
@@ -70,27 +77,86 @@ async def test_bad_list_gets_an_error_that_names_the_field(client, path, body, e
 
 
 @pytest.mark.slow
-async def test_gateway_node_follows_the_catalog_and_answers_without_the_store(tmp_path):
+async def test_gateway_node_follows_the_catalog_until_it_is_revoked(tmp_path):
     async with run_cluster(tmp_path, settings={"store": {"backend": "etcd"}}) as (cluster, operator):
         secret = (await operator.create_credential("backend", [Scope.METRICS])).secret
         await (node := await cluster.add_gateway_node()).start()
         async with aiohttp.ClientSession(node.config.admin_url, headers=create_headers(secret)) as session:
 
-            async def is_candidate():
-                """Return None until the node answers."""
-                with contextlib.suppress(aiohttp.ClientError):
-                    result = await post_json(session, CANDIDATES_PATH, views=["item-0"])
-                    return "item-0" in [each["item_id"] for each in result["candidates"]]
+            async def is_answered(expected):
+                return await list_candidate_ids(session) == expected
 
-            async def is_recalled():
-                return await is_candidate() is False
-
-            await wait_until(is_candidate)
+            await wait_until(lambda: is_answered(["item-0"]))
             await operator.set_recalls(["item-0"], is_recalled=True)
-            await wait_until(is_recalled)
+            await asyncio.sleep(LEASE_SECONDS)
+            assert await list_candidate_ids(session) in ([], 503)
+            await wait_until(lambda: is_answered([]))
             assert (await session.put("/v1/catalog/related-items")).status == 405
-            await cluster.nodes[0].kill()
-            for _ in range(3):
-                await asyncio.sleep(0.6)  # The third request is after the node's copy has expired.
-                assert await is_recalled()
-            assert (await session.get("/v1/catalog/related-items?item_id=item-1")).status == 200
+            await operator.revoke_gateway_node(node.config.name)
+            await wait_until(lambda: is_answered(503))
+
+
+async def list_candidate_ids(session):
+    """Return whether item-0 is a candidate as a list, or an error's status, or None without an answer."""
+    with contextlib.suppress(aiohttp.ClientError):
+        response = await session.post(CANDIDATES_PATH, json={"views": ["item-0"], "count": 1})
+        if not response.ok:
+            return response.status
+        return [
+            each["item_id"] for each in (await response.json())["candidates"] if each["item_id"] == "item-0"
+        ]
+    return None
+
+
+@contextlib.asynccontextmanager
+async def open_gateway_lookups(directory):
+    """Yield the shop, and a function that runs `list_candidate_ids` on its gateway node."""
+    async with open_shop(directory, gateway_node_count=1) as shop:
+        node = shop.nodes[3]
+        secret = (await shop.operator.create_credential("backend", [Scope.METRICS])).secret
+        await asyncio.sleep(2)
+
+        async def send_request():
+            async with aiohttp.ClientSession(
+                node.config.admin_url, headers=create_headers(secret)
+            ) as session:
+                return await list_candidate_ids(session)
+
+        async def look_up():
+            process = VirtualProcess(get_current_process().table, get_node_host(node), "backend")
+            await process.start_program(send_request).wait_for_exit()
+            return process.main_task.result()
+
+        assert await look_up() == ["item-0"]
+        yield shop, look_up
+
+
+@pytest.mark.virtual_time
+@pytest.mark.parametrize("fault", ["distance", "partition", "outage_after_the_recall"])
+async def test_idle_gateway_node_offers_no_recalled_item(tmp_path, fault):
+    async with open_gateway_lookups(tmp_path) as (shop, look_up):
+        if fault == "distance":
+            get_node_host(shop.nodes[3]).distance_seconds = 0.15
+        elif fault == "partition":
+            shop.cut_off(shop.nodes[3:])
+        await shop.recall_item()
+        await asyncio.sleep(LEASE_SECONDS)
+        if fault == "outage_after_the_recall":
+            suspend_members(shop)
+        assert await look_up() == ([] if fault == "distance" else 503)
+
+
+@pytest.mark.virtual_time
+async def test_gateway_node_answers_lookups_while_the_voters_report_an_outage(tmp_path):
+    async with open_gateway_lookups(tmp_path) as (shop, look_up):
+        await asyncio.sleep(30)
+        suspend_members(shop)
+        for _ in range(30):
+            await asyncio.sleep(0.7)
+            start_time = get_monotonic_time()
+            assert await look_up() == ["item-0"] and get_monotonic_time() - start_time < 0.6
+
+
+def suspend_members(shop):
+    for node, role in itertools.product(shop.nodes[:3], ("supervisor", "etcd")):
+        shop.get_process(node, role).suspend()

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import math
+import signal
 from random import Random
 
 import pytest
@@ -26,7 +27,6 @@ from splitrank.gateway.freshness import (
     FreshnessMonitor,
 )
 from splitrank.gateway.redirections import RedirectionTable
-from splitrank.gateway.witnesses import compute_majority_time
 from splitrank.membership.probes import is_gateway_ready
 from splitrank.protocol.datagrams import PROBE_QUERY, TICKETS_QUERY, parse_tickets
 from splitrank.protocol.refusals import RefusalCode
@@ -174,21 +174,19 @@ async def test_isolated_node_behind_a_balancer_answers_only_the_fifth_attempt(tm
         assert results == [*[refusal] * 6, *[old_revision] * 3, refusal]
 
 
-@pytest.mark.parametrize("fault", ["paused_etcd", "killed_nodes", "silent_store_nodes", "silent_leader"])
-async def test_outage_of_the_store_delays_no_sync(tmp_path, fault):
-    async with open_shop(tmp_path, gateway_node_count=4 * (fault == "silent_store_nodes")) as shop:
+@pytest.mark.parametrize("fault", ["paused_etcd", "killed_etcd", "silent_leader"])
+async def test_outage_that_most_voters_report_delays_no_sync(tmp_path, fault):
+    async with open_shop(tmp_path, gateway_node_count=int(fault == "killed_etcd")) as shop:
         store_nodes, survivor = shop.nodes[:3], shop.nodes[-1]
         revision = await shop.sync(survivor)
         match fault:
             case "paused_etcd":
                 for node, role in itertools.product(store_nodes, ("supervisor", "etcd")):
                     shop.get_process(node, role).suspend()
-            case "killed_nodes":
-                for node, _ in itertools.product(store_nodes[:2], range(2)):
-                    await node.kill()
-            case "silent_store_nodes":
-                for node in store_nodes:
-                    get_node_host(node).is_connected = False
+            case "killed_etcd":
+                for node in store_nodes[:2]:
+                    shop.get_process(node, "supervisor").suspend()
+                    shop.get_process(node, "etcd").send_signal(signal.SIGKILL)
             case "silent_leader":  # Each node is silent in turn, so one was the leader.
                 for node in store_nodes:
                     get_node_host(node).is_connected = False
@@ -233,7 +231,7 @@ async def test_recall_at_the_end_of_a_partition_reaches_every_node(tmp_path):
 
 async def test_node_without_head_reports_is_no_witness_of_an_outage(tmp_path, monkeypatch):
     """A node of release 0.4.0 answers status 404, whether or not it reads the store."""
-    monkeypatch.setattr("splitrank.gateway.witnesses.HEAD_REPORT_PATH", "/v2/absent")
+    monkeypatch.setattr("splitrank.gateway.head_reports.HEAD_REPORT_PATH", "/v2/absent")
     monkeypatch.setattr("splitrank.membership.store_stream.STORE_STREAM_PATH", "/v2/absent")  # As there.
     async with open_shop(tmp_path, gateway_node_count=1) as shop:
         for node in shop.nodes[:3]:  # A gateway node reads the store through these processes.
@@ -392,13 +390,6 @@ async def test_worker_is_stale_only_while_it_stalls_and_heartbeats_commit():
     results = [monitor.detect_staleness(is_stalled=True) for _ in range(1010)]
     assert results == [False] * 1008 + [True] * 2
     assert not monitor.detect_staleness(is_stalled=False)
-
-
-async def test_majority_time_needs_over_half_of_the_weight():
-    assert compute_majority_time([(3, 1), (2, 1), (1, 1)]) == 2
-    assert compute_majority_time([(3, 1), (1, 1)]) == 1
-    assert compute_majority_time([(3, 2.5), (2, 1), (1, 1)]) == 3
-    assert compute_majority_time([]) == -math.inf
 
 
 async def test_node_that_cannot_record_redirections_answers(tmp_path):

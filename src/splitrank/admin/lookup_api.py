@@ -14,21 +14,25 @@ from splitrank.candidates.personal_slates import (
     Candidate,
     SlateCatalog,
 )
+from splitrank.candidates.replica import ADOPTION_INTERVAL_SECONDS
 from splitrank.catalog.head import CatalogHead
 from splitrank.catalog.product_pages import describe_related_items
 from splitrank.catalog.view import CatalogView
 from splitrank.environment import get_monotonic_time
+from splitrank.gateway.freshness import LEASE_SECONDS, LOAD_TIMEOUT_SECONDS
+from splitrank.gateway.head_reports import fetch_head_report
+from splitrank.membership.probes import create_probe_session
 from splitrank.protocol.personal_slates import MAX_PERSONAL_ITEM_COUNT, format_personal_slate
 from splitrank.protocol.related_item import RelatedItem
 from splitrank.runtime.shared_calls import SharedCall
+from splitrank.store.interface import StoreUnavailableError
 
 LOOKUP_ROUTES = _RELATED_ITEMS, _CANDIDATES, _PERSONAL_SLATE = (
     ("GET", "/v1/catalog/related-items"),
     ("POST", "/v1/catalog/candidates"),
     ("POST", "/v1/catalog/personal-slate"),
 )
-_MAX_AGE_SECONDS = 1.0  # Of a gateway node's copy of the catalog, while the store answers.
-_READ_TIMEOUT_SECONDS = 0.25
+_OUTAGE_CHECK_SECONDS = 0.25  # Once a read has taken this long, a worker is asked whether the store is down.
 
 _Region = Annotated[str, msgspec.Meta(description="The region of the device's token.")]
 
@@ -60,8 +64,8 @@ class PersonalSlateResult(msgspec.Struct):
 class CatalogLookups:
     """It reads the store only while requests arrive.
 
-    A gateway node's answer may be outdated. That is safe, because it names its revision, and a device
-    withholds the items that have changed since.
+    A gateway node answers for LEASE_SECONDS from the start of its last read, and then only after another.
+    While its workers hold a lease through an outage, it answers if its catalog is as current as theirs.
     """
 
     def __init__(self, operator: Operator) -> None:
@@ -70,10 +74,13 @@ class CatalogLookups:
         self._slate_catalog: SlateCatalog | None = None
         self._shared_read, self._shared_build = SharedCall(self._read_view), SharedCall(self._build_catalog)
         self._refresh: asyncio.Task[None] | None = None
-        self._refresh_time = -math.inf
+        self._read_time = self._outage_expiry_time = -math.inf
+        self._shared_outage_check = SharedCall(self._check_outage)
 
     async def _read_view(self) -> None:
+        start_time = get_monotonic_time()
         head, view = await self._operator.catalog.load_view()
+        self._read_time = start_time
         if self._latest is None or head != self._latest[0]:
             self._latest = head, view
 
@@ -87,15 +94,44 @@ class CatalogLookups:
             )
         return catalog
 
+    async def _check_outage(self) -> None:
+        config, start_time = self._operator.config, get_monotonic_time()
+        async with create_probe_session() as session:
+            report = await fetch_head_report(session, config, config.address, config.address.health_port)
+        if report and report.outage_lease_seconds and self._latest:
+            revision = self._latest[0].revision
+            # A worker too adopts changes other than withdrawals only once in this interval.
+            is_recent = self._read_time > start_time - report.age_seconds - ADOPTION_INTERVAL_SECONDS
+            if revision >= (report.served_withdrawal_revision if is_recent else report.served_revision):
+                self._outage_expiry_time = start_time + report.outage_lease_seconds
+
+    def _start_refresh(self) -> asyncio.Task[None]:
+        if self._refresh is None or self._refresh.done():
+            self._refresh = asyncio.create_task(self._shared_read.get_result())
+            self._refresh.add_done_callback(lambda task: task.cancelled() or task.exception())
+        return self._refresh
+
+    async def _wait_for_lease(self) -> None:
+        arrival_time = get_monotonic_time()
+        is_outage = arrival_time < self._outage_expiry_time + LOAD_TIMEOUT_SECONDS
+        if arrival_time > self._read_time + LEASE_SECONDS / 2:  # Steady requests then wait for no read.
+            self._start_refresh()
+        while arrival_time >= max(self._read_time + LEASE_SECONDS, self._outage_expiry_time):
+            if get_monotonic_time() > arrival_time + LOAD_TIMEOUT_SECONDS:
+                raise StoreUnavailableError("this gateway node cannot read the catalog; ask another node")
+            refresh = self._start_refresh()
+            await asyncio.wait([refresh], timeout=0 if is_outage else _OUTAGE_CHECK_SECONDS)
+            if not refresh.done() or refresh.exception():
+                is_outage = False
+                await self._shared_outage_check.get_result()
+                if refresh.done() and arrival_time >= self._outage_expiry_time:
+                    refresh.result()
+
     async def _get_latest(self) -> tuple[CatalogHead, CatalogView]:
-        now = get_monotonic_time()
         if self._latest is None or not self._operator.config.is_gateway_node:
             await self._shared_read.get_result()
-        elif now > self._refresh_time + _MAX_AGE_SECONDS and (self._refresh is None or self._refresh.done()):
-            self._refresh, self._refresh_time = asyncio.create_task(self._shared_read.get_result()), now
-            self._refresh.add_done_callback(lambda task: task.cancelled() or task.exception())
-        if self._refresh and not self._refresh.done():
-            await asyncio.wait([self._refresh], timeout=self._refresh_time + _READ_TIMEOUT_SECONDS - now)
+        else:
+            await self._wait_for_lease()
         assert self._latest
         return self._latest
 

@@ -1,7 +1,7 @@
 """A read-only copy of the catalog that follows the store."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -23,7 +23,7 @@ from splitrank.catalog.small_blobs import SmallBlobCache
 from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.runtime.events import discard_future, wait_for_event
-from splitrank.store.follower import KeyFollower
+from splitrank.store.follower import DECODING_ERRORS, KeyFollower
 from splitrank.store.interface import Store
 
 ADOPTION_INTERVAL_SECONDS = 6.0  # Each adopted revision costs every worker a few overlays to encode.
@@ -73,6 +73,9 @@ class CatalogReplica(KeyFollower):
         # A token bucket: a few changes are adopted at once, and a stream of them once in an interval.
         self._next_adoption_time = 0.0
         self._has_pending_withdrawal = asyncio.Event()
+        # A head with a withdrawal is adopted at once, because the key's own read may await a lost node.
+        self._offered_head: CatalogHead | None = None
+        self._has_offered_head, self._adoption_lock = asyncio.Event(), asyncio.Lock()
         self._small_blobs = SmallBlobCache(store)
         self._builder = RevisionBuilder(self._small_blobs, cache_directory)
         self._announcements = AnnouncementFollower(store, node_name, self._load_announced_blob)
@@ -90,6 +93,7 @@ class CatalogReplica(KeyFollower):
         _REPLICAS.set(1)
         async with asyncio.TaskGroup() as group:
             group.create_task(self._poll_withdrawals())
+            group.create_task(self._adopt_offered_heads())
             group.create_task(self._announcements.run())
             await super().run()
 
@@ -117,18 +121,46 @@ class CatalogReplica(KeyFollower):
     async def check_withdrawals(self) -> None:
         """Wait for the next poll of the head, which all workers share, so they adopt the same revision."""
         value, start_time = await self._poll_value(HEAD_KEY)
-        self.last_read = HeadRead(decode_head(value).withdrawal_revision if value else 0, start_time)
+        head = decode_head(value) if value else None
+        self.last_read = HeadRead(head.withdrawal_revision if head else 0, start_time)
+        self._offer_head(head)
         self._update_urgency()
+
+    async def fetch_withdrawal(
+        self, revision: int, find_replica_value: Callable[..., Awaitable[bytes | None]]
+    ) -> None:
+        """Get a head with the withdrawal `revision` from a single member, which needs no leader."""
+        if value := await find_replica_value(HEAD_KEY, revision):
+            await self._small_blobs.fetch_blobs((head := decode_head(value)).index, find_replica_value)
+            self._offer_head(head)
+
+    def _has_new_withdrawal(self, head: CatalogHead) -> bool:
+        is_same_history = self.head is not None and self.head.history_id == head.history_id
+        return bool(is_same_history and head.index and head.withdrawal_revision > self.revision)
+
+    def _offer_head(self, head: CatalogHead | None) -> None:
+        if head and self._has_new_withdrawal(head):
+            self._offered_head = head
+            self._has_offered_head.set()
+
+    async def _adopt_offered_heads(self) -> None:
+        while await self._has_offered_head.wait():
+            async with self._adoption_lock:
+                self._has_offered_head.clear()
+                if (head := self._offered_head) and self._has_new_withdrawal(head):
+                    with suppress(SplitRankError, *DECODING_ERRORS):  # `run` reports the same error.
+                        await self._adopt_head(head)
 
     async def _adopt_value(self, value: bytes | None) -> None:
         self._has_head = value is not None
         if value and (head := decode_head(value)).index:  # A head without an index awaits its migration.
-            # A restore or recovery shows an older head until its epoch starts. The caches only move forward.
-            states = [index.state for index in self._indexes.values()]
-            if any(each.history_id == head.history_id and each.revision > head.revision for each in states):
-                return
             earliest_time = get_monotonic_time() - _ADOPTION_BURST_COUNT * self._adoption_interval
-            await self._adopt_head(head)
+            async with self._adoption_lock:
+                # A restore or recovery shows an older head until its epoch starts. Caches only move forward.
+                if self.head and self.head.history_id == head.history_id and self.revision > head.revision:
+                    return
+                if head != self.head:
+                    await self._adopt_head(head)
             due_time = min(max(self._next_adoption_time, earliest_time), get_monotonic_time())
             self._next_adoption_time = due_time + self._adoption_interval
 

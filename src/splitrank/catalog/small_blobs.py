@@ -1,6 +1,6 @@
 """The content of a worker's small blobs, of which its node has no cached file."""
 
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
 from splitrank.catalog.blob_contents import get_chunk_key
 from splitrank.catalog.blobs import MIN_CACHED_BYTES, BlobReference
@@ -23,6 +23,16 @@ class SmallBlobCache(StoreView):
         if len(entries) == 1 and len(entries[0][1]) < MIN_CACHED_BYTES:
             self._read_chunks.update(entries)
         return entries
+
+    async def fetch_blobs(
+        self, blobs: Iterable[BlobReference], find_value: Callable[[str], Awaitable[bytes | None]]
+    ) -> None:
+        """Read the small ones that are missing with `find_value`, instead of from the store."""
+        for blob in blobs:
+            key = get_chunk_key(blob.name, 0)
+            is_missing = not blob.content and blob.size < MIN_CACHED_BYTES and key not in self.chunks
+            if is_missing and (chunk := await find_value(key)):
+                self.chunks[key] = chunk
 
     def keep_blobs(self, blobs: Iterable[BlobReference]) -> None:
         """Call it once `blobs` are loaded."""

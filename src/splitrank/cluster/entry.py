@@ -41,7 +41,7 @@ from splitrank.runtime.progress import get_progress_time, record_loop_progress
 from splitrank.runtime.resources import get_worker_count
 from splitrank.runtime.signals import run_until_terminated
 from splitrank.store.interface import FileAccess
-from splitrank.store.relay import RelayedStore, subscribe_to_relay
+from splitrank.store.relay import subscribe_to_relay
 from splitrank.store.shared_reads import FollowedStore, ReadFeed
 from splitrank.store.stores import Stores
 
@@ -85,6 +85,7 @@ async def _run_subscriber(
     if role is Role.GATEWAY:
         from splitrank.gateway.readiness import AdminReadiness, AggregatorReadiness, SharedReadiness
         from splitrank.gateway.worker import GatewayWorker
+        from splitrank.membership.replica_reads import RelayedReplicas
 
         while not relay_path.exists():
             await asyncio.sleep(0.05)
@@ -92,7 +93,7 @@ async def _run_subscriber(
         shared_readiness = SharedReadiness(readiness_paths, slot.role_index)
         aggregator_readiness = AggregatorReadiness(*get_aggregator_readiness_paths(config))
         follower_path = get_process_slot(config, Role.FOLLOWER, 0).progress_path
-        store = FollowedStore(relayed_store := RelayedStore(relay_path), feed)
+        store = FollowedStore(relayed_store := RelayedReplicas(relay_path), feed)
         has_peers = config.store.backend == "etcd"
         store.file_holders = None if config.is_gateway_node else FileAccess(get_files_directory(config, 0))
         worker = (worker_type or GatewayWorker)(
@@ -108,6 +109,7 @@ async def _run_subscriber(
             redirections_path=get_metrics_directory(config) / "redirections",
             snapshot_path=get_snapshot_path(config) if has_peers and not slot.role_index else None,
             fetch_snapshot=relayed_store.fetch_snapshot if has_peers else None,
+            replicas=relayed_store,
         )
         gc.freeze()  # Imported modules are permanent; excluding them shortens every full collection.
         return await worker.run()

@@ -19,13 +19,14 @@ from splitrank.feed_settings.records import SETTINGS_KEY, TOKEN_ARMS_PREFIX
 from splitrank.files.entries import CHANGE_KEY
 from splitrank.membership.heartbeats import MEMBERSHIP_PREFIX, MembershipFollower
 from splitrank.membership.proxied_store import get_stream_port, has_stream_port
+from splitrank.membership.replica_reads import ReplicaReader, ReplicaRelay
 from splitrank.membership.store_stream import StreamClient
 from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY
 from splitrank.membership.topology import TOPOLOGY_KEY
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.fencing import RESTORING_KEY
 from splitrank.store.interface import Store
-from splitrank.store.relay import RelayedStore, StoreRelay
+from splitrank.store.relay import RelayedStore
 from splitrank.store.shared_reads import FollowedStore, ReadFeed
 
 _WORKER_KEYS = (HEAD_KEY, LATEST_KEY, SETTINGS_KEY, REVISIONS_KEY, TICKET_SEEDS_KEY, ANNOUNCEMENT_KEY)
@@ -71,5 +72,6 @@ async def run_follower(
             services.append(_serve_other_nodes(config, FollowedStore(store, feed), feed))
     fetcher = SnapshotFetcher(config, store, feed)
     writable_prefixes = TOKEN_ARMS_PREFIX, PROGRESS_PREFIX
-    relay = StoreRelay(store, get_range, writable_prefixes, feed, fetcher.fetch_snapshot, (CHUNK_PREFIX,))
+    relay = ReplicaRelay(store, get_range, writable_prefixes, feed, fetcher.fetch_snapshot, (CHUNK_PREFIX,))
+    relay.add_reader(ReplicaReader(config, store))
     await asyncio.gather(relay.serve(relay_path), *services)

@@ -77,6 +77,10 @@ class _SharedStore:
             return await self._merger.join_next_call(key, read, _HEAD_READ_INTERVAL_SECONDS)
         return await read()
 
+    async def get_local_value(self, key: str) -> bytes | None:
+        read = partial(self.direct.get_local_value, key)
+        return await self._merger.join_current_call(("local", key), read)
+
     async def get_range(self, start_key: str, end_key: str, limit: int) -> list[tuple[str, bytes]]:
         read = partial(self._chunk_reader.get_range, start_key, end_key, limit)
 
@@ -131,6 +135,14 @@ class _GetValue(_Call, frozen=True, tag="get_value"):
     async def run(self, store: _SharedStore, node_name: str) -> object:
         _check_readable(self.key, self.key + "\0")
         return await store.get_value(self.key)
+
+
+class _GetLocalValue(_Call, frozen=True, tag="get_local_value"):
+    key: str
+
+    async def run(self, store: _SharedStore, node_name: str) -> object:
+        _check_readable(self.key, self.key + "\0")
+        return await store.get_local_value(self.key)
 
 
 class _GetRange(_Call, frozen=True, tag="get_range"):
@@ -193,7 +205,7 @@ class _Commit(_Call, frozen=True, tag="commit"):
         return await store.write_values({key: None for key, _ in self.deleted_ranges} | self.puts)
 
 
-_CALL_DECODER = msgspec.msgpack.Decoder(_GetValue | _GetRange | _WaitForChange | _Commit)
+_CALL_DECODER = msgspec.msgpack.Decoder(_GetValue | _GetLocalValue | _GetRange | _WaitForChange | _Commit)
 
 
 def _get_credential(request: web.Request) -> bytes:
@@ -208,7 +220,8 @@ def create_store_proxy_route(store: Store, authenticator: GatewayAuthenticator) 
         try:
             node_name = authenticator.verify_credential(credential).name
             call = _CALL_DECODER.decode(await request.read())
-            await shared_store.require_quorum()
+            if not isinstance(call, _GetLocalValue):
+                await shared_store.require_quorum()
             result = await call.run(shared_store, node_name)
             authenticator.verify_credential(credential)  # It may have been revoked during a wait.
         except NodeCredentialError as error:

@@ -4,21 +4,19 @@ The catalog's head names its last `withdrawal_revision`. The lease lasts LEASE_S
 
 - The start of the follower's read of a head whose `withdrawal_revision` the worker has loaded.
 - The same by another node, which the worker asks with `GET /v2/nodes/head` once its own read is late.
-- A time at which the store was down: a majority of the store nodes, or of all nodes, has no timely read or
-  refuses connections to its gateway. A worker asks every store node and up to six gateway nodes. A node of
-  release 0.4.0 sends no report, so it counts as silent.
+- A time at which nothing was committed: of every majority of the control group's voters, one member had no
+  withdrawal that the worker lacks, or gave its own node no answer. `witnesses.py` collects that evidence.
 
 An outage does not count while the worker's follower process is paused, or while another node serves a
-withdrawal that the worker lacks. Reads can be late although the store commits, so a node whose read is late
-also reads its own store member, which needs no quorum. If any member has a withdrawal that the worker lacks,
-no outage counts for REPLICA_EVIDENCE_SECONDS.
+withdrawal that the worker lacks. If any member has such a withdrawal, the worker loads it from that member,
+and until then no outage counts for REPLICA_EVIDENCE_SECONDS.
 
 Without a lease, syncs wait for LOAD_TIMEOUT_SECONDS if the store is known to work, and otherwise for
 READ_TIMEOUT_SECONDS. They do not wait if the worker cannot read the store and another node serves the
-withdrawal. They are then refused with `retry_elsewhere`. If most nodes are silent, that happens once, or four
+withdrawal. They are then refused with `retry_elsewhere`. If too few voters answer, that happens once, or four
 times behind a load balancer, and probes are counted apart. A device that still repeats the sync is answered
 from the last catalog, as are its next syncs until another gateway answers one. `/readyz` then still passes,
-because the node may be the last one running.
+because the store nodes may be down.
 """
 
 import asyncio
@@ -38,7 +36,7 @@ MAX_MISSED_CHECK_COUNT = 10
 _EVIDENCE_SECONDS = 3.0  # How long a commit or a read shows that the store works.
 _HEARTBEAT_MARGIN_SECONDS = 1.0  # An outage may begin between a heartbeat and the worker's next read.
 _FOLLOWER_SILENCE_SECONDS = 1.5
-# If the store fails just after a withdrawal, no worker can load it. The feed then resumes after this time.
+# Without a leader, no worker can load a withdrawal with a large blob. The feed then resumes after this time.
 REPLICA_EVIDENCE_SECONDS = 10.0
 
 
@@ -67,6 +65,7 @@ class FreshnessMonitor:
         self._confirmed_time = self._read_time = -math.inf
         self._pending_read_times: dict[int, float] = {}  # By `withdrawal_revision`, the latest of each.
         self._peer_read_time = self._superseded_time = -math.inf
+        self._superseding_revision = 0  # The latest withdrawal that another node serves.
         self._replica_revision, self._replica_time = 0, -math.inf
         self._lapse_time: float | None = None  # When a sync first found the lease expired.
         # The follower's last progress before it was silent, and the time until which only that counts.
@@ -86,6 +85,12 @@ class FreshnessMonitor:
         return self._read_time
 
     @property
+    def missing_revision(self) -> int:
+        """The latest withdrawal that a read has shown and the worker lacks, or 0."""
+        revision = max([self._replica_revision, *self._pending_read_times])
+        return revision if revision > self.revision else 0
+
+    @property
     def observation_time(self) -> float:
         """The time up to which the store's state is known, although a withdrawal may still be loading."""
         return max(self._read_time, self._confirmed_time)
@@ -102,6 +107,7 @@ class FreshnessMonitor:
         self._peer_read_time = max(self._peer_read_time, start_time)
         if is_loaded and withdrawal_revision > self.revision:
             self._superseded_time = get_monotonic_time()
+            self._superseding_revision = max(self._superseding_revision, withdrawal_revision)
         self.record_read(withdrawal_revision, start_time)
 
     def record_replica_read(self, withdrawal_revision: int) -> None:
@@ -115,13 +121,13 @@ class FreshnessMonitor:
         self._pending_read_times = {key: time for key, time in reads.items() if time > self._confirmed_time}
 
     def record_outage(self, outage_time: float, *, has_witness: bool) -> None:
-        """Record that most nodes lacked a timely read at `outage_time`. `has_witness` is whether others did.
+        """Record that nothing was committed until `outage_time`. `has_witness` is whether others show it.
 
         A store that is slow for every node must not stop the feed, although heartbeats still commit.
         """
         now = get_monotonic_time()
         is_behind = self._is_loading(now) if has_witness else self._is_store_working(now)
-        if is_behind or now < self._superseded_time + _EVIDENCE_SECONDS:
+        if is_behind or self._is_superseded(now):
             return
         confirmed_time = self.limit_failure_time(outage_time)
         if confirmed_time > self._confirmed_time:
@@ -187,10 +193,13 @@ class FreshnessMonitor:
         self._renewal.clear()
 
     def _get_deadline(self, arrival_time: float, now: float) -> float:
-        if now < self._superseded_time + _EVIDENCE_SECONDS and self._peer_read_time >= self._read_time:
+        if self._is_superseded(now) and self._peer_read_time >= self._read_time:
             return -math.inf  # The worker has no read of its own, and another node can answer.
         timeout_seconds = LOAD_TIMEOUT_SECONDS if self._is_store_working(now) else READ_TIMEOUT_SECONDS
         return min(arrival_time, now if self._lapse_time is None else self._lapse_time) + timeout_seconds
+
+    def _is_superseded(self, now: float) -> bool:
+        return self._superseding_revision > self.revision and now < self._superseded_time + _EVIDENCE_SECONDS
 
     def _is_store_working(self, now: float) -> bool:
         """Return whether a recent read or commit has not advanced `_confirmed_time`."""

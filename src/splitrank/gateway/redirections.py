@@ -1,5 +1,6 @@
 """Which syncs an isolated node has already sent to other gateways."""
 
+import contextlib
 import os
 import struct
 import zlib
@@ -24,6 +25,14 @@ class RedirectionTable:
     def __init__(self, path: Path, *, has_load_balancer: bool = False) -> None:
         self._path = path
         self._refusal_count = _BALANCED_REFUSAL_COUNT if has_load_balancer else 1
+        self._has_entries = False
+
+    def clear_entries(self) -> None:
+        """Call it once the isolation has ended. A device may find another gateway in the next one."""
+        if self._has_entries:
+            self._has_entries = False
+            with contextlib.suppress(OSError):
+                self._path.unlink()
 
     def admit_sync(self, device_id: bytes, slate_counter: int, *, is_probe: bool = False) -> bool:
         """Return whether to answer the sync.
@@ -32,6 +41,7 @@ class RedirectionTable:
         """
         offset = int.from_bytes(device_id[-4:]) % _SLOT_COUNT * _SLOT.size
         checksum = zlib.crc32(device_id) & 0xFFFF
+        self._has_entries = True
         try:
             descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
             try:

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import zlib
+from collections.abc import Awaitable
 from http import HTTPStatus
 from typing import Any
 
@@ -81,9 +82,10 @@ class ProxiedStore(RemoteStore):
         self._failback_time = self._probe_time = 0.0
         self._outage_cause = ""  # From a call that no store node served, until one does.
 
-    def _list_endpoints(self) -> list[tuple[NodeAddress, int]]:
-        """A node that answered sooner than the first stays ahead of it for a while."""
-        first_node = self._responsive_node if get_monotonic_time() < self._failback_time else None
+    def _list_endpoints(self, *, prefers_source: bool = False) -> list[tuple[NodeAddress, int]]:
+        """Without `prefers_source`, a node that answered sooner than the first stays ahead for a while."""
+        is_recent = get_monotonic_time() < self._failback_time and not prefers_source
+        first_node = self._responsive_node if is_recent else None
         source_name = (read := self._feed.get_live_read()) and read.source_name
         nodes = list_store_nodes(self._config)
         return [
@@ -113,20 +115,49 @@ class ProxiedStore(RemoteStore):
         except (aiohttp.ClientError, OSError) as error:
             return HTTPStatus.SERVICE_UNAVAILABLE, str(error).encode()
 
+    async def _wait_for_other_source(self, asked_names: set[str]) -> tuple[NodeAddress, int]:
+        """Return the feed's source once it is not among `asked_names`, whose nodes may then be lost."""
+        while True:
+            if await self._feed.wait_for_read(_TIMEOUT_SECONDS) and self._feed.get_live_read():
+                endpoint = self._list_endpoints(prefers_source=True)[0]
+                if endpoint[0].name not in asked_names:
+                    return endpoint
+
+    def read_local_values(self, key: str) -> list[Awaitable[bytes | None]]:
+        """Return a call of `get_local_value` at each store node. It gives None if that fails."""
+        request = msgspec.msgpack.encode(("get_local_value", key))
+
+        async def read_value(node: NodeAddress, port: int) -> bytes | None:
+            status, body = await self._send_request(node, port, request)
+            return msgspec.msgpack.decode(body, type=bytes | None) if status == HTTPStatus.OK else None
+
+        return [read_value(*endpoint) for endpoint in self._list_endpoints()]
+
     async def _forward_call(self, method_name: str, *arguments: object, wait_seconds: float = 0.0) -> Any:
         request = msgspec.msgpack.encode((method_name, *arguments))
         await self._wait_for_retry_budget()
-        idle_nodes, cause = self._list_endpoints(), "no answer"
+        prefers_source = bool(wait_seconds and self._feed.get_live_read())
+        idle_nodes, cause = self._list_endpoints(prefers_source=prefers_source), "no answer"
         first_node, deadline = idle_nodes[0][0], get_monotonic_time() + wait_seconds + _TIMEOUT_SECONDS
         attempts: dict[asyncio.Task[tuple[int, bytes]], NodeAddress] = {}
         min_refusal_count, refusal_count = len(idle_nodes) // 2 + 1, 0
+        # A call that may wait is hedged late, so it also follows the feed to another store node.
+        asked_names: set[str] = set()
+        source_changes = (
+            [asyncio.create_task(self._wait_for_other_source(asked_names))] if wait_seconds else []
+        )
         try:
             while (idle_nodes or attempts) and (remaining_seconds := deadline - get_monotonic_time()) > 0:
                 if idle_nodes:
                     node, port = idle_nodes.pop(0)
+                    asked_names.add(node.name)
                     attempts[asyncio.create_task(self._send_request(node, port, request))] = node
                 timeout = min(wait_seconds + _HEDGE_DELAY_SECONDS, remaining_seconds)
-                await asyncio.wait(attempts, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+                tasks: list[asyncio.Task[Any]] = [*attempts, *source_changes]
+                await asyncio.wait(tasks, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+                if source_changes and source_changes[0].done():
+                    source = source_changes.pop().result()
+                    idle_nodes = [source, *(each for each in idle_nodes if each[0] != source[0])]
                 for attempt in [attempt for attempt in attempts if attempt.done()]:
                     node, (status, body) = attempts.pop(attempt), attempt.result()
                     if status == HTTPStatus.OK:
@@ -143,8 +174,8 @@ class ProxiedStore(RemoteStore):
                     if status in _ERROR_BY_STATUS:
                         raise _ERROR_BY_STATUS[status](cause)
         finally:
-            for attempt in attempts:
-                attempt.cancel()
+            for task in (*attempts, *source_changes):
+                task.cancel()
         self._outage_cause = f"no store node served this gateway node ({cause})"
         raise StoreUnavailableError(self._outage_cause)
 

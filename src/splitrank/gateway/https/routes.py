@@ -13,6 +13,7 @@ from splitrank.candidates.packs import PackStore
 from splitrank.compilation.entry_points import is_interpreted
 from splitrank.gateway.admission import AdmissionController
 from splitrank.gateway.datagram.tickets import TicketSealer
+from splitrank.gateway.head_reports import HEAD_REPORT_PATH, HeadReport
 from splitrank.gateway.https.downloads import DownloadService
 from splitrank.gateway.https.messages import (
     PendingResponse,
@@ -30,7 +31,6 @@ from splitrank.gateway.service import (
     RequestBatch,
     convert_error,
 )
-from splitrank.gateway.witnesses import HEAD_REPORT_PATH, HeadReport
 from splitrank.protocol.datagrams import (
     MAX_TICKET_COUNT,
     PROBE_QUERY,
@@ -94,7 +94,7 @@ class HttpRoutes:
         versions: VersionFollower,
         packs: PackStore,
         get_unready_reason: Callable[[], str],
-        get_head_report: Callable[[], HeadReport | None],
+        get_head_report: Callable[[], HeadReport],
     ) -> None:
         self.closes_connections = False  # After each answer, so that a load balancer picks a node again.
         self._answer_batch = answer_batch

@@ -161,6 +161,8 @@ class EtcdServer:
                 )
             case "MemberList" | "HashKV" | "Defragment" | "Alarm" | "LeaseKeepAlive":
                 self._send_response(call, self._execute_request(request.method, message))
+            case "Range" if message.serializable:
+                self._send_response(call, self._execute_request(request.method, message))
             case _ if _is_read_only(request):
                 self._read_linearizably(call, request, None)
             case _:
