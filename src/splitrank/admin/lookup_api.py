@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -15,10 +15,11 @@ from splitrank.candidates.personal_slates import (
     SlateCatalog,
 )
 from splitrank.candidates.replica import ADOPTION_INTERVAL_SECONDS
+from splitrank.catalog.expired_offers import index_expired_offers
 from splitrank.catalog.head import CatalogHead
 from splitrank.catalog.product_pages import describe_related_items
 from splitrank.catalog.view import CatalogView
-from splitrank.environment import get_monotonic_time
+from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.gateway.freshness import LEASE_SECONDS, LOAD_TIMEOUT_SECONDS
 from splitrank.gateway.head_reports import fetch_head_report
 from splitrank.membership.probes import create_probe_session
@@ -61,6 +62,13 @@ class PersonalSlateResult(msgspec.Struct):
     unknown_item_ids: list[str]
 
 
+class _ServedView(NamedTuple):
+    head: CatalogHead
+    view: CatalogView  # Without the offers that have expired by `unix_time`.
+    unix_time: int
+    expired_count: int
+
+
 class CatalogLookups:
     """It reads the store only while requests arrive.
 
@@ -71,6 +79,7 @@ class CatalogLookups:
     def __init__(self, operator: Operator) -> None:
         self._operator = operator
         self._latest: tuple[CatalogHead, CatalogView] | None = None
+        self._served: _ServedView | None = None
         self._slate_catalog: SlateCatalog | None = None
         self._shared_read, self._shared_build = SharedCall(self._read_view), SharedCall(self._build_catalog)
         self._refresh: asyncio.Task[None] | None = None
@@ -85,8 +94,8 @@ class CatalogLookups:
             self._latest = head, view
 
     async def _build_catalog(self) -> SlateCatalog:
-        assert self._latest
-        (head, view), catalog = self._latest, self._slate_catalog
+        assert self._served
+        (head, view, *_), catalog = self._served, self._slate_catalog
         if catalog is None or catalog.view is not view:
             feature_space = next(filter(head.find_space, (*head.served_feature_spaces, *head.feature_spaces)))
             catalog = self._slate_catalog = await asyncio.to_thread(
@@ -133,7 +142,16 @@ class CatalogLookups:
         else:
             await self._wait_for_lease()
         assert self._latest
-        return self._latest
+        (head, view), served, unix_time = self._latest, self._served, int(get_unix_time())
+        if not (served and served.head is head and served.unix_time == unix_time):
+            segment = index_expired_offers(view, unix_time, head.revision, step=0)
+            expired_count = sum(len(table.keys) for table in segment.values())
+            if served and served.head is head and served.expired_count == expired_count:
+                view = served.view
+            elif segment:
+                view = CatalogView([*view.segments, segment])
+            served = self._served = _ServedView(head, view, unix_time, expired_count)
+        return head, served.view
 
     async def describe_pages(self, item_ids: list[str], region: str) -> dict[str, list[RelatedItem]]:
         head, view = await self._get_latest()

@@ -20,6 +20,7 @@ from splitrank.candidates.offers import prepare_overlay
 from splitrank.candidates.overlays import OverlayCache
 from splitrank.candidates.refill import RefillFrames
 from splitrank.candidates.steps import LibraryStep, summarize_slots
+from splitrank.catalog.expired_offers import get_committed_revision
 from splitrank.catalog.pages import SLATE_SIZE
 from splitrank.compilation.fragments import FragmentKey, FragmentTable
 from splitrank.compilation.integers import MAX_INT64
@@ -89,6 +90,7 @@ class RegionLibrary:
         """Cached frames get the vectors of its feature space when they are next used."""
         self.current, step = current, current.step
         self.encoder, self.is_available = step.encoder, current.is_available
+        self._committed_revision = get_committed_revision(step.encoder.view, step.encoder.revision)
         plan, summary = step.encoder.plan, step.summary
         self.fragments.clear_fragments()
         self._refill.follow_step(step)
@@ -106,7 +108,7 @@ class RegionLibrary:
         for counts, tally in zip((self._offer_counts, self._detail_counts), summary.tallies, strict=True):
             counts.add_changes(tally)
         self.record.set_fields(
-            revision=step.encoder.revision,
+            revision=self._committed_revision,
             first_revision=self.first_revision,
             first_assignment=plan.first_revision,
             last_assignment=plan.last_revision,
@@ -196,7 +198,7 @@ class RegionLibrary:
             or not self.budget.executor
             or self._fill_revision < self._find_slate_revision(self.min_block_count) < MAX_INT64
         ):
-            self._fill_revision = self.encoder.revision
+            self._fill_revision = self._committed_revision
             self._fill_revision_expiry = now + _FILL_REVISION_SECONDS
         return self._fill_revision
 

@@ -17,9 +17,11 @@ from splitrank.candidates.packs import Checkpoints, PackStore, list_checkpoints
 from splitrank.candidates.slates import CatalogCounts
 from splitrank.catalog.announcements import AnnouncementFollower
 from splitrank.catalog.blobs import BlobReference
+from splitrank.catalog.expired_offers import create_provisional_view
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.small_blobs import SmallBlobCache
+from splitrank.catalog.view import EXPIRATIONS, CatalogView
 from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.runtime.events import discard_future, wait_for_event
@@ -29,10 +31,14 @@ from splitrank.store.interface import Store
 ADOPTION_INTERVAL_SECONDS = 6.0  # Each adopted revision costs every worker a few overlays to encode.
 _ADOPTION_BURST_COUNT = 8
 _IMPORTED_READ_AGE_SECONDS = 60.0
+# An expiration is usually committed and adopted by then, which spares the caches their provisional rows.
+_EXPIRATION_DELAY_SECONDS = 0.8
+_TIMER_MARGIN_SECONDS = 0.01
 _ANNOUNCEMENT_RETENTION_SECONDS = 120.0  # Of a loaded blob that no head has named yet.
 _MAX_WARMING_CPU_SECONDS = 0.5  # No further cache is warmed after this time.
 
 _Result = TypeVar("_Result")
+_Revisions = dict[bytes, list[PreparedRevision]]  # By feature space.
 
 _REPLICAS = Gauge(
     "splitrank_catalog_replicas", "Gateway workers that follow the catalog.", multiprocess_mode="livesum"
@@ -60,14 +66,23 @@ class CatalogReplica(KeyFollower):
         time_scale: float = 1.0,
         report_progress: Callable[[], None] = lambda: None,
         node_name: str = "",
+        get_served_time: Callable[[], float] | None = None,
     ) -> None:
-        """`report_progress` is called after each change of `revision` or `last_read`."""
+        """`report_progress` is called after each change of `revision` or `last_read`.
+
+        With `get_served_time`, which returns the Unix time, offers expire without waiting for a commit.
+        """
         super().__init__(store, HEAD_KEY)
         self.revision = 0  # Of every index.
         self.newest_space = b""  # It may await its release.
         self.head: CatalogHead | None = None  # Of `revision`.
         self.last_read: HeadRead | None = None
         self._report_progress = report_progress
+        self._get_served_time = get_served_time
+        self._committed_view: CatalogView | None = None  # Of `head`.
+        self._state: CatalogState | None = None  # Of every index.
+        self._state_lock = asyncio.Lock()
+        self._discard_count = 0  # Of the caches, because they had provisional rows.
         self._poll_value = store.poll_value
         self._has_head = False
         # A token bucket: a few changes are adopted at once, and a stream of them once in an interval.
@@ -94,6 +109,7 @@ class CatalogReplica(KeyFollower):
         async with asyncio.TaskGroup() as group:
             group.create_task(self._poll_withdrawals())
             group.create_task(self._adopt_offered_heads())
+            group.create_task(self._expire_offers())
             group.create_task(self._announcements.run())
             await super().run()
 
@@ -186,13 +202,15 @@ class CatalogReplica(KeyFollower):
             # All workers read at the same times, because each refuses a device that has a later revision.
             await wait_for_event(self._has_pending_withdrawal, -get_unix_time() % self._adoption_interval)
 
-    async def _run_in_thread(self, create_function: Callable[[], Callable[[], _Result]]) -> _Result:
+    async def _run_in_thread(
+        self, create_function: Callable[[], Callable[[], _Result]], *, is_urgent: bool = False
+    ) -> _Result:
         """The default threads yield to a busy event loop, which a withdrawal cannot wait for.
 
         A thread's priority cannot be raised, so a withdrawal starts a second function beside the first.
         """
         loop = asyncio.get_running_loop()
-        if not self._has_pending_withdrawal.is_set():
+        if not (is_urgent or self._has_pending_withdrawal.is_set()):
             call = loop.run_in_executor(None, create_function())
             withdrawal = asyncio.ensure_future(self._has_pending_withdrawal.wait())
             futures: list[asyncio.Future[Any]] = [call, withdrawal]
@@ -205,20 +223,63 @@ class CatalogReplica(KeyFollower):
                 discard_future(withdrawal)
         return await loop.run_in_executor(self._budget.executor, create_function())
 
+    async def _expire_offers(self) -> None:
+        """Dates are whole seconds. Their commit may be late, and does not happen in an outage."""
+        while self._get_served_time:
+            delay_seconds = (_EXPIRATION_DELAY_SECONDS - self._get_served_time()) % 1
+            await asyncio.sleep(delay_seconds + _TIMER_MARGIN_SECONDS)
+            async with self._state_lock:
+                await self._adopt_expirations()
+
+    async def _adopt_expirations(self) -> None:
+        if self._state and self._committed_view:
+            view = await self._hide_expired_offers(self._committed_view, self.revision)
+            if (state := self._state._replace(view=view)).row_revision > self._state.row_revision:
+                self._set_state(state, await self._prepare_indexes(state))
+
+    async def _hide_expired_offers(self, view: CatalogView, revision: int) -> CatalogView:
+        if not (self._get_served_time and view.get_chain(EXPIRATIONS).tables):
+            return view
+        unix_time = self._get_served_time() - _EXPIRATION_DELAY_SECONDS
+        return await asyncio.get_running_loop().run_in_executor(
+            self._budget.executor, create_provisional_view, view, revision, unix_time
+        )
+
+    async def _prepare_indexes(self, state: CatalogState) -> _Revisions:
+        def prepare_revisions() -> Callable[[], _Revisions]:
+            preparations = {tag: index.prepare_state(state) for tag, index in self._indexes.items()}
+            return lambda: {tag: create() for tag, create in preparations.items()}
+
+        return await self._run_in_thread(prepare_revisions, is_urgent=state.revision == self.revision)
+
+    def _set_state(self, state: CatalogState, revisions: _Revisions) -> None:
+        self._state = state
+        for feature_space, index in self._indexes.items():
+            index.adopt_state(state, revisions[feature_space])
+
     async def _adopt_head(self, head: CatalogHead) -> None:
         view = await self._builder.load_view(head)
         if self._orders is None or self._orders.sources != OrderIndex.list_sources(view):
             self._orders = await self._run_in_thread(lambda: partial(OrderIndex, view))
-        counts = CatalogCounts(head.item_count, head.new_item_numbers[0], head.next_item_number)
+        checkpoints = await self._run_in_thread(lambda: partial(list_checkpoints, view))
+        async with self._state_lock:  # Offers keep expiring while the blobs load.
+            await self._adopt_view(head, view, self._orders, checkpoints)
+
+    async def _adopt_view(
+        self, head: CatalogHead, view: CatalogView, orders: OrderIndex, checkpoints: Checkpoints
+    ) -> None:
+        # The head's rows may have the revisions of provisional ones.
+        self._discard_count += bool(self._state and self._state.view is not self._committed_view)
         state = CatalogState(
-            head.history_id, head.revision, view, counts, self._orders, head.catalog_id, head.lost_revisions
+            b"%b/%d" % (head.history_id, self._discard_count),
+            head.revision,
+            await self._hide_expired_offers(view, head.revision),
+            CatalogCounts(head.item_count, head.new_item_numbers[0], head.next_item_number),
+            orders,
+            head.catalog_id,
+            head.lost_revisions,
         )
-
-        def prepare_revisions() -> Callable[[], tuple[Checkpoints, dict[bytes, list[PreparedRevision]]]]:
-            preparations = {tag: index.prepare_state(state) for tag, index in self._indexes.items()}
-            return lambda: (list_checkpoints(view), {tag: create() for tag, create in preparations.items()})
-
-        checkpoints, revisions = await self._run_in_thread(prepare_revisions)
+        revisions = await self._prepare_indexes(state)
         new_indexes = {
             tag: CandidateIndex(tag, state, self._budget, self._indexes.values())
             for tag in head.feature_spaces
@@ -228,13 +289,13 @@ class CatalogReplica(KeyFollower):
             await asyncio.to_thread(new_indexes[head.feature_spaces[0]].warm_caches, _MAX_WARMING_CPU_SECONDS)
             self._budget.start_enforcing()
         self.packs.adopt_view(head.history_id, view, checkpoints)
-        old_states = [index.state for index in self._indexes.values()]
+        old_states = [self._state, self._committed_view]
         for feature_space in self._indexes.keys() - head.feature_spaces:
             del self._indexes[feature_space]
             _LOADED_REPLICAS.labels(feature_space.hex()).set(0)
-        for feature_space, index in self._indexes.items():
-            index.adopt_state(state, revisions[feature_space])
+        self._set_state(state, revisions)
         self._indexes.update(new_indexes)
+        self._committed_view = view
         self.revision, self.newest_space = head.revision, head.feature_spaces[0]
         self.head = head
         self._small_blobs.keep_blobs(head.index)

@@ -12,6 +12,7 @@ from splitrank.catalog.demand import estimate_popularity
 from splitrank.catalog.display_encoder import create_dictionary, encode_displays
 from splitrank.catalog.edits import index_edits
 from splitrank.catalog.encoder import ItemEncoder, compute_popularity
+from splitrank.catalog.expired_offers import OFFER_ENDS
 from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem, DescribedItem, Offer
 from splitrank.catalog.price_schedules import (
     compute_schedules,
@@ -22,7 +23,7 @@ from splitrank.catalog.price_schedules import (
 )
 from splitrank.catalog.related_items import find_sequence_items
 from splitrank.catalog.returning_items import find_previous_numbers, index_removals
-from splitrank.catalog.segments import Segment, assign_revision, create_table, merge_segments
+from splitrank.catalog.segments import Segment, Table, assign_revision, create_table, merge_segments
 from splitrank.catalog.shop_vectors import index_sketches
 from splitrank.catalog.sku_codes import SKU_CODES, read_displays
 from splitrank.catalog.sku_index import index_sku_changes
@@ -320,6 +321,29 @@ def _list_availabilities(item: CatalogItem) -> _RegionalRows:
     }
 
 
+def _list_dated_availabilities(item: CatalogItem) -> _RegionalRows:
+    """Each row also has its time in OFFER_ENDS."""
+    rows, offer_dates = {}, {offer.region: offer.expiration_date for offer in item.offers}
+    for region, row in _list_availabilities(item).items():
+        dates = (item.expiration_date, offer_dates.get(region)) if row[1] == Availability.AVAILABLE else ()
+        rows[region] = (*row, min(filter(None, dates), default=0))
+    return rows
+
+
+def _index_availabilities(changes: Iterable[ItemChange]) -> Segment:
+    undated, dated = list[ItemChange](), list[ItemChange]()
+    for old, entry in changes:
+        (dated if _has_dates(old) or _has_dates(entry.item) else undated).append((old, entry))
+    dtype, segment = np.dtype(AVAILABILITY_DTYPE.descr + EXPIRATION_DTYPE.descr), {}
+    for region, table in _index_regional_rows("", dtype, _list_dated_availabilities, dated).items():
+        columns = table.columns.copy()
+        segment[OFFER_ENDS + region] = Table(table.keys, {"time": columns.pop("time")})
+        segment[AVAILABILITIES + region] = Table(table.keys, columns)
+    return merge_segments(
+        [_index_regional_rows(AVAILABILITIES, AVAILABILITY_DTYPE, _list_availabilities, undated), segment]
+    )
+
+
 def _list_expirations(item: CatalogItem) -> _RegionalRows:
     dates = [date for date in item.list_expiration_dates() if date > item.passed_expiration_date]
     period_start, period_end = item.variant_period or (0, 0)
@@ -399,7 +423,7 @@ def _index_batch(
         ]
 
     reduced = list(map(_drop_equal_offers, changes))
-    segment = _index_regional_rows(AVAILABILITIES, AVAILABILITY_DTYPE, _list_availabilities, reduced)
+    segment = _index_availabilities(reduced)
     # A removal also unsets regional prices, which would count toward MAX_REGION_COUNT.
     priced, scheduled = [], []
     for (old, entry), reduced_change in zip(changes, reduced, strict=True):

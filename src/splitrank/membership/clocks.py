@@ -31,6 +31,9 @@ class MajorityClock:
     def __init__(self) -> None:
         self._samples: dict[str, tuple[float, float]] = {}  # A Unix and a monotonic time, by node name.
         self._poll_count = 0
+        self._confirmed_offset: float | None = (
+            None  # The last time that others confirmed, minus the monotonic.
+        )
         self.is_settled = False  # Until then, this node's clock is in doubt, and samples may be missing.
 
     def record_poll(self, heartbeat_times: Sequence[float]) -> None:
@@ -49,6 +52,14 @@ class MajorityClock:
 
     def get_unix_time(self) -> float:
         return self.get_majority_time() or get_unix_time()
+
+    def get_confirmed_time(self) -> float:
+        """Like `get_unix_time`, but without other nodes it continues the last time that they confirmed."""
+        now, majority_time = get_monotonic_time(), self.get_majority_time()
+        has_samples = any(now - time <= _MAX_SAMPLE_AGE_SECONDS for _, time in self._samples.values())
+        if has_samples and majority_time is not None:
+            self._confirmed_offset = majority_time - now
+        return self.get_unix_time() if self._confirmed_offset is None else now + self._confirmed_offset
 
     def create_context(self) -> contextvars.Context:
         """Return a context for tasks whose Unix time is this clock's. Heartbeats must not use it."""
