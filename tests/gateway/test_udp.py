@@ -111,3 +111,15 @@ def test_sources_are_grouped_by_ipv4_address_or_ipv6_prefix():
     )
     prefixes = list(map(get_source_prefix, hosts))
     assert [prefixes.index(each) for each in prefixes] == [0, 0, 2, 3, 3, 5]
+
+
+def test_socket_receives_if_the_kernel_refuses_the_mode_of_mtu_discovery(monkeypatch):
+    monkeypatch.setattr(udp, "_IP_PMTUDISC_PROBE", 99)
+    with (
+        udp.UdpSocket(socket.AF_INET, socket.SOCK_DGRAM) as server,
+        socket.socket(type=socket.SOCK_DGRAM) as client,
+    ):
+        server.bind(("127.0.0.1", 0))
+        server.setblocking(False)
+        client.sendto(datagram := REQUEST_PREFIX + bytes(1198), server.getsockname())
+        assert receive_packets(server, 1)[0][0] == datagram

@@ -123,11 +123,13 @@ class UdpSocket(socket.socket):
         self._failure_count = self._sender.view_field("failure_count")
         # A reply must come from the address that the request was sent to, of the several that a host has.
         self.setsockopt(socket.IPPROTO_IP, _IP_PKTINFO, family == socket.AF_INET)
-        # Never fragment, and ignore ICMP's reports of the path MTU, which anyone can forge.
-        self.setsockopt(socket.IPPROTO_IP, _IP_MTU_DISCOVER, _IP_PMTUDISC_PROBE)
         if family == socket.AF_INET6:  # IPv4 peers then have mapped addresses, and IPV6_PKTINFO too.
             self.setsockopt(socket.IPPROTO_IPV6, _IPV6_RECVPKTINFO, 1)
-            self.setsockopt(socket.IPPROTO_IPV6, _IPV6_MTU_DISCOVER, _IP_PMTUDISC_PROBE)
+        # Never fragment, and ignore ICMP's reports of the path MTU, which anyone can forge.
+        with contextlib.suppress(OSError):  # gVisor refuses this mode.
+            self.setsockopt(socket.IPPROTO_IP, _IP_MTU_DISCOVER, _IP_PMTUDISC_PROBE)
+            if family == socket.AF_INET6:
+                self.setsockopt(socket.IPPROTO_IPV6, _IPV6_MTU_DISCOVER, _IP_PMTUDISC_PROBE)
         self._set_segment_size(MAX_DATAGRAM_BYTES)
 
     def set_delayed_sync_filter(self, is_enabled: bool) -> None:

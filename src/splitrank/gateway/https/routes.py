@@ -210,7 +210,7 @@ class HttpRoutes:
             # On `not_found`, a 0.1.0 client reports the message and keeps its cache and its queued uploads.
             raise RefusalError(
                 RefusalCode.NOT_FOUND,
-                "device protocol 1 is no longer served; upgrade the app to SplitRank SDK 0.2.0 or later",
+                "device protocol 1 is no longer served; upgrade the app to SplitRank SDK 0.5.0 or later",
                 _PROTOCOL_1_RETRY_MS,
             )
         raise RefusalError(

@@ -14,7 +14,13 @@ _HEADS = {
     bytes([index]): RequestHead("POST", path, 0, is_persistent=True)
     for index, path in enumerate((SYNC_PATH, UPLOADS_PATH))
 }
-_CLOSE_FRAME = Frame(Opcode.CLOSE, Close(CloseCode.NORMAL_CLOSURE, "").serialize()).serialize(mask=False)
+
+
+def _encode_close_frame(code: CloseCode) -> bytes:
+    return Frame(Opcode.CLOSE, Close(code, "").serialize()).serialize(mask=False)
+
+
+_CLOSE_FRAME = _encode_close_frame(CloseCode.NORMAL_CLOSURE)
 
 
 def encode_upgrade_response(head: RequestHead) -> bytes:
@@ -28,19 +34,37 @@ def encode_upgrade_response(head: RequestHead) -> bytes:
 class WebSocketCodec:
     """Has the interface of `HttpCodec`. Each call reads at most one frame."""
 
-    __slots__ = ("_message", "_offset", "buffer", "has_next_request", "interim_response", "is_closed")
+    __slots__ = (
+        "_close_frame",
+        "_message",
+        "_offset",
+        "buffer",
+        "has_next_request",
+        "interim_response",
+        "is_closed",
+    )
 
     def __init__(self) -> None:
         self.buffer = self.interim_response = b""
         self.has_next_request = self.is_closed = False
         self._message: bytes | None = None  # The fragments so far.
         self._offset = 0
+        self._close_frame = _CLOSE_FRAME
 
     @property
     def has_partial_request(self) -> bool:
         return bool(self.buffer) or self._message is not None
 
     def read_request(self, received: bytes) -> tuple[RequestHead, bytes] | None:
+        try:
+            return self._read_message(received)
+        except RefusalError as error:
+            is_too_large = error.refusal.code is RefusalCode.TOO_LARGE
+            code = CloseCode.MESSAGE_TOO_BIG if is_too_large else CloseCode.PROTOCOL_ERROR
+            self._close_frame = _encode_close_frame(code)
+            raise
+
+    def _read_message(self, received: bytes) -> tuple[RequestHead, bytes] | None:
         if (frame := self._read_frame(received)) is None:
             return None
         if frame.opcode is Opcode.CLOSE:
@@ -63,7 +87,7 @@ class WebSocketCodec:
     def encode_response(self, response: Response, method: str, *, is_persistent: bool) -> tuple[bytes, bytes]:
         status = response.head[len(b"HTTP/1.1 ") :][:3]
         frame = Frame(Opcode.BINARY, status + response.body).serialize(mask=False)
-        return b"", frame if is_persistent else frame + _CLOSE_FRAME
+        return b"", frame if is_persistent else frame + self._close_frame
 
     def _read_frame(self, received: bytes) -> Frame | None:
         self.buffer += received
