@@ -19,7 +19,7 @@ from splitrank.catalog.head import read_head
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.cluster.etcd.supervision import MemberSupervisor
 from splitrank.cluster.joining import format_join_credential, join_cluster
-from splitrank.cluster.snapshot_sharing import _generate_proofs
+from splitrank.cluster.snapshot_sharing import _create_peer_headers
 from splitrank.environment import get_monotonic_time
 from splitrank.gateway.freshness import LEASE_SECONDS
 from splitrank.gateway.startup_snapshot import get_disk_path
@@ -274,12 +274,10 @@ async def test_requests_without_the_secrets_of_a_node_are_refused(tmp_path):
                 assert response.status == 401
 
 
-async def test_revoked_gateway_node_loses_the_snapshots_with_its_registration_and_its_keys(tmp_path):
-    """Gateway nodes share their keys, so only retiring these stops a node that gives another's name."""
-
-    async def fetch_status(client_name):
+async def test_revoked_gateway_node_gets_no_snapshot_under_any_name(tmp_path):
+    async def fetch_status(client_name, config=None):
         url = f"https://{peer.address.host}:{peer.address.store_report_port}/v1/gateways/snapshot"
-        headers = {"Authorization": next(_generate_proofs(revoked, client_name, peer.name))}
+        headers = _create_peer_headers(config or revoked, client_name, peer.name)
         async with session.get(url, ssl=False, headers=headers) as response:
             return response.status
 
@@ -287,11 +285,12 @@ async def test_revoked_gateway_node_loses_the_snapshots_with_its_registration_an
         revoked, peer = (node.config for node in shop.nodes[3:])
         await shop.operator.revoke_gateway_node(revoked.name)
         await asyncio.sleep(70)
-        assert await fetch_status("node-1") == 409
+        assert await fetch_status(revoked.name) == 409
         for node in shop.nodes[:3]:
             await node.kill()
         await asyncio.sleep(5)
-        assert [await fetch_status(name) for name in (revoked.name, "node-1")] == [403, 200]
+        assert [await fetch_status(name) for name in (revoked.name, "node-1")] == [403, 401]
+        assert await fetch_status("node-1", shop.nodes[0].config) == 200
         keys = load_token_keys(path := SecretFiles(peer.secrets_directory).token_keys)
         path.write_bytes(msgspec.json.encode(replace(keys, active_key_id=99, keys={99: bytes(32)})))
-        assert await fetch_status("node-1") == 401
+        assert await fetch_status("node-1", shop.nodes[0].config) == 401

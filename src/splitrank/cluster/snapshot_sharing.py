@@ -30,6 +30,7 @@ from splitrank.catalog.blob_contents import get_file_key
 from splitrank.catalog.blobs import BlobReference, get_cache_directory
 from splitrank.cluster.children import get_snapshot_path
 from splitrank.cluster.etcd.stored_revisions import list_member_files, merge_revisions, read_stored_revisions
+from splitrank.cluster.node_signatures import is_signed_by_node, sign_as_node
 from splitrank.cluster.peers import GATEWAY_PATH_PREFIX
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.environment import get_monotonic_time, get_random
@@ -55,6 +56,7 @@ from splitrank.store.shared_reads import ReadFeed
 _SNAPSHOT_PATH = GATEWAY_PATH_PREFIX + "snapshot"
 _BLOB_PATH = f"{_SNAPSHOT_PATH}/blob"
 _DISK_PATH = f"{_SNAPSHOT_PATH}/stored-revisions"
+_SIGNATURE_HEADER = "SplitRank-Node-Signature"
 _OUTAGE_SECONDS = 1.0  # Without a read for this long, other nodes are asked.
 _DISK_DELAY_SECONDS = 4.0  # After a power loss, the store has a leader sooner than its disks are searched.
 _MAX_RETRY_SECONDS = 5.0
@@ -97,6 +99,13 @@ def _generate_proofs(config: NodeConfig, client_name: str, server_name: str) -> 
         yield f"Peer {proof.hex()} {client_name}"
 
 
+def _create_peer_headers(config: NodeConfig, client_name: str, server_name: str) -> dict[str, str]:
+    """All nodes have the keys of the proof, so only the signature shows the client's name."""
+    proof = next(_generate_proofs(config, client_name, server_name))
+    signature = sign_as_node(SecretFiles(config.secrets_directory), proof.encode())
+    return {hdrs.AUTHORIZATION: proof, _SIGNATURE_HEADER: signature}
+
+
 def _list_key_digests(config: NodeConfig) -> frozenset[bytes]:
     token_keys = load_token_keys(SecretFiles(config.secrets_directory).token_keys)
     return frozenset(compute_token_key_digests(token_keys).values())
@@ -118,7 +127,7 @@ def _find_blob_file(config: NodeConfig, store: Store, blob: BlobReference) -> Pa
 
 
 class SnapshotServer:
-    """A store node checks the client's certificate or credential. A gateway node can verify neither."""
+    """A store node checks the client's certificate or credential. A gateway node checks a signed proof."""
 
     def __init__(
         self, config: NodeConfig, store: Store, feed: ReadFeed, authenticator: GatewayAuthenticator | None
@@ -145,6 +154,12 @@ class SnapshotServer:
                 proofs = _generate_proofs(self._config, client_name, self._config.name)
                 if not any(hmac.compare_digest(authorization, proof.encode()) for proof in proofs):
                     raise SplitRankError("the proof is not of this node's keys")
+                files, signature = (
+                    SecretFiles(self._config.secrets_directory),
+                    request.headers.get(_SIGNATURE_HEADER, ""),
+                )
+                if not is_signed_by_node(files, client_name, authorization, signature):
+                    raise SplitRankError(f"the proof lacks the signature of {client_name!r}")
             elif not request.get_extra_info("peercert"):
                 self._authenticator.verify_credential(authorization.removeprefix(b"Node "))
         except SplitRankError as error:
@@ -301,16 +316,13 @@ class SnapshotFetcher:
         self, session: aiohttp.ClientSession, node: NodeAddress, path: str
     ) -> contextlib.AbstractAsyncContextManager[aiohttp.ClientResponse]:
         """A gateway node never gets another's credential."""
-        config, port, authorization = self._config, node.store_report_port, ""
+        config, port, headers = self._config, get_stream_port(node), dict[str, str]()
         if not self._is_store_node(node):
-            authorization = next(_generate_proofs(config, config.name, node.name))
-        else:
-            port = get_stream_port(node)
-            if config.is_gateway_node:
-                authorization = (
-                    f"Node {read_secret(SecretFiles(config.secrets_directory).node_credential).decode()}"
-                )
-        return session.get(f"https://{node.host}:{port}{path}", headers={hdrs.AUTHORIZATION: authorization})
+            port, headers = node.store_report_port, _create_peer_headers(config, config.name, node.name)
+        elif config.is_gateway_node:
+            credential = read_secret(SecretFiles(config.secrets_directory).node_credential)
+            headers = {hdrs.AUTHORIZATION: f"Node {credential.decode()}"}
+        return session.get(f"https://{node.host}:{port}{path}", headers=headers)
 
     async def _send_request(
         self, session: aiohttp.ClientSession, node: NodeAddress, path: str
