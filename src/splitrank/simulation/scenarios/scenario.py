@@ -34,6 +34,7 @@ from splitrank.simulation.scenarios.file_invariants import FileChecker
 from splitrank.simulation.scenarios.invariants import Invariants
 from splitrank.simulation.scenarios.ledger import Ledger, get_true_time
 from splitrank.simulation.scenarios.overrides import is_override_justified
+from splitrank.simulation.scenarios.partitions import check_partition
 from splitrank.simulation.scenarios.upload_files import UploadRepeater, draw_file_bytes, draw_index_limits
 from splitrank.simulation.scenarios.workloads import draw_workload
 from splitrank.simulation.server_faults.procedures import ignore_progress
@@ -46,6 +47,7 @@ _COMMAND_GAP_SECONDS = (0.01, 0.1, 0.5, 3.0)
 _FILE_FAULT_GAP_SECONDS = (0, 1, 5)  # With 0, there is none.
 _GATEWAY_ROUND_TRIP_SECONDS = (0.0, 0.15)
 _SETTLING_SECONDS = 4.0
+_PARTITION_FRACTION = 0.1  # Of the seeds. The check starts up to six gateway nodes.
 _LOSS_MARGIN_SECONDS = 8.0  # For the lag of a surviving disk, and that of the harness's observations.
 # For each fault in which the operator accepts data loss, the keys that must survive it. Nodes keep the access
 # records with their secrets, and a restore without those suspends every credential.
@@ -87,6 +89,7 @@ class _Scenario:
     def __init__(self, seed: int) -> None:
         self._rng = create_random("scenario", seed)
         self._file_rng = create_random("files", seed)
+        self._partition_rng = create_random("partition", seed)
         self.upload_rng = create_random("uploads", seed)
         self._workload = draw_workload(self._rng, seed)
         self.ledger = Ledger(self._may_be_lost)
@@ -203,6 +206,9 @@ class _Scenario:
                 await invariants.check_resumes(report.details["lost_in_restore_upload_count"])
             for path, start_time in list(commands.backup_times.items())[-1:]:
                 await invariants.check_backup(path, start_time)
+            if self._partition_rng.random() < _PARTITION_FRACTION:
+                assert isinstance(faults, VirtualFaults)
+                await check_partition(faults, operator, ledger, self._partition_rng)
         self.counts.update(f"fault {record.kind}" for record in faults.records)
         overrides = [record for record in faults.records if record.kind == "store_override"]
         ledger.expect(

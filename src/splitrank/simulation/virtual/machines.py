@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import signal
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable
 from pathlib import Path
 from shutil import copytree
 from typing import Any, TypeVar
@@ -137,6 +137,15 @@ class VirtualFaults(ServerFaults):
         if machine.node.config.is_gateway_node:
             get_node_host(machine.node).distance_seconds = self.gateway_round_trip_seconds / 2
         return machine
+
+    async def add_gateway_machine(self) -> None:
+        machine = await self._create_machine(lambda host: self.cluster.add_gateway_node(host=host))
+        await machine.start_if_due()
+
+    def cut_off_nodes(self, names: Collection[str]) -> contextlib.AbstractAsyncContextManager[None]:
+        """They still reach each other, and devices reach them."""
+        machines = [machine for machine in self.machines if machine.node.config.name in names]
+        return self._block_links(machines, is_symmetric=True)
 
     async def _create_disks(self, machine: Machine) -> None:
         """Only the writes to its host's VirtualDisk, and etcd's commit index, can be unsynchronized."""
