@@ -231,7 +231,7 @@ async def test_recall_at_the_end_of_a_partition_reaches_every_node(tmp_path):
 
 async def test_node_without_head_reports_is_no_witness_of_an_outage(tmp_path, monkeypatch):
     """A node of release 0.4.0 answers status 404, whether or not it reads the store."""
-    monkeypatch.setattr("splitrank.gateway.head_reports.HEAD_REPORT_PATH", "/v2/absent")
+    monkeypatch.setattr("splitrank.membership.head_reports.HEAD_REPORT_PATH", "/v2/absent")
     monkeypatch.setattr("splitrank.membership.store_stream.STORE_STREAM_PATH", "/v2/absent")  # As there.
     async with open_shop(tmp_path, gateway_node_count=1) as shop:
         for node in shop.nodes[:3]:  # A gateway node reads the store through these processes.

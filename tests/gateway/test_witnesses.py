@@ -16,9 +16,9 @@ from splitrank.catalog.patches import ItemPatch
 from splitrank.environment import get_monotonic_time
 from splitrank.environment.virtual.runner import get_current_process
 from splitrank.gateway.freshness import LEASE_SECONDS
+from splitrank.gateway.replica_reads import ReplicaRead
 from splitrank.gateway.witnesses import WitnessSurvey, compute_outage_time
 from splitrank.membership.probes import is_gateway_ready
-from splitrank.membership.replica_reads import ReplicaRead
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.runtime.ticks import sleep_until_tick
 from splitrank.simulation.virtual.machines import get_node_host

@@ -20,8 +20,7 @@ from splitrank.catalog.head import CatalogHead
 from splitrank.catalog.product_pages import describe_related_items
 from splitrank.catalog.view import CatalogView
 from splitrank.environment import get_monotonic_time, get_unix_time
-from splitrank.gateway.freshness import LEASE_SECONDS, LOAD_TIMEOUT_SECONDS
-from splitrank.gateway.head_reports import fetch_head_report
+from splitrank.membership.head_reports import LEASE_SECONDS, LOAD_TIMEOUT_SECONDS, fetch_head_report
 from splitrank.membership.probes import create_probe_session
 from splitrank.protocol.personal_slates import MAX_PERSONAL_ITEM_COUNT, format_personal_slate
 from splitrank.protocol.related_item import RelatedItem

@@ -13,7 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import IO
 
-from splitrank.runtime.memory_files import create_memory_file
+from splitrank.compilation.memory_files import create_memory_file
 
 
 class BlobMemory:

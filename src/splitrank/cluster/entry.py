@@ -84,8 +84,8 @@ async def _run_subscriber(
     uses_priorities = lower_thread_priority(config)
     if role is Role.GATEWAY:
         from splitrank.gateway.readiness import AdminReadiness, AggregatorReadiness, SharedReadiness
+        from splitrank.gateway.replica_reads import RelayedReplicas
         from splitrank.gateway.worker import GatewayWorker
-        from splitrank.membership.replica_reads import RelayedReplicas
 
         while not relay_path.exists():
             await asyncio.sleep(0.05)

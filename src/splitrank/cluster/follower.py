@@ -17,9 +17,9 @@ from splitrank.cluster.store_proxy import create_store_proxy_route, create_strea
 from splitrank.config.node import NodeConfig
 from splitrank.feed_settings.records import SETTINGS_KEY, TOKEN_ARMS_PREFIX
 from splitrank.files.entries import CHANGE_KEY
+from splitrank.gateway.replica_reads import ReplicaReader, ReplicaRelay
 from splitrank.membership.heartbeats import MEMBERSHIP_PREFIX, MembershipFollower
 from splitrank.membership.proxied_store import get_stream_port, has_stream_port
-from splitrank.membership.replica_reads import ReplicaReader, ReplicaRelay
 from splitrank.membership.store_stream import StreamClient
 from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY
 from splitrank.membership.topology import TOPOLOGY_KEY

@@ -12,8 +12,8 @@ from splitrank.compilation.cache import read_or_compile
 from splitrank.compilation.errors import CompilationError
 from splitrank.compilation.fingerprint import Fingerprinter
 from splitrank.compilation.machine_code import CompiledFunction, load_object_files
+from splitrank.compilation.memory_files import create_memory_file
 from splitrank.compilation.signatures import read_signature
-from splitrank.runtime.memory_files import create_memory_file
 
 
 def load_modules(modules: dict[str, list[Callable[..., Any]]]) -> dict[Callable[..., Any], CompiledFunction]:

@@ -25,12 +25,10 @@ from collections.abc import Callable
 from enum import Enum, auto
 
 from splitrank.environment import get_monotonic_time
+from splitrank.membership.head_reports import LEASE_SECONDS, LOAD_TIMEOUT_SECONDS
 from splitrank.runtime.events import wait_for_event
 
-LEASE_SECONDS = 0.9  # A sync that arrives this long after a withdrawal's commit has the withdrawal.
-# How long syncs wait for a renewal, if the store is known to work and otherwise.
-LOAD_TIMEOUT_SECONDS = 5.0
-READ_TIMEOUT_SECONDS = 2.0
+READ_TIMEOUT_SECONDS = 2.0  # How long syncs wait for a renewal, unless the store is known to work.
 MAX_MISSED_CHECK_COUNT = 10
 
 _EVIDENCE_SECONDS = 3.0  # How long a commit or a read shows that the store works.

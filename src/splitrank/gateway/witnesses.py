@@ -12,15 +12,20 @@ from splitrank.candidates.replica import CatalogReplica
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.environment import get_monotonic_time, get_random
 from splitrank.errors import SplitRankError
-from splitrank.gateway.freshness import LOAD_TIMEOUT_SECONDS, FreshnessMonitor
-from splitrank.gateway.head_reports import NO_READ_SECONDS, HeadReport, fetch_head_report
-from splitrank.membership.probes import create_probe_session
-from splitrank.membership.replica_reads import (
+from splitrank.gateway.freshness import FreshnessMonitor
+from splitrank.gateway.replica_reads import (
     RelayedReplicas,
     ReplicaRead,
     count_blocking_voters,
     has_own_member,
 )
+from splitrank.membership.head_reports import (
+    LOAD_TIMEOUT_SECONDS,
+    NO_READ_SECONDS,
+    HeadReport,
+    fetch_head_report,
+)
+from splitrank.membership.probes import create_probe_session
 from splitrank.membership.topology import get_topology
 
 _MAX_OBSERVATION_AGE_SECONDS = 0.55  # Above the interval of a worker's reads, and well below its lease.

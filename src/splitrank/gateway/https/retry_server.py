@@ -39,7 +39,9 @@ class RetryServer(HttpServer):
         if listening.fileno() in self._listening_sockets:  # A stopping server has closed it.
             self.table.poller.modify(listening.fileno(), events)
 
-    def _accept_sockets(self, listening: socket.socket, now: float, max_count: int = RETRY_BACKLOG) -> int:
+    def _accept_sockets(
+        self, listening: socket.socket, now: float, max_count: int = RETRY_BACKLOG, min_count: int = 0
+    ) -> int:
         budget, queue = self._worker_admission.budget, self._queue
         if now < self._last_accept_time + budget.retry_pause_seconds:
             # A readable socket would start rounds without end, and starve the worker's other threads.
@@ -52,8 +54,9 @@ class RetryServer(HttpServer):
         for _ in range(max_count):
             if len(queue) >= budget.retry_handshake_count:
                 break
-            if not (pending_count := super()._accept_sockets(listening, now, 1)):
+            if not (pending_count := super()._accept_sockets(listening, now, 1, min_count)):
                 break
+            min_count = 0
             if queue and has_peer_closed(queue[-1].socket):
                 shed_connection(queue.pop())
         return pending_count

@@ -13,7 +13,6 @@ from splitrank.candidates.packs import PackStore
 from splitrank.compilation.entry_points import is_interpreted
 from splitrank.gateway.admission import AdmissionController
 from splitrank.gateway.datagram.tickets import TicketSealer
-from splitrank.gateway.head_reports import HEAD_REPORT_PATH, HeadReport
 from splitrank.gateway.https.downloads import DownloadService
 from splitrank.gateway.https.messages import (
     PendingResponse,
@@ -31,6 +30,7 @@ from splitrank.gateway.service import (
     RequestBatch,
     convert_error,
 )
+from splitrank.membership.head_reports import HEAD_REPORT_PATH, HeadReport
 from splitrank.protocol.datagrams import (
     MAX_TICKET_COUNT,
     PROBE_QUERY,

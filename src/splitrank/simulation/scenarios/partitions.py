@@ -9,7 +9,7 @@ from splitrank.admin.operator import Operator
 from splitrank.catalog.head import read_head
 from splitrank.catalog.item import CatalogItem
 from splitrank.config.node import NodeConfig
-from splitrank.gateway.freshness import LEASE_SECONDS
+from splitrank.membership.head_reports import LEASE_SECONDS
 from splitrank.membership.topology import get_topology
 from splitrank.protocol.messages import MIN_BLOCK_COUNT, SYNC_PATH, SyncRequest, SyncResponse
 from splitrank.protocol.token_format import parse_token

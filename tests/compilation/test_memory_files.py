@@ -5,7 +5,7 @@ import pytest
 from splitrank.catalog.blob_memory import BlobMemory
 from splitrank.compilation.errors import CompilationError
 from splitrank.compilation.loader import _run_compiler
-from splitrank.runtime.memory_files import create_memory_file
+from splitrank.compilation.memory_files import create_memory_file
 
 
 @pytest.fixture(autouse=True)

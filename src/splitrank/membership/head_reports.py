@@ -1,10 +1,12 @@
-"""What a worker tells other processes about the catalog's head."""
+"""What a worker tells other processes about the catalog's head, and the terms of its lease."""
 
 import aiohttp
 import msgspec
 
 from splitrank.config.node import NodeAddress, NodeConfig
 
+LEASE_SECONDS = 0.9  # A request that arrives this long after a withdrawal's commit has the withdrawal.
+LOAD_TIMEOUT_SECONDS = 5.0  # How long requests wait for a renewal while the store works.
 HEAD_REPORT_PATH = "/v2/nodes/head"
 NO_READ_SECONDS = 1e9  # The age of a read that has not happened. JSON has no infinity.
 _MAX_REPORT_BYTES = 8192
