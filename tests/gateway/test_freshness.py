@@ -120,7 +120,9 @@ async def test_isolated_node_answers_only_a_device_that_found_no_other_gateway(t
         await asyncio.sleep(LEASE_SECONDS)
         assert (await shop.sync_repeatedly(node, 20, 0.5))[0] == {RefusalCode.RETRY_ELSEWHERE}
         assert await shop.sync(shop.nodes[0]) == revision
-        results = [await shop.sync(node, "phone", counter) for counter in (7, 7, 8, 9, 11)]
+        results = [await shop.sync(node, "phone", 7)]
+        await shop.wait_for_return()
+        results += [await shop.sync(node, "phone", counter) for counter in (7, 8, 9, 11)]
         assert results == [RefusalCode.RETRY_ELSEWHERE, *[old_revision] * 3, RefusalCode.RETRY_ELSEWHERE]
         assert await is_gateway_ready(node.config)  # A balancer must keep the last running node.
 
@@ -147,7 +149,7 @@ async def test_probe_beside_a_late_datagram_does_not_show_that_no_other_gateway_
             send_later(probe_delay_seconds, shop.sync(node, "phone", 7, PROBE_QUERY)),
         )
         assert results == [RefusalCode.RETRY_ELSEWHERE] * 2
-        # The next round at this node follows one at each other gateway.
+        await shop.wait_for_return()
         assert await shop.sync_by_datagram(node, tickets[1], "phone", 7) == old_revision
         assert [await shop.sync(node, "phone", each, PROBE_QUERY) for each in (7, 8)] == [old_revision] * 2
 
@@ -157,7 +159,10 @@ async def test_last_running_node_answers_the_fifth_probe_from_a_network_that_blo
         old_revision, refusal = await shop.sync(shop.nodes[0]), RefusalCode.RETRY_ELSEWHERE
         shop.cut_off([shop.nodes[2]])
         await asyncio.sleep(LEASE_SECONDS)
-        results = [await shop.sync(shop.nodes[2], "phone", 7, PROBE_QUERY) for _ in range(5)]
+        results = []
+        for _ in range(5):
+            results.append(await shop.sync(shop.nodes[2], "phone", 7, PROBE_QUERY))
+            await shop.wait_for_return()
         assert results == [*[refusal] * 4, old_revision]
         assert await shop.sync(shop.nodes[2], "phone", 8) == old_revision
 

@@ -13,12 +13,19 @@ from fixtures.seeds import list_seeds
 from fixtures.virtual_shop import open_shop
 from splitrank.catalog.head import read_head
 from splitrank.catalog.patches import ItemPatch
+from splitrank.config.gateway import GatewayConfig
+from splitrank.device.clock import Clock
+from splitrank.device.gateways import GatewayList
+from splitrank.device.networks import NetworkHistory
+from splitrank.device.scheduler import RequestType, Scheduler
 from splitrank.environment import get_monotonic_time
 from splitrank.environment.virtual.runner import get_current_process
 from splitrank.gateway.freshness import LEASE_SECONDS
+from splitrank.gateway.redirections import RedirectionTable, compute_return_seconds
 from splitrank.gateway.replica_reads import ReplicaRead
 from splitrank.gateway.witnesses import WitnessSurvey, compute_outage_time
 from splitrank.membership.probes import is_gateway_ready
+from splitrank.protocol.messages import GatewayAddress
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.runtime.ticks import sleep_until_tick
 from splitrank.simulation.virtual.machines import get_node_host
@@ -103,6 +110,7 @@ async def test_feed_outlasts_the_store_nodes_for_a_device_that_has_tried_the_oth
                 await node.kill()
         await asyncio.sleep(LEASE_SECONDS)
         assert await shop.sync(survivor, "phone", 0) == _REFUSAL
+        await shop.wait_for_return()
         for slate_counter in range(6):
             start_time = get_monotonic_time()
             assert await shop.sync(survivor, "phone", slate_counter) == revision
@@ -117,9 +125,51 @@ async def test_device_that_was_answered_in_one_isolation_is_redirected_in_the_ne
         for slate_counter in (7, 8):
             shop.cut_off([node])
             await asyncio.sleep(4)
-            assert [await shop.sync(node, "phone", slate_counter) for _ in range(2)] == [_REFUSAL, revision]
+            for expected in (_REFUSAL, revision):
+                assert await shop.sync(node, "phone", slate_counter) == expected
+                await shop.wait_for_return()
             get_current_process().network.block_counts.clear()
             await asyncio.sleep(8)
+
+
+@pytest.mark.parametrize("seed", list_seeds(3))
+@pytest.mark.parametrize("listed_count", [2, 3, 4])
+async def test_device_whose_app_has_another_url_of_a_node_first_tries_every_gateway(
+    tmp_path, listed_count, seed
+):
+    """The SDK's own list and scheduler choose the order and the times."""
+    rng, urls = Random(seed), [f"https://node-{index}" for index in range(listed_count)]
+    for index, aliased_url in enumerate(urls * 10):
+        return_seconds = compute_return_seconds(GatewayConfig(), listed_count)
+        tables = {
+            url: RedirectionTable(
+                tmp_path / f"{index}-{url[-1]}", get_return_seconds=lambda _, each=return_seconds: each
+            )
+            for url in urls
+        }
+        (gateways := GatewayList(["https://app"], rng)).set_listed(map(GatewayAddress, urls))
+        (clock := Clock()).get_monotonic_time = get_monotonic_time
+        (scheduler := Scheduler(clock, rng, NetworkHistory(clock, None))).request(RequestType.SYNC)
+        tried_urls = []
+        while True:
+            await asyncio.sleep(scheduler.get_due_time() - get_monotonic_time())
+            if attempt := scheduler.poll(has_ticket=False, has_slate=True):
+                url = gateways.rotate(attempt.gateway_index)[0].url
+                tried_urls.append(url := url if url in tables else aliased_url)
+                if tables[url].admit_sync(bytes(16), 0):
+                    break
+                scheduler.record_failure(attempt)
+        assert {*tried_urls} == {*urls} and len(tried_urls) <= listed_count + 2
+
+
+async def test_store_node_that_has_not_started_is_no_voter(tmp_path):
+    async with open_shop(tmp_path) as shop:
+        await shop.faults.procedures.add_store_machine(shop.faults.machines[1], is_replacement=True)
+        await asyncio.sleep(3)
+        shop.cut_off(shop.nodes[2:])
+        await shop.recall_item()
+        await asyncio.sleep(LEASE_SECONDS)
+        assert (await shop.sync_repeatedly(shop.nodes[2], 4))[0] == {_REFUSAL}
 
 
 @pytest.mark.parametrize("lost_index", range(3))

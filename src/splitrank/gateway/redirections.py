@@ -4,15 +4,40 @@ import contextlib
 import os
 import struct
 import zlib
+from collections.abc import Callable
 from pathlib import Path
 
+from splitrank.config.gateway import GatewayConfig
+from splitrank.environment import get_monotonic_time
+
 _SLOT_COUNT = 1 << 21
-_SLOT = struct.Struct("<HIBB")  # The device's checksum, `slate_counter`, and the refused attempts and probes.
+# The device's checksum, `slate_counter`, the refused attempts and probes, and the time of the first.
+_SLOT = struct.Struct("<HIBBd")
 _ANSWERED = 255  # As the number of attempts.
 # A balancer may send each retry to this node again. Of three nodes, it picks one five times in 0.4% of syncs.
 _BALANCED_REFUSAL_COUNT = 4
 # Only some rounds have a probe, so a device whose datagrams are lost picks this node by chance too.
 _PROBE_REFUSAL_COUNT = _BALANCED_REFUSAL_COUNT
+_EARLY_RETRY_SECONDS = (
+    0.25  # The second attempt follows a refusal at once, and the third after 0.33 s or more.
+)
+
+
+def compute_return_seconds(gateway: GatewayConfig, listed_count: int) -> float:
+    """Return the time after which a repeated sync shows that its device has tried every listed gateway.
+
+    The app's own URL is tried third, and may lead to a listed node. These are the SDKs' longest backoffs.
+    """
+    if listed_count < 2:
+        return 0.0
+    initial_ms, max_ms = (
+        max(gateway.initial_backoff_ms or 1000, 250),
+        max(gateway.max_backoff_ms or 30_000, 4000),
+    )
+    return (
+        _EARLY_RETRY_SECONDS
+        + sum(min(initial_ms * 3**index, max_ms) for index in range(listed_count - 2)) / 1000
+    )
 
 
 class RedirectionTable:
@@ -22,7 +47,15 @@ class RedirectionTable:
     because the device may return to another worker. A collision only repeats a redirection.
     """
 
-    def __init__(self, path: Path, *, has_load_balancer: bool = False) -> None:
+    def __init__(
+        self,
+        path: Path,
+        *,
+        has_load_balancer: bool = False,
+        get_return_seconds: Callable[[bytes], float] = lambda device_id: 0.0,
+    ) -> None:
+        """`get_return_seconds` gives the least time from a device's first attempt to one that is answered."""
+        self._get_return_seconds = get_return_seconds
         self._path = path
         self._refusal_count = _BALANCED_REFUSAL_COUNT if has_load_balancer else 1
         self._has_entries = False
@@ -40,20 +73,26 @@ class RedirectionTable:
         A probe repeats a datagram at the same gateway, in either order of arrival. So it is counted apart.
         """
         offset = int.from_bytes(device_id[-4:]) % _SLOT_COUNT * _SLOT.size
-        checksum = zlib.crc32(device_id) & 0xFFFF
+        checksum, now = zlib.crc32(device_id) & 0xFFFF, get_monotonic_time()
         self._has_entries = True
         try:
             descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
             try:
                 slot = os.pread(descriptor, _SLOT.size, offset).ljust(_SLOT.size, b"\0")
-                last_checksum, last_counter, attempt_count, probe_count = _SLOT.unpack(slot)
+                last_checksum, last_counter, attempt_count, probe_count, first_time = _SLOT.unpack(slot)
                 max_step = attempt_count == _ANSWERED
                 if last_checksum != checksum or not 0 <= slate_counter - last_counter <= max_step:
-                    attempt_count = probe_count = 0
-                counts = attempt_count + (not is_probe), probe_count + is_probe
-                if is_admitted := counts[0] > self._refusal_count or counts[1] > _PROBE_REFUSAL_COUNT:
+                    attempt_count, probe_count, first_time = 0, 0, now
+                counts = (
+                    min(attempt_count + (not is_probe), _ANSWERED - 1),
+                    min(probe_count + is_probe, _ANSWERED),
+                )
+                is_repeated = counts[0] > self._refusal_count or counts[1] > _PROBE_REFUSAL_COUNT
+                if is_admitted := is_repeated and (
+                    attempt_count == _ANSWERED or now >= first_time + self._get_return_seconds(device_id)
+                ):
                     counts = _ANSWERED, 0
-                os.pwrite(descriptor, _SLOT.pack(checksum, slate_counter, *counts), offset)
+                os.pwrite(descriptor, _SLOT.pack(checksum, slate_counter, *counts, first_time), offset)
             finally:
                 os.close(descriptor)
         except OSError:
