@@ -62,11 +62,22 @@ async def assert_serves_soon(shop, node, revision):
     assert await shop.sync(node, "thief") == RefusalCode.INVALID_TOKEN
 
 
+async def assert_serves_after_a_redirection(shop, node, revision):
+    """Only a node that already serves records the first attempt."""
+    assert await shop.sync(node, "phone") == RefusalCode.RETRY_ELSEWHERE
+    await shop.wait_for_return()
+    assert await shop.sync(node, "phone") == revision
+    assert await shop.sync(node, "thief") == RefusalCode.INVALID_TOKEN
+
+
 async def assert_never_serves(shop, nodes):
     """A device that repeats its sync gets the answer of an isolated node."""
     for node, _ in itertools.product(nodes * 12, range(2)):
         assert await shop.try_sync(node, "phone") in (None, RefusalCode.RETRY_ELSEWHERE)
         await asyncio.sleep(0.5 / len(nodes))
+    await shop.wait_for_return()
+    for node in nodes:
+        assert await shop.try_sync(node, "phone") in (None, RefusalCode.RETRY_ELSEWHERE)
 
 
 async def restart_nodes(nodes, change_disks=lambda: None):
@@ -97,7 +108,11 @@ async def test_nodes_restart_in_turn_while_the_store_is_down(
             shop.get_process(node, "etcd").suspend()
         for node in shop.nodes[3:] if are_store_nodes_silent else shop.nodes:
             await restart_nodes([node], lambda node=node: shutil.rmtree(get_cache_directory(node.config)))
-            await assert_serves_soon(shop, node, revision)
+            if are_store_nodes_silent:
+                await asyncio.sleep(START_SECONDS)
+                await assert_serves_after_a_redirection(shop, node, revision)
+            else:
+                await assert_serves_soon(shop, node, revision)
             await asyncio.sleep(2)
 
 
@@ -176,7 +191,7 @@ async def test_node_with_an_old_disk_takes_the_snapshot_of_a_running_node(tmp_pa
         get_node_host(stale_node).is_connected = True
         await restart_nodes([stale_node])  # Its disk lacks the recall, and the running node has it.
         await asyncio.sleep(START_SECONDS)
-        assert revision in [await shop.sync(stale_node, "phone") for _ in range(2)]
+        await assert_serves_after_a_redirection(shop, stale_node, revision)
 
 
 async def test_running_snapshot_is_not_used_if_the_disk_has_a_later_recall(tmp_path):
