@@ -267,6 +267,20 @@ def test_null_offers_of_a_record_clear_those_of_its_variant(create_product):
     assert (catalog.list_prices("DE"), catalog["p"].attributes) == ({"p": "25"}, ())
 
 
+def test_empty_limit_in_the_row_of_a_parent_leaves_that_of_a_variant(tmp_path):
+    catalog, header = StoredCatalog(tmp_path), "id,parent_id,title,price,regions\n"
+    catalog.import_file(f"{header}p,,P,,\nS,p,S,20,DE\nM,p,M,25,\n")
+    catalog.update_file(f"{header}p,,New,,\n")
+    assert (catalog["p"].title, catalog.list_prices()) == ("New", {"p": "25"})
+
+
+def test_new_variant_of_a_product_with_regional_rows_only_is_hidden_elsewhere(tmp_path):
+    catalog = StoredCatalog(tmp_path)
+    catalog.import_file("item_id,variant_id,title,region,stock\np,S,P,DE,1\np,M,P,DE,1\n")
+    send_change(catalog, "p", skus=["L"])
+    assert (catalog.list_prices(), catalog.list_prices("DE")) == ({}, {"p": ""})
+
+
 def test_import_separates_the_variants_that_release_0_5_0_has_merged(tmp_path):
     catalog = StoredCatalog(tmp_path)
     variant = Variant(("L", "S"), price="35")

@@ -49,6 +49,17 @@ def test_four_times_the_variants_or_regions_take_at_most_four_times_the_work(
     assert all(new < 4.2 * old for old, new in zip(small, large, strict=True)), (small, large)
 
 
+def test_import_of_regional_rows_takes_linear_work(tmp_path):
+    def count_import_steps(region_count):
+        regions = ["", *(f"R{index}" for index in range(region_count))]
+        rows = (f"p,S{index},P,{region},{100 + index}\n" for index in range(4) for region in regions)
+        content = "item_id,variant_id,title,region,price\n" + "".join(rows)
+        return count_steps(lambda: StoredCatalog(tmp_path).import_file(content))
+
+    count_import_steps(1)  # The first import also loads modules and fills caches.
+    assert count_import_steps(256) < 4.2 * count_import_steps(64)
+
+
 def test_variants_with_equal_offers_are_changed_together(tmp_path):
     small, large = (count_change_steps(tmp_path, count, 32, False) for count in (8, 32))
     assert all(new < 2 * old for old, new in zip(small, large, strict=True)), (small, large)

@@ -43,6 +43,7 @@ DEFAULT_OFFER = Offer("")
 SALE_DATES = ("sale_start", "sale_end")
 SALE_FIELDS = ("sale_price", *SALE_DATES)
 PRICE_FIELDS = ("price", "currency", *SALE_FIELDS, "has_derived_sale")
+LIMIT_FIELDS = ("regions", "expiration_date")
 # Of CatalogItem and Offer. They are not part of an upsert.
 INTERNAL_FIELDS = (
     "passed_expiration_date", "has_derived_sale", "variants", "variant_period", "implied_fields",

@@ -6,7 +6,16 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from splitrank.catalog.item import PRICE_FIELDS, SALE_DATES, CatalogItem, FieldKey, Offer, Unlisting, Variant
+from splitrank.catalog.item import (
+    LIMIT_FIELDS,
+    PRICE_FIELDS,
+    SALE_DATES,
+    CatalogItem,
+    FieldKey,
+    Offer,
+    Unlisting,
+    Variant,
+)
 from splitrank.catalog.patches import (
     IS_SELLING_PRICE,
     ItemPatch,
@@ -21,8 +30,6 @@ from splitrank.catalog.variants import (
     list_sold_variants,
     select_values,
 )
-
-_LIMIT_NAMES = ("expiration_date", "regions")
 
 
 def _list_prices(variant: Variant) -> dict[str, dict[str, Any]]:
@@ -127,7 +134,8 @@ class Template:
     def _copy_prices(self, variant: Variant) -> Variant:
         prices = {"": _select_price(self._sold[0]), **self._common_prices}
         if self._has_implied_regions and all(each.regions for each in self._sold):
-            prices[""] |= {"regions": tuple(sorted(self._common_prices)), "implied_fields": ("regions",)}
+            regions = {code for each in self._sold for code in each.regions}
+            prices[""] |= {"regions": tuple(sorted(regions)), "implied_fields": ("regions",)}
         copied_regions = (each for each in self._common_prices if ("price", each) not in self._shared_keys)
         variant = apply_patch(variant, create_regional_patch("", prices))
         return replace(variant, copied_regions=tuple(copied_regions))
@@ -189,7 +197,7 @@ def update_marks(old: Variant, variant: Variant, patch: ItemPatch, *, is_own: bo
     stated = list_values_by_region(patch, [*old.copied_regions, *(region for _, region in old.own_fields)])
     own_fields = {*variant.own_fields}
     for region, values in stated.items():
-        for name in values.keys() & _LIMIT_NAMES:
+        for name in values.keys() & LIMIT_FIELDS:
             if not (is_own and values[name]):
                 own_fields.discard((name, region))
             elif not getattr(old.get_row(region), name):

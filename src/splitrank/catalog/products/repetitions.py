@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from splitrank.catalog.item import PRICE_FIELDS, SALE_DATES, SALE_FIELDS, CatalogItem, Offer
+from splitrank.catalog.item import LIMIT_FIELDS, PRICE_FIELDS, SALE_DATES, SALE_FIELDS, CatalogItem, Offer
 from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, has_dates_only, list_values_by_region
 from splitrank.protocol.digests import compute_digest
 
@@ -27,7 +27,7 @@ def drop_restated_prices(item: CatalogItem, patch: ItemPatch) -> ItemPatch:
         return patch
 
     def drop_limits(source: CatalogItem | Offer, values: Mapping[str, Any]) -> dict[str, Any]:
-        names = (name for name in ("regions", "expiration_date") if values.get(name))
+        names = (name for name in LIMIT_FIELDS if values.get(name))
         equal_names = {name for name in names if values[name] == getattr(source, name)}
         return {name: value for name, value in values.items() if name not in equal_names}
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from splitrank.catalog.item import PRICE_FIELDS, CatalogItem, Variant
+from splitrank.catalog.item import LIMIT_FIELDS, PRICE_FIELDS, CatalogItem, Variant
 from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, Upsert, VariantMode, apply_values
 from splitrank.catalog.products.all_variants import OFFER_KEYS, change_all_variants, states_offers
 from splitrank.catalog.products.compact_form import can_patch_compact_form, compact_item, expand_item
@@ -112,12 +112,19 @@ def _list_meant_variants(item: CatalogItem, patch: ItemPatch) -> Sequence[Varian
     return item.variant_rows
 
 
+def _drop_variant_defaults(item: CatalogItem, patch: ItemPatch) -> ItemPatch:
+    """A parent's row has defaults for its variants. An empty price or an unchanged limit leaves their own."""
+    names = {name for name in LIMIT_FIELDS if patch.values.get(name) == getattr(item, name)}
+    names.update(() if patch.values.get("price") else PRICE_FIELDS)
+    return replace(patch, values={name: value for name, value in patch.values.items() if name not in names})
+
+
 def _patch_all_variants(
     item: CatalogItem, variants: Sequence[Variant], patch: ItemPatch, unix_time: float
 ) -> CatalogItem:
     """`variants` replace those of `item` first."""
-    if patch.is_parent_row and not patch.values.get("price"):
-        patch = replace(patch, values={k: v for k, v in patch.values.items() if k not in PRICE_FIELDS})
+    if patch.is_parent_row:
+        patch = _drop_variant_defaults(item, patch)
     if patch.variant_mode is not VariantMode.REMOVE and (patch.variants or patch.is_parent_row):
         patch = replace(patch, added_skus=(*patch.added_skus, *(patch.values.get("skus") or ()), *item.skus))
     has_offers, rows = states_offers(patch), tuple(variants)

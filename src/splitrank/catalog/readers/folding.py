@@ -127,27 +127,28 @@ def _merge_rows(group: list[Listing]) -> list[Listing]:
                 f" {first.line_number}, with other values"
             )
     variants = {row_id: listing for (row_id, region), listing in rows.items() if not region}
+    default_ids: dict[str, list[str | int]] = {}  # By each identifier of their rows.
+    for row_id, listing in variants.items():
+        for name in {*listing.identifiers}:
+            default_ids.setdefault(name, []).append(row_id)
+    regions: dict[str | int, set[str]] = {}  # Those that each variant has an offer for.
     for (row_id, region), listing in rows.items():
         if not region:
             continue
-        if row_id not in variants:  # The row may lack the SKU or the parent that the variant's row has.
-            matches = [key for key, each in variants.items() if _is_same_variant(each, listing)]
+        if row_id not in variants and (names := {*listing.identifiers}):
+            # The row may lack the SKU or the parent that the variant's row has.
+            matches = [key for key in default_ids.get(min(names), ()) if names < {*variants[key].identifiers}]
             row_id = matches[0] if len(matches) == 1 else row_id
         if (variant := variants.setdefault(row_id, listing)) is not listing:
-            if any(each.offer.region == region for each in variant.regional_listings):
+            if row_id not in regions:
+                regions[row_id] = {each.offer.region for each in variant.regional_listings}
+            if region in regions[row_id]:
                 raise CatalogError(
                     f"line {listing.line_number}: line {variant.line_number} has another offer for {region}"
                 )
+            regions[row_id].update(each.offer.region for each in listing.regional_listings)
             variant.regional_listings += listing.regional_listings
     return list(variants.values())
-
-
-def _is_same_variant(default_row: Listing, regional_row: Listing) -> bool:
-    return (
-        not default_row.region
-        and bool(regional_row.identifiers)
-        and {*regional_row.identifiers} < {*default_row.identifiers}
-    )
 
 
 def _split_group(group: list[Listing]) -> tuple[list[Listing], list[Listing]]:
@@ -191,6 +192,12 @@ def _inherit_values(variants: list[Listing], parents: list[Listing]) -> list[Lis
     has_prices = any(each.item.price.strip() or each.item.sale_price for each in variants)
     priced_parent = next((each for each in parents if each.item.price.strip() or each.item.sale_price), None)
     shared_listings = {each.offer.region: each for parent in parents for each in parent.regional_listings}
+    withdrawals = {
+        region: replace(each, offer=Offer(region, available=False), compare_at_price="", is_withdrawal=True)
+        for row in reversed((*parents, *variants) if excluded_regions else ())
+        for each in row.regional_listings
+        if (region := each.offer.region) in excluded_regions
+    }
     results = []
     for variant in variants:
         regional_listings = shared_listings | {each.offer.region: each for each in variant.regional_listings}
@@ -199,16 +206,7 @@ def _inherit_values(variants: list[Listing], parents: list[Listing]) -> list[Lis
                 regional_listings[region] = replace(
                     each, offer=replace(each.offer, available=False), is_withdrawal=True
                 )
-        for region in excluded_regions:
-            template = next(
-                each
-                for row in (*parents, *variants)
-                for each in row.regional_listings
-                if each.offer.region == region
-            )
-            regional_listings[region] = replace(
-                template, offer=Offer(region, available=False), compare_at_price="", is_withdrawal=True
-            )
+        regional_listings |= withdrawals
         listing = replace(variant, regional_listings=tuple(regional_listings.values()))
         for name in ("regions", "expiration_date"):
             value = next(filter(None, (getattr(each.item, name) for each in (variant, *parents))), None)
