@@ -256,11 +256,6 @@ class CatalogItem(_OfferRows, frozen=True, gc=False, omit_defaults=True, forbid_
         is_in_stock = self.available if offer.available is None else offer.available
         return is_in_stock and not (self.is_recalled or has_expired)
 
-    def is_sold_in(self, region: str) -> bool:
-        return self.is_offer_available(self.get_offer(region)) and (
-            not self.regions or region in self.regions
-        )
-
     def list_expiration_dates(self) -> list[int]:
         dates = (
             [offer.expiration_date for offer in self.offers if offer.expiration_date] if self.offers else []

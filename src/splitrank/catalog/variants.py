@@ -1,8 +1,10 @@
 """How the prices and the availability of a product follow from those of its variants."""
 
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cache
+from itertools import starmap
+from operator import itemgetter, methodcaller
 from typing import Any
 
 from msgspec.structs import replace
@@ -11,6 +13,9 @@ from splitrank.catalog.item import PRICE_FIELDS, CatalogError, CatalogItem, Offe
 
 AVAILABILITY_FIELDS = ("available", "expiration_date")
 VARIANT_FIELDS = (*PRICE_FIELDS, *AVAILABILITY_FIELDS, "regions", "offers")
+
+_RegionalVariant = tuple[CatalogItem, Offer]
+_Rank = tuple[float, float]
 
 
 def select_values(source: CatalogItem | Variant | Offer, names: Iterable[str]) -> dict[str, Any]:
@@ -34,11 +39,12 @@ def list_distinct_variants(variants: Sequence[Variant]) -> Sequence[Variant]:
 
 
 def map_distinct_variants(
-    change_variant: Callable[[Variant], Variant], variants: Sequence[Variant]
+    change_variant: Callable[[Variant], Variant], variants: Sequence[Variant], *, uses_price: bool = False
 ) -> list[Variant]:
-    """Call `change_variant` only once for the variants that differ in nothing but their identifiers."""
+    """Call `change_variant` once for the variants that differ only in `skus`, and in an unused `price`."""
     change_once = cache(change_variant) if len(variants) > 2 else change_variant
-    return [replace(change_once(replace(each, skus=())), skus=each.skus) for each in variants]
+    blanks = {"skus": ()} if uses_price else {"skus": (), "price": ""}
+    return [replace(change_once(replace(each, **blanks)), **select_values(each, blanks)) for each in variants]
 
 
 def resolve_item(item: CatalogItem, unix_time: float) -> CatalogItem:
@@ -88,13 +94,13 @@ def fold_availability(
     default_dates = [each.expiration_date for each in defaults if each.available]
     dates = [each.expiration_date for each in [each for each in defaults if each.is_listed] or defaults]
     offers = []
-    for region in _list_regions(variants):
-        sellers = [each for each in variants if each.is_sold_in(region)]
-        date = find_last_date(_get_expiration_date(each, region) for each in sellers or variants)
+    for region, pairs in _pair_offers(variants, _list_regions(variants)):
+        sellers = [pair for pair in pairs if _is_sold(*pair, region)]
+        date = find_last_date(starmap(_get_expiration_date, sellers or pairs))
         dates += [date] if sellers else []
         offers.append(Offer(region, available=bool(sellers), expiration_date=date))
     # The item's own date also ends each offer, so an earlier end of its default row needs `available`.
-    expiration_date, default_date = find_last_date(dates), find_last_date(default_dates or [None])
+    expiration_date, default_date = find_last_date(dates), find_last_date(default_dates)
     has_expired = default_date != expiration_date and (default_date or math.inf) <= unix_time
     is_available = bool(default_dates) and not has_expired
     stated_regions = {
@@ -127,7 +133,7 @@ def choose_prices(product: CatalogItem, variants: Sequence[CatalogItem], unix_ti
     cheapest = min(
         defaults,
         key=lambda each: (
-            not each.available or _has_expired(each, "", unix_time),
+            not each.available or (each.expiration_date or math.inf) <= unix_time,
             _rank_price(each, unix_time),
         ),
     )
@@ -137,9 +143,10 @@ def choose_prices(product: CatalogItem, variants: Sequence[CatalogItem], unix_ti
         replace(each, variant_period=(int(unix_time), 0)) if each.offers else each for each in variants
     ]
     offers = []
-    for region in sorted({*_list_regions(variants), *(offer.region for offer in product.offers)}):
-        variant = _choose_regional_variant(product, dated_variants, region, unix_time)
-        offer = variant.get_offer(region)
+    ranks = [_rank_price(each, unix_time) for each in variants]
+    regions = sorted({*_list_regions(variants), *(offer.region for offer in product.offers)})
+    for region, pairs in _pair_offers(dated_variants, regions):
+        variant, offer = _choose_regional_variant(product, pairs, ranks, region, unix_time)
         if not offer.price and variant.price and _list_prices(variant) != _list_prices(cheapest):
             offer = variant.resolve_offer(region)  # The region does not inherit the product's prices.
         availability = select_values(product.get_offer(region), AVAILABILITY_FIELDS)
@@ -181,18 +188,34 @@ def _list_regions(variants: Sequence[CatalogItem]) -> list[str]:
     return sorted(regions)
 
 
+def _pair_offers(
+    variants: Sequence[CatalogItem], regions: Sequence[str]
+) -> Iterator[tuple[str, list[_RegionalVariant]]]:
+    """Yield each region with every variant and its offer there."""
+    tables = [{offer.region: offer for offer in each.offers} for each in variants] if regions else []
+    for region in regions:
+        offers = map(methodcaller("get", region, Offer(region)), tables)
+        yield region, list(zip(variants, offers, strict=True))
+
+
 def find_last_date(dates: Iterable[int | None]) -> int | None:
-    return max(dates, key=lambda date: date or math.inf)
+    """None is the latest date."""
+    last_date = 0
+    for date in dates:
+        if not date:
+            return None
+        last_date = max(last_date, date)
+    return last_date or None
 
 
-def _get_expiration_date(variant: CatalogItem, region: str) -> int | None:
-    return min(
-        filter(None, (variant.expiration_date, variant.get_offer(region).expiration_date)), default=None
-    )
+def _get_expiration_date(variant: CatalogItem, offer: Offer) -> int | None:
+    date, regional_date = variant.expiration_date, offer.expiration_date
+    return min(date, regional_date) if date and regional_date else date or regional_date
 
 
-def _has_expired(variant: CatalogItem, region: str, unix_time: float) -> bool:
-    return (_get_expiration_date(variant, region) or math.inf) <= unix_time
+def _is_sold(variant: CatalogItem, offer: Offer, region: str) -> bool:
+    has_stock = variant.available if offer.available is None else offer.available
+    return has_stock and (not variant.regions or region in variant.regions)
 
 
 def _check_currencies(product: CatalogItem, offers: Iterable[CatalogItem | Offer]) -> None:
@@ -208,26 +231,32 @@ def _list_prices(variant: CatalogItem) -> list[Any]:
 
 
 def _choose_regional_variant(
-    product: CatalogItem, variants: Sequence[CatalogItem], region: str, unix_time: float
-) -> CatalogItem:
+    product: CatalogItem,
+    pairs: Sequence[_RegionalVariant],
+    default_ranks: Sequence[_Rank],
+    region: str,
+    unix_time: float,
+) -> _RegionalVariant:
     """Amounts in two currencies are not comparable, so the variants in the region's own currency win."""
-    _check_currencies(product, (variant.get_offer(region) for variant in variants))
+    _check_currencies(product, map(itemgetter(1), pairs))
+    default_currencies = ("", product.currency)
 
-    def compute_order(variant: CatalogItem) -> tuple[bool, bool, bool, tuple[float, float]]:
-        offer = variant.resolve_offer(region)
-        is_hidden = not offer.available or _has_expired(variant, region, unix_time)
-        has_default_currency = offer.currency in ("", product.currency)
-        return (
-            is_hidden,
-            is_hidden and not variant.available,
-            has_default_currency,
-            _rank_price(offer, unix_time),
-        )
+    def compute_order(pair: _RegionalVariant, rank: _Rank) -> tuple[bool, bool, bool, _Rank]:
+        variant, offer = pair
+        if offer.sale_price:
+            rank = _rank_price(variant.complete_offer(offer), unix_time)
+        elif offer.price:
+            rank = (price := float(offer.price)), price
+        has_expired = (_get_expiration_date(variant, offer) or math.inf) <= unix_time
+        is_hidden = has_expired or not _is_sold(variant, offer, region)
+        has_default_currency = (offer.currency or variant.currency) in default_currencies
+        return is_hidden, is_hidden and not variant.available, has_default_currency, rank
 
-    return min(variants, key=compute_order)
+    orders = list(map(compute_order, pairs, default_ranks))
+    return pairs[orders.index(min(orders))]
 
 
-def _rank_price(offer: CatalogItem | Offer, unix_time: float) -> tuple[float, float]:
+def _rank_price(offer: CatalogItem | Offer, unix_time: float) -> _Rank:
     """Return the price now and, to decide among equals, in the coming sale.
 
     All price fields come from the winner, so that a tile never shows a discount that no variant has.

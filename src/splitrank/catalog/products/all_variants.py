@@ -171,7 +171,7 @@ def _set_values(
             changed = clear_prices(variant)  # For example, its own currency contradicts the change.
         return update_marks(variant, changed, patch, is_own=False)
 
-    return map_distinct_variants(change_variant, item.variant_rows)
+    return map_distinct_variants(change_variant, item.variant_rows, uses_price="" in by_region)
 
 
 def _get_period(sale: CatalogItem | Variant | Offer) -> tuple[float, float]:

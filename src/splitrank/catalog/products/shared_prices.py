@@ -4,17 +4,19 @@
 """
 
 from collections.abc import Iterable, Sequence
+from operator import attrgetter
 from typing import Any
 
 from msgspec.structs import replace
 
-from splitrank.catalog.item import SALE_DATES, SALE_FIELDS, CatalogItem, FieldKey, Variant
+from splitrank.catalog.item import SALE_FIELDS, CatalogItem, FieldKey, Variant
 from splitrank.catalog.patches import ItemPatch, list_values_by_region
-from splitrank.catalog.variants import list_sold_variants, map_distinct_variants, select_values
+from splitrank.catalog.variants import list_sold_variants, map_distinct_variants
 
-SharedPrice = tuple[dict[str, Any], str]  # The fields that belong to a key, and their currency.
+_Price = tuple[tuple[Any, ...], str]  # The values that belong to a key, and their currency.
 
 _FIELDS_BY_NAME = {"price": ("price", "currency"), "sale_price": SALE_FIELDS}
+_GETTERS = {name: attrgetter(*fields) for name, fields in _FIELDS_BY_NAME.items()}
 
 
 def _list_keys(regions: Iterable[str]) -> list[FieldKey]:
@@ -24,23 +26,29 @@ def _list_keys(regions: Iterable[str]) -> list[FieldKey]:
 def list_price_keys(source: CatalogItem | Variant) -> tuple[FieldKey, ...]:
     """Return the keys of the sales and the regional prices of `source`."""
     keys = _list_keys(("", *(offer.region for offer in source.offers)))
-    return tuple(sorted(key for key in keys if _has_price(source, key)))
+    return tuple(sorted(key for key in keys if _read_price(source, key)))
 
 
-def _has_price(source: CatalogItem | Variant, key: FieldKey) -> bool:
-    row = source.get_row(key[1])
-    return bool(getattr(row, key[0])) and not row.has_derived_sale
-
-
-def _read_price(source: CatalogItem | Variant, key: FieldKey) -> SharedPrice | None:
+def _read_price(source: CatalogItem | Variant, key: FieldKey) -> _Price | None:
     name, region = key
-    if not _has_price(source, key):
-        return None
-    return select_values(source.get_row(region), _FIELDS_BY_NAME[name]), source.get_currency(region)
+    row = source.get_offer(region) if region else source
+    values = _GETTERS[name](row)
+    return (values, row.currency or source.currency) if values[0] and not row.has_derived_sale else None
 
 
-def read_shared_price(variants: Sequence[Variant], key: FieldKey) -> SharedPrice | None:
+def _find_price(variants: Sequence[Variant], key: FieldKey) -> _Price | None:
     return next((_read_price(each, key) for each in variants if key not in each.own_fields), None)
+
+
+def read_shared_price(variants: Sequence[Variant], key: FieldKey) -> tuple[dict[str, Any], str] | None:
+    """Return the fields that belong to `key`, and their currency."""
+    price = _find_price(variants, key)
+    return price and (dict(zip(_FIELDS_BY_NAME[key[0]], price[0], strict=True)), price[1])
+
+
+def _rank_sale(variant: Variant, key: FieldKey) -> tuple[bool, bool, int]:
+    row = variant.get_row(key[1])
+    return not row.sale_price, key in variant.own_fields, bool(row.sale_start) + bool(row.sale_end)
 
 
 def mark_shared_prices(item: CatalogItem, patch: ItemPatch, patched: CatalogItem) -> CatalogItem:
@@ -58,26 +66,20 @@ def mark_shared_prices(item: CatalogItem, patch: ItemPatch, patched: CatalogItem
         return patched
     old_variants, variants = (list_sold_variants(each.variant_rows) for each in (item, patched))
 
-    def find_price(key: FieldKey) -> SharedPrice | None:
+    def choose_price(key: FieldKey) -> _Price | None:
         if not is_whole:
-            return read_shared_price(old_variants, key) if old_variants else _read_price(item, key)
+            return _find_price(old_variants, key) if old_variants else _read_price(item, key)
         if not variants:
             return _read_price(patched, key)
         if key not in stated_keys:
-            return read_shared_price(variants, key)
+            return _find_price(variants, key)
         # The dates that a sale without dates has kept are the variant's own, unless they were shared.
-        is_shared = key in item.shared_prices
-        candidates = [each for each in variants if _has_price(each, key)] if key[0] == "sale_price" else []
-        source = min(
-            candidates or variants[:1],
-            key=lambda each: (
-                is_shared and key in each.own_fields,
-                sum(getattr(each.get_row(key[1]), name) is not None for name in SALE_DATES),
-            ),
-        )
+        source = variants[0]
+        if key[0] == "sale_price":
+            source = min(variants, key=lambda each: _rank_sale(each, key))
         return _read_price(source, key)
 
-    prices = {key: price for key in keys if (price := find_price(key))}
+    prices = {key: price for key in keys if (price := choose_price(key))}
     sources: Sequence[CatalogItem | Variant] = variants or [patched]
     prices = {
         key: price
@@ -89,5 +91,11 @@ def mark_shared_prices(item: CatalogItem, patch: ItemPatch, patched: CatalogItem
         own_keys = {key for key, price in prices.items() if _read_price(variant, key) != price}
         return replace(variant, own_fields=tuple(sorted({*variant.own_fields} - keys | own_keys)))
 
-    rows = tuple(map_distinct_variants(mark_variant, patched.variant_rows))
+    unchanged_ids = set() if is_whole or len(prices) < len(keys) else {*map(id, item.variant_rows)}
+    marked = iter(
+        map_distinct_variants(
+            mark_variant, [each for each in patched.variant_rows if id(each) not in unchanged_ids]
+        )
+    )
+    rows = tuple(each if id(each) in unchanged_ids else next(marked) for each in patched.variant_rows)
     return replace(patched, shared_prices=tuple(sorted(prices)), variant_rows=rows)
