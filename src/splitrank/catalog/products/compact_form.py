@@ -81,7 +81,10 @@ def can_patch_compact_form(item: CatalogItem, patch: ItemPatch) -> bool:
     if item.variant_rows or patch.variants:
         return False
     skus, values = patch.values.get("skus", item.skus) or (), patch.values
-    if item.own_stock or (item.offers and any(offer.own_stock for offer in item.offers)):
+    is_marked = item.own_stock or (item.offers and any(offer.own_stock for offer in item.offers))
+    if is_marked and (
+        patch.replaced_offer_fields or not values.keys().isdisjoint(("available", "offers", "skus"))
+    ):
         return False
     if not (item.skus or skus):
         return True
