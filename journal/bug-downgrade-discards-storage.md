@@ -5,4 +5,4 @@
 - **Cause.** Records gained fields in 0.5.0, but the format stayed 3.
 - **Fix.** The format is 4, so older releases refuse the storage and leave it intact. Format 3 opens unchanged.
 - **Cost.** 0.5.0 refuses it too, because both releases accept the same numbers. A storage that only 0.5.0 has written remains exposed to 0.4.0.
-- **Test.** `test_storage_has_a_format_that_releases_without_its_fields_refuse`.
+- **Test.** `test_storage_has_a_format_that_releases_without_its_fields_refuse` and `test_format_3_opens_whole`.

@@ -44,3 +44,4 @@ kinds of boundary. The first TypeScript version compared only the requests, and 
 It now also compares the randomizers' inputs, and finds it in all 15.
 
 **Cost.** The bundle grows from 84.4 to 85.5 kB, with the changes to counters and daily caps, and its limit from 84,500 to 85,800 bytes.
+On a busy machine, recording an event in Python took 13 to 14 µs before and 9 to 17 µs after, with a p99 of 27 to 29 and 22 to 39 µs, in three alternating runs.

@@ -1,4 +1,7 @@
-"""storage_format_1.json holds what release 0.1.0 stored after two sessions, a removal and a price change."""
+"""storage_format_1.json holds what release 0.1.0 stored after two sessions, a removal and a price change.
+
+storage_format_3.json holds what 0.5.0 stored after a personal slate, a hidden item, an order and a session.
+"""
 
 from pathlib import Path
 
@@ -8,9 +11,27 @@ from fixtures.scripted_gateway import VirtualPhone
 from splitrank.device import MemoryStorage
 
 
+def open_stored_phone(storage_format):
+    encoded = Path(__file__).with_name(f"storage_format_{storage_format}.json").read_bytes()
+    return VirtualPhone(MemoryStorage(msgspec.json.decode(encoded, type=dict[str, bytes])))
+
+
+def test_format_3_opens_whole():
+    phone = open_stored_phone(3)
+    for _ in range(2):
+        device = phone.device
+        item_ids = {tile.item_id for tile in device.open_surface("all").get_next_tiles(2000)}
+        assert len(item_ids) > 512 and not item_ids & {"item-3", "item-4"}
+        assert device.get_personal_slate_status().item_count == 20
+        assert len(device._feed.behaviour.history.interests) == len(device._learning.log.events) == 6
+        assert len(device.client.uploader.queue.queued) == len(device.client.uploader.budget.debits) == 1
+        device.allow_background_upload()
+        device.client.save_state({})
+        phone.restart()
+
+
 def test_format_1_opens_whole():
-    encoded = Path(__file__).with_name("storage_format_1.json").read_bytes()
-    phone = VirtualPhone(MemoryStorage(msgspec.json.decode(encoded, type=dict[str, bytes])))
+    phone = open_stored_phone(1)
     for _ in range(2):
         tiles = {tile.item_id: tile for tile in phone.device.get_next_tiles(100)}
         assert len(tiles) == 39 and "item-5" not in tiles and tiles["item-6"].price == "7.50"

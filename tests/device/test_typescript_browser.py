@@ -675,7 +675,9 @@ async def test_tabs_that_switch_to_one_identity_at_once_both_sync(open_tab, site
         await tab.evaluate("(id) => (device.hideItem(id), device.setConsent(true))", item_id)
     await tabs[0].evaluate("(token) => device.setToken(token)", token)
     for tab in tabs:
-        assert not await tab.evaluate("events.includes('tokenRefused') || device.client.isTokenOutdated")
+        assert not await tab.evaluate(
+            "events.includes('tokenRefused') || device.client.state.isTokenOutdated"
+        )
     assert await (await open_tab(token=token)).evaluate(COUNT_CHANGES) == [2, 0]
 
 
