@@ -9,6 +9,9 @@ import msgspec
 
 from fixtures.scripted_gateway import VirtualPhone
 from splitrank.device import MemoryStorage
+from splitrank.device.networks import NETWORKS_KEY
+from splitrank.device.personal_slate import PERSONAL_SLATE_KEY
+from splitrank.protocol.framing import create_frame
 
 
 def open_stored_phone(storage_format):
@@ -28,6 +31,16 @@ def test_format_3_opens_whole():
         device.allow_background_upload()
         device.client.save_state({})
         phone.restart()
+
+
+def test_personal_slate_is_deleted_if_a_release_without_such_slates_has_written_since():
+    phone = open_stored_phone(3)
+    phone.storage.records[NETWORKS_KEY] = create_frame(
+        msgspec.msgpack.encode([None, []])
+    )  # As 0.4.0 writes it.
+    phone.restart()
+    assert phone.device.get_personal_slate_status().item_count == 0
+    assert PERSONAL_SLATE_KEY not in phone.storage.records
 
 
 def test_format_1_opens_whole():

@@ -15,6 +15,7 @@ from splitrank.device.feed import Feed
 from splitrank.device.given_items import GivenItem, normalize_item_id, parse_given_item, parse_given_items
 from splitrank.device.images import IMAGE_ERASURE_KEY, IMAGE_SPENDING_KEY, ImagePlanner, ImageSpending
 from splitrank.device.list_ranking import DEFAULT_ORDER_WEIGHT, MAX_ORDER_WEIGHT, rank_given_items
+from splitrank.device.networks import is_written_by_release_0_4
 from splitrank.device.observer import guard_observer
 from splitrank.device.options import DEFAULT_OPTIONS, DeviceOptions
 from splitrank.device.personal_slate import (
@@ -108,7 +109,10 @@ class Device:
             self._personal_items = PersonalItems()
             if PERSONAL_SLATE_KEY in records:
                 record = read_record(records, PERSONAL_SLATE_KEY, PersonalSlateRecord)
-                if not (record and record.device_id == get_device_id(self._token)):
+                # A logout under release 0.4.0 left the slate of 0.5.0 in place.
+                is_outdated = is_written_by_release_0_4(records)
+                if is_outdated or not (record and record.device_id == get_device_id(self._token)):
+                    store.unsaved_markers[PERSONAL_SLATE_KEY] = b""
                     store.try_commit(PERSONAL_SLATE_KEY, None)
                 elif not interrupted_erasures:
                     self._personal_items = PersonalItems(record.slate)

@@ -1,12 +1,13 @@
 """What a device remembers about its networks: the round trip, and whether they pass UDP and the retry URL."""
 
+from collections.abc import Mapping
 from enum import StrEnum
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from splitrank.device.clock import Clock
-from splitrank.protocol.framing import Message
+from splitrank.protocol.framing import Message, ProtocolError, decode_frame
 
 NETWORKS_KEY = "networks"
 
@@ -36,6 +37,20 @@ class NetworksRecord(Message, frozen=True):
     observations: tuple[_Observation, ...] = ()  # The latest of each network, oldest first.
     is_retry_url_verified: bool = False
     retry_check_unix_time: float | None = None  # Until then, an unverified retry URL is not checked.
+
+
+class _Release4NetworksRecord(Message, frozen=True):
+    round_trip_seconds: float | None
+    observations: tuple[_Observation, ...]
+
+
+def is_written_by_release_0_4(records: Mapping[str, bytes]) -> bool:
+    """Return whether that release made the latest commit. Every commit of a client replaces this record."""
+    try:
+        decode_frame(records.get(NETWORKS_KEY, b""), _Release4NetworksRecord)
+    except ProtocolError:
+        return False
+    return True
 
 
 class NetworkHistory:
