@@ -143,7 +143,7 @@ async def test_device_whose_app_has_another_url_of_a_node_first_tries_every_gate
         return_seconds = compute_return_seconds(GatewayConfig(), listed_count)
         tables = {
             url: RedirectionTable(
-                tmp_path / f"{index}-{url[-1]}", get_return_seconds=lambda _, each=return_seconds: each
+                tmp_path / f"{index}-{url[-1]}", get_return_seconds=lambda *_, each=return_seconds: each
             )
             for url in urls
         }
@@ -160,6 +160,19 @@ async def test_device_whose_app_has_another_url_of_a_node_first_tries_every_gate
                     break
                 scheduler.record_failure(attempt)
         assert {*tried_urls} == {*urls} and len(tried_urls) <= listed_count + 2
+
+
+async def test_new_installation_with_one_url_gets_a_slate_within_4_s_in_an_outage(tmp_path):
+    async with open_shop(tmp_path, gateway_node_count=3) as shop:
+        survivor, revision = shop.nodes[3], await shop.sync(shop.nodes[3])
+        for node in shop.nodes[:3]:
+            get_node_host(node).is_connected = False
+        await asyncio.sleep(LEASE_SECONDS)
+        await shop.sync(survivor)
+        for device in map(str, range(5)):
+            for delay_seconds, expected in [(0, _REFUSAL), (0, _REFUSAL), (1 / 3, _REFUSAL), (1, revision)]:
+                await asyncio.sleep(delay_seconds)  # A third of the longest backoff.
+                assert await shop.sync(survivor, device) == expected
 
 
 async def test_store_node_that_has_not_started_is_no_voter(tmp_path):

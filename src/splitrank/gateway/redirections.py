@@ -18,6 +18,8 @@ _ANSWERED = 255  # As the number of attempts.
 _BALANCED_REFUSAL_COUNT = 4
 # Only some rounds have a probe, so a device whose datagrams are lost picks this node by chance too.
 _PROBE_REFUSAL_COUNT = _BALANCED_REFUSAL_COUNT
+# A new installation has only the app's URLs, and gives up sooner. It counts as having this many.
+FIRST_SYNC_GATEWAY_COUNT = 3
 _EARLY_RETRY_SECONDS = (
     0.25  # The second attempt follows a refusal at once, and the third after 0.33 s or more.
 )
@@ -52,9 +54,9 @@ class RedirectionTable:
         path: Path,
         *,
         has_load_balancer: bool = False,
-        get_return_seconds: Callable[[bytes], float] = lambda device_id: 0.0,
+        get_return_seconds: Callable[[bytes, int], float] = lambda device_id, slate_counter: 0.0,
     ) -> None:
-        """`get_return_seconds` gives the least time from a device's first attempt to one that is answered."""
+        """`get_return_seconds` gives the least time from a sync's first attempt to one that is answered."""
         self._get_return_seconds = get_return_seconds
         self._path = path
         self._refusal_count = _BALANCED_REFUSAL_COUNT if has_load_balancer else 1
@@ -89,7 +91,8 @@ class RedirectionTable:
                 )
                 is_repeated = counts[0] > self._refusal_count or counts[1] > _PROBE_REFUSAL_COUNT
                 if is_admitted := is_repeated and (
-                    attempt_count == _ANSWERED or now >= first_time + self._get_return_seconds(device_id)
+                    attempt_count == _ANSWERED
+                    or now >= first_time + self._get_return_seconds(device_id, slate_counter)
                 ):
                     counts = _ANSWERED, 0
                 os.pwrite(descriptor, _SLOT.pack(checksum, slate_counter, *counts, first_time), offset)
