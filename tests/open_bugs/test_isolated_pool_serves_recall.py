@@ -1,6 +1,7 @@
 """A device whose pool is cut off from the store gets a recall from the other pool."""
 
 import asyncio
+import contextlib
 import itertools
 import socket
 
@@ -76,11 +77,16 @@ async def test_device_with_the_name_of_its_isolated_pool_gets_a_recall(tmp_path,
             return len(urls) == 3 and sorted(urls[:2]) == cluster.gateway_urls[3:]
 
         await wait_until(lists_both_pools)
-        with open_device([url], token) as phone:
-            await phone.run_sync()
+        with contextlib.ExitStack() as stack:
+            # On a busy machine, one device may give up on a late answer, and so reach the other pool.
+            tokens = [operator.issue_token(f"phone-{index}") for index in range(4)]
+            phones = [stack.enter_context(open_device([url], each)) for each in tokens]
+            for phone in phones:
+                await phone.run_sync()
             await partition_machines(network, STORE_INDEXES, GATEWAY_INDEXES)
             await operator.set_recalls(["item-0"], is_recalled=True)
             await asyncio.sleep(1)  # A sync from then on must have the recall.
             for gateway_url in cluster.gateway_urls[3:]:
                 await wait_for_redirection(gateway_url, operator)
-            assert "item-0" not in await phone.run_sync()
+            for phone in phones:
+                assert "item-0" not in await phone.run_sync()
