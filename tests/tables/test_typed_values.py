@@ -236,6 +236,14 @@ def test_map_in_an_update_states_only_its_own_keys(tmp_path, write_parquet, offe
     assert file.ignored_columns == []
 
 
+@pytest.mark.parametrize("offers", [None, {"DE": None}])
+def test_update_may_state_nothing_but_a_null_offer(tmp_path, offers):
+    catalog = StoredCatalog(tmp_path)
+    catalog.import_file("id,title,price,offers.DE.price\na,A,89,80\n")
+    catalog.update_file(json.dumps({"item_id": "a", "offers": offers}))
+    assert (catalog.list_prices("DE"), catalog.warnings) == ({"a": "89"}, [])
+
+
 def test_shopify_bulk_export_is_refused(write_json_lines):
     path = write_json_lines({"id": "p", "title": "Cap"}, {"id": "image", "__parentId": "p"})
     with pytest.raises(CatalogError, match="Shopify bulk export"):

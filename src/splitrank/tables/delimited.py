@@ -39,6 +39,7 @@ class ColumnType(Enum):
     TEXT = auto()
     LIST = auto()  # Its cells are JSON arrays.
     RECORDS = auto()  # Likewise, of objects.
+    NULL = auto()  # No record has another value.
     OBJECT = auto()  # Other columns have its keys. Its cell is "" for a null object, and otherwise absent.
 
 

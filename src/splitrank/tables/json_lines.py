@@ -80,4 +80,6 @@ def _choose_type(value_types: set[type], has_children: bool) -> ColumnType:
         return ColumnType.RECORDS
     if list in value_types:
         return ColumnType.LIST
-    return ColumnType.OBJECT if has_children and not value_types else ColumnType.TEXT
+    if value_types:
+        return ColumnType.TEXT
+    return ColumnType.OBJECT if has_children else ColumnType.NULL

@@ -323,16 +323,17 @@ def _plan_table(path: Path, options: CatalogOptions, table: Table) -> TablePlan:
     column_names = {**TABLE_READERS[catalog_format][0], **path_columns}
     indexes = find_catalog_columns(table, catalog_format, column_names, overrides)
     is_update = options.stored_parent_ids is not None
+    object_paths = find_object_columns(table)
     plan = TablePlan(
         path=path,
         options=options,
         format=catalog_format,
         header=[
-            "" if column_type is ColumnType.OBJECT else name
-            for name, column_type in zip(table.header, table.types, strict=True)
+            "" if kind is ColumnType.OBJECT or (kind is ColumnType.NULL and index in object_paths) else name
+            for index, (name, kind) in enumerate(zip(table.header, table.types, strict=True))
         ],
         sparse_prefixes=table.sparse_prefixes,
-        object_paths=find_object_columns(table),
+        object_paths=object_paths,
         indexes=indexes,
         paths=[field for field in path_columns if field in indexes],
         has_checked_end=table.has_checked_end,
