@@ -55,6 +55,16 @@ class _Adoption(NamedTuple):
     import_count: int
 
 
+def _list_new_statements(
+    operation: Operation, item: CatalogItem | None, history: History, outcome: Outcome
+) -> Collection[str]:
+    """Return the SKUs whose statement takes effect with `operation`. That of an absent item had none."""
+    if outcome.history is history:  # It is superseded, or the item has no versions.
+        return ()
+    upserts = [] if item else [each.upsert for each in history.changes]
+    return {sku for upsert in (*upserts, operation.upsert) for sku in list_stated_skus(upsert)}
+
+
 class Resolver:
     """It has three layers: `stored`, the accepted changes, and the operations of the current change."""
 
@@ -97,16 +107,16 @@ class Resolver:
         old, history = self._get_item(item_id), self._get_history(item_id)
         outcome = self._apply_to_item(old, history, operation)
         old_skus, skus = old.skus if old else (), outcome.item.skus if outcome.item else ()
+        stated_skus = () if self.is_import else _list_new_statements(operation, old, history, outcome)
         new_skus = {*skus}.difference(old_skus) if skus != old_skus else set()
-        stated_skus = (
-            () if self.is_import else self._list_stated_skus(operation, Outcome(old, history), outcome)
-        )
-        if outcome.is_outdated or (outcome.item and not old):  # It had them earlier than was known.
-            new_skus.update(stated_skus)
+        if outcome.is_outdated and stated_skus:  # The product may have had them for longer than was known.
+            new_skus = {*skus}
         if new_skus and (adoptions := self._adopt_changes(new_skus, operation)):
             outcome = self._apply_with_adoptions(old, history, operation, adoptions)
         self._store_outcome(item_id, history, outcome)
         if not self.is_import:
+            for sku in sorted(new_skus) if outcome.history.changes else ():
+                self._cancel_awaiting_changes(item_id, sku)
             if operation.upsert is None and operation.source_version is None:
                 self._removed_ids.add(item_id)
             # A late operation may state a SKU that its product has lost since.
@@ -166,16 +176,6 @@ class Resolver:
         self.items[item_id] = outcome.item
         if outcome.history is not old_history:
             self._set_history(item_id, outcome.history)
-
-    @staticmethod
-    def _list_stated_skus(operation: Operation, old: Outcome, new: Outcome) -> Collection[str]:
-        """Return those that take effect with `operation`. The changes of an absent item have had none."""
-        if new.history is old.history:  # It is superseded, or the item has no versions.
-            return ()
-        changes = old.history.changes if new.item and not old.item else ()
-        version = operation.source_version
-        upserts = [each.upsert for each in changes if version is not None and each.source_version >= version]
-        return {sku for upsert in (*upserts, operation.upsert) for sku in list_stated_skus(upsert)}
 
     def _list_owner_ids(self, sku: str) -> set[str]:
         """Some of them may have lost `sku`."""
@@ -307,6 +307,13 @@ class Resolver:
             old = Outcome(self._get_item(product_id), self._get_history(product_id))
             self._store_outcome(product_id, old.history, self._apply_adoptions(old, adoptions))
 
+    def _cancel_awaiting_changes(self, item_id: str, sku: str) -> None:
+        if (version := self._get_history(sku).release_version) and (item := self._get_item(item_id)):
+            history = self._get_history(item_id)
+            self._store_outcome(
+                item_id, history, cancel_awaiting_changes(item, history, sku, version, self.rules)
+            )
+
     def _release_skus(self, former_id: str, skus: Collection[str]) -> None:
         versions = find_release_versions(self._get_history(former_id), skus)
         for sku in sorted(skus):
@@ -328,9 +335,6 @@ class Resolver:
         if not history.changes:
             return
         if product := self._find_product(sku):
-            item_id, product_history = product.item_id, self._get_history(product.item_id)
-            outcome = cancel_awaiting_changes(product, product_history, sku, version, self.rules)
-            if outcome.history is not product_history:
-                self._store_outcome(item_id, product_history, outcome)
-            self._adopt_into(item_id, self._take_changes(sku, item_id, is_later))
+            self._cancel_awaiting_changes(product.item_id, sku)
+            self._adopt_into(product.item_id, self._take_changes(sku, product.item_id, is_later))
         self._adopt_into(former_id, self._take_changes(sku, former_id, is_earlier))

@@ -425,7 +425,7 @@ def cancel_awaiting_changes(
     """Undo the recent changes of `sku` below `end_version`, which were meant for its former product."""
     changes = tuple(
         replace(each, awaits_sku=False)
-        if each.named_sku == sku and each.source_version < end_version
+        if each.awaits_sku and each.named_sku == sku and each.source_version < end_version
         else each
         for each in history.changes
     )
