@@ -47,7 +47,7 @@ async def describe_catalog(catalog):
 
 
 @pytest.mark.virtual_time
-@pytest.mark.parametrize("seed", list_seeds(12))
+@pytest.mark.parametrize("seed", list_seeds(12, regression_seeds=(13, 33)))
 async def test_every_path_equals_single_commits(tmp_path, monkeypatch, seed):
     requests = draw_requests(Random(seed), 36, [1.0, 0.0, 0.6][seed % 3])
     upload_delta = changes.upload_delta
@@ -119,7 +119,7 @@ def describe_variants(items):
     return {item_id: (item.title, item.skus, list_offers(item)) for item_id, item in items.items()}
 
 
-@pytest.mark.parametrize("seed", list_seeds(150))
+@pytest.mark.parametrize("seed", list_seeds(150, regression_seeds=(153, 484, 774, 2025, 4929)))
 def test_skus_that_move_between_products_have_the_result_of_their_versions(seed):
     random = Random(seed)
     events = draw_shop_stream(random, SKUS_BY_PRODUCT, random.randint(3, 12))
@@ -152,3 +152,12 @@ def test_removal_of_a_variant_beats_its_price_with_the_same_version(step):
     events = [{"item_id": "A", "price": "5"}, {"item_id": "A", "is_removal": True}][::step]
     items = resolve_singly(create_request(each | {"source_version": 5}) for each in events)
     assert items["p"].removed_skus == {"A"}
+
+
+def test_change_beyond_the_window_does_not_end_a_newer_sale(monkeypatch):
+    monkeypatch.setattr("splitrank.catalog.source_versions.MAX_RECENT_COUNT", 0)
+    events = [(2, {"sale_end": 10**9}), (3, {"sale_price": "5"}), (1, {"brand": "Late"})]
+    items = resolve_singly(
+        create_request({"item_id": "q", "source_version": key, **each}) for key, each in events
+    )
+    assert (items["q"].brand, items["q"].sale_price, items["q"].sale_end) == ("Late", "5", None)

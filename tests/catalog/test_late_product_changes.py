@@ -57,7 +57,6 @@ def test_change_that_reads_earlier_prices_beyond_the_window(catalog, is_late, sk
     assert deliver_changes(catalog, skus, older, newer, is_late=is_late) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="a late change is applied at the time of its arrival")
 def test_late_sale_price_keeps_the_end_that_had_not_passed_when_a_newer_change_arrived(catalog):
     send_change(catalog, 1, "p", sale_price="9", sale_end=UNIX_TIME + 10)
     send_change(catalog, 3, "p", title="New")

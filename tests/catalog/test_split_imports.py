@@ -18,6 +18,7 @@ from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers import split_tables
 from splitrank.catalog.readers.file_imports import ImportChecks, WholeFileImport, read_import
 from splitrank.catalog.readers.options import CatalogOptions
+from splitrank.catalog.source import KeyRange, compute_item_keys
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.runtime.process_pool import WorkerError
 from splitrank.runtime.workers import Workers, start_processes
@@ -159,6 +160,21 @@ async def test_refusal_changes_nothing(run_both, content, cause):
         return await importer.describe_catalog()
 
     await run_both(import_files)
+
+
+async def test_parts_of_a_first_import_have_one_embedding_version(tmp_path, monkeypatch):
+    async with open_catalog(tmp_path) as catalog:
+        importer = Importer(catalog, tmp_path, monkeypatch, is_split=True)
+        keys = compute_item_keys(item_ids := [f"item-{index}" for index in range(60)])
+        rows = (f"{name},A,[1 2],v{key >> 63}\n" for name, key in zip(item_ids, keys.tolist(), strict=True))
+        source = importer.read_file("id,title,vector,embedding_version\n" + "".join(rows))
+        monkeypatch.setattr(
+            type(source._table),
+            "list_key_ranges",
+            lambda _: [KeyRange(0, 2**63 - 1), KeyRange(2**63, 2**64 - 1)],
+        )
+        with pytest.raises(CatalogError, match="embedding_version"):
+            await catalog.writer.import_items(source)
 
 
 @pytest.mark.parametrize("source_version", [None, 5])

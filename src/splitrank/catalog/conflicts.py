@@ -59,17 +59,17 @@ def resolve_conflicts(
     while not new_names <= names:  # An operation may now reach names that others use.
         names |= new_names
         current.load_names(names)
-        parts = [
-            change.select_names(names if isinstance(outcome, Differences) else ())
-            for change, outcome in zip(changes, batch.outcomes, strict=True)
-        ]
+        parts = [change.select_names(names) for change in changes]
         corrected = resolve_batch(current, parts, 0, rules)
         new_names = graph.find_connected(name for group in corrected.name_groups for name in group)
-    outcomes = []
-    for outcome, part in zip(batch.outcomes, corrected.outcomes, strict=True):
-        if isinstance(part, CatalogError):
-            raise CatalogBusyError("a concurrent change made an item invalid during the preparation")
-        outcomes.append(outcome.replace_names(names, part) if isinstance(outcome, Differences) else outcome)
+    outcomes: list[Differences | CatalogError] = []
+    for outcome, part, new in zip(batch.outcomes, parts, corrected.outcomes, strict=True):
+        if not part.item_count:
+            outcomes.append(outcome)
+        elif isinstance(outcome, Differences) and isinstance(new, Differences):
+            outcomes.append(outcome.replace_names(names, new))
+        else:
+            raise CatalogBusyError("a concurrent change may have made a request valid or invalid")
     changed = {entry.item_id: entry for entry in corrected.entries}
     final = select_entries(item_ids := sorted({*names, *changed}), changed, current.entries)
     items = {item_id: final[item_id].item if item_id in final else None for item_id in item_ids}

@@ -348,6 +348,24 @@ def shorten_recent_changes(history: History, rules: ChangeRules) -> History:
     return drop_overwritten_changes(history)
 
 
+def _insert_older_change(
+    base: CatalogItem | None, changes: list[AcceptedChange], index: int, end: int, rules: ChangeRules
+) -> CatalogItem | None:
+    """`base` is the state after `changes[:end]` except `changes[index]`, and is all that is left of them.
+
+    The newer ones are applied again, which may have another effect than at first. So that is avoided if the
+    late change is superseded, or commutes with them.
+    """
+    new_base = _advance_base(base, changes, index if base else 0, end, rules)
+    with suppress(CatalogError):
+        if base and new_base and (repeated := apply_upserts(base, changes, rules, index + 1, end)) != base:
+            if new_base == repeated:
+                return base
+            if new_base == _apply_upsert(repeated, changes[index], rules):
+                return _apply_upsert(base, changes[index], rules)
+    return new_base
+
+
 def _insert_change(
     item: CatalogItem | None, history: History, index: int, change: AcceptedChange, rules: ChangeRules
 ) -> tuple[CatalogItem | None, History]:
@@ -357,7 +375,7 @@ def _insert_change(
     base, older_count = history.base, history.older_count
     if is_older := index < older_count:
         older_count += 1
-        base = _advance_base(base, changes, index if base else 0, older_count, rules)
+        base = _insert_older_change(base, changes, index, older_count, rules)
     if is_last:
         draft = apply_upserts(item, changes, rules, index)
     else:
@@ -451,7 +469,8 @@ def apply_change(
     else:
         index, version = len(changes), changes[-1].source_version
     later_paths = collect_paths(changes[index:])
-    change = create_accepted_change(operation, version, rules.unix_time, import_count)
+    unix_time = min([rules.unix_time, *(each.unix_time for each in changes[index:])])  # It was made by then.
+    change = create_accepted_change(operation, version, unix_time, import_count)
     change = replace(change, is_pending=True, edit=change.patch and find_edit(item, change.patch))
     try:
         new_item, history = _insert_change(item, history, index, change, rules)
