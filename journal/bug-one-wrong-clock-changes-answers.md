@@ -11,5 +11,5 @@
 | One of three store nodes, 2 days ahead | The metrics report lacked the counters that it folded | `cluster/control.py` runs the publisher on the node's own clock, and `versions/counters.py` files them under that day |
 | One of three store nodes, 2 h behind or 2 days ahead | It accepted an expired token, or refused a valid one | `gateway/sync.py` judges tokens by the node's own clock |
 
-- **Open.**
-- **Shown by** `tests/open_bugs/test_one_wrong_clock_changes_answers.py`.
+- **Fix.** Every process runs on [the majority's time](majority-time.md), which also has the cost.
+- **Shown by** `tests/membership/test_wrong_clocks.py`.

@@ -5,5 +5,5 @@
   earlier restore. Devices discard every version below the one that they hold. With one wrong clock of five or of three, the epoch was right.
 - **Cause.** `MajorityClock.record_poll` in `membership/clocks.py` sets `is_settled` once any one other heartbeat agrees with the own clock. `measure_clock_offset` in
   `membership/heartbeats.py` then returns 0 before it has a sample. Every command uses that offset, and so does the epoch of a recovery or resume.
-- **Open.**
-- **Shown by** `tests/open_bugs/test_two_wrong_clocks_lower_the_epoch.py`.
+- **Fix.** A clock is [confirmed](majority-time.md) only by most store nodes.
+- **Shown by** `test_epoch_exceeds_lost_versions_while_three_of_five_clocks_are_right`.

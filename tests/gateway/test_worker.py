@@ -375,8 +375,6 @@ async def test_reported_age_covers_the_version_the_settings_and_the_switches(gat
         await reads.pop(delayed_key)()
     for read_record in (*reads.values(), worker._revocations.refresh, worker._catalog.refresh):
         await read_record()
-    while not worker._membership.clock.is_settled:
-        worker._membership.clock.record_poll([])
     worker._update_release()
     await worker._catalog.check_withdrawals()
     request = encode_message(SyncRequest(token=gateway.issue_token()))

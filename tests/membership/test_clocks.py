@@ -3,6 +3,7 @@
 import asyncio
 import time
 from datetime import UTC, datetime
+from random import Random
 
 import aiohttp
 import msgspec
@@ -17,7 +18,9 @@ from splitrank.cli.common import run_operator
 from splitrank.cluster.deployment import create_node_configs
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import NodeAddress
+from splitrank.environment import correct_clock, get_unix_time
 from splitrank.gateway.variants import SettingsFollower
+from splitrank.membership.clocks import MajorityClock
 from splitrank.membership.heartbeats import Heartbeat, MembershipFollower, get_heartbeat_key, send_heartbeat
 from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY, decode_seeds, rotate_ticket_seeds
 from splitrank.protocol.messages import SYNC_PATH, SyncRequest
@@ -54,9 +57,37 @@ async def test_node_uses_the_time_of_most_store_nodes(tmp_path, offsets):
                     await send_heartbeat(store, name, is_ready=True)
                     if name == config.name:
                         await follower.poll_store()
-                        served_time = follower.clock.get_unix_time()
+                        with correct_clock(follower.clock.offset_seconds):
+                            served_time = get_unix_time()
                         assert not follower.clock.is_settled or served_time == pytest.approx(1.8e9, abs=3)
     assert served_time == pytest.approx(1.8e9, abs=3)
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_settled_time_is_right_whichever_minority_of_clocks_is_wrong(seed):
+    """The wrong clocks agree with each other. Nodes start within 2 s. Later, only one sends heartbeats."""
+    rng = Random(seed)
+    names = [f"node-{index}" for index in range(rng.choice([1, 3, 5, 7]))]
+    wrong_names = {"gateway", *rng.sample(names, len(names) // 2)}
+    error_seconds, own_name = rng.choice([-1800, 30, 86400]), rng.choice([*names, "gateway"])
+    start_seconds = {name: rng.randrange(3) for name in names}
+    survivor_name = rng.choice(names)
+    clock, heartbeat_times = MajorityClock(own_name), {}
+
+    def read_clock(name):
+        return 1.8e9 + second + error_seconds * (name in wrong_names)
+
+    with override_clock(get_unix_time=lambda: read_clock(own_name), get_monotonic_time=lambda: second):
+        for second in range(40):
+            for name in names:
+                if start_seconds[name] <= second and (second < 15 or name == survivor_name):
+                    if name in heartbeat_times:
+                        clock.record_sample(name, read_clock(name), second - rng.random())
+                    heartbeat_times[name] = read_clock(name)
+            clock.record_poll(names, heartbeat_times)
+            assert clock.is_settled or second < 5
+            with correct_clock(clock.offset_seconds):
+                assert not clock.is_settled or get_unix_time() == pytest.approx(1.8e9 + second, abs=1.01)
 
 
 async def test_node_whose_clock_is_ahead_serves_a_running_campaign_and_the_true_time(tmp_path):
@@ -74,7 +105,8 @@ async def test_node_whose_clock_is_ahead_serves_a_running_campaign_and_the_true_
                 await send_heartbeat(store, name, is_ready=True)
             with shift_clock(7200):
                 await membership.poll_store()
-                served_time = membership.clock.get_unix_time()
+                with correct_clock(membership.clock.offset_seconds):
+                    served_time = get_unix_time()
     assert "short" in settings.get_settings(served_time).settings.campaigns
     assert served_time == pytest.approx(time.time(), abs=60)
 

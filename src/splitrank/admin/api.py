@@ -28,6 +28,7 @@ from splitrank.admin.overview import Overview, OverviewReader
 from splitrank.admin.routes import MAX_BODY_BYTES, ErrorBody, Route, RouteTable, Scope, create_json_response
 from splitrank.admin.status import ClusterStatus
 from splitrank.catalog.item import CatalogBusyError
+from splitrank.environment import get_monotonic_time, wait_for_settled_time
 from splitrank.errors import SplitRankError
 from splitrank.runtime.authorization import (
     Authorization,
@@ -56,6 +57,7 @@ _STATUS_BY_ERROR = {
     StoreFullError: 507,
 }
 _FIRST_POLL_TIMEOUT_SECONDS = 1.0
+_CLOCK_TIMEOUT_SECONDS = 5.0  # From the start. A node that starts during an outage still issues tokens.
 _VERSION_POLL_INTERVAL_SECONDS = 1.0
 
 
@@ -178,6 +180,7 @@ def create_application(
     operator: Operator, routes: list[Route], verifier: CredentialVerifier
 ) -> web.Application:
     scopes: dict[object, Scope | None] = {route.handle_request: route.scope for route in routes}
+    clock_deadline = get_monotonic_time() + _CLOCK_TIMEOUT_SECONDS
 
     @web.middleware
     async def authorize_and_report_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -197,6 +200,8 @@ def create_application(
         current_authorization.set(
             Authorization(lambda: verifier.find_credential(secret) is not None, verifier.refresh)
         )
+        if scope is not Scope.METRICS:
+            await wait_for_settled_time(clock_deadline - get_monotonic_time())
         try:
             # The initial secret outlives the loss of every machine, and its revocation does not.
             if scope and (scope is not Scope.METRICS or verifier.is_initial_secret(secret)):

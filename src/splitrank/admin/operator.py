@@ -29,6 +29,7 @@ from splitrank.catalog.patches import Upsert
 from splitrank.catalog.view import HELD_OUT, CatalogView
 from splitrank.catalog.writer import CatalogSummary, CatalogWriter
 from splitrank.config.node import NodeConfig
+from splitrank.environment import wait_for_settled_time
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.campaigns import CampaignResult, list_conflicts
 from splitrank.feed_settings.records import SettingsEditor
@@ -57,6 +58,7 @@ ProgressCallback = Callable[[str, float], None]
 _PRELOAD_TIMEOUT_SECONDS = 10.0
 _PRELOAD_TIMEOUT_SECONDS_PER_ITEM = 20e-6
 _ROLLBACK_PRELOAD_TIMEOUT_SECONDS = 5.0  # A rollback is urgent, and only a restarted node lacks its space.
+_CLOCK_TIMEOUT_SECONDS = 15.0
 _MAX_LOGGED_NAME_COUNT = 200
 
 
@@ -86,6 +88,8 @@ class Operator:
     async def start_command(self) -> CommandContext:
         """Only the control group is fenced: commands write to no other, and must work while one is down."""
         control = await fence_store(self.stores.control)
+        if not await wait_for_settled_time(_CLOCK_TIMEOUT_SECONDS):
+            raise StoreUnavailableError("this node has not compared its clock with the others yet; try again")
         if self._context is None or self._context.incarnation != control.incarnation:
             catalog = CatalogWriter(control, get_cache_directory(self.config))
             self._context = CommandContext(self.stores.replace_control(control), catalog, control.incarnation)

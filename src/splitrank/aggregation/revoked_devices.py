@@ -11,7 +11,7 @@ from splitrank.access.formats import ERASED_PREFIX, REVOKED_PREFIX, decode_liste
 from splitrank.access.records import AccessFollower, AccessRecord
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.uploads import UploadTable
-from splitrank.environment import get_unix_time
+from splitrank.environment import get_unix_time, wait_for_settled_time
 from splitrank.protocol.token_format import compute_shard
 
 
@@ -43,6 +43,8 @@ class RevokedDevices:
 
     async def find_rows(self, uploads: UploadTable) -> list[int]:
         """Return the indices of the uploads of listed devices."""
+        if self._buckets:
+            await wait_for_settled_time()
         if not self._match_rows(uploads):
             return []
         await self._follower.refresh()  # The device may have been reinstated.

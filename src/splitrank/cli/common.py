@@ -133,8 +133,9 @@ def run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
 def run_operator(config_path: Path, action: Callable[["Operator"], Awaitable[ResultT]]) -> ResultT:
     """Connect to the cluster of `config_path`, and return the result of `action`, run on most nodes' time."""
     from splitrank.admin.operator import open_operator
+    from splitrank.cluster.node_clock import load_node_correction
     from splitrank.config.node import load_node_config
-    from splitrank.membership.clocks import create_clock_context
+    from splitrank.environment import correct_clock
     from splitrank.membership.heartbeats import measure_clock_offset
 
     config = load_node_config(config_path)
@@ -148,8 +149,8 @@ def run_operator(config_path: Path, action: Callable[["Operator"], Awaitable[Res
     async def run_action() -> ResultT:
         async with open_operator(config, timeout=_STORE_TIMEOUT_SECONDS) as operator:
             offset_seconds = await measure_clock_offset(config, operator.stores.control)
-            context = create_clock_context(lambda own_time: own_time + offset_seconds)
-            return await context.run(lambda: asyncio.ensure_future(action(operator)))
+            with correct_clock(offset_seconds or load_node_correction(config).offset_seconds):
+                return await action(operator)
 
     return run_coroutine(run_action())
 

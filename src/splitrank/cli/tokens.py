@@ -9,8 +9,10 @@ import typer
 from splitrank.cli.common import DEFAULT_CLUSTER_DIRECTORY, DEFAULT_CONFIG_PATH, ConfigOption, console
 from splitrank.cluster import key_rotation
 from splitrank.config.node import load_node_config
-from splitrank.protocol.tokens import DEFAULT_LIFETIME_SECONDS, TokenKeys, issue_token
+from splitrank.environment import correct_clock
+from splitrank.protocol.tokens import DEFAULT_LIFETIME_SECONDS, TokenKeys
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
+from splitrank.runtime.tokens import issue_token
 
 app = typer.Typer()
 keys_app = typer.Typer(no_args_is_help=True)
@@ -41,20 +43,24 @@ def print_token(
 
     Example: splitrank token phone-42 --region DE --order rain-jacket-7
     """
-    token_keys = load_token_keys(keys or SecretFiles(load_node_config(config).secrets_directory).token_keys)
-    lifetime_seconds = lifetime_days * 86400
-    print(
-        issue_token(
-            token_keys,
+    from splitrank.cluster.node_clock import load_node_correction
+
+    offset_seconds = None
+    if keys is None:
+        keys = SecretFiles((node_config := load_node_config(config)).secrets_directory).token_keys
+        offset_seconds = load_node_correction(node_config).offset_seconds
+    with correct_clock(offset_seconds):
+        token = issue_token(
+            load_token_keys(keys),
             device,
             region=region,
             recent_orders=order or (),
             segment=segment,
             experiment_unit=experiment_unit,
             arm=arm,
-            lifetime_seconds=lifetime_seconds,
+            lifetime_seconds=lifetime_days * 86400,
         )
-    )
+    print(token)
 
 
 def _update_keys(directory: Path, update: Callable[[TokenKeys], TokenKeys], next_step: str) -> None:

@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from splitrank.config.node import NodeAddress
-from splitrank.environment import generate_secret, get_random, get_unix_time
+from splitrank.environment import generate_secret, get_machine_time, get_random
 from splitrank.errors import SplitRankError
 from splitrank.protocol.tokens import TokenKeys
 from splitrank.runtime.files import write_atomically
@@ -86,7 +86,7 @@ def _sign_certificate(
     extensions: Iterable[x509.ExtensionType],
 ) -> bytes:
     start_time = (
-        datetime.datetime.fromtimestamp(get_unix_time(), datetime.UTC).replace(tzinfo=None) - _BACKDATING
+        datetime.datetime.fromtimestamp(get_machine_time(), datetime.UTC).replace(tzinfo=None) - _BACKDATING
     )
     builder = x509.CertificateBuilder(
         issuer_name=issuer,
@@ -132,7 +132,7 @@ class Authority:
         names = x509.SubjectAlternativeName(map(_parse_host, hosts))
         if request.current_certificate:
             current = x509.load_pem_x509_certificate(request.current_certificate)
-            now = datetime.datetime.fromtimestamp(get_unix_time(), datetime.UTC)
+            now = datetime.datetime.fromtimestamp(get_machine_time(), datetime.UTC)
             is_kept = current.not_valid_before_utc <= now < current.not_valid_after_utc - _RENEWAL_MARGIN
             is_kept |= now < self.certificate.not_valid_before_utc  # The clock is wrong.
             if current.issuer != self.certificate.subject:
@@ -184,7 +184,7 @@ def write_authority(authority: Authority, join_secret: bytes, files: SecretFiles
 
 def is_outside_validity(content: bytes) -> bool:
     """Return whether `content` is a certificate that has expired or is not yet valid."""
-    now = datetime.datetime.fromtimestamp(get_unix_time(), datetime.UTC)
+    now = datetime.datetime.fromtimestamp(get_machine_time(), datetime.UTC)
     with contextlib.suppress(ValueError, x509.InvalidVersion):
         certificate = x509.load_pem_x509_certificate(content)
         return not certificate.not_valid_before_utc <= now <= certificate.not_valid_after_utc

@@ -29,7 +29,7 @@ from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.file_service import create_sqlite_holder
 from splitrank.cluster.health import NodeInspector
 from splitrank.config.node import NodeConfig
-from splitrank.environment import get_monotonic_time
+from splitrank.environment import get_monotonic_time, wait_for_settled_time
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
 from splitrank.membership.proxied_store import NodeRevokedError
 from splitrank.membership.ticket_seeds import rotate_ticket_seeds
@@ -162,6 +162,10 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
                 await report_format_error()
                 raise
 
+    async def run_dated_service(start_service: Callable[[], Awaitable[None]]) -> None:
+        await wait_for_settled_time()
+        await run_service(start_service)
+
     async with (
         contextlib.AsyncExitStack() as stack,
         contextlib.aclosing(announcer),
@@ -182,7 +186,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
                 lambda: _repeat_action(reconcile_access_records, HEARTBEAT_INTERVAL_SECONDS),
                 lambda: _repeat_action(maintain_stores, _MAINTENANCE_INTERVAL_SECONDS),
             ):
-                group.create_task(run_service(service))
+                group.create_task(run_dated_service(service))
         for service in (
             versions.run,
             lambda: _repeat_action(announce_node, HEARTBEAT_INTERVAL_SECONDS),
@@ -190,14 +194,13 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
             lambda: _repeat_action(inspector.inspect_members, _REPORT_INTERVAL_SECONDS),
             lambda: _repeat_action(share_report, _REPORT_INTERVAL_SECONDS),
             lambda: _repeat_action(report_format_error, _MAINTENANCE_INTERVAL_SECONDS),
-        ):
-            group.create_task(run_service(service))
-        for service in (
-            lambda: run_catalog_maintenance(config, stores, lambda: versions.latest),
             lambda: run_admin_listener(
                 operator,
                 create_routes(operator, registry, overviews),
                 lambda: record_progress(get_admin_progress_path(config)),
             ),
         ):
-            group.create_task(run_service(service), context=announcer.membership.clock.create_context())
+            group.create_task(run_service(service))
+        group.create_task(
+            run_dated_service(lambda: run_catalog_maintenance(config, stores, lambda: versions.latest))
+        )

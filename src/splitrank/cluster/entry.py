@@ -31,6 +31,7 @@ from splitrank.cluster.children import (
     lower_thread_priority,
     set_batch_policy,
 )
+from splitrank.cluster.node_clock import follow_node_clock
 from splitrank.config.node import NodeConfig, load_node_config
 from splitrank.environment import get_environment
 from splitrank.errors import SplitRankError
@@ -59,13 +60,19 @@ def _get_forwarder_path(config: NodeConfig) -> Path | None:
 async def _run_role(
     slot: ProcessSlot, config: NodeConfig, config_path: Path, worker_type: "type[GatewayWorker] | None"
 ) -> None:
-    role = slot.role
-    if role is Role.SUPERVISOR:
+    if slot.role is Role.SUPERVISOR:
         from splitrank.cluster.supervisor import run_node
 
         return await run_node(config, config_path)
+    with follow_node_clock(config):
+        return await _run_child(slot, config, worker_type)
+
+
+async def _run_child(
+    slot: ProcessSlot, config: NodeConfig, worker_type: "type[GatewayWorker] | None"
+) -> None:
     feed, relay_path = ReadFeed(), get_relay_path(config)
-    if role is Role.FOLLOWER:
+    if slot.role is Role.FOLLOWER:
         from splitrank.cluster.follower import run_follower
 
         async with await open_stores(config, feed=feed) as stores:

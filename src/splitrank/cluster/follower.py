@@ -11,6 +11,7 @@ from splitrank.catalog.blob_contents import CHUNK_PREFIX, ChunkReader
 from splitrank.catalog.head import HEAD_KEY
 from splitrank.catalog.maintenance import MAINTENANCE_LEASE_KEY
 from splitrank.cluster.chunk_sharing import ChunkSharer
+from splitrank.cluster.node_clock import publish_node_correction
 from splitrank.cluster.peers import serve_peers
 from splitrank.cluster.snapshot_sharing import SnapshotFetcher, SnapshotServer
 from splitrank.cluster.store_proxy import create_store_proxy_route, create_stream_route
@@ -63,8 +64,8 @@ async def run_follower(
         if has_stream_port(config):
             services.append(StreamClient(config, feed).run())
         get_range = sharer.get_range
-    if services:
-        services.append(membership.run())
+    if services or config.store.backend == "etcd":
+        services += [membership.run(), publish_node_correction(config, membership)]
     if not config.is_gateway_node:
         keys = _WORKER_KEYS + _STORE_NODE_KEYS
         services.append(feed.poll_store(store, keys, [MEMBERSHIP_PREFIX], config.time_scale))

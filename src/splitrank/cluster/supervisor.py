@@ -22,6 +22,7 @@ from splitrank.cluster.children import (
     start_child,
 )
 from splitrank.cluster.joining import follow_store_nodes
+from splitrank.cluster.node_clock import follow_node_clock
 from splitrank.cluster.prerequisites import check_prerequisites, lock_data_directory
 from splitrank.cluster.store_node import run_store_services
 from splitrank.config.node import NodeConfig
@@ -187,7 +188,7 @@ async def run_node(config: NodeConfig, config_path: Path) -> None:
     raise_open_file_limit()  # Inherited by etcd and the other children.
     set_batch_policy(config, is_batch=True)
     lower_thread_priority(config)
-    with lock_data_directory(config):
+    with lock_data_directory(config), follow_node_clock(config):
         config.format_error_path.unlink(missing_ok=True)
         is_etcd_node = config.store.backend == "etcd" and not config.is_gateway_node
         if is_etcd_node:

@@ -9,7 +9,7 @@ from collections.abc import Callable, Collection, Mapping
 import msgspec
 
 from splitrank.config.node import NodeAddress, NodeConfig
-from splitrank.environment import get_monotonic_time, get_unix_time
+from splitrank.environment import get_machine_time, get_monotonic_time, get_unix_time
 from splitrank.membership.clocks import MajorityClock, select_latest_time
 from splitrank.membership.probes import GatewayHealth, NodeState
 from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY
@@ -132,7 +132,7 @@ async def send_heartbeat(
 ) -> None:
     value = msgspec.msgpack.encode(
         Heartbeat(
-            get_unix_time(),
+            get_machine_time(),
             is_ready,
             address,
             load,
@@ -156,15 +156,15 @@ async def read_latest_time(store: Store) -> float:
     return select_latest_time(times)
 
 
-async def measure_clock_offset(config: NodeConfig, store: Store) -> float:
-    """Return the seconds to add to this machine's clock. It takes 2 s if no other node confirms the clock."""
+async def measure_clock_offset(config: NodeConfig, store: Store) -> float | None:
+    """Return a `ClockCorrection.offset_seconds`. It takes seconds unless most nodes confirm the clock."""
     membership = MembershipFollower(config, store)
     with contextlib.suppress(StoreUnavailableError, CorruptRecordError, *DECODING_ERRORS):
         await membership.poll_store()
         while not membership.clock.is_settled:
             await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
             await membership.poll_store()
-    return membership.clock.get_offset_seconds()
+    return membership.clock.offset_seconds
 
 
 class MembershipFollower:
@@ -180,7 +180,8 @@ class MembershipFollower:
         sync_interval_seconds = config.gateway.sync_interval_seconds / config.time_scale
         self._loss_seconds = _LOSS_SYNC_INTERVAL_COUNT * sync_interval_seconds
         self._loss_end_time = self._reweighting_time = self._poll_time = -math.inf
-        self.clock = MajorityClock()  # Of this node and the store nodes.
+        self.clock = MajorityClock(config.name)
+        self.is_restored = False  # From a snapshot, because the store did not answer.
         self._loss_times: dict[str, float] = {}
         self._heartbeats: dict[str, Heartbeat] = {}
         self._missed_counts: dict[str, int] = {}
@@ -300,8 +301,7 @@ class MembershipFollower:
         for key, value in entries.items():
             name = key.removeprefix(HEARTBEAT_PREFIX)
             self._record_heartbeat(name, _HEARTBEAT_DECODER.decode(value), is_store_node=name in store_names)
-        other_names = (store_names - {self._config.name}) & self._heartbeats.keys()
-        self.clock.record_poll([self._heartbeats[name].sent_at for name in other_names])
+        self.clock.record_poll(store_names, {name: each.sent_at for name, each in self._heartbeats.items()})
         ready_nodes = {node.name: node for node in self.list_nodes() if self.is_ready(node.name)}
         has_same_names = ready_nodes.keys() == {node.name for node in self.live_nodes}
         if ready_nodes and (not has_same_names or get_monotonic_time() >= self._reweighting_time):
@@ -328,12 +328,11 @@ class MembershipFollower:
         return *heartbeats, self.live_nodes, self.controls, self.controls_revision
 
     async def import_state(self, state: object, confirmed_at: float) -> None:
-        """As in any outage, the node then has only its own clock."""
         fields = msgspec.convert(
             state, tuple[dict[str, Heartbeat], dict[str, int], tuple[NodeAddress, ...], Controls, int]
         )
         self._heartbeats, self._missed_counts, self.live_nodes, self.controls, self.controls_revision = fields
-        self.controls_confirmed_at, self.has_polled, self.clock.is_settled = confirmed_at, True, True
+        self.controls_confirmed_at, self.has_polled, self.is_restored = confirmed_at, True, True
 
     def _record_loss(self, node_name: str) -> None:
         now = self._loss_times[node_name] = get_monotonic_time()
@@ -348,7 +347,7 @@ class MembershipFollower:
             missed_count = min(int(age_seconds / HEARTBEAT_INTERVAL_SECONDS), MAX_MISSED_HEARTBEATS)
         else:
             missed_count = self._missed_counts[node_name] + 1 if heartbeat == previous else 0
-            if is_store_node and not missed_count and node_name != self._config.name:
+            if is_store_node and not missed_count:
                 self.clock.record_sample(node_name, heartbeat.sent_at, self._poll_time)
         if missed_count == _SUSPECT_MISSED_HEARTBEATS:
             self._record_loss(node_name)

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from splitrank.catalog.view import DEFAULT_REGION, ITEMS, CatalogView
-from splitrank.environment import get_unix_time
+from splitrank.environment import get_machine_time
 from splitrank.errors import SplitRankError
 from splitrank.previews.downloads import fetch_previews
 from splitrank.previews.limits import ImageLimits
@@ -103,7 +103,7 @@ def _write_files(directory: Path, packs: Sequence[bytes], published_index_name: 
         path.chmod(0o644)
     for pattern in ("[0-9a-f]" * 16 + suffix for suffix in (".pack", ".json")):
         for path in directory.glob(pattern):
-            if path.name not in files and path.stat().st_mtime < get_unix_time() - _RETENTION_SECONDS:
+            if path.name not in files and path.stat().st_mtime < get_machine_time() - _RETENTION_SECONDS:
                 path.unlink()
     return index_name
 

@@ -15,6 +15,7 @@ from multiprocessing.connection import Connection
 from queue import SimpleQueue
 from typing import Any, Literal, TypeVar
 
+from splitrank.environment import correct_clock, get_environment
 from splitrank.errors import SplitRankError
 
 _Result = TypeVar("_Result")
@@ -38,11 +39,12 @@ def _serve_tasks(
     initializer(*arguments)
     while True:
         try:
-            function, arguments = tasks.recv()
+            function, arguments, offset_seconds = tasks.recv()
         except EOFError:
             return
         try:
-            results.send((function(*arguments), None))
+            with correct_clock(offset_seconds):
+                results.send((function(*arguments), None))
         except Exception as error:
             error.add_note(traceback.format_exc())
             results.send((None, error))
@@ -57,6 +59,7 @@ class ProcessPool:
         *arguments: Any,
     ) -> None:
         context: Any = multiprocessing.get_context(start_method)
+        self._clock_offset_seconds = get_environment().correction.offset_seconds
         self._processes = []
         self._idle_pipes: SimpleQueue[tuple[Connection, Connection]] = SimpleQueue()
         for _ in range(count):
@@ -77,7 +80,7 @@ class ProcessPool:
         tasks, results = self._idle_pipes.get()
         result: _Result
         try:
-            tasks.send((function, arguments))
+            tasks.send((function, arguments, self._clock_offset_seconds))
             result, task_error = results.recv()
         except (EOFError, OSError) as error:
             raise WorkerError("a worker process was killed, perhaps for lack of memory") from error

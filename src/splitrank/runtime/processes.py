@@ -5,12 +5,12 @@ import contextlib
 
 import psutil
 
-from splitrank.environment import get_unix_time
+from splitrank.environment import get_machine_time
 
 
 def get_process_age() -> float:
     """Return the seconds since this process was created, including those for which it was suspended."""
-    return get_unix_time() - psutil.Process().create_time()
+    return get_machine_time() - psutil.Process().create_time()
 
 
 async def stop_process(process: asyncio.subprocess.Process, timeout: float) -> None:

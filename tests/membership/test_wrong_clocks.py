@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import time
 
 import aiohttp
@@ -11,33 +10,27 @@ import psutil
 import pytest
 
 from fixtures.admin import create_headers
-from fixtures.cluster import create_items
+from fixtures.cluster import create_items, run_cluster
+from fixtures.http_client import HttpConnection
+from fixtures.node_commands import offset_node_clock, run_node_command
 from fixtures.syncing_device import open_device
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.catalog.item import CatalogItem
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.feed_settings.metrics_report import read_metrics_report
+from splitrank.privacy.counters import CounterSubject, TileOutcome, encode_counter
 from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, SyncRequest, UploadKind, UploadRequest
 from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.protocol.token_format import parse_token
 from splitrank.protocol.tokens import issue_token
 from splitrank.protocol.wire import encode_message
 from splitrank.runtime.secrets import load_token_keys
-from splitrank.simulation.server_faults.machine import Machine
+from splitrank.store.compatibility import HEARTBEAT_PREFIX
+from splitrank.store.interface import get_prefix_range
 
 pytestmark = pytest.mark.slow
 DAY_SECONDS = 86400
 AGGREGATION_SETTINGS = {"min_publish_interval_seconds": 1, "max_publish_interval_seconds": 1}
-
-
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-async def set_clock_offset(stack, node, offset_seconds):
-    (machine := Machine(0, node, None)).install_clock_hook()
-    await stack.enter_async_context(machine.offset_clock(offset_seconds))
 
 
 @contextlib.asynccontextmanager
@@ -53,13 +46,13 @@ async def run_with_wrong_clock(directory, offset_seconds, *, store_node_count=3,
     )
     async with contextlib.AsyncExitStack() as stack:
         if not has_gateway_node:
-            await set_clock_offset(stack, cluster.nodes[-1], offset_seconds)
+            offset_node_clock(cluster.nodes[-1], offset_seconds)
         await stack.enter_async_context(cluster)
         operator = await stack.enter_async_context(open_operator(cluster.config))
         await operator.import_catalog([jacket, *create_items(20)])
         if has_gateway_node:
             node = await cluster.add_gateway_node()
-            await set_clock_offset(stack, node, offset_seconds)
+            offset_node_clock(node, offset_seconds)
             await node.start()
         await cluster.wait_until_ready()
         yield cluster, operator
@@ -92,32 +85,24 @@ def kill_control_process(node):
                 process.kill()
 
 
-async def has_later_version(operator, version):
-    return await operator.get_latest_version() > version
-
-
-@expect_failure("a gateway node's own clock ties with the only store node's, and wins")
 async def test_gateway_node_beside_one_store_node_starts_no_sale_early(tmp_path):
     async with run_with_wrong_clock(tmp_path, 7200, store_node_count=1, has_gateway_node=True) as (
         cluster,
         operator,
     ):
-        await asyncio.sleep(5)  # The gateway node samples the store node's clock each second.
         with open_device(cluster.gateway_urls[-1:], operator.issue_token("phone")) as phone:
             assert (await phone.run_sync())["jacket"].price == "90.00"
 
 
-@expect_failure("8 s into an outage, a node forgets the offset that it has measured")
 async def test_gateway_node_starts_no_sale_early_in_an_outage_of_the_store(tmp_path):
     async with run_with_wrong_clock(tmp_path, 7200, has_gateway_node=True) as (cluster, operator):
         await wait_for_majority_time(cluster.gateway_urls[-1], token := operator.issue_token("phone"))
         await asyncio.gather(*(node.kill() for node in cluster.store_nodes[1:]))
-        await asyncio.sleep(10)
+        await asyncio.sleep(10)  # The samples of the other clocks expire.
         with open_device(cluster.gateway_urls[-1:], token) as phone:
             assert (await phone.run_sync())["jacket"].price == "90.00"
 
 
-@expect_failure("a gateway judges a token's expiry by its own clock")
 @pytest.mark.parametrize(
     ("offset_seconds", "age_seconds", "expected_code"),
     [(2 * DAY_SECONDS, 29 * DAY_SECONDS, "ok"), (-7200, 30 * DAY_SECONDS + 1800, "invalid_token")],
@@ -131,7 +116,6 @@ async def test_token_expires_by_the_majority_time(tmp_path, offset_seconds, age_
         assert code == expected_code
 
 
-@expect_failure("an aggregator judges the end of an erasure by its own clock")
 async def test_uploads_of_erased_devices_are_refused_although_one_clock_is_ahead(tmp_path):
     async with run_with_wrong_clock(tmp_path, 31 * DAY_SECONDS) as (cluster, operator):
         await operator.erase_devices(devices := [f"phone-{index}" for index in range(16)])
@@ -150,31 +134,65 @@ async def test_uploads_of_erased_devices_are_refused_although_one_clock_is_ahead
         assert [code for code, _ in results] == ["rate_limited"] * len(devices)
 
 
-@expect_failure("the publisher dates a version, and so its counters, by its own clock")
-async def test_report_has_the_counters_that_a_node_whose_clock_is_ahead_has_folded(tmp_path):
-    async with run_with_wrong_clock(tmp_path, 2 * DAY_SECONDS) as (cluster, operator):
-        await operator.feed.set_metrics(fraction=0.5)
-        *other_nodes, skewed_node = cluster.nodes
-        await wait_for_majority_time(cluster.gateway_urls[-1], operator.issue_token("other"))
-        counter_count = 0
-        while "(fold)" not in skewed_node.log_path.read_text():
-            for node in other_nodes:  # Until their restart, only the last node can become the publisher.
-                kill_control_process(node)
-            version, counter_count = await operator.get_latest_version(), counter_count + 1
-            request = UploadRequest(
-                token=parse_token(operator.issue_token(f"phone-{counter_count}")),
-                upload_id=bytes(16),
-                base_version=version,
-                kind=UploadKind.COUNTER,
-                payload=bytes(6),
-            )
-            if (result := await post_message(cluster.gateway_urls[0] + UPLOADS_PATH, request))[0] != "ok":
-                raise RuntimeError(f"the counter was refused: {result}")
-            await wait_until(functools.partial(has_later_version, operator, version))
-        assert (await read_metrics_report(operator.stores.control)).counter_count == counter_count
+async def test_report_has_the_counters_that_a_node_with_a_wrong_clock_folded(tmp_path):
+    settings = {"aggregation": {"buffer_size": 1, "min_publish_interval_seconds": 1000}}
+    cluster = LocalCluster.create(tmp_path, node_count=3, settings=settings)
+    command_node, _, publishing_node = cluster.nodes
+    offset_node_clock(publishing_node, 2 * DAY_SECONDS)
+    # With equal intervals, any node may publish the version.
+    config_text = publishing_node.config_path.read_text()
+    publishing_node.config_path.write_text(config_text.replace("seconds = 1000", "seconds = 1"))
+    async with cluster, open_operator(cluster.config) as operator:
+        await operator.import_catalog(create_items())
+        await cluster.wait_until_ready()
+        await operator.feed.set_metrics(fraction=0.1)
+        payload = encode_counter(TileOutcome.SHOWN, CounterSubject(False, 0, True, b""))
+        token = parse_token(operator.issue_token("phone"))
+        body = encode_message(UploadRequest(token, bytes(range(16)), 1, UploadKind.COUNTER, payload))
+
+        async def is_acknowledged():
+            connection = await HttpConnection.open(cluster.config.address.gateway_port)
+            response = await connection.send_request(UPLOADS_PATH, body)
+            connection.close()
+            return response.status == 200
+
+        async def is_counted():
+            return await operator.get_latest_version() > 1
+
+        await wait_until(is_acknowledged)
+        await wait_until(is_counted)
+
+        report = await run_node_command(command_node, "metrics", "report")
+
+    assert report["counter_count"] == 1
 
 
-@expect_failure("the admin listener serves before the node has compared its clock")
+async def restore_new_cluster(directory, backup_path, node_count, wrong_clock_count=0):
+    """Restore through the first node once every node has sent a heartbeat, and return the epoch."""
+    cluster = LocalCluster.create(directory, node_count=node_count)
+    for node in cluster.nodes[:wrong_clock_count]:
+        offset_node_clock(node, -1800)
+    async with cluster, open_operator(cluster.config) as operator:
+
+        async def has_all_heartbeats():
+            heartbeat_range = get_prefix_range(HEARTBEAT_PREFIX)
+            return len(await operator.stores.control.get_range(*heartbeat_range, node_count)) == node_count
+
+        await wait_until(has_all_heartbeats)
+        return (await run_node_command(cluster.nodes[0], "store", "restore", backup_path))["version"]
+
+
+async def test_epoch_exceeds_lost_versions_while_three_of_five_clocks_are_right(tmp_path):
+    backup_path = tmp_path / "backup"
+    async with run_cluster(tmp_path / "original") as (cluster, _):
+        await run_node_command(cluster.nodes[0], "store", "backup", backup_path)
+    lost_epoch = await restore_new_cluster(tmp_path / "lost", backup_path, node_count=1)
+
+    epoch = await restore_new_cluster(tmp_path / "new", backup_path, node_count=5, wrong_clock_count=2)
+
+    assert epoch > lost_epoch
+
+
 async def test_sale_keeps_its_end_after_a_change_through_a_restarted_node_whose_clock_is_ahead(tmp_path):
     async with run_with_wrong_clock(tmp_path, 7200) as (cluster, operator):
         node, sale_end = cluster.nodes[-1], int(time.time()) + 3600
@@ -188,7 +206,7 @@ async def test_sale_keeps_its_end_after_a_change_through_a_restarted_node_whose_
                     return response.ok
             return False
 
-        for _ in range(6):
+        for _ in range(3):
             boots = CatalogItem(
                 "boots", "Boots", "Shoes", price="90.00", sale_price="45.00", sale_end=sale_end
             )

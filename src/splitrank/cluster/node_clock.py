@@ -1,0 +1,67 @@
+"""The Unix time of a node: its follower process finds the majority's, and every process adopts it.
+
+The file outlives the follower, so a process that restarts during an outage has the same time as before.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+
+from splitrank.cluster.children import get_metrics_directory
+from splitrank.config.node import NodeConfig
+from splitrank.environment import get_environment
+from splitrank.environment.clock import SETTLING_POLL_SECONDS, ClockCorrection
+from splitrank.membership.heartbeats import MembershipFollower
+from splitrank.membership.topology import get_topology
+from splitrank.runtime.files import write_atomically
+from splitrank.runtime.ticks import sleep_until_tick
+
+_POLL_INTERVAL_SECONDS = 0.5
+
+
+def _get_path(config: NodeConfig) -> Path:
+    return get_metrics_directory(config) / "clock"
+
+
+def load_node_correction(config: NodeConfig) -> ClockCorrection:
+    """Return an unsettled correction if this machine's node has not compared its clock since its start."""
+    try:
+        return msgspec.msgpack.decode(_get_path(config).read_bytes(), type=ClockCorrection)
+    except (OSError, msgspec.DecodeError):
+        return ClockCorrection(is_settled=[node.name for node in get_topology(config).nodes] == [config.name])
+
+
+async def publish_node_correction(config: NodeConfig, membership: MembershipFollower) -> NoReturn:
+    """The caller runs `membership`."""
+    clock = membership.clock
+    clock.offset_seconds = get_environment().correction.offset_seconds
+    while True:
+        correction = ClockCorrection(clock.offset_seconds)
+        if clock.is_settled and correction != load_node_correction(config):
+            with contextlib.suppress(FileNotFoundError):  # The supervisor recreates a deleted directory.
+                write_atomically(_get_path(config), msgspec.msgpack.encode(correction))
+        await sleep_until_tick(_POLL_INTERVAL_SECONDS if clock.is_settled else SETTLING_POLL_SECONDS)
+
+
+@contextlib.contextmanager
+def follow_node_clock(config: NodeConfig) -> Iterator[None]:
+    """Within the block, `get_unix_time` returns the node's time in every task and thread of this process."""
+    correction = get_environment().correction
+    correction.assign(load_node_correction(config))
+
+    async def follow_file() -> NoReturn:
+        while True:
+            await sleep_until_tick(_POLL_INTERVAL_SECONDS if correction.is_settled else SETTLING_POLL_SECONDS)
+            if (loaded := load_node_correction(config)).is_settled:
+                correction.assign(loaded)
+
+    task = asyncio.create_task(follow_file())
+    try:
+        yield
+    finally:
+        task.cancel()
+        correction.assign(ClockCorrection())
