@@ -241,6 +241,7 @@ EVALUATORS = {
     "compact_syncs": evaluate_compact_syncs,
     "campaigns": evaluate_campaigns,
     "surfaces": evaluate_surfaces,
+    "identities": evaluate_surfaces,
     "personal_slates": evaluate_personal_slates,
     "counters": evaluate_surfaces,
     "models": evaluate_model,

@@ -20,6 +20,7 @@ from fixtures.scripted_gateway import (
 from sdk.conformance.compact import create_compact_syncs
 from sdk.conformance.counters import create_changing_case, create_counter_case
 from sdk.conformance.datagrams import create_exchanges
+from sdk.conformance.identities import create_identity_cases
 from sdk.conformance.personal_slates import create_personal_slate_case
 from sdk.conformance.schedules import create_retry_url_schedule, create_schedule
 from sdk.conformance.surfaces import create_surface_case
@@ -330,6 +331,7 @@ def create_inputs():
             create_changing_case(create_response),
         ],
         "personal_slates": [create_personal_slate_case(create_response)],
+        "identities": list(create_identity_cases(create_response).values()),
         "surfaces": [create_surface_case(create_response, is_enabled) for is_enabled in (False, True)],
         "models": [
             {

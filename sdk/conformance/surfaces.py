@@ -121,8 +121,14 @@ def create_surface_case(create_response, is_reranking_enabled):
     return {"body": body.hex(), "unix_time": START_TIME, "calls": _list_calls(random)}
 
 
+def _format_tiles(tiles):
+    return [f"{tile.item_id}|{tile.price}|{tile.surface}" for tile in tiles]
+
+
 def evaluate_surfaces(body, unix_time, calls):
     """An event names a tile by its index in the latest result, and is omitted if that has no such tile.
+
+    `refresh_tiles` gives what remains of the latest result. `advance_clock` takes seconds.
 
     `take_counters` ends the count of tiles. For each uniform value that selects a source, it gives the
     payload before randomized response at each uniform value that selects a tile.
@@ -142,6 +148,12 @@ def evaluate_surfaces(body, unix_time, calls):
             phone.answer = lambda *_, body=arguments[0]: (200, bytes.fromhex(body))
             device.request_sync()
             phone.run_for(2)
+        elif name == "advance_clock":
+            phone.clock.now += arguments[0]
+        elif name == "refresh_tiles":
+            results.append(_format_tiles(filter(None, map(device.refresh_tile, tiles))))
+        elif name == "record_view":
+            device.record_view(arguments[0], **dict(*arguments[1:]))
         elif name == "take_counters":
             cache, counted = device.client.cache, device._feed.take_examples().tiles
             for source in [select_source(cache.state, unix_time, each) for each in arguments[0]]:
@@ -154,7 +166,7 @@ def evaluate_surfaces(body, unix_time, calls):
         elif name.startswith("get_"):
             target = feeds[arguments.pop(0)] if name == "get_next_tiles" else device
             tiles = getattr(target, name)(*arguments)
-            results.append([f"{tile.item_id}|{tile.price}|{tile.surface}" for tile in tiles])
+            results.append(_format_tiles(tiles))
         elif not isinstance(arguments[0], int):
             getattr(device, name)(*arguments)
         elif arguments[0] < len(tiles):

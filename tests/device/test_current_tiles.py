@@ -70,7 +70,7 @@ def test_tile_of_an_earlier_slate_stays_only_for_a_few_minutes():
     tile = next(each for each in phone.device.get_next_tiles(1000) if each.item_number >= FIRST_INLINE_NUMBER)
     phone.sync_again()
     assert phone.device.refresh_tile(tile) is tile
-    assert phone.device.refresh_tile(replace(tile, sale_end_time=tile.price_time - 1)) is None
+    assert phone.device.refresh_tile(replace(tile, price_change_time=tile.price_time - 1)) is None
     assert phone.device.refresh_tile(replace(tile, price_time=tile.price_time + 9999)) is None
     phone.run_for(400)
     assert phone.device.refresh_tile(tile) is None

@@ -17,6 +17,7 @@ from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.product_pages import describe_related_items
 from splitrank.catalog.validation import MAX_SKU_COUNT, clean_skus
 from splitrank.device import block_records
+from splitrank.device.products import ProductFinder
 from splitrank.protocol.displays import MAX_DISPLAY_LENGTH
 from splitrank.protocol.sku_lists import compute_sku_code, decode_sku_codes, encode_sku_list, may_have_sku
 
@@ -35,6 +36,11 @@ def open_phone(catalog):
 
 def list_next_ids(phone, count=2000):
     return [tile.item_id for tile in phone.device.get_next_tiles(count)]
+
+
+def find_named_row(phone, name):
+    product = ProductFinder(phone.device._feed.candidates).find_product(name)
+    return product and product.row
 
 
 def restart_offline(phone):
@@ -142,7 +148,7 @@ def test_each_of_500_unrelated_skus_names_its_product(seed):
     largest = create_product(1, *(f"X{index}" for index in range(MAX_SKU_COUNT)), url="u" * 2000)
     phone = open_phone(LocalCatalog([create_product(0, *skus), largest]))
     candidates = phone.device._feed.candidates
-    assert {candidates.find_named_row(sku) for sku in skus} == {candidates.find_row("item-0")}
+    assert {find_named_row(phone, sku) for sku in skus} == {candidates.find_row("item-0")}
     assert sorted(list_next_ids(phone)) == ["item-0", "item-1"]
 
 
@@ -170,7 +176,7 @@ def test_each_sku_of_a_long_list_names_its_product(sku_count, url_length, arriva
     phone.run_for(160)
     restart_offline(phone)
     candidates = phone.device._feed.candidates
-    assert {candidates.find_named_row(sku) for sku in product.skus} == {candidates.find_row(product.item_id)}
+    assert {find_named_row(phone, sku) for sku in product.skus} == {candidates.find_row(product.item_id)}
     for index in range(200):
         phone.device.hide_item(f"unknown-{index}")
     phone.device.record_order(product.skus[-1])
@@ -189,7 +195,7 @@ def test_filter_excludes_a_product_whose_codes_exceed_the_response():
     products = [create_large_product(index, MAX_SKU_COUNT) for index in range(150)]
     phone = open_phone(LocalCatalog(products))
     feed = phone.device._feed
-    product = next(each for each in products if feed.candidates.find_named_row(each.skus[0]) is None)
+    product = next(each for each in products if find_named_row(phone, each.skus[0]) is None)
     tile = feed.create_tile(feed.candidates.find_row(product.item_id))
     assert phone.device.refresh_tile(tile)
     phone.device.record_order(product.skus[-1])
@@ -225,7 +231,7 @@ def test_library_of_an_earlier_sdk_resolves_skus_after_the_upgrade(monkeypatch):
     phone.open_feed()
     restart_offline(phone)
     candidates = phone.device._feed.candidates
-    assert candidates.get_display(candidates.find_named_row("item-299-S")).item_id == "item-299"
+    assert candidates.get_display(find_named_row(phone, "item-299-S")).item_id == "item-299"
 
 
 @pytest.mark.virtual_time

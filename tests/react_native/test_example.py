@@ -289,6 +289,7 @@ async def bundle_provider_page(tmp_path):
         *[SDK_DIRECTORY / "node_modules/.bin/esbuild", TEST_DIRECTORY / "provider-props.mjs"],
         *["--bundle", "--jsx=automatic", f"--outfile={tmp_path / 'app.js'}"],
         *["--resolve-extensions=.web.ts,.tsx,.ts,.web.js,.js", "--alias:react-native=react-native-web"],
+        *["--define:__DEV__=false", "--define:global=globalThis"],
     )
     (tmp_path / "index.html").write_text("<body><script src='app.js'></script>")
 
@@ -316,6 +317,26 @@ async def test_provider_applies_changed_props(tmp_path, is_opening):
         assert await page.evaluate("firstUploadBlocker") == ("noConsent" if is_opening else "noModel")
         await page.wait_for_function("eventCounts[1] > 0")
         assert await page.evaluate("eventCounts[0]") == 0
+
+
+async def test_restart_refills_a_surface_that_has_shown_all_its_items(tmp_path):
+    await bundle_provider_page(tmp_path)
+    items = create_items(40)
+    items[:4] = [replace(item, category="Tents") for item in items[:4]]
+    async with (
+        launch_chromium() as browser,
+        serve_images(web.static("/app", tmp_path)) as host,
+        run_cluster(tmp_path / "cluster", items) as (cluster, operator),
+    ):
+        page = await browser.new_page()
+        await page.goto(f"{host.url}/app/index.html")
+        identity = {"gateways": cluster.gateway_urls, "token": operator.issue_token("browser")}
+        options = {"surface": {"name": "tents", "filter": {"category": "Tents"}}}
+        await page.evaluate("(values) => renderFeed(...values)", [identity, options])
+        await page.wait_for_function("window.feed?.listProps.data.length === 4", timeout=TIMEOUT_MS)
+        await page.evaluate("window.firstKey = feed.listProps.data[0].key, feed.restartFeed()")
+        await page.wait_for_function("feed.listProps.data[0]?.key !== firstKey", timeout=TIMEOUT_MS)
+        assert await page.evaluate("feed.listProps.data.length") == 4
 
 
 async def test_provider_fetches_the_personal_slate_with_its_latest_prop(tmp_path):

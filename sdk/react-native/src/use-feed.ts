@@ -20,6 +20,7 @@ export function useFeed({ columnCount = 2, isFocused = true, surface }: FeedOpti
   const runtime = useRuntime();
   const [tiles, setTiles] = useState<readonly ListedTile[]>([]);
   const list = useRef<TileList>(undefined);
+  const openSource = useRef<() => TileList["source"]>(undefined); // For the surface of `list`.
   const layout = useRef({ height: 0, contentHeight: 0, offset: 0, appendTime: -Infinity });
   const focusedRuntime = useRef<Runtime>(undefined);
   // FlatList needs the same callbacks for its whole life, which starts before the device is open.
@@ -46,14 +47,16 @@ export function useFeed({ columnCount = 2, isFocused = true, surface }: FeedOpti
 
   function restartFeed(): void {
     tracker.clear();
+    // A surface may have no items left that it has not shown.
+    if (list.current && openSource.current) list.current.source = openSource.current();
     list.current?.clear();
     list.current?.appendTiles(FIRST_ROW_COUNT * columnCount);
   }
 
   useEffect(() => {
     if (!runtime) return;
-    const source = surface && runtime.device.openSurface(surface.name, surface.filter);
-    const ownList = (list.current = new TileList(runtime.device, setTiles, source));
+    openSource.current = surface && (() => runtime.device.openSurface(surface.name, surface.filter));
+    const ownList = (list.current = new TileList(runtime.device, setTiles, openSource.current?.()));
     ownList.clear(); // The tiles of another filter must not wait for the sync.
     // The session would repeat tiles that precede it.
     void runtime

@@ -3,6 +3,7 @@ import { createElement, useEffect } from "react";
 import { flushSync } from "react-dom";
 import { createRoot } from "react-dom/client";
 import { SplitRankProvider, useDevice, useReset } from "@splitrank/react-native/src/provider.tsx";
+import { useFeed } from "@splitrank/react-native/src/use-feed.ts";
 
 const root = createRoot(document.body.appendChild(document.createElement("div")));
 
@@ -16,6 +17,13 @@ function DeviceProbe() {
   return null;
 }
 
+function FeedProbe(options) {
+  window.feed = useFeed(options);
+  return null;
+}
+
+window.renderFeed = (props, options) =>
+  root.render(createElement(SplitRankProvider, props, createElement(FeedProbe, options)));
 window.unmountProvider = () => flushSync(() => root.render(null));
 window.renderProvider = (props) =>
   flushSync(() => root.render(createElement(SplitRankProvider, props, createElement(DeviceProbe))));

@@ -59,8 +59,10 @@ function listItems(cache: Cache, unixTime: number) {
     listServerOrder(pool, { acceptsRow: (row) => pool.isListed[row] === 1 }, pool.isListed.length),
     (row) => {
       const tile = { ...getDisplay(pool, row), ...getOffer(pool, row, unixTime) };
-      delete tile.priceChangeTime; // Only TileList needs it.
-      return { item: getItem(pool.columns, row), tile };
+      return {
+        item: getItem(pool.columns, row),
+        tile: { ...tile, priceChangeTime: tile.priceChangeTime ?? null },
+      };
     },
   );
 }
@@ -221,6 +223,7 @@ export const evaluators: Record<string, (input: any) => object> = {
 
   personal_slates: ({ calls }) => evaluatePersonalSlates(calls, installResponse),
   surfaces: (input) => evaluateSurfaces(input, installResponse),
+  identities: (input) => evaluateSurfaces(input, installResponse),
   counters: (input) => evaluateSurfaces(input, installResponse),
 
   models({ body, sessions }) {

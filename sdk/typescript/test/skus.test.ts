@@ -1,10 +1,9 @@
 /** Every call that names an item accepts the SKU of one of its variants, and sends no request for it. */
 
 import { expect, test } from "vitest";
-import { encodeCacheChanges } from "../src/device/cache-records.js";
-import { runSteps } from "../src/device/clock.js";
-import { SKUS } from "../src/device/library.js";
+import { CHECKS, SKUS } from "../src/device/library.js";
 import { encodeText, hashText } from "../src/protocol/framing.js";
+import { restartWithParts } from "./earlier-blocks.js";
 import { createItems, createRange, createSlate } from "./gateway.js";
 import { failNetwork, phone, runFor } from "./phone.js";
 
@@ -134,11 +133,7 @@ test("a product with only a filter is left out once an unknown name passes it", 
 
 test("the library of an earlier SDK resolves SKUs after the upgrade", async () => {
   await syncProducts({ 3: "0-M", 4: "0-M" });
-  const { cache } = phone.device["client"].state;
-  await phone.device.close();
-  const earlierCache = { ...cache, blocks: cache.blocks.map((block) => block.slice(0, SKUS)) };
-  await phone.storage.commit(runSteps(encodeCacheChanges(await phone.storage.load(), earlierCache)));
-  await restartOffline();
+  await restartWithParts(SKUS);
   phone.device.recordOrder("3-M");
   const itemIds = listNextIds();
   expect([itemIds.length, itemIds.includes("3")]).toEqual([99, false]);
@@ -149,4 +144,58 @@ test("the library of an earlier SDK resolves SKUs after the upgrade", async () =
   await restartOffline();
   phone.device.recordView("4-M");
   expect(phone.device["client"].feed.behaviour.history.interests[0].item.itemNumber).toBe(4);
+});
+
+test.each([SKUS, CHECKS])("a library with %i parts resolves SKUs offline", async (partCount) => {
+  await syncProducts({ 3: "0-M", 4: "0-M" });
+  await restartWithParts(partCount);
+  expect(phone.device.getSimilarTiles("3-M", 9).map((tile) => tile.category)).toEqual(Array(9).fill("c3"));
+  phone.device.hideItem("4-M");
+  expect(phone.device.rankItems(["4", "5"], { orderWeight: 100 })).toEqual(["5", "4"]);
+});
+
+test.each(["3", "3-S"])("a SKU is ranked last if %s was hidden before its product arrived", async (name) => {
+  phone.device.hideItem(name);
+  await syncProducts({ 3: "0-M 1S" });
+  expect(phone.device.rankItems(["3-M", "4"], { orderWeight: 100 })).toEqual(["4", "3-M"]);
+});
+
+/** These identifiers have one CRC-32. */
+const COLLIDING_IDS = ["plumless", "buckeroo"];
+
+async function syncCollidingItems() {
+  const updates = COLLIDING_IDS.map((itemId, slot) => createItems([slot], encodeText(`\0${itemId}`)));
+  phone.slate = createSlate({ updates });
+  phone.device.requestSync();
+  await runFor(80);
+}
+
+for (const lacksChecks of [false, true])
+  test.each(CALL_NAMES)(
+    `%s leaves out only one of two colliding identifiers, blocks of 0.5.0: ${lacksChecks}`,
+    async (name) => {
+      phone.device[name](COLLIDING_IDS[0]);
+      await syncCollidingItems();
+      await (lacksChecks ? restartWithParts(CHECKS) : restartOffline());
+      expect(listNextIds()).toEqual([COLLIDING_IDS[1]]);
+      await restartOffline();
+      expect(
+        phone.device
+          .openSurface("page")
+          .getNextTiles(9)
+          .map((tile) => tile.itemId),
+      ).toEqual([COLLIDING_IDS[1]]);
+    },
+  );
+
+test("a key without a check, as release 0.5.0 stored it, hides its item until that is unhidden", async () => {
+  await syncProducts({ 4: "0-M" });
+  phone.device["client"].feed.changeBehaviour(() => ({
+    hiddenItems: new Set(["3", "4-M"].map((name) => hashText(name))),
+  }));
+  await restartOffline();
+  expect(phone.device.rankItems(["3", "4", "5"], { orderWeight: 100 })).toEqual(["5", "3", "4"]);
+  expect(listNextIds()).toHaveLength(98);
+  for (const name of ["3", "4"]) phone.device.unhideItem(name);
+  expect(listNextIds().sort()).toEqual(["3", "4"]);
 });

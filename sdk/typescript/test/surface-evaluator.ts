@@ -1,4 +1,4 @@
-/** The `surfaces` and `counters` vectors. sdk/conformance/surfaces.py defines their calls. */
+/** The `surfaces`, `identities` and `counters` vectors. sdk/conformance/surfaces.py defines their calls. */
 
 import { type Cache, EMPTY_CACHE } from "../src/device/cache.js";
 import { createPool } from "../src/device/candidates.js";
@@ -10,6 +10,7 @@ import { ImagePlanner } from "../src/device/images.js";
 import { toHex } from "./support.js";
 
 const toCamelCase = (name: string) => name.replace(/_[a-z]/g, (match) => match[1].toUpperCase());
+const formatTile = ({ itemId, price, surface }: Tile) => `${itemId}|${price}|${surface}`;
 
 export function evaluateSurfaces(
   { body, unix_time, calls }: any,
@@ -35,6 +36,9 @@ export function evaluateSurfaces(
     else if (name === "startSession") (feed.endSession(), feed.startSession());
     else if (name === "setRelatedItems") device.setRelatedItems(call[1]);
     else if (name === "install") installBody(call[1]);
+    else if (name === "advanceClock") feed.pool.cache.clockOffset += values[0];
+    else if (name === "refreshTiles")
+      results.push(tiles.flatMap((tile) => device.refreshTile(tile) ?? []).map(formatTile));
     else if (name === "takeCounters") {
       const counted = feed.takeSession().tiles;
       for (const source of values[0].map((each: number) => selectSource(cache.cursor, unix_time, each)))
@@ -49,7 +53,7 @@ export function evaluateSurfaces(
       );
     else if (name.startsWith("get")) {
       tiles = (name === "getNextTiles" ? feeds[values.shift()] : device)[name](...values);
-      results.push(tiles.map(({ itemId, price, surface }) => `${itemId}|${price}|${surface}`));
+      results.push(tiles.map(formatTile));
     } else if (typeof values[0] === "string") device[name](...values);
     else if (values[0] < tiles.length) device[name](tiles[values[0]], ...values.slice(1));
   }

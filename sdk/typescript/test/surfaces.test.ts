@@ -1,12 +1,17 @@
 /** Surfaces, beyond the conformance vectors: the stored terms, traffic, hostile libraries and bad input. */
 
 import { expect, test, vi } from "vitest";
-import { encodeCacheChanges } from "../src/device/cache-records.js";
-import { runSteps } from "../src/device/clock.js";
-import { SKUS } from "../src/device/library.js";
-import { computeTermCode, findTermRows, replaceTerms } from "../src/device/terms.js";
+import { CHECKS, SKUS } from "../src/device/library.js";
+import {
+  computeTermCodes,
+  findConfirmedRows,
+  findTermRows,
+  replaceTerms,
+  updateTerms,
+} from "../src/device/terms.js";
 import { type Device, type SurfaceFilter, TileList } from "../src/index.js";
 import { NO_BYTES, encodeText } from "../src/protocol/framing.js";
+import { restartWithParts } from "./earlier-blocks.js";
 import { createItems, createRange, createSlate, encodeLines, encodePlanes } from "./gateway.js";
 import { failNetwork, phone, runFor } from "./phone.js";
 import { createRandom } from "./random-library.js";
@@ -18,6 +23,8 @@ const listIds = (filter: SurfaceFilter, count = 2000) =>
     .getNextTiles(count)
     .map((tile) => Number(tile.itemId))
     .sort((first, second) => first - second);
+
+const computeTermCode = (term: string) => computeTermCodes(term)[0];
 
 async function syncSlate(slate = phone.slate) {
   phone.slate = slate;
@@ -40,6 +47,26 @@ test.each(listSeeds(3))("edited terms equal those of each row, with seed %i", (s
     for (const code of codes)
       expect([...new Set(findTermRows(record, code, 0))]).toEqual(
         expected.flatMap((each, row) => (each.includes(code) ? row : [])),
+      );
+  }
+});
+
+test.each(listSeeds(3))("terms with one first code keep their own rows, with seed %i", (seed) => {
+  const draw = createRandom(seed);
+  const terms = createRange(0, 8).map((index) => [
+    computeTermCode(`${index % 2}`),
+    computeTermCodes(`${index}`)[1],
+  ]);
+  const expected: number[][][] = [];
+  let [record, pairs]: Uint8Array[] = [NO_BYTES, NO_BYTES];
+  for (let step = 0; step < 300; step++) {
+    const changes: number[][][] = [];
+    for (let count = draw(4); count > 0; count--) changes[draw(5)] = terms.filter(() => !draw(4));
+    [record, pairs] = updateTerms(record, pairs, changes);
+    Object.assign(expected, changes);
+    for (const term of terms)
+      expect([...new Set(findConfirmedRows(record, pairs, term, 0))]).toEqual(
+        expected.flatMap((each, row) => (each.includes(term) ? row : [])),
       );
   }
 });
@@ -109,12 +136,7 @@ test("a product whose SKU was hidden before it arrived is ranked last", async ()
 
 test("the library of an earlier SDK has surfaces before its first sync", async () => {
   await syncSlate();
-  const { cache } = phone.device["client"].state;
-  await phone.device.close();
-  const earlierCache = { ...cache, blocks: cache.blocks.map((block) => block.slice(0, SKUS)) };
-  await phone.storage.commit(runSteps(encodeCacheChanges(await phone.storage.load(), earlierCache)));
-  phone.answer = failNetwork;
-  await phone.restart();
+  await restartWithParts(SKUS);
   expect(listIds({ category: "c3" })).toHaveLength(26);
 });
 
@@ -134,6 +156,7 @@ test("items whose term has the filter's code are never shown, and cost a bounded
   const other = names.get(computeTermCode(`\t${getName()}`));
   const updates = createRange(0, 200).map((slot) => createItems([slot], encodeText(`\0${slot}\t\t${other}`)));
   await syncSlate(createSlate({ updates }));
+  await restartWithParts(CHECKS); // Only the first codes count, as if a server had made both collide.
   const readRow = vi.spyOn(phone.device["client"].feed, "readRow");
   expect(listIds({ category: getName() }, 4)).toEqual([]);
   expect(readRow).toHaveBeenCalledTimes(32);
@@ -160,6 +183,16 @@ test("a list of a surface is refilled for the next shopper", async () => {
     Array(26).fill(["c3", phone.device.resetCount]),
   );
   list.close();
+});
+
+test("a list of a surface repeats no tile after a return from the background", async () => {
+  await syncSlate();
+  const list = new TileList(phone.device, () => {}, phone.device.openSurface("page", { category: "c3" }));
+  list.appendTiles(20);
+  await phone.runSession();
+  list.appendTiles(20);
+  list.close();
+  expect([list.tiles.length, new Set(list.tiles.map((tile) => tile.itemId)).size]).toEqual([26, 26]);
 });
 
 test.each<[keyof Device, unknown[], string]>([

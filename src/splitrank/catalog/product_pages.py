@@ -28,6 +28,7 @@ from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.model.library_index import IDENTIFIER_CLOSENESS, PRICE_AFFINITIES, compute_affinities
 from splitrank.protocol.displays import decode_display
 from splitrank.protocol.items import NO_ITEM_NUMBER
+from splitrank.protocol.price_schedules import Prices, apply_schedule, encode_schedule, list_schedule_times
 from splitrank.protocol.related_item import RelatedItem
 
 MAX_PAGE_ITEM_COUNT = 16
@@ -105,6 +106,29 @@ def _list_page_items(view: CatalogView, item_number: int) -> ItemNumbers:
     return np.array([each for each in numbers if each != item_number], np.uint32)
 
 
+def _describe_prices(offer: np.void, schedule: str, unix_time: float) -> dict[str, Any]:
+    """Return the price fields of a RelatedItem. `offer` has PRICE_DTYPE.
+
+    Apps up to release 0.5.0 ignore `price_schedule`, so the other fields have the prices at `unix_time`.
+    """
+    texts = (offer[name].decode() for name in ("price", "currency", "sale_price"))
+    stored = Prices._make((*texts, int(offer["start"]), int(offer["end"])))
+    times = sorted({each for each in (stored.sale_start, *list_schedule_times(schedule)) if each > unix_time})
+    entries, prices = [], apply_schedule(stored, schedule, unix_time)
+    is_on_sale = prices.is_on_sale(unix_time)
+    previous = prices if is_on_sale else Prices(prices.price, prices.currency)
+    fields = {
+        "regular_price": prices.price,
+        "sale_price": previous.sale_price,
+        "currency": prices.currency,
+        "sale_end": previous.sale_end,
+    }
+    for time in times:
+        if (prices := apply_schedule(stored, schedule, time)) != previous:
+            entries.append((time, previous := prices))
+    return fields | {"price_schedule": encode_schedule(entries)}
+
+
 def describe_related_items(
     view: CatalogView, item_id: str, region: str = "", head_revision: int = 0
 ) -> list[RelatedItem]:
@@ -120,23 +144,17 @@ def describe_related_items(
     popularities = view.get_priors(item_numbers)["popularity"].tolist()
     revision = max(head_revision, view.get_max_revision(AVAILABILITIES, PRICES))
     offers = view.get_regional_rows(PRICES, region, item_numbers, PRICE_DTYPE)
+    schedules = view.get_price_schedules(region, item_numbers) or [""] * len(item_numbers)
     contents, items = read_displays(view, item_numbers), []
-    for item_number, offer, content, popularity in zip(
-        item_numbers.tolist(), offers, contents, popularities, strict=True
+    for item_number, offer, schedule, content, popularity in zip(
+        item_numbers.tolist(), offers, schedules, contents, popularities, strict=True
     ):
         display = decode_display(content, view.display_dictionary)
         fields: dict[str, Any] = display._asdict() | {"attributes": dict(display.attributes)}
-        is_on_sale = offer["start"] <= get_unix_time() < (offer["end"] or np.inf)
+        fields |= _describe_prices(offer, schedule, get_unix_time())
         items.append(
             RelatedItem(
-                **fields,
-                item_number=item_number,
-                regular_price=offer["price"].decode(),
-                sale_price=offer["sale_price"].decode() if is_on_sale else "",
-                currency=offer["currency"].decode(),
-                sale_end=int(offer["end"]) if is_on_sale else 0,
-                catalog_revision=revision,
-                popularity=max(popularity, 1),
+                **fields, item_number=item_number, catalog_revision=revision, popularity=max(popularity, 1)
             )
         )
     return items

@@ -43,7 +43,7 @@ class ExcludedItem(NamedTuple):
     key: bytes  # From `compute_item_key`.
     item_number: (
         UInt32 | None
-    )  # None if the device did not hold the item; NO_ITEM_NUMBER up to release 0.4.0.
+    )  # None if the name was of no available item; NO_ITEM_NUMBER up to release 0.4.0.
     sku_code: UInt32 = 0  # In that case, of the name that the app gave, which may be a SKU.
 
 
@@ -108,9 +108,9 @@ class Behaviour(NamedTuple):
         """Return the only part of the history that may enter an upload."""
         return self.history.select_latest(*(self.consented_counts or EventCounts()))
 
-    def replace_skus(self, sku_codes: set[int], product: ExcludedItem) -> "Behaviour":
+    def replace_skus(self, names: set[ExcludedItem], product: ExcludedItem) -> "Behaviour":
         def replace_items(items: tuple[ExcludedItem, ...]) -> tuple[ExcludedItem, ...]:
-            return tuple(product if each.sku_code in sku_codes else each for each in items)
+            return tuple(product if each in names else each for each in items)
 
         return self._replace(
             hidden_items=replace_items(self.hidden_items),

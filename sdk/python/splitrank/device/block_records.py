@@ -28,6 +28,11 @@ class BlockPart(NamedTuple):
     def get_key(self, block_index: int) -> str:
         return f"{self.name}/{block_index}"
 
+    def is_compressed(self, text_index: int, text_count: int) -> bool:
+        """Release 0.5.0 stored `term_codes` uncompressed, and without `term_checks`."""
+        names = self.text_names[:text_count]
+        return self.is_text_compressed or ("term_checks" in names and names[text_index].startswith("term_"))
+
 
 BLOCK_PARTS = (
     BlockPart(
@@ -76,9 +81,14 @@ def encode_part(library: Library, part: BlockPart, block_index: int) -> bytes:
     texts = [library.texts[name][block_index] for name in part.text_names]
     while texts and texts[-1] == _ABSENT_TEXTS.get(part.text_names[len(texts) - 1]):
         texts.pop()
-    texts = [b"" if text == EMPTY_TEXTS and not part.is_text_compressed else text for text in texts]
-    if part.is_text_compressed:
-        texts = list(map(_compress_bytes, texts))
+    texts = [
+        _compress_bytes(text)
+        if part.is_compressed(index, len(texts))
+        else b""
+        if text == EMPTY_TEXTS
+        else text
+        for index, text in enumerate(texts)
+    ]
     return msgspec.msgpack.encode(_PartRecord(_compress_bytes(planes), texts))
 
 
@@ -100,7 +110,7 @@ def _decode_texts(record: _PartRecord, part: BlockPart, index: int) -> bytes:
     if index >= len(record.texts):
         return _ABSENT_TEXTS[part.text_names[index]]
     text = record.texts[index]
-    return zlib.decompress(text) if part.is_text_compressed else text or EMPTY_TEXTS
+    return zlib.decompress(text) if part.is_compressed(index, len(record.texts)) else text or EMPTY_TEXTS
 
 
 def decode_library(blocks: Sequence[Sequence[bytes]], dictionary: bytes) -> Library:

@@ -1,7 +1,7 @@
 """A cache prepared for ranking. Built once for each install, off the event path and without behaviour."""
 
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, replace
-from itertools import chain, islice
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -9,17 +9,16 @@ from numpy.typing import ArrayLike, NDArray
 
 from splitrank.device.cache import EMPTY_SLATE, Cache
 from splitrank.device.library import Library
-from splitrank.model.arrays import IndexArray, count_earlier_occurrences
+from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.model.library_index import LibraryIndex
 from splitrank.model.retrieval import Pool
 from splitrank.protocol.displays import DisplayFields
 from splitrank.protocol.items import ITEM_DTYPE, NO_ITEM_NUMBER, ItemArray, compute_identifier_code
+from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.rules import CampaignRule
-from splitrank.protocol.sku_lists import compute_sku_code, strip_sku_marks
 from splitrank.protocol.tables import NO_SLOT
 
-_MAX_LOOKUP_COUNT = 64  # Items with one identifier code that are decoded to find an `item_id`.
-_MAX_SKU_ROW_COUNT = 4  # One more than an item can have: a slot, a promoted item and an inline item.
+_MAX_LOOKUP_COUNT = 8  # Rows with one identifier code that are decoded. Any more have `id_hashes`.
 
 _indexes: WeakKeyDictionary[Library, LibraryIndex] = WeakKeyDictionary()  # Shared by simulated devices.
 
@@ -32,6 +31,9 @@ class CandidateSet:
     pool: Pool
     sorted_numbers: NDArray[np.uint32]  # The item numbers of the listed rows, ascending.
     sorted_rows: NDArray[np.int32]
+    is_in_stock: MaskArray  # By row. Unlike `pool.is_listed`, it includes ordered items and repetitions.
+    # By row: `hash(item_id)`, whose key no server knows, if many rows have its code, and otherwise 0.
+    id_hashes: NDArray[np.int64] | None = None
     campaigns: tuple[tuple[CampaignRule, IndexArray], ...] = ()  # With the listed rows of their items.
 
     def locate_row(self, row: int) -> tuple[Library, int]:
@@ -43,6 +45,18 @@ class CandidateSet:
     def get_display(self, row: int) -> DisplayFields:
         library, slot = self.locate_row(row)
         return library.get_display(slot)
+
+    def get_item_id(self, row: int) -> str:
+        library, slot = self.locate_row(row)
+        return library.get_item_id(slot)
+
+    def get_item_number(self, row: int) -> int:
+        library, slot = self.locate_row(row)
+        return int(library.columns["item_number"][slot])
+
+    def is_ordered(self, item_number: int) -> bool:
+        """Return whether the token names the item among the shopper's recent orders."""
+        return item_number in decode_item_numbers(self.cache.state.ordered_item_numbers)
 
     def get_column(self, name: str) -> NDArray[np.uint32]:
         return _join_column(self.cache, name)[: len(self.pool.is_listed)]
@@ -57,37 +71,91 @@ class CandidateSet:
             self.sorted_rows[indexes[self.sorted_numbers.take(indexes, mode="clip") == numbers]]
         )
 
-    def find_row(self, item_id: str) -> int | None:
-        """Return the first row that holds `item_id`, listed or not."""
+    def list_rows(self, item_id: str) -> list[int]:
+        """Return the rows that hold `item_id`, listed or not. The current one is first."""
         code, pool = compute_identifier_code(item_id), self.pool
         inline_rows = len(pool.library.items) + (pool.inline_items["identifier_code"] == code).nonzero()[0]
-        rows = np.concatenate([pool.library.identifiers.get_slots(code), inline_rows])
-        rows = rows[pool.get_items(rows)["item_number"] != NO_ITEM_NUMBER][:_MAX_LOOKUP_COUNT]
-        return next((row for row in rows.tolist() if self.get_display(row).item_id == item_id), None)
-
-    def find_rows_by_code(self, identifier_codes: NDArray[np.uint32]) -> dict[str, int]:
-        """Return, by `item_id`, the first row of each held item with one of these codes."""
-        codes = self.get_column("identifier_code")
-        rows = np.flatnonzero(
-            np.isin(codes, identifier_codes) & (self.get_column("item_number") != NO_ITEM_NUMBER)
+        rows = self._sort_rows(
+            np.concatenate([pool.library.identifiers.get_slots(code), inline_rows]), [item_id]
         )
-        rows = rows[count_earlier_occurrences(codes[rows]) < _MAX_LOOKUP_COUNT]
-        return {self.get_display(row).item_id: row for row in rows[::-1].tolist()}
+        if self.id_hashes is not None and self.id_hashes[rows].any():
+            return list(rows.tolist())
+        return [row for row in rows.tolist() if self.get_item_id(row) == item_id]
 
-    def find_sku_rows(self, sku_code: int) -> dict[int, int]:
-        """Return a row for each held item with that SKU, by item number. Of many, it returns some."""
+    def find_row(self, item_id: str, item_number: int = 0) -> int | None:
+        """Return the current row of `item_id`, unless the product has since returned as `item_number`."""
+        row = next(iter(self.list_rows(item_id)), None)
+        return None if row is None or self.is_outdated(row, item_number) else row
+
+    def is_outdated(self, row: int, item_number: int) -> bool:
+        """A product that returns to the catalog gets a higher number, and its old row stays unavailable."""
+        return not self.is_in_stock[row] and self.get_item_number(row) < item_number < NO_ITEM_NUMBER
+
+    def find_rows_by_id(self, item_ids: Collection[str], identifier_codes: ArrayLike) -> dict[str, int]:
+        """Return the current row of each of `item_ids` that is held, and of some others with their codes."""
+        rows = np.flatnonzero(np.isin(self.get_column("identifier_code"), identifier_codes))
+        rows = self._sort_rows(rows, item_ids)
+        if self.id_hashes is not None:  # A hostile server could repeat an `item_id` in every row.
+            is_first = (hashes := self.id_hashes[rows]) == 0
+            is_first[np.unique(hashes, return_index=True)[1]] = True
+            rows = rows[is_first]
+        return {self.get_item_id(row): row for row in rows[::-1].tolist()}
+
+    def find_sku_rows(self, sku_codes: Sequence[int]) -> dict[int, list[int]]:
+        """Return the rows with each of `sku_codes` that has any. The available ones are first."""
         library, inline_items = self.cache.library, (self.cache.slate or EMPTY_SLATE).inline_items
-        inline_rows = (library.slot_count + slot for slot in inline_items.find_sku_slots(sku_code))
-        rows = list(islice(chain(library.find_sku_slots(sku_code), inline_rows), _MAX_SKU_ROW_COUNT))
-        numbers = self.pool.get_items(np.array(rows, np.intp))["item_number"].tolist() if rows else []
-        return dict(zip(numbers, rows, strict=True))
+        slots, codes = library.find_sku_slots(sku_codes)
+        inline_slots, inline_codes = inline_items.find_sku_slots(sku_codes)
+        rows, codes = np.append(slots, library.slot_count + inline_slots), np.append(codes, inline_codes)
+        order = np.argsort(~self.is_in_stock[rows], kind="stable")
+        rows_by_code: dict[int, list[int]] = {}
+        for row, code in zip(rows[order].tolist(), codes[order].tolist(), strict=True):
+            rows_by_code.setdefault(code, []).append(row)
+        return rows_by_code
 
-    def find_named_row(self, name: str) -> int | None:
-        """Return the row of the item whose `item_id` is `name`, or else of the only one with that SKU."""
-        if (row := self.find_row(name)) is not None:
-            return row
-        rows = self.find_sku_rows(compute_sku_code(strip_sku_marks(name)))
-        return rows.popitem()[1] if len(rows) == 1 else None
+    def _sort_rows(self, rows: IndexArray, item_ids: Collection[str]) -> IndexArray:
+        """Return those of `rows` that may hold one of `item_ids`: listed, available, then newest first."""
+        if self.id_hashes is not None:
+            rows = rows[np.isin(self.id_hashes[rows], [0, *map(hash, item_ids)])]
+        numbers = self.pool.get_items(rows)["item_number"]
+        if len(rows) > 1:
+            order = np.lexsort([~numbers, ~self.is_in_stock[rows], ~self.pool.is_listed[rows]])
+            rows, numbers = rows[order], numbers[order]
+        return rows.compress(numbers != NO_ITEM_NUMBER)
+
+
+def decode_item_numbers(content: bytes) -> NDArray[np.uint32]:
+    return np.frombuffer(content, "<u4", len(content) // 4)
+
+
+def _list_display_blocks(cache: Cache) -> tuple[bytes, ...]:
+    return cache.library.texts["display"] + (cache.slate or EMPTY_SLATE).inline_items.texts["display"]
+
+
+def _hash_identifiers(candidates: CandidateSet, previous: CandidateSet | None) -> NDArray[np.int64] | None:
+    """Identifiers that differ only after their last number, as `b2c-hat` and `b2c-cap` do, have one code."""
+    cache, codes = candidates.cache, candidates.get_column("identifier_code")
+    is_held = candidates.get_column("item_number") != NO_ITEM_NUMBER
+    ordered = np.sort(codes[is_held])
+    shared_codes = ordered[_MAX_LOOKUP_COUNT:][ordered[_MAX_LOOKUP_COUNT:] == ordered[:-_MAX_LOOKUP_COUNT]]
+    if not len(shared_codes):
+        return None
+    blocks = _list_display_blocks(cache)
+    hashes = np.zeros((len(blocks), BLOCK_SIZE), np.int64)
+    if (
+        previous
+        and previous.id_hashes is not None
+        and previous.cache.library.dictionary == cache.library.dictionary
+    ):
+        for index, (old, new) in enumerate(zip(_list_display_blocks(previous.cache), blocks, strict=False)):
+            if old is new:
+                hashes[index] = previous.id_hashes[index * BLOCK_SIZE : (index + 1) * BLOCK_SIZE]
+    rows = np.flatnonzero(is_held & np.isin(codes, np.unique(shared_codes)))
+    result = np.zeros(hashes.size, np.int64)
+    result[rows] = hashes.take(rows)
+    rows = rows[result[rows] == 0]
+    result[rows] = [hash(candidates.get_item_id(row)) for row in rows.tolist()]
+    return result
 
 
 def _join_column(cache: Cache, name: str) -> NDArray[np.uint32]:
@@ -134,10 +202,9 @@ def build_candidate_set(cache: Cache, unix_time: float, previous: CandidateSet |
         inline_items = inline_items[: slate.promoted_slot_count + np.count_nonzero(slate.slots == NO_SLOT)]
     row_count = len(index.items) + len(inline_items)
     numbers = _join_column(cache, "item_number")
-    is_available = (numbers != NO_ITEM_NUMBER) & (_join_column(cache, "availability") == 1)
-    for ordered_number in np.frombuffer(
-        cache.state.ordered_item_numbers, "<u4", len(cache.state.ordered_item_numbers) // 4
-    ):
+    is_in_stock = (numbers != NO_ITEM_NUMBER) & (_join_column(cache, "availability") == 1)
+    is_available = is_in_stock.copy()
+    for ordered_number in decode_item_numbers(cache.state.ordered_item_numbers):
         is_available &= numbers != ordered_number
     slate_rows, slate_scores = _order_slate(cache)
     rows = np.concatenate(
@@ -154,7 +221,7 @@ def build_candidate_set(cache: Cache, unix_time: float, previous: CandidateSet |
     slate_scores = np.append(slate_scores, inline_items["popularity"][: slate.promoted_slot_count])
     is_in_slate = is_listed[slate_rows]
     pool = Pool(index, inline_items, slate_rows[is_in_slate], slate_scores[is_in_slate], is_listed)
-    candidates = CandidateSet(cache, pool, (keys >> 20).astype(np.uint32), sorted_rows)
+    candidates = CandidateSet(cache, pool, (keys >> 20).astype(np.uint32), sorted_rows, is_in_stock)
     if offsets := slate.personal_offsets:
         personal_rows = candidates.find_rows([*offsets])
         pool.set_personal_rows(personal_rows, [offsets[number] for number in numbers[personal_rows].tolist()])
@@ -162,7 +229,7 @@ def build_candidate_set(cache: Cache, unix_time: float, previous: CandidateSet |
         (rule, candidates.find_rows(_list_distinct_numbers(rule)).astype(np.intp))
         for rule in cache.state.rules.campaigns
     )
-    return replace(candidates, campaigns=campaigns)
+    return replace(candidates, id_hashes=_hash_identifiers(candidates, previous), campaigns=campaigns)
 
 
 NO_CANDIDATES = build_candidate_set(Cache(), 0.0)

@@ -268,7 +268,7 @@ class Device:
     def record_view(self, item_id: str, *, category: str = "", brand: str = "", price: str = "") -> None:
         """Record a view outside the feed. The keywords describe the item, in case the device lacks it."""
         given = {"item_id": item_id, "category": category, "brand": brand, "price": price}
-        self._feed.record_view(*parse_given_item(given))
+        self._feed.record_view(*parse_given_item(given)[:3])
 
     record_search_click = record_view  # The model gives it the weight of a view.
 
@@ -277,7 +277,7 @@ class Device:
     ) -> None:
         """Like `record_view`. It also counts toward the cart rate of the item's latest tapped tile."""
         given = {"item_id": item_id, "category": category, "brand": brand, "price": price}
-        self._feed.record_view(*parse_given_item(given), is_cart_addition=True)
+        self._feed.record_view(*parse_given_item(given)[:3], is_cart_addition=True)
 
     def set_related_items(self, items: Sequence[str | Mapping[str, Any]]) -> None:
         """Pass the related items that came with a product page. Up to four lead the next tiles.

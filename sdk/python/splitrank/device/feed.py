@@ -33,6 +33,9 @@ from splitrank.device.moved_offers import find_moved_prices
 from splitrank.device.observer import Observer, Ranking
 from splitrank.device.page_candidates import PageCandidates, PageEntry, join_entries
 from splitrank.device.product_page import ProductPage, can_show_absent_item, create_page
+from splitrank.device.products import Product, ProductFinder, Source, hash_name, read_product
+from splitrank.device.surface_filter import match_term_rows
+from splitrank.device.terms import format_category_term
 from splitrank.device.tiles import Tile, create_price_fields, read_catalog_fields
 from splitrank.device.trainers import SessionExamples
 from splitrank.model.arrays import FloatArray, IndexArray, MaskArray, has_true_element
@@ -48,10 +51,9 @@ from splitrank.model.ranking import (
 )
 from splitrank.model.retrieval import list_server_order, retrieve_rows
 from splitrank.protocol.digests import compute_item_key
-from splitrank.protocol.displays import DisplayFields
 from splitrank.protocol.related_item import RelatedItem
 from splitrank.protocol.rules import CampaignRule, RuleAction
-from splitrank.protocol.sku_lists import compute_sku_code, decode_sku_codes, may_have_sku, strip_sku_marks
+from splitrank.protocol.sku_lists import decode_sku_codes, may_have_sku
 
 MAX_DISPLAYED_COUNT = 100_000  # A longer session may repeat its oldest tiles.
 UNREPEATED_TILE_COUNT = 40  # This many leading tiles of a session avoid those of the previous session.
@@ -72,12 +74,22 @@ def _validate_tile(tile: object) -> None:
         raise TypeError(f"tile must be a Tile from get_next_tiles, got {type(tile).__name__}")
 
 
+def _create_exclusion(name: str, product: Product | None) -> ExcludedItem:
+    """The name of an unavailable product stays unresolved, because another product may take it over."""
+    return (
+        product.create_exclusion()
+        if product and product.source != Source.UNAVAILABLE_ROW
+        else hash_name(name)
+    )
+
+
 class Feed:
     """Thread-safe. The network thread uses only `install_cache` and `behaviour`, which take no lock."""
 
     def __init__(self, behaviour: Behaviour, images: ImagePlanner, observer: Observer, clock: Clock) -> None:
         self.behaviour = behaviour
         self.candidates = self._adopted = NO_CANDIDATES
+        self.products = ProductFinder(NO_CANDIDATES)
         self._lock = threading.Lock()
         self._images = images
         self._observer = observer
@@ -92,6 +104,8 @@ class Feed:
         self._set_page(ProductPage(behaviour.page))
         self._campaigns = CampaignPlanner()
         self._verified_items: set[ExcludedItem] = set()  # Their numbers are right in the adopted library.
+        self._reserved_term = ""  # Of the reservation's category, if this run has seen its name.
+        self._has_reserved_collision = False  # Whether another category was found to have its bucket.
         self._clear_displayed()
 
     def install_cache(self, cache: Cache) -> None:
@@ -129,6 +143,8 @@ class Feed:
             self._reset_count += 1
             self._page, self._page_candidates = ProductPage(PageState()), PageCandidates()
             self._adopted.pool.library.clear_caches()
+            self.products.clear_tiles()
+            self._reserved_term, self._has_reserved_collision = "", False
             has_consent = self.behaviour.consented_counts is not None
             self._discard_examples(Behaviour(feature_space=self.behaviour.feature_space), has_consent)
             self._clear_displayed()
@@ -162,23 +178,28 @@ class Feed:
                 is_example = is_same_space and (kind == EventKind.TAP or not tile.surface)
                 if kind == EventKind.TAP:
                     self._examples.tiles.record_tap(tile)
+                    self.products.add_tile(tile)
                 if kind == EventKind.TAP and (
                     tile.surface or compute_item_key(tile.item_id) not in self._displayed_keys
                 ):
                     event["kind"] = EventKind.VIEW  # It did not compete with this session's tiles.
                     self._exclude_viewed(ExcludedItem(compute_item_key(tile.item_id), tile.item_number))
-                self._add_event(event, is_example=is_example)
+                self._add_event(event, tile.category, is_example=is_example)
 
-    def record_view(self, name: str, external_item: np.void, *, is_cart_addition: bool = False) -> None:
-        """`external_item` stands in for an item that the device does not hold."""
+    def record_view(
+        self, name: str, item: np.void, category: str = "", *, is_cart_addition: bool = False
+    ) -> None:
+        """`item` and `category` stand in for those of an item that the device does not hold."""
         with self._lock:
-            viewed, item = self.resolve_name(name)
-            item = external_item if item is None else item
+            product = self.resolve_name(name)
+            if product and product.row is not None:
+                item, category = self.get_item(product.row), product.display.category
             event = create_event(item, EventKind.VIEW, server_score=int(item["popularity"]))
             if is_cart_addition:
-                self._examples.tiles.record_cart_addition(viewed.key)
-            self._exclude_viewed(viewed)
-            self._add_event(event, is_example=True)
+                item_id = product.display.item_id if product else name
+                self._examples.tiles.record_cart_addition(compute_item_key(item_id))
+            self._exclude_viewed(_create_exclusion(name, product))
+            self._add_event(event, category, is_example=True)
 
     def set_related_items(self, items: Sequence[RelatedItem]) -> None:
         with self._lock:
@@ -190,7 +211,7 @@ class Feed:
 
     def exclude_item(self, name: str, *, is_order: bool) -> None:
         with self._lock:
-            added = self.resolve_name(name)[0]
+            added = _create_exclusion(name, self.resolve_name(name))
             previous = self.behaviour.ordered_items if is_order else self.behaviour.hidden_items
             items = (*(each for each in previous if each.key != added.key), added)
             if is_order:
@@ -201,8 +222,12 @@ class Feed:
 
     def unhide_item(self, name: str) -> None:
         with self._lock:
-            keys = self.resolve_name(name)[0].key, compute_item_key(name)
-            items = tuple(each for each in self.behaviour.hidden_items if each.key not in keys)
+            product, key = self.resolve_name(name), compute_item_key(name)
+            items = tuple(
+                each
+                for each in self.behaviour.hidden_items
+                if not (each.key == key or (product and product.has_name(each)))
+            )
             self.behaviour = self.behaviour._replace(hidden_items=items)
             self._rebuild_masks()
 
@@ -219,19 +244,21 @@ class Feed:
                 entries: list[PageEntry] = []
                 if scorer:
                     placement, is_reserved = self._apply_reservation(placement)
+                    placement = self._omit_reserved_collisions(placement)
                     if not (is_reserved or placement.rule):
                         if tile := self._take_page_tile(placement, len(tiles)):
                             tiles.append(tile)
                             continue
                         entries = self._page_candidates.list_entries(
                             self._adopted,
+                            self._list_running_rules(),
                             self._clock.get_unix_time(),
                             placement.is_available,
                             self._is_excluded,
                         )
                 ranking, rule = self._rank_candidates(placement, scorer, entries), placement.rule
                 selected = self._create_tiles(ranking, len(tiles), rule.label if rule else "", entries)
-                if sum(self._resolve_skus(tile, tile.item_number) for tile in selected):
+                if sum(map(self._resolve_tile_skus, selected)) or self._detect_reserved_collision(selected):
                     continue
                 rows = [row for row in ranking.selected_rows if row >= 0]
                 held = [tile for row, tile in zip(ranking.selected_rows, selected, strict=True) if row >= 0]
@@ -265,10 +292,12 @@ class Feed:
         _validate_tile(tile)
         with self._lock:
             candidates = self._adopt_candidates()
-            key, row = compute_item_key(tile.item_id), candidates.find_row(tile.item_id)
-            self._resolve_skus(tile, tile.item_number)
+            key, row = compute_item_key(tile.item_id), candidates.find_row(tile.item_id, tile.item_number)
+            self._resolve_tile_skus(tile)
             if row is not None:  # The item may have gained a variant since.
-                self._resolve_row(row)
+                self._resolve_skus(read_product(candidates, row))
+            if candidates.is_ordered(tile.item_number if row is None else candidates.get_item_number(row)):
+                return None
             excluded = (*self.behaviour.hidden_items, *self.behaviour.ordered_items)
             if tile.reset_count != self._reset_count or any(each.key == key for each in excluded):
                 return None
@@ -282,21 +311,17 @@ class Feed:
                 if tile.label:  # The device holds the items of every running campaign.
                     tile = replace(tile, label="")
                 server_time = self._get_sale_time() + state.clock_offset_seconds
-                if prices := find_moved_prices(state.moved_offers, tile.item_number, server_time):
-                    fields = create_price_fields(prices, state, server_time)
+                if prices := find_moved_prices(state.moved_offers, tile.item_number):
+                    fields = create_price_fields(*prices, state, server_time)
                     return replace(tile, **fields, catalog_revision=state.catalog_revision)
                 age_seconds = max(state.price_time - tile.price_time, abs(now - tile.price_time))
-                has_sale_ended = (
-                    tile.sale_end_time is not None and tile.sale_end_time <= self._get_sale_time()
-                )
+                has_new_price = (tile.price_change_time or math.inf) <= server_time
                 is_withdrawn = candidates.cache.withdrawals.may_be_withdrawn(
                     tile.item_number, tile.catalog_revision
                 )
-                is_expired = has_sale_ended or is_withdrawn or age_seconds > MAX_UNCONFIRMED_SECONDS
+                is_expired = has_new_price or is_withdrawn or age_seconds > MAX_UNCONFIRMED_SECONDS
                 return None if is_expired else tile
-            library, slot = candidates.locate_row(row)
-            is_available = library.columns["availability"][slot] == 1
-            if not is_available:
+            if not candidates.is_in_stock[row]:
                 return None
             return replace(
                 tile, **self._read_current_fields(row), label=tile.label and self._find_label(tile)
@@ -310,6 +335,9 @@ class Feed:
 
     def count_tiles(self, tiles: Sequence[Tile], campaign_id: int | None = None) -> None:
         self._examples.tiles.add_tiles(tiles, campaign_id)
+        for tile in tiles:
+            if not tile.is_in_library:
+                self.products.add_tile(tile)
 
     def get_server_time(self) -> float:
         return self._get_sale_time() + self._adopted.cache.state.clock_offset_seconds
@@ -325,7 +353,7 @@ class Feed:
         return is_allowed
 
     def is_tile_excluded(self, tile: Tile) -> bool:
-        self._resolve_skus(tile, tile.item_number)
+        self._resolve_tile_skus(tile)
         is_known = compute_item_key(tile.item_id) in self._excluded_keys
         return is_known or may_have_sku(tile.sku_list, self._unresolved_codes)
 
@@ -337,29 +365,44 @@ class Feed:
     def create_surface_tile(self, row: int, position: int, *, is_reranked: bool, **fields: Any) -> Tile:
         return self._complete_tile(self._read_row(row) | fields, position, is_reranked=is_reranked)
 
-    def resolve_name(self, name: str) -> tuple[ExcludedItem, np.void | None]:
-        """Return the product whose `item_id` or SKU is `name`, and its record if the device holds it."""
-        if (row := self._adopt_candidates().find_named_row(name)) is not None:
-            return self._resolve_row(row)
-        sku_code = compute_sku_code(strip_sku_marks(name))
-        return ExcludedItem(compute_item_key(name), None, sku_code), None
+    def get_item(self, row: int) -> np.void:
+        item: np.void = self._adopted.pool.get_items(np.array([row]))[0]
+        return item
 
-    def _resolve_row(self, row: int) -> tuple[ExcludedItem, np.void]:
-        display, item = self._adopted.get_display(row), self._adopted.pool.get_items(np.array([row]))[0]
-        self._resolve_skus(display, item_number := int(item["item_number"]))
-        return ExcludedItem(compute_item_key(display.item_id), item_number), item
+    def resolve_name(self, name: str) -> Product | None:
+        """Return the product whose `item_id` or SKU is `name`."""
+        self._adopt_candidates()
+        if product := self.products.find_product(name):
+            self._resolve_skus(product)
+        return product
 
-    def _resolve_skus(self, display: DisplayFields | Tile, item_number: int) -> bool:
-        """Replace the excluded names that are SKUs of this item alone by the item. Return whether any was."""
-        if not (display.sku_list and self._unresolved_codes):
+    def _resolve_tile_skus(self, tile: Tile) -> bool:
+        return bool(self._unresolved_codes) and self._resolve_skus(Product(tile, tile.item_number))
+
+    def _resolve_skus(self, product: Product) -> bool:
+        """Replace the excluded names that are SKUs of this product alone by it. Return whether any was."""
+        item_id, sku_list = product.display.item_id, product.display.sku_list
+        if not (sku_list and self._unresolved_codes) or product.source == Source.UNAVAILABLE_ROW:
             return False
-        codes = self._unresolved_codes.intersection(decode_sku_codes(display.item_id, display.sku_list))
-        codes = {code for code in codes if self._adopted.find_sku_rows(code).keys() <= {item_number}}
-        if codes:
-            product = ExcludedItem(compute_item_key(display.item_id), item_number)
-            self.behaviour = self.behaviour.replace_skus(codes, product)
+        if not (codes := self._unresolved_codes.intersection(decode_sku_codes(item_id, sku_list))):
+            return False
+        names = {
+            name
+            for name in self._list_excluded()
+            if name.sku_code in codes
+            and product.has_sku(name)
+            and all(
+                each.source != Source.AVAILABLE_ROW or each.display.item_id == item_id
+                for each in self.products.list_sku_owners(name)
+            )
+        }
+        if names:
+            self.behaviour = self.behaviour.replace_skus(names, product.create_exclusion())
             self._rebuild_masks()
-        return bool(codes)
+        return bool(names)
+
+    def _list_running_rules(self) -> list[CampaignRule]:
+        return [rule for rule, _ in self.list_running_campaigns()]
 
     def _find_label(self, tile: Tile) -> str:
         """Return the label of a running campaign with the item of `tile`, preferably its present one."""
@@ -399,7 +442,7 @@ class Feed:
         return fields
 
     def _read_row(self, row: int) -> dict[str, Any]:
-        item = self._adopted.pool.get_items(np.array([row]))[0]
+        item = self.get_item(row)
         return self._read_current_fields(row) | {"item": item, "server_score": int(item["popularity"])}
 
     def _complete_tile(
@@ -434,11 +477,35 @@ class Feed:
             return placement._replace(tile_count=min(placement.tile_count, free_count - tile_count)), False
         return placement, False
 
+    def _detect_reserved_collision(self, tiles: Sequence[Tile]) -> bool:
+        """Return whether `tiles` are the first to show that another category has the reserved bucket."""
+        category, *counts = self.behaviour.reservation
+        if self._has_reserved_collision or not (self._reserved_term and all(counts)):
+            return False
+        self._has_reserved_collision = any(
+            tile.item["category"] == category and format_category_term(tile.category) != self._reserved_term
+            for tile in tiles
+        )
+        return self._has_reserved_collision
+
+    def _omit_reserved_collisions(self, placement: Placement) -> Placement:
+        """The tiles of another category with the reserved bucket follow the reserved ones."""
+        category, tile_count, window_count = self.behaviour.reservation
+        if placement.rule or not (self._has_reserved_collision and tile_count and window_count):
+            return placement
+        has_term = match_term_rows(self._adopted, [[self._reserved_term]])
+        is_available = placement.is_available & (has_term | (self._adopted.pool.categories != category))
+        if not has_true_element(is_available):
+            return placement
+        return placement._replace(
+            is_available=is_available, tile_count=min(placement.tile_count, window_count)
+        )
+
     def _take_page_tile(self, placement: Placement, position: int) -> Tile | None:
         """Display the product page's next item, unless the device has a reason to leave it out."""
         library, anchors = self._adopted.pool.library, self.behaviour.history.anchors
         for item in self._page.take_items(self._clock.get_unix_time()):
-            if (row := self._adopted.find_named_row(item.item_id)) is not None:
+            if (row := self.products.find_related_row(item)) is not None:
                 is_related = any(row in library.find_relatives(*anchor[1:3]).slots for anchor in anchors[:1])
                 if is_related and not item.popularity:
                     continue  # The model ranks it. In a ranked list, a worse item would lead instead.
@@ -448,8 +515,8 @@ class Feed:
                 )
             else:
                 tile = self._create_absent_tile(self._page, item, position)
-                is_allowed = can_show_absent_item(item, self._adopted.cache)
-            self._resolve_skus(tile, tile.item_number)
+                is_allowed = can_show_absent_item(item, self._adopted, self._list_running_rules())
+            self._resolve_tile_skus(tile)
             if is_allowed and not self._is_excluded(compute_item_key(tile.item_id), tile.sku_list):
                 self._page.record_tile()
                 self._remove_rows(self.find_item_rows([tile.item_number], [tile.item["identifier_code"]]))
@@ -460,7 +527,7 @@ class Feed:
 
     def _create_absent_tile(self, page: ProductPage, item: RelatedItem, position: int) -> Tile:
         cache = self._adopted.cache
-        fields = page.read_fields(item, self._get_sale_time(), cache.state.clock_offset_seconds)
+        fields = page.read_fields(item, cache.state, self.get_server_time())
         revision = item.catalog_revision or cache.withdrawals.start_revision
         fields.update(catalog_revision=revision, library_id=cache.state.library_id)
         if page.is_restored:  # Loading its image in this run would reveal the tile.
@@ -493,12 +560,16 @@ class Feed:
         )
         tiles.add_cache(self.candidates.cache)  # Last, so that no concurrent `install_cache` is missed.
 
-    def _add_event(self, event: EventArray, *, is_example: bool) -> None:
+    def _add_event(self, event: EventArray, category: str, *, is_example: bool) -> None:
         if is_example and len(self._examples.events) < MAX_SESSION_EVENT_COUNT:
             self._examples.events.append(event)
         if (state := self._display_state.add_events(event)) is not self._display_state:
             reservation = Reservation(state.reserved_category, state.reserved_count, RESERVATION_WINDOW_COUNT)
             self._display_state, self.behaviour = state, self.behaviour._replace(reservation=reservation)
+            self._reserved_term, self._has_reserved_collision = (
+                category and format_category_term(category),
+                False,
+            )
         self.behaviour = self.behaviour.add_event(event)
 
     def _adopt_candidates(self) -> CandidateSet:
@@ -513,7 +584,7 @@ class Feed:
                 self._page.set_library(candidates.cache.state.library_id)
                 self._page_candidates.set_library(candidates.cache.state.library_id)
                 self._copy_page_state()
-            self._adopted = candidates
+            self._adopted = self.products.candidates = candidates
             self._campaigns.set_candidates(candidates)
             self._rebuild_masks()
         return candidates
@@ -587,8 +658,7 @@ class Feed:
         for row, tile in zip(rows, tiles, strict=True):
             if (key := compute_item_key(tile.item_id)) in self._recognized_keys:
                 # Only a hostile server repeats an item_id, to learn from the time for its copies who hid it.
-                is_copy = self._adopted.get_column("identifier_code") == tile.item["identifier_code"]
-                excluded_rows += np.flatnonzero(is_copy).tolist()
+                excluded_rows += self._adopted.list_rows(tile.item_id)
             elif self._is_excluded(key, tile.sku_list) or key in selected_keys:
                 self._recognized_keys.add(key)
                 excluded_rows.append(row)
@@ -644,7 +714,7 @@ class Feed:
     def _allow_related_repeats(self) -> None:
         """A product page that is opened again has the related items that the previous session displayed."""
         items = self._page.list_pending_items(self._clock.get_unix_time())
-        rows = [row for item in items if (row := self._adopted.find_named_row(item.item_id)) is not None]
+        rows = [row for item in items if (row := self.products.find_related_row(item)) is not None]
         if rows:
             self._repeatable_numbers += self._adopted.pool.get_items(np.array(rows))["item_number"].tolist()
 

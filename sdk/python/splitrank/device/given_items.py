@@ -17,6 +17,8 @@ GivenItem = str | Mapping[str, Any]
 class ParsedItem(NamedTuple):
     name: str
     item: np.void  # It stands for `name` if the device does not hold it.
+    category: str
+    brand: str
 
 
 def normalize_item_id(item_id: object) -> str:
@@ -45,7 +47,8 @@ def parse_given_item(given: GivenItem) -> ParsedItem:
     if not (isinstance(category, str) and isinstance(brand, str)):
         raise TypeError(f"category and brand must be strings, got {reprlib.repr([category, brand])}")
     category, price = normalize_category(normalize_text(category)), parse_price(fields.get("price"))
-    return ParsedItem(name, create_external_item(name, category, normalize_text(brand), price))
+    brand = normalize_text(brand)
+    return ParsedItem(name, create_external_item(name, category, brand, price), category, brand)
 
 
 def parse_given_items(items: Sequence[GivenItem], max_count: int) -> list[ParsedItem]:

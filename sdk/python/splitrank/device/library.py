@@ -1,18 +1,18 @@
 """The items that a device holds, by slot and by column, and how item tables change them."""
 
 import struct
-from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.device.terms import encode_term_codes
-from splitrank.protocol.displays import DisplayFields, decode_display
+from splitrank.device.terms import compute_term_check, compute_term_code, encode_term_codes
+from splitrank.protocol.displays import DisplayFields, decode_display, decode_item_id
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.items import (
     ITEM_DTYPE,
@@ -25,7 +25,7 @@ from splitrank.protocol.items import (
 )
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.previews import compute_image_key
-from splitrank.protocol.price_schedules import Prices, apply_schedule, list_schedule_times
+from splitrank.protocol.price_schedules import Prices, list_schedule_times
 from splitrank.protocol.sku_lists import decode_sku_codes
 from splitrank.protocol.steps import Steps, run_steps
 from splitrank.protocol.tables import DERIVED_BUCKETS, MAX_RELATED_COUNT, NO_SLOT, ItemTable, move_unused_last
@@ -45,13 +45,16 @@ EMPTY_SLOT = np.zeros(
 )
 EMPTY_SLOT["item_number"], EMPTY_SLOT["related_slots"] = NO_ITEM_NUMBER, NO_SLOT
 COLUMN_NAMES = EMPTY_SLOT.dtype.names or ()
-CODE_NAMES = ("sku_codes", "term_codes")  # These texts are little-endian u32, and follow from `display`.
+# These texts are little-endian u32, and follow from `display`.
+CODE_NAMES = ("sku_codes", "term_codes", "term_checks")
 TEXT_NAMES = ("display", *CODE_NAMES, "price", "sale_price", "currency", "price_schedule")
 
 _DISPLAYS_PER_STEP = 8
 _TEXT_LENGTHS = struct.Struct(f"<{BLOCK_SIZE}H")
 EMPTY_TEXTS = bytes(_TEXT_LENGTHS.size)
 UNDERIVED_TEXTS = b""  # The codes of a block that an earlier SDK stored, until the next install.
+
+_derived_libraries: WeakKeyDictionary["Library", "Library"] = WeakKeyDictionary()
 
 
 @dataclass(frozen=True, slots=True, eq=False, weakref_slot=True)
@@ -81,25 +84,37 @@ class Library:
         """`slot` must hold an item. Its display fields were verified when it was installed."""
         return decode_display(self.get_text("display", slot), self.dictionary)
 
-    def find_sku_slots(self, sku_code: int) -> Iterator[int]:
-        encoded = sku_code.to_bytes(4, "little")
-        for block_index, block in enumerate(self.texts["sku_codes"]):
-            offset = _TEXT_LENGTHS.size - 1
-            while (offset := block.find(encoded, offset + 1)) >= 0:
-                if offset % 4 == 0:
-                    ends = list(accumulate(_TEXT_LENGTHS.unpack_from(block)))
-                    yield block_index * BLOCK_SIZE + bisect_right(ends, offset - _TEXT_LENGTHS.size)
+    def get_item_id(self, slot: int) -> str:
+        """Like `get_display(slot).item_id`, but several times as fast."""
+        return decode_item_id(self.get_text("display", slot), self.dictionary)
 
-    def match_terms(self, code_lists: Sequence[Sequence[int]]) -> NDArray[np.bool_]:
-        """Return which slots have a term code from each of `code_lists`."""
-        if UNDERIVED_TEXTS in (blocks := self.texts["term_codes"]):
-            blocks = run_steps(self.apply_updates([])).texts["term_codes"]
-        lengths = np.frombuffer(b"".join(block[: _TEXT_LENGTHS.size] for block in blocks), "<u2")
-        codes = np.frombuffer(b"".join(block[_TEXT_LENGTHS.size :] for block in blocks), "<u4")
-        slots, is_match = np.arange(len(lengths)).repeat(lengths // 4), np.ones(len(lengths), np.bool_)
-        for each in code_lists:
-            is_match &= np.bincount(slots[np.isin(codes, each)], minlength=len(lengths)) > 0
+    def find_sku_slots(self, sku_codes: Sequence[int]) -> tuple[NDArray[np.intp], NDArray[np.uint32]]:
+        """Return the slot and the code of each SKU that has one of `sku_codes`."""
+        blocks = self._get_code_texts()["sku_codes"]
+        indexes = np.flatnonzero(np.isin(codes := _join_codes(blocks), np.array(sku_codes, np.uint32)))
+        return _locate_codes(blocks, indexes), codes[indexes]
+
+    def match_terms(self, clauses: Sequence[Iterable[str]]) -> NDArray[np.bool_]:
+        """Return which slots have a term from each of `clauses`."""
+        texts, is_match = self._get_code_texts(), np.ones(self.slot_count, np.bool_)
+        codes = _join_codes(texts["term_codes"])
+        checks = None if UNDERIVED_TEXTS in texts["term_checks"] else _join_codes(texts["term_checks"])
+        for terms in clauses:
+            pairs = np.array([(compute_term_code(each), compute_term_check(each)) for each in terms], "<u4")
+            indexes = np.flatnonzero(np.isin(codes, pairs[:, 0]))
+            if checks is not None:
+                found_pairs = np.stack([codes[indexes], checks[indexes]], 1)
+                indexes = indexes[np.isin(found_pairs.view("<u8")[:, 0], pairs.view("<u8"))]
+            is_match &= np.bincount(_locate_codes(texts["term_codes"], indexes), minlength=len(is_match)) > 0
         return is_match
+
+    def _get_code_texts(self) -> Mapping[str, tuple[bytes, ...]]:
+        """Return `texts`, with the codes of SKUs and terms that releases up to 0.4.0 did not store."""
+        if UNDERIVED_TEXTS not in self.texts["term_codes"]:
+            return self.texts
+        if self not in _derived_libraries:
+            _derived_libraries[self] = run_steps(self.apply_updates([]))
+        return _derived_libraries[self].texts
 
     def is_on_sale(self, slots: int | NDArray[np.intp], server_time: float) -> NDArray[np.bool_]:
         """`slots` must have a sale price."""
@@ -115,9 +130,7 @@ class Library:
         return buckets
 
     def list_scheduled_slots(self) -> list[int]:
-        blocks = self.texts["price_schedule"]
-        lengths = np.frombuffer(b"".join(block[: _TEXT_LENGTHS.size] for block in blocks), "<u2")
-        return list(np.flatnonzero(lengths).tolist())
+        return list(np.flatnonzero(_join_lengths(self.texts["price_schedule"])).tolist())
 
     def list_price_change_times(self) -> list[int]:
         """Return every Unix time at which a price may change without a sync."""
@@ -126,13 +139,13 @@ class Library:
             times += list_schedule_times(self.get_text("price_schedule", slot).decode())
         return list(times)
 
-    def get_prices(self, slot: int, server_time: float) -> Prices:
-        """Return the prices at `server_time`."""
+    def get_prices(self, slot: int) -> tuple[Prices, str]:
+        """Return the prices, and the schedule that replaces them."""
         prices = Prices(self.get_text("price", slot).decode(), self.get_text("currency", slot).decode())
         if self.columns["sale_price_bucket"][slot]:
             start, end = (int(self.columns[name][slot]) for name in ("sale_start", "sale_end"))
             prices = Prices(*prices[:2], self.get_text("sale_price", slot).decode(), start, end)
-        return apply_schedule(prices, self.get_text("price_schedule", slot).decode(), server_time)
+        return prices, self.get_text("price_schedule", slot).decode()
 
     def resize_blocks(self, block_count: int) -> "Library":
         """Return the leading `block_count` blocks, with empty ones added as needed."""
@@ -165,6 +178,23 @@ def create_library(dictionary: bytes = b"") -> Library:
     return Library(columns, dict.fromkeys(TEXT_NAMES, ()), dictionary)
 
 
+def _join_lengths(blocks: Sequence[bytes]) -> NDArray[np.uint16]:
+    return np.frombuffer(b"".join([block[: _TEXT_LENGTHS.size] for block in blocks]), "<u2")
+
+
+def _join_codes(blocks: Sequence[bytes]) -> NDArray[np.uint32]:
+    return np.frombuffer(b"".join([block[_TEXT_LENGTHS.size :] for block in blocks]), "<u4")
+
+
+def _locate_codes(blocks: Sequence[bytes], indexes: NDArray[np.intp]) -> NDArray[np.intp]:
+    """Return the slot of each index into `_join_codes(blocks)`."""
+    return (
+        _join_lengths(blocks).cumsum(dtype=np.intp).searchsorted(4 * indexes, "right")
+        if len(indexes)
+        else indexes
+    )
+
+
 def _replace_texts(block: bytes, changes: Mapping[int, bytes]) -> bytes:
     block = block or EMPTY_TEXTS
     lengths = list(_TEXT_LENGTHS.unpack_from(block))
@@ -186,13 +216,14 @@ class _Editor:
         self._emptied_slots: list[NDArray[np.uint16]] = []
 
     def derive_missing_codes(self) -> Steps[None]:
-        for block_index, block in enumerate(self._library.texts["term_codes"]):
+        for block_index, block in enumerate(self._library.texts["term_checks"]):
             first_slot = block_index * BLOCK_SIZE
             for slot in range(first_slot, first_slot + BLOCK_SIZE) if block == UNDERIVED_TEXTS else ():
                 if slot % _DISPLAYS_PER_STEP == 0:
                     yield
-                _, *codes = self._derive_fields(self._library.get_text("display", slot))
-                self._texts["sku_codes"][slot], self._texts["term_codes"][slot] = codes
+                _, codes = self._derive_fields(self._library.get_text("display", slot))
+                for name, text in zip(CODE_NAMES, codes, strict=True):
+                    self._texts[name][slot] = text
 
     def apply_update(self, table: ItemTable) -> Steps[None]:
         yield
@@ -243,14 +274,15 @@ class _Editor:
             schedules = table.price_schedules
             texts["price_schedule"] = [schedules[row].encode() if schedules else b"" for row in rows.tolist()]
         if table.displays is not None:
-            derived, texts["sku_codes"], texts["term_codes"] = [], [], []
+            derived = []
+            texts.update({name: [] for name in CODE_NAMES})
             for index, display in enumerate(texts["display"]):
                 if index % _DISPLAYS_PER_STEP == 0:
                     yield
-                numbers, sku_codes, term_codes = self._derive_fields(display)
+                numbers, codes = self._derive_fields(display)
                 derived.append(numbers)
-                texts["sku_codes"].append(sku_codes)
-                texts["term_codes"].append(term_codes)
+                for name, text in zip(CODE_NAMES, codes, strict=True):
+                    texts[name].append(text)
             is_valid, values["identifier_code"], values["image_key"], *bucket_columns = np.array(derived).T
             if table.attributes is not None:
                 is_derived = (values["category"] == 0) & (values["department"] == DERIVED_BUCKETS[1])
@@ -295,20 +327,23 @@ class _Editor:
             rows = np.where(is_emptied[related[slots]], NO_SLOT, related[slots])
             self._set_rows(slots.astype(np.uint16), {"related_slots": move_unused_last(rows)}, {})
 
-    def _derive_fields(self, display: bytes) -> tuple[tuple[int, ...], bytes, bytes]:
+    def _derive_fields(self, display: bytes) -> tuple[tuple[int, ...], list[bytes]]:
         """Return the validity of `display` with the numeric columns that follow from it, and its codes."""
         try:
             item_id, _, category, brand, image, _, attributes, sku_list = decode_display(
                 display, self._library.dictionary
             )
         except ProtocolError:
-            return (0,) * 6, b"", b""
+            return (0,) * 6, [b""] * len(CODE_NAMES)
         if not 0 < len(item_id) <= MAX_ITEM_ID_LENGTH:
-            return (0,) * 6, b"", b""
+            return (0,) * 6, [b""] * len(CODE_NAMES)
         codes = decode_sku_codes(item_id, sku_list)
         buckets = compute_bucket(category), compute_department(category), compute_bucket(brand)
         numbers = True, compute_identifier_code(item_id), compute_image_key(image), *buckets
-        return numbers, struct.pack(f"<{len(codes)}I", *codes), encode_term_codes(category, brand, attributes)
+        return numbers, [
+            struct.pack(f"<{len(codes)}I", *codes),
+            *encode_term_codes(category, brand, attributes),
+        ]
 
     def _set_rows(
         self, slots: NDArray[np.uint16], values: Mapping[str, NDArray[Any]], texts: Mapping[str, list[bytes]]

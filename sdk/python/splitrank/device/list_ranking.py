@@ -14,10 +14,10 @@ from splitrank.device.behaviour import ExcludedItem
 from splitrank.device.candidates import CandidateSet
 from splitrank.device.feed import Feed
 from splitrank.device.given_items import ParsedItem
+from splitrank.device.products import ProductFinder, hash_name
 from splitrank.model.features import prepare_candidates
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.items import ITEM_DTYPE, NO_ITEM_NUMBER, ItemArray
-from splitrank.protocol.sku_lists import compute_sku_code, decode_sku_codes, strip_sku_marks
 
 DEFAULT_ORDER_WEIGHT = 0.125  # With version 1, the latest category then outweighs about 500 positions.
 MAX_ORDER_WEIGHT = 100
@@ -26,7 +26,7 @@ MAX_ORDER_WEIGHT = 100
 def _create_records(candidates: CandidateSet, items: Sequence[ParsedItem]) -> ItemArray:
     records = np.frombuffer(bytearray().join(each.item.tobytes() for each in items), ITEM_DTYPE)
     records["item_number"] = NO_ITEM_NUMBER - 1  # Otherwise each would be a revisit of every such item.
-    rows_by_id = candidates.find_rows_by_code(records["identifier_code"])
+    rows_by_id = candidates.find_rows_by_id([each.name for each in items], records["identifier_code"])
     indexes = [index for index, each in enumerate(items) if each.name in rows_by_id]
     rows = np.array([rows_by_id[items[index].name] for index in indexes], np.intp)
     records[indexes] = candidates.pool.get_items(rows)
@@ -34,23 +34,28 @@ def _create_records(candidates: CandidateSet, items: Sequence[ParsedItem]) -> It
 
 
 def _match_hidden_items(
-    candidates: CandidateSet, hidden_items: Sequence[ExcludedItem], items: Sequence[ParsedItem]
+    products: ProductFinder, hidden_items: Sequence[ExcludedItem], items: Sequence[ParsedItem]
 ) -> list[bool]:
-    keys, sku_codes = {each.key for each in hidden_items}, set[int]()
-    numbers = {each.item_number for each in hidden_items} - {None, NO_ITEM_NUMBER}
-    for row in np.flatnonzero(
-        np.isin(candidates.get_column("item_number"), np.array(list(numbers)))
-    ).tolist():
-        if compute_item_key((display := candidates.get_display(row)).item_id) in keys:
-            sku_codes.update(decode_sku_codes(display.item_id, display.sku_list))
-    for sku_code in {each.sku_code for each in hidden_items} - {0}:  # These were hidden before they arrived.
-        if len(rows := candidates.find_sku_rows(sku_code)) == 1:
-            keys.add(compute_item_key(candidates.get_display(rows.popitem()[1]).item_id))
+    if not hidden_items:
+        return [False] * len(items)
+    names, keys = [hash_name(each.name) for each in items], {each.key for each in hidden_items}
+    unresolved = [each for each in hidden_items if each.sku_code]
+    rows_by_code = products.candidates.find_sku_rows([each.sku_code for each in (*names, *unresolved)])
+    for each in unresolved:
+        if len(owners := products.list_sku_owners(each, rows_by_code.get(each.sku_code, []))) == 1:
+            keys.add(owners[0].create_exclusion().key)
 
-    def is_hidden_sku(name: str) -> bool:
-        return compute_sku_code(strip_sku_marks(name)) in sku_codes and candidates.find_row(name) is None
+    def is_hidden_sku(name: str, sku_code: int) -> bool:
+        rows = rows_by_code.get(sku_code, [])
+        if keys.isdisjoint(map(compute_item_key, products.list_sku_item_ids(sku_code, rows))):
+            return False
+        product = products.find_product(name, rows)
+        return product is not None and product.create_exclusion().key in keys
 
-    return [compute_item_key(name) in keys or bool(sku_codes and is_hidden_sku(name)) for name, _ in items]
+    return [
+        name.key in keys or is_hidden_sku(item.name, name.sku_code)
+        for item, name in zip(items, names, strict=True)
+    ]
 
 
 def rank_given_items(feed: Feed, items: Sequence[ParsedItem], order_weight: float) -> list[int]:
@@ -61,5 +66,5 @@ def rank_given_items(feed: Feed, items: Sequence[ParsedItem], order_weight: floa
             records = _create_records(candidates, items)
             scores += scorer.score_candidates(prepare_candidates(records, records["popularity"]))
             scores -= order_weight * np.log1p(np.arange(len(items)))
-        is_hidden = np.array(_match_hidden_items(candidates, feed.behaviour.hidden_items, items))
+        is_hidden = np.array(_match_hidden_items(feed.products, feed.behaviour.hidden_items, items))
     return list(np.lexsort(np.stack([-scores, is_hidden])).tolist())

@@ -19,6 +19,7 @@ from splitrank.model.retrieval import Pool
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.items import ITEM_DTYPE, compute_identifier_code
 from splitrank.protocol.related_item import RelatedItem
+from splitrank.protocol.rules import CampaignRule
 
 
 @dataclass(slots=True)
@@ -35,19 +36,22 @@ class PageEntry:
 class _PageList:
     page: ProductPage
     entries: list[PageEntry]
-    candidates: CandidateSet | None = None  # To which `row` and `is_usable` refer.
+    candidates: CandidateSet | None = None  # To which `row` and `is_usable` refer, with `rules`.
+    rules: Sequence[CampaignRule] = ()
     is_usable: list[bool] = field(default_factory=list)
 
-    def locate_entries(self, candidates: CandidateSet) -> None:
-        if self.candidates is candidates:
+    def locate_entries(self, candidates: CandidateSet, rules: Sequence[CampaignRule]) -> None:
+        if self.candidates is candidates and self.rules == rules:
             return
-        codes = np.array([compute_identifier_code(each.item.item_id) for each in self.entries], np.uint32)
-        rows_by_id, self.candidates, self.is_usable = candidates.find_rows_by_code(codes), candidates, []
+        item_ids = [each.item.item_id for each in self.entries]
+        rows_by_id = candidates.find_rows_by_id(item_ids, list(map(compute_identifier_code, item_ids)))
+        self.candidates, self.rules, self.is_usable = candidates, rules, []
         for entry in self.entries:
-            if (row := rows_by_id.get(entry.item.item_id)) is None:
-                entry.row, is_usable = None, can_show_absent_item(entry.item, candidates.cache)
+            row = rows_by_id.get(entry.item.item_id)
+            if row is None or candidates.is_outdated(row, entry.item.item_number):
+                entry.row, is_usable = None, can_show_absent_item(entry.item, candidates, rules)
             else:
-                rows = candidates.find_rows(candidates.pool.get_items(np.array([row]))["item_number"])
+                rows = candidates.find_rows([candidates.get_item_number(row)])
                 entry.row, is_usable = next(iter(rows.tolist()), None), len(rows) > 0
             self.is_usable.append(is_usable)
 
@@ -79,6 +83,7 @@ class PageCandidates:
     def list_entries(
         self,
         candidates: CandidateSet,
+        rules: Sequence[CampaignRule],  # The running campaigns.
         unix_time: float,
         is_available: MaskArray,
         is_excluded: Callable[[bytes, str], bool],  # From the key and the SKU list.
@@ -88,7 +93,7 @@ class PageCandidates:
         first_entries: dict[bytes, PageEntry] = {}
         entries = []
         for page_list, scale in zip(self._lists, ANCHOR_SCALES, strict=False):
-            page_list.locate_entries(candidates)
+            page_list.locate_entries(candidates, rules)
             for index, (entry, is_usable) in enumerate(
                 zip(page_list.entries, page_list.is_usable, strict=True)
             ):

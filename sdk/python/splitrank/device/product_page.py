@@ -9,9 +9,13 @@ import msgspec
 import numpy as np
 
 from splitrank.device.behaviour import PageState
-from splitrank.device.cache import Cache
+from splitrank.device.cache import SyncState
+from splitrank.device.candidates import CandidateSet, decode_item_numbers
+from splitrank.device.tiles import create_price_fields
 from splitrank.protocol.items import NO_ITEM_NUMBER, create_external_item
+from splitrank.protocol.price_schedules import Prices
 from splitrank.protocol.related_item import RelatedItem
+from splitrank.protocol.rules import CampaignRule
 
 MAX_RELATED_TILE_COUNT = 4
 _MAX_RELATED_ITEM_COUNT = 32
@@ -45,14 +49,17 @@ def create_record(item: RelatedItem, price: str = "") -> np.void:
     return record
 
 
-def can_show_absent_item(item: RelatedItem, cache: Cache) -> bool:
-    """Return False if it lacks its fields, was just ordered, is in a campaign or may have been withdrawn."""
-    lists = [cache.state.ordered_item_numbers, *(rule.item_numbers for rule in cache.state.rules.campaigns)]
-    revision = item.catalog_revision or cache.withdrawals.start_revision
+def can_show_absent_item(item: RelatedItem, candidates: CandidateSet, rules: Sequence[CampaignRule]) -> bool:
+    """Return False if it lacks its fields, was just ordered, is in one of `rules` or may have been withdrawn.
+
+    `rules` are the running campaigns. The device holds each item that one of them may place.
+    """
+    withdrawals = candidates.cache.withdrawals
     return not (
         item.item_number == NO_ITEM_NUMBER
-        or any(item.item_number in np.frombuffer(each, "<u4", len(each) // 4) for each in lists)
-        or cache.withdrawals.may_be_withdrawn(item.item_number, revision)
+        or candidates.is_ordered(item.item_number)
+        or any(item.item_number in decode_item_numbers(rule.item_numbers) for rule in rules)
+        or withdrawals.may_be_withdrawn(item.item_number, item.catalog_revision or withdrawals.start_revision)
     )
 
 
@@ -91,18 +98,14 @@ class ProductPage:
     def record_tile(self) -> None:
         self.state = self.state._replace(tile_count=self.state.tile_count + 1)
 
-    def read_fields(self, item: RelatedItem, unix_time: float, clock_offset_seconds: float) -> dict[str, Any]:
+    def read_fields(self, item: RelatedItem, state: SyncState, server_time: float) -> dict[str, Any]:
         """Return the fields of a Tile that describe an item outside the library."""
+        prices = Prices(item.regular_price, item.currency, item.sale_price, 0, item.sale_end)
         fields = msgspec.structs.asdict(item)
-        sale_end_time = fields.pop("sale_end") - clock_offset_seconds
-        sale_price = "" if item.sale_end and sale_end_time <= unix_time else item.sale_price
-        price = sale_price or item.regular_price
-        record = create_record(item, price)
-        del fields["item_number"], fields["popularity"]
+        fields |= create_price_fields(prices, item.price_schedule, state, server_time)
+        record = create_record(item, fields["price"])
+        del fields["item_number"], fields["popularity"], fields["sale_end"], fields["price_schedule"]
         return fields | {
-            "price": price,
-            "sale_price": sale_price,
-            "sale_end_time": sale_end_time if sale_price and item.sale_end else None,
             "price_time": self.state.unix_time,
             "can_show_image": bool(item.image),
             "preview": "",

@@ -7,7 +7,7 @@ shows, and reject an item without one.
 
 import math
 import reprlib
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -17,7 +17,6 @@ from splitrank.device.cache import EMPTY_SLATE
 from splitrank.device.candidates import CandidateSet
 from splitrank.device.given_items import parse_price
 from splitrank.device.terms import (
-    compute_term_code,
     format_attribute_term,
     format_brand_term,
     format_category_term,
@@ -27,6 +26,7 @@ from splitrank.device.tiles import Tile
 from splitrank.model.arrays import MaskArray
 from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.items import compute_price_bucket, normalize_category
+from splitrank.protocol.price_schedules import apply_schedule
 
 _FIELD_NAMES = ("category", "brand", "min_price", "max_price", "attributes")
 _MAX_TERM_COUNT = 256
@@ -39,6 +39,12 @@ def _parse_terms(name: str, values: object, format_term: Callable[[str], str]) -
     if not (texts and all(texts)):
         raise TypeError(f"filter.{name} must be one or more non-empty strings, got {reprlib.repr(values)}")
     return set(map(format_term, texts))
+
+
+def match_term_rows(candidates: CandidateSet, clauses: Sequence[Iterable[str]]) -> MaskArray:
+    """Return which rows have a term from each of `clauses`."""
+    libraries = candidates.cache.library, (candidates.cache.slate or EMPTY_SLATE).inline_items
+    return np.concatenate([each.match_terms(clauses) for each in libraries])[: len(candidates.pool.is_listed)]
 
 
 class RowMatches(NamedTuple):
@@ -84,12 +90,11 @@ class ItemFilter:
         return has_terms and (not self._has_price_range or self._match_price(tile.price))
 
     def match_rows(self, candidates: CandidateSet, server_time: float) -> RowMatches:
-        """A code's collision can make it accept a row that `match_tile` rejects."""
+        """A crafted collision can make it accept a row that `match_tile` rejects."""
         cache, is_match = candidates.cache, candidates.pool.is_listed.copy()
         libraries = cache.library, (cache.slate or EMPTY_SLATE).inline_items
         if self._clauses:
-            code_lists = [list(map(compute_term_code, clause)) for clause in self._clauses]
-            is_match &= np.concatenate([each.match_terms(code_lists) for each in libraries])[: len(is_match)]
+            is_match &= match_term_rows(candidates, self._clauses)
         if not self._has_price_range:
             return RowMatches(candidates, is_match)
         buckets = np.concatenate([each.compute_price_buckets(server_time) for each in libraries])
@@ -100,7 +105,7 @@ class ItemFilter:
         is_match &= (needs_price | (low < buckets) & (buckets < high))[: len(is_match)]
         for row in np.flatnonzero(is_match & needs_price[: len(is_match)]).tolist():
             library, slot = candidates.locate_row(row)
-            prices = library.get_prices(slot, server_time)
+            prices = apply_schedule(*library.get_prices(slot), server_time)
             is_match[row] = self._match_price(
                 prices.sale_price if prices.is_on_sale(server_time) else prices.price
             )

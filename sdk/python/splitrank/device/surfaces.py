@@ -7,7 +7,8 @@ without reserved tiles. Campaigns place none. Buried items come last on a surfac
 - Similar tiles are scored as if a view of their item were the latest event. The candidates are the item's
   related slots, 64 of its neighbours, and the slots that are two steps away, in ascending order. Each must
   have the item's category. If that is unknown, it must be at most two steps away or have the item's brand or,
-  without a brand, a close identifier.
+  without a brand, a close identifier. Once none is left, the 64 most popular slots of that category or brand
+  are the candidates.
 - Complementary tiles are at most two steps away from one of the cart's last 8 items, and have the known
   category of none of its items. The mean of the two most popular slots of its category stands for an item
   that the device lacks. The 192 with the greatest total relatedness `r` are scored, and each gains 2 ln(r).
@@ -21,11 +22,13 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
+from splitrank.device.behaviour import Behaviour
 from splitrank.device.candidates import CandidateSet
 from splitrank.device.feed import MAX_SELECTION_COUNT, Feed
 from splitrank.device.given_items import ParsedItem
 from splitrank.device.options import validate_count
-from splitrank.device.surface_filter import ItemFilter, RowMatches
+from splitrank.device.surface_filter import ItemFilter, RowMatches, match_term_rows
+from splitrank.device.terms import format_brand_term, format_category_term
 from splitrank.device.tiles import Tile
 from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.model.history import EventKind, History, create_event, find_views
@@ -150,30 +153,44 @@ class Surface:
             return _select_tiles(self._feed, candidates, query, count)
 
 
-def _resolve_item(feed: Feed, given: ParsedItem, shown: _ShownItems) -> np.void:
-    """Return the record of `given`, and add it to `shown`."""
-    product, item = feed.resolve_name(given.name)
-    item = given.item if item is None else item
-    shown.add_item(product.key, item)
-    return item
+def _resolve_item(feed: Feed, given: ParsedItem, shown: _ShownItems) -> ParsedItem:
+    """Return `given` with what the device holds of its product, and add it to `shown`."""
+    if product := feed.resolve_name(given.name):
+        given, display = given._replace(name=product.display.item_id), product.display
+        if product.row is not None:
+            given = ParsedItem(display.item_id, feed.get_item(product.row), display.category, display.brand)
+    shown.add_item(compute_item_key(given.name), given.item)
+    return given
+
+
+def _is_latest_view(behaviour: Behaviour, given: ParsedItem) -> bool:
+    latest, item = behaviour.history.interests[-1:], given.item
+    names = ["item_number", "identifier_code"]
+    if item["item_number"] == NO_ITEM_NUMBER:  # Other identifiers have its code.
+        names += [name for name in ("category", "brand") if item[name]]
+        if any(each.key != compute_item_key(given.name) for each in behaviour.viewed_items[-1:]):
+            return False
+    return all(item[name] in latest["item"][name] for name in names) and bool(find_views(latest).all())
 
 
 def select_similar_tiles(feed: Feed, given: ParsedItem, count: int) -> list[Tile]:
     validate_count("count", count)
     with feed.lock_candidates() as candidates:
-        item = _resolve_item(feed, given, shown := _ShownItems())
-        history = feed.behaviour.history
-        latest = history.interests[-1:]
-        is_latest = all(item[name] in latest["item"][name] for name in ("item_number", "identifier_code"))
-        if not (is_latest and find_views(latest).all()):
-            history = history.add_events(create_event(item, EventKind.VIEW))
-        item = history.interests["item"][-1]
+        given, history = _resolve_item(feed, given, shown := _ShownItems()), feed.behaviour.history
+        if not _is_latest_view(feed.behaviour, given):
+            history = history.add_events(create_event(given.item, EventKind.VIEW))
+        item, pool = history.interests["item"][-1], candidates.pool
+        text, format_term = (
+            (given.category, format_category_term) if item["category"] else (given.brand, format_brand_term)
+        )
+        has_term = match_term_rows(candidates, [[format_term(text)]]) if text else pool.is_listed
         query = _Query(
             name="similar",
             history=history,
             shown=shown,
-            list_rows=lambda is_available, _: retrieve_similar_rows(candidates.pool, item, is_available),
+            list_rows=lambda is_available, _: retrieve_similar_rows(pool, item, is_available, has_term),
             fixed_fields=("category", "department"),
+            match_tile=lambda tile: given.category.casefold() in ("", tile.category.casefold()),
         )
         return _select_tiles(feed, candidates, query, count)
 
@@ -182,18 +199,20 @@ def select_complementary_tiles(feed: Feed, cart: Sequence[ParsedItem], count: in
     validate_count("count", count)
     with feed.lock_candidates() as candidates:
         library, shown = candidates.pool.library, _ShownItems()
-        items, sums = [_resolve_item(feed, each, shown) for each in cart], np.zeros(len(library.items))
-        for item in items[-_MAX_CART_COUNT:]:
+        cart, sums = [_resolve_item(feed, each, shown) for each in cart], np.zeros(len(library.items))
+        for _, item, category, _ in cart[-_MAX_CART_COUNT:]:
             sources = [item]
             if item["item_number"] == NO_ITEM_NUMBER and item["category"]:
-                substitute_slots = library.categories.get_slots(int(item["category"]))[:_SUBSTITUTE_COUNT]
-                sources = list(library.items[substitute_slots])
+                members = library.categories.get_slots(int(item["category"]))
+                members = members[match_term_rows(candidates, [[format_category_term(category)]])[members]]
+                sources = list(library.items[members[:_SUBSTITUTE_COUNT]])
             for source in sources:
                 relatives = library.find_relatives(int(source["item_number"]), int(source["identifier_code"]))
                 np.add.at(sums, relatives.end_slots, relatives.weights / len(sources))
         slots = np.flatnonzero(sums)
-        categories = [item["category"] for item in items if item["category"]]
-        slots = slots[~np.isin(library.items["category"][slots], categories)]
+        if terms := {format_category_term(each.category) for each in cart if each.category}:
+            has_bucket = np.isin(library.items["category"][slots], [each.item["category"] for each in cart])
+            slots = slots[~(has_bucket & match_term_rows(candidates, [terms])[slots])]
         slots = slots[np.argsort(-np.floor(1e4 * sums[slots] + 0.5), kind="stable")]
         sums[slots] = _RELATEDNESS_WEIGHT * np.log(sums[slots])
         query = _Query(

@@ -1,8 +1,10 @@
 """The terms of an item, by which a filter finds it: the prefixes of its category, its brand and attributes.
 
-The library stores a 32-bit hash of each, because decoding every item's text would take seconds.
+The library stores two independent 32-bit hashes of each, its code and its check, because decoding every
+item's text would take seconds.
 """
 
+import hashlib
 import zlib
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
@@ -10,7 +12,7 @@ from itertools import islice
 
 from splitrank.protocol.items import CATEGORY_SEPARATOR
 
-_MAX_PREFIX_COUNT = 7
+_MAX_PREFIX_COUNT = 63
 _MAX_ATTRIBUTE_COUNT = 16
 
 
@@ -38,7 +40,15 @@ def compute_term_code(term: str) -> int:
 
 
 @lru_cache(maxsize=1 << 12)
-def encode_term_codes(category: str, brand: str, attributes: tuple[tuple[str, str], ...]) -> bytes:
-    """Return little-endian u32 values."""
+def compute_term_check(term: str) -> int:
+    return int.from_bytes(hashlib.shake_128(term.encode(errors="replace")).digest(4))
+
+
+@lru_cache(maxsize=1 << 12)
+def encode_term_codes(category: str, brand: str, attributes: tuple[tuple[str, str], ...]) -> list[bytes]:
+    """Return the codes and the checks, as little-endian u32 values."""
     terms = list_terms(category, brand, attributes)
-    return b"".join(compute_term_code(term).to_bytes(4, "little") for term in terms)
+    return [
+        b"".join(compute_hash(term).to_bytes(4, "little") for term in terms)
+        for compute_hash in (compute_term_code, compute_term_check)
+    ]

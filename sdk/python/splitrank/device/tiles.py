@@ -8,7 +8,7 @@ import numpy as np
 
 from splitrank.device.cache import SyncState
 from splitrank.device.candidates import CandidateSet
-from splitrank.protocol.price_schedules import Prices
+from splitrank.protocol.price_schedules import Prices, apply_schedule, find_change_time
 
 
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
@@ -29,6 +29,7 @@ class Tile:
     currency: str
     sale_end_time: float | None  # Unix time on the device's clock, like `price_time`.
     price_time: float  # When the price and the availability were last known to be current; 0 if unknown.
+    price_change_time: int | None = field(default=None, repr=False)  # Without a sync, on the server's clock.
     can_show_image: bool  # If False, show `preview`: a request for `image` would reveal this tile.
     preview: str  # A small copy of `image` as a data URL; empty if the device holds none.
     label: str  # Of the campaign that placed this tile, such as "Sponsored". The app must display it.
@@ -51,15 +52,19 @@ class Tile:
 
 
 def read_catalog_fields(candidates: CandidateSet, row: int, unix_time: float) -> dict[str, Any]:
-    """Return the fields of a Tile from `item_id` to `price_time`."""
+    """Return the fields of a Tile from `item_id` to `price_change_time`."""
     (library, slot), state = candidates.locate_row(row), candidates.cache.state
     display, server_time = library.get_display(slot), unix_time + state.clock_offset_seconds
-    price_fields = create_price_fields(library.get_prices(slot, server_time), state, server_time)
+    price_fields = create_price_fields(*library.get_prices(slot), state, server_time)
     return display._asdict() | {"attributes": dict(display.attributes)} | price_fields
 
 
-def create_price_fields(prices: Prices, state: SyncState, server_time: float) -> dict[str, Any]:
-    """Return the fields of a Tile from `price` to `price_time`."""
+def create_price_fields(
+    prices: Prices, schedule: str, state: SyncState, server_time: float
+) -> dict[str, Any]:
+    """Return the fields of a Tile from `price` to `price_change_time`."""
+    change_time = find_change_time(prices, schedule, server_time)
+    prices = apply_schedule(prices, schedule, server_time)
     sale_price = prices.sale_price if prices.is_on_sale(server_time) else ""
     has_sale_end = sale_price and prices.sale_end
     return {
@@ -69,4 +74,5 @@ def create_price_fields(prices: Prices, state: SyncState, server_time: float) ->
         "currency": prices.currency,
         "sale_end_time": prices.sale_end - state.clock_offset_seconds if has_sale_end else None,
         "price_time": state.price_time,
+        "price_change_time": change_time,
     }

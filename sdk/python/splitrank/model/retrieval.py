@@ -180,25 +180,35 @@ def retrieve_shared_rows(
     return np.concatenate([*parts, others[~is_surplus], others[is_surplus]])[:count]
 
 
-def retrieve_similar_rows(pool: Pool, item: np.void, is_available: MaskArray) -> IndexArray:
-    """Return the candidates for similar tiles, as splitrank/device/surfaces.py specifies."""
+def retrieve_similar_rows(
+    pool: Pool, item: np.void, is_available: MaskArray, has_term: MaskArray
+) -> IndexArray:
+    """Return the candidates for similar tiles, as splitrank/device/surfaces.py specifies.
+
+    `has_term` confirms the bucket of the item's category or, if that is unknown, of its brand.
+    """
     library, code = pool.library, int(item["identifier_code"])
     relatives = library.find_relatives(int(item["item_number"]), code)
 
     def filter_slots(slots: NDArray[np.integer]) -> list[int]:
         others = library.items.take(slots)
         if item["category"]:
-            is_similar = others["category"] == item["category"]
+            is_similar = (others["category"] == item["category"]) & has_term.take(slots)
         else:
             distances = np.abs(others["identifier_code"].astype(np.intp) - code)
             is_close = IDENTIFIER_CLOSENESS.take(distances, mode="clip") > 0
-            is_similar = others["brand"] == item["brand"] if item["brand"] else is_close
+            is_similar = (
+                (others["brand"] == item["brand"]) & has_term.take(slots) if item["brand"] else is_close
+            )
             is_similar |= np.isin(slots, relatives.end_slots)
         return list(slots[is_similar & is_available.take(slots)].tolist())
 
     rows = filter_slots(np.array(relatives.slots, np.intp))
     neighbours = [slot for slot in filter_slots(library.find_neighbours(item.tobytes())) if slot not in rows]
     rows += neighbours[:_SIMILAR_NEIGHBOUR_COUNT] + filter_slots(np.sort(relatives.end_slots))
+    name, index = ("category", library.categories) if item["category"] else ("brand", library.brands)
+    if not rows and item[name]:
+        rows = filter_slots(index.get_slots(int(item[name])))[:_SIMILAR_NEIGHBOUR_COUNT]
     return np.array(list(dict.fromkeys(rows)), np.intp)
 
 

@@ -46,6 +46,14 @@ def list_schedule_times(schedule: str) -> list[int]:
     return [int(each) for entry_time, *_, start, end in entries for each in (entry_time, start, end) if each]
 
 
+def find_change_time(prices: Prices, schedule: str, unix_time: float) -> int | None:
+    """Return when the prices that apply at `unix_time` next change, if they ever do."""
+    current = apply_schedule(prices, schedule, unix_time)
+    entry_times = (int(entry.partition(" ")[0]) for entry in schedule.split(";")[:-1])
+    times = current.sale_start, current.sale_end, *entry_times
+    return min((each for each in times if each > unix_time), default=None)
+
+
 def apply_schedule(prices: Prices, schedule: str, unix_time: float) -> Prices:
     """Return the entry of `schedule` that has replaced `prices` by `unix_time`, or else `prices`."""
     for entry in schedule.split(";")[:-1]:

@@ -6,6 +6,7 @@ import msgspec
 
 from splitrank.protocol.framing import UInt32, UInt53
 from splitrank.protocol.items import NO_ITEM_NUMBER
+from splitrank.protocol.price_schedules import SCHEDULE_SOURCE
 
 _Price = Annotated[str, msgspec.Meta(pattern=r"^([0-9]{1,12}(\.[0-9]{1,6})?)?$")]
 
@@ -26,5 +27,7 @@ class RelatedItem(msgspec.Struct, frozen=True, kw_only=True):
     sale_price: _Price = ""
     currency: str = ""
     sale_end: UInt32 = 0  # The Unix time at which `sale_price` ends; 0 is unbounded.
+    # Opaque to the backend. The prices that replace these at known times, as in splitrank.proto.
+    price_schedule: Annotated[str, msgspec.Meta(pattern=rf"^{SCHEDULE_SOURCE}$")] = ""
     catalog_revision: UInt53 = 0  # At which the item was available at these prices; 0 if unknown.
     popularity: Annotated[int, msgspec.Meta(ge=0, le=255)] = 0  # A feature. With 0, it is not ranked.

@@ -29,6 +29,11 @@ def strip_sku_marks(name: str) -> str:
     return name[:-2] if name.endswith(".0") and name[:-2].isdecimal() else name
 
 
+def list_marked_names(sku: str) -> list[str]:
+    """Return the names from which `strip_sku_marks` may make `sku`."""
+    return [sku, f"'{sku}", f"{sku}.0", f"'{sku}.0"]
+
+
 def _encode_entry(previous: str, sku: str) -> str:
     kept_length = len(commonprefix((previous, sku)))  # noqa: RUF071
     dropped = previous[kept_length:]
@@ -90,10 +95,15 @@ def _decode_entries(sku: str, sku_list: str) -> Iterator[str]:
         yield sku
 
 
+def decode_skus(item_id: str, sku_list: str) -> Iterator[str] | None:
+    """Return the SKUs of the item, or None if `sku_list` has only their codes."""
+    return None if sku_list.startswith((CODES_PREFIX, FILTER_PREFIX)) else _decode_entries(item_id, sku_list)
+
+
 def decode_sku_codes(item_id: str, sku_list: str) -> Sequence[int]:
     """Return the code of each SKU of the item. Every `sku_list` is valid."""
-    if not sku_list.startswith((CODES_PREFIX, FILTER_PREFIX)):
-        return list(map(compute_sku_code, _decode_entries(item_id, sku_list))) if sku_list else ()
+    if (skus := decode_skus(item_id, sku_list)) is not None:
+        return list(map(compute_sku_code, skus))
     if not _BASE64_PATTERN.fullmatch(digits := sku_list.partition(CODES_PREFIX)[2]):
         return ()
     content = base64.urlsafe_b64decode(digits + "A" * (-len(digits) % 4))

@@ -12,10 +12,12 @@ import {
 import type { Reservation } from "../model/ranking.js";
 import { Item } from "../protocol/items.js";
 import { MAX_RULE_COUNT } from "../protocol/messages.js";
+import { KEY_UNIT } from "./keys.js";
 import { decodeFormat1History } from "./migration.js";
 import {
   NO_BYTES,
   bytes,
+  computeCrc32,
   computeDigest,
   decodeFrame,
   defineRecord,
@@ -36,7 +38,7 @@ import {
 export const MAX_HIDDEN_COUNT = 256;
 export const MAX_ORDERED_COUNT = 16;
 export const MAX_STORED_VIEW_COUNT = 16;
-export const STORED_PAGE_SIZE = 4096;
+export const STORED_PAGE_SIZE = 3516;
 export const UNREPEATED_TILE_COUNT = 40; // This many tiles of a session avoid those of the previous one.
 export const TILE_BITMAP_LENGTH = 65536 / 32;
 
@@ -57,6 +59,9 @@ const IDENTIFIERS_MARKER = 0xfffffffe; // Replaces FORMAT_3_MARKER with `hasIden
 const NONCE_SIZE = 8;
 // The words of `viewedItems` and `page` follow the others. They are stored before the seed, whose start older releases ignore.
 const PAGE_OFFSET = WORD_COUNT + MAX_STORED_VIEW_COUNT;
+// A checksum of the three lists' codes, and the 16-bit check of each. Release 0.5.0 has the end of a longer page here.
+const CHECKS_OFFSET = PAGE_OFFSET + STORED_PAGE_SIZE / 4;
+const END_OFFSET = CHECKS_OFFSET + 1 + (MAX_HIDDEN_COUNT + MAX_ORDERED_COUNT + MAX_STORED_VIEW_COUNT) / 2;
 
 const BehaviourRecord = defineRecord({ featureSpace: text, seed: bytes, words: bytes });
 
@@ -66,7 +71,7 @@ export interface Behaviour {
   historyId: number;
   featureSpace: string; // Of the history's vectors.
   history: History;
-  hiddenItems: ReadonlySet<number>; // Hashes of item identifiers, oldest first.
+  hiddenItems: ReadonlySet<number>; // The keys of names, oldest first.
   orderedItems: ReadonlySet<number>;
   viewedItems: ReadonlySet<number>; // Since the end of the previous session.
   page: Uint8Array; // From `ProductPage.encode`, with or without padding.
@@ -120,9 +125,11 @@ function applyMask(buffer: ArrayBuffer, seed: Uint8Array, key: number[] = []): A
   return buffer;
 }
 
+const hashCodes = (keys: number[]) => computeCrc32(new Uint8Array(Uint32Array.from(keys).buffer), 1);
+
 export function encodeBehaviour(behaviour: Behaviour, key?: number[]): Uint8Array {
   const events = listEvents(behaviour.history);
-  const words = new Uint32Array(PAGE_OFFSET + STORED_PAGE_SIZE / 4);
+  const words = new Uint32Array(END_OFFSET);
   const { historyId, trainingId, log } = behaviour;
   const marker = behaviour.hasIdentifiers ? IDENTIFIERS_MARKER : FORMAT_3_MARKER;
   words.set([historyId, trainingId, marker, events.length, log.length]);
@@ -130,6 +137,12 @@ export function encodeBehaviour(behaviour: Behaviour, key?: number[]): Uint8Arra
   words.set([...behaviour.orderedItems], ORDERED_OFFSET);
   words.set([...behaviour.viewedItems], WORD_COUNT);
   new Uint8Array(words.buffer).set(behaviour.page, 4 * PAGE_OFFSET);
+  const keys = [...behaviour.hiddenItems, ...behaviour.orderedItems, ...behaviour.viewedItems];
+  words[CHECKS_OFFSET] = hashCodes(keys);
+  new Uint16Array(words.buffer).set(
+    keys.map((each) => each / KEY_UNIT),
+    2 * CHECKS_OFFSET + 2,
+  );
   words.set(behaviour.impressions.flat(), IMPRESSIONS_OFFSET);
   words.set(behaviour.previousTiles, TILES_OFFSET);
   words.set(behaviour.reservation, RESERVATION_OFFSET);
@@ -180,16 +193,29 @@ export function decodeBehaviour(encoded: Uint8Array, key?: number[]): Behaviour 
     { length: MAX_RULE_COUNT },
     (_, index) => [...words.subarray(IMPRESSIONS_OFFSET + 3 * index).subarray(0, 3)] as ImpressionCount,
   );
+  const lists = [
+    words.subarray(HIDDEN_OFFSET, ORDERED_OFFSET),
+    words.subarray(ORDERED_OFFSET, IMPRESSIONS_OFFSET),
+    words.subarray(WORD_COUNT, PAGE_OFFSET),
+  ].map((codes) => [...codes].filter(Boolean));
+  const hasChecks = words[CHECKS_OFFSET] === hashCodes(lists.flat());
+  const checks = hasChecks ? [...new Uint16Array(words.buffer, 4 * CHECKS_OFFSET + 4)] : [];
+  const [hiddenItems, orderedItems, viewedItems] = lists.map(
+    (codes) => new Set(codes.map((code) => code + KEY_UNIT * (checks.shift() ?? 0))),
+  );
   return {
     historyId,
     featureSpace: record.featureSpace,
     history: createHistory(readEvents(EVENTS_OFFSET, Math.min(eventCount, MAX_EVENT_COUNT)).map(decodeEvent)),
     log: readEvents(LOG_OFFSET, Math.min(logLength, MAX_LOG_LENGTH)),
     trainingId,
-    hiddenItems: new Set(words.subarray(HIDDEN_OFFSET, ORDERED_OFFSET).filter(Boolean)),
-    orderedItems: new Set(words.subarray(ORDERED_OFFSET, IMPRESSIONS_OFFSET).filter(Boolean)),
-    viewedItems: new Set(words.subarray(WORD_COUNT, PAGE_OFFSET).filter(Boolean)),
-    page: new Uint8Array(words.buffer).subarray(4 * PAGE_OFFSET),
+    hiddenItems,
+    orderedItems,
+    viewedItems,
+    page: new Uint8Array(words.buffer).subarray(
+      4 * PAGE_OFFSET,
+      4 * (hasChecks ? CHECKS_OFFSET : END_OFFSET),
+    ),
     impressions: impressions.filter(([, , tileCount]) => tileCount > 0),
     previousTiles: new Int32Array(words.buffer, 4 * TILES_OFFSET, TILE_BITMAP_LENGTH),
     shortSessionNumbers: [

@@ -10,30 +10,38 @@ import {
   RELATED,
   SALES,
   SCHEDULES,
+  TERMS,
   TEXT_COLUMNS,
-  findSkuRows,
+  applyUpdates,
   joinColumn,
   readText,
   readValues,
   viewColumn,
 } from "./library.js";
 import type { Cache } from "./cache.js";
-import { type Item, type ItemColumns, computeIdentifierCode, computePriceBucket } from "../protocol/items.js";
+import {
+  type Item,
+  type ItemColumns,
+  NO_ITEM_NUMBER,
+  computeIdentifierCode,
+  computePriceBucket,
+} from "../protocol/items.js";
 import { BLOCK_SIZE, type CampaignRule } from "../protocol/messages.js";
 import { type KeyName, type SlotOrders, createOrders } from "../model/library-index.js";
 import type { Neighbours } from "../model/retrieval.js";
-import { createView, decodeText, hashText } from "../protocol/framing.js";
+import { createView, decodeText } from "../protocol/framing.js";
 import { decodeDisplay } from "../protocol/displays.js";
 import { type Prices, applySchedule } from "../protocol/price-schedules.js";
-import { hashSku } from "../protocol/sku-lists.js";
+import { KEY_UNIT, computeCheck, computeKey } from "./keys.js";
 import { type PersonalItems, type PersonalSlate, SCORE_UNIT, decodePersonalItems } from "./personal-slate.js";
 import type { Withdrawals } from "./withdrawals.js";
-import type { Steps } from "./clock.js";
+import { type Steps, runSteps } from "./clock.js";
 
 const JOINED_NAMES = [
   "itemNumber",
   "identifierCode",
   "itemIdHash",
+  "itemIdCheck",
   "imageHash",
   "category",
   "department",
@@ -47,7 +55,6 @@ const JOINED_NAMES = [
 type JoinedName = (typeof JOINED_NAMES)[number];
 const ROWS_PER_STEP = 8192;
 const TABLE_BIT_COUNT = 19;
-const MAX_SKU_ROW_COUNT = 4; // One more than an item can have: a slot, a promoted item and an inline item.
 
 export interface Relatives {
   relatedSlots: number[];
@@ -66,6 +73,7 @@ export interface Campaign extends CampaignRule {
 export interface Pool {
   cache: Cache;
   blocks: Block[];
+  codedBlocks?: Block[]; // Set by `getCodedBlocks`.
   slotCount: number;
   columns: Record<JoinedName | keyof Item, IntegerArray> & Pick<ItemColumns, "vector" | "vectorScale">;
   /** 0 for a row that is empty, unavailable or just ordered, or repeats an item that precedes it in server order. */
@@ -99,35 +107,55 @@ export function findStart({ orders, columns }: Pool, name: KeyName, key: number)
 export const findSlots = (pool: Pool, name: KeyName, key: number) =>
   pool.orders[name].subarray(findStart(pool, name, key), findStart(pool, name, key + 1));
 
-/** Return the row that holds `itemId`, listed or not. */
-export function findRow(pool: Pool, itemId: string): number | undefined {
-  const { identifierCode, itemIdHash } = pool.columns;
-  const [code, hash] = [computeIdentifierCode(itemId), hashText(itemId)];
-  const isMatch = (row: number) => itemIdHash[row] === hash && identifierCode[row] === code;
-  const inlineRow = itemIdHash.indexOf(hash, pool.slotCount);
-  return (
-    pool.slateRows.find(isMatch) ??
-    findSlots(pool, "identifierCode", code).find(isMatch) ??
-    [inlineRow].find(isMatch)
-  );
+/** Return the blocks with the codes of SKUs and terms, which releases up to 0.4.0 did not store. */
+export const getCodedBlocks = (pool: Pool) =>
+  (pool.codedBlocks ??= pool.blocks.every((block) => block[TERMS])
+    ? pool.blocks
+    : runSteps(applyUpdates(pool.blocks, [], pool.cache.dictionary)));
+
+/** It also sets the row's `itemIdCheck`, which is 0 in the blocks of an earlier SDK. */
+export function getDisplay({ blocks, cache, columns }: Pool, row: number) {
+  const display = decodeDisplay(readText(blocks, TEXT_COLUMNS.display, row), cache.dictionary);
+  columns.itemIdCheck[row] ||= computeCheck(display.itemId);
+  return display;
 }
 
-/** Return the rows with a SKU of `code`, and whether they all have `itemNumber`, by default that of the first. */
-export function matchSku({ blocks, columns }: Pool, code: number, itemNumber?: number): [number[], boolean] {
-  const rows = findSkuRows(blocks, code, MAX_SKU_ROW_COUNT);
-  return [rows, rows.every((row) => columns.itemNumber[row] === (itemNumber ?? columns.itemNumber[rows[0]]))];
+/** `row` must hold an item. */
+export function getRowKey(pool: Pool, row: number): number {
+  const { itemIdHash, itemIdCheck } = pool.columns;
+  if (!itemIdCheck[row]) getDisplay(pool, row);
+  return itemIdHash[row] + KEY_UNIT * itemIdCheck[row];
 }
 
-/** Return the row of the item whose identifier is `name`, or else of the only one with that SKU. */
-export function findNamedRow(pool: Pool, name: string): number | undefined {
-  const row = findRow(pool, name);
-  if (row !== undefined) return row;
-  const [rows, isUnique] = matchSku(pool, hashSku(name));
-  return isUnique ? rows[0] : undefined;
+/** Of a product's rows, the current one has the highest value: it is listed, else available, else the newest. */
+export const computeRowPriority = ({ isListed, columns }: Pool, row: number) =>
+  KEY_UNIT * (isListed[row] + +(columns.availability[row] === 1)) + columns.itemNumber[row];
+
+/**
+ * Return the current row of `itemId`, listed or not, unless the product has since returned to the catalog as
+ * `itemNumber`. It then has a higher number, and its old row stays unavailable.
+ */
+export function findRow(pool: Pool, itemId: string, itemNumber = 0): number | undefined {
+  const { itemIdHash } = pool.columns;
+  const key = computeKey(itemId);
+  const hash = key >>> 0;
+  const rows = [
+    ...findSlots(pool, "identifierCode", computeIdentifierCode(itemId)).filter(
+      (row) => itemIdHash[row] === hash,
+    ),
+  ];
+  for (let row = pool.slotCount - 1; hash && (row = itemIdHash.indexOf(hash, row + 1)) >= 0;) rows.push(row);
+  let [bestRow, minPriority]: [number | undefined, number] = [undefined, itemNumber % NO_ITEM_NUMBER];
+  for (const row of rows) {
+    const priority = computeRowPriority(pool, row);
+    if (priority >= minPriority && hash && getRowKey(pool, row) === key)
+      [bestRow, minPriority] = [row, priority + 1];
+  }
+  return bestRow;
 }
 
-export const getDisplay = ({ blocks, cache }: Pool, row: number) =>
-  decodeDisplay(readText(blocks, TEXT_COLUMNS.display, row), cache.dictionary);
+export const hasItemNumber = (itemNumbers: Uint8Array, itemNumber: number) =>
+  new Uint32Array(new Uint8Array(itemNumbers).buffer, 0, itemNumbers.length >> 2).includes(itemNumber);
 
 export const isWithinPeriod = (time: number, start: number, end: number) =>
   start <= time && (end === 0 || time < end);

@@ -204,8 +204,8 @@ export class Device {
 
   /** Record a view outside the feed, such as on a product page. */
   recordView(itemId: string, description?: ItemDescription): void {
-    const { name, item } = parseGivenItem({ ...description, itemId });
-    this.client.feed.recordView(name, item);
+    const { name, item, category } = parseGivenItem({ ...description, itemId });
+    this.client.feed.recordView(name, item, category);
   }
 
   /** The model gives it the weight of a view. */
@@ -215,8 +215,8 @@ export class Device {
 
   /** Like `recordView`. It also counts toward the cart rate of the item's latest tapped tile. */
   recordCartAddition(itemId: string, description?: ItemDescription): void {
-    const { name, item } = parseGivenItem({ ...description, itemId });
-    this.client.feed.recordView(name, item, true);
+    const { name, item, category } = parseGivenItem({ ...description, itemId });
+    this.client.feed.recordView(name, item, category, true);
   }
 
   /**

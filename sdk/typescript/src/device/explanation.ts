@@ -21,7 +21,10 @@ export function explainTile(tile: Tile, pool: Pool, history: History): string[] 
   if (!tile.isReranked) return [...reasons, "In server order, because the device is not re-ranking"];
   for (const [relation, event] of Object.entries(matches)) {
     if (!event) continue;
-    const eventRow = pool.columns.identifierCode.indexOf(event.item.identifierCode);
+    const eventRow = pool.columns.itemNumber.findIndex(
+      (number, each) =>
+        number === event.item.itemNumber && pool.columns.identifierCode[each] === event.item.identifierCode,
+    );
     const name = eventRow < 0 ? "an item outside the library" : `"${getDisplay(pool, eventRow).title}"`;
     reasons.push(`${relation} the ${event.kind} on ${name}`);
   }

@@ -17,6 +17,8 @@ export interface GivenItem extends ItemDescription {
 export interface ParsedItem {
   name: string;
   item: Item;
+  category?: string; // As the app gave it, like `brand`.
+  brand?: string;
 }
 
 export function normalizeItemId(itemId: string): string {
@@ -37,7 +39,12 @@ export function parseGivenItem(given: string | GivenItem): ParsedItem {
   const name = normalizeItemId(itemId);
   if (typeof (category ?? "") !== "string" || typeof (brand ?? "") !== "string")
     throw new TypeError(`category and brand must be strings, got ${JSON.stringify([category, brand])}`);
-  return { name, item: createExternalItem(name, category ?? "", brand ?? "", parsePrice(price)) };
+  return {
+    name,
+    category,
+    brand,
+    item: createExternalItem(name, category ?? "", brand ?? "", parsePrice(price)),
+  };
 }
 
 export function parseGivenItems(items: readonly (string | GivenItem)[], maxCount: number): ParsedItem[] {

@@ -47,6 +47,14 @@ function applyEdit(current: Behaviour, base: Behaviour, edited: Behaviour): Beha
       .filter(([key]) => !baseValues.has(key) || (currentValues.has(key) && editedValues.has(key)))
       .map(([, value]) => value);
   }
+  // A tab of release 0.5.0 stores keys without their checks.
+  const mergeKeys = (name: "hiddenItems" | "orderedItems" | "viewedItems", maxCount: number) =>
+    new Set(
+      mergeLists(
+        (each) => each[name],
+        (key) => key >>> 0,
+      ).slice(-maxCount),
+    );
   const isIncluded =
     getCommitId(edited) !== getCommitId(base) && getCommitId(edited) === getCommitId(current);
   if (isIncluded || edited.historyId !== current.historyId) return current;
@@ -67,9 +75,9 @@ function applyEdit(current: Behaviour, base: Behaviour, edited: Behaviour): Beha
       EMPTY_HISTORY,
       mergeLists(listCurrentEvents, (event) => encodeEvent({ ...event, consentCode: 0 })),
     ),
-    hiddenItems: new Set(mergeLists((each) => each.hiddenItems).slice(-MAX_HIDDEN_COUNT)),
-    orderedItems: new Set(mergeLists((each) => each.orderedItems).slice(-MAX_ORDERED_COUNT)),
-    viewedItems: new Set(mergeLists((each) => each.viewedItems).slice(-MAX_STORED_VIEW_COUNT)),
+    hiddenItems: mergeKeys("hiddenItems", MAX_HIDDEN_COUNT),
+    orderedItems: mergeKeys("orderedItems", MAX_ORDERED_COUNT),
+    viewedItems: mergeKeys("viewedItems", MAX_STORED_VIEW_COUNT),
     impressions: mergeImpressions(current.impressions, base.impressions, edited.impressions),
     log: sortByAge(
       mergeLists((each) =>

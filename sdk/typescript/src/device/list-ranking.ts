@@ -2,11 +2,11 @@
 
 import type { Feed } from "./feed.js";
 import type { ParsedItem } from "./given-items.js";
-import { SKUS, TEXT_COLUMNS, readText } from "./library.js";
-import { hashText } from "../protocol/framing.js";
+import { computeKey, computeNameKey, containsKey } from "./keys.js";
+import { type Product, readProduct } from "./products.js";
 import { type ItemColumns, SCALAR_NAMES } from "../protocol/items.js";
 import { decodeSkuCodes, hashSku } from "../protocol/sku-lists.js";
-import { type Pool, getDisplay } from "./candidates.js";
+import { type Pool, computeRowPriority, getRowKey } from "./candidates.js";
 
 export const DEFAULT_ORDER_WEIGHT = 0.125;
 export const MAX_ORDER_WEIGHT = 100;
@@ -16,13 +16,22 @@ const SCORE_RESOLUTION = 65536;
 const HIDDEN_PENALTY = 2 ** 20;
 const INDEX_LIMIT = 16384;
 
-/** Return the first row with each of `hashes`, if there is one. One pass is faster than a search for each. */
-function findRowsByHash({ columns: { itemIdHash } }: Pool, hashes: number[]): Map<number, number> {
+/** Return the current row of each of `keys`, and of some others. One pass is faster than a search for each. */
+function findRowsByKey(pool: Pool, keys: number[]): Map<number, number> {
+  const { itemIdHash, itemIdCheck } = pool.columns;
   const mayMatch = new Uint8Array(HASH_MASK + 1);
-  for (let index = hashes.length - 1; index >= 0; index--) mayMatch[hashes[index] & HASH_MASK] = 1;
+  for (let index = keys.length - 1; index >= 0; index--) mayMatch[keys[index] & HASH_MASK] = 1;
   const rows = new Map<number, number>();
-  for (let row = itemIdHash.length - 1, mask = HASH_MASK; row >= 0; row--)
-    if (mayMatch[itemIdHash[row] & mask]) rows.set(itemIdHash[row], row);
+  let hashes: Set<number> | undefined; // They spare most rows of an earlier SDK the decoding of their keys.
+  for (let row = 0, end = itemIdHash.length, mask = HASH_MASK; row < end; row++) {
+    const hash = itemIdHash[row];
+    if (!mayMatch[hash & mask] || !hash) continue; // An empty slot has the hash 0.
+    if (!itemIdCheck[row] && !(hashes ??= new Set(keys.map((key) => key >>> 0))).has(hash)) continue;
+    const key = getRowKey(pool, row);
+    const other = rows.get(key);
+    if (other === undefined || computeRowPriority(pool, row) > computeRowPriority(pool, other))
+      rows.set(key, row);
+  }
   return rows;
 }
 
@@ -48,55 +57,52 @@ function createListColumns({ columns: held }: Pool, items: ParsedItem[], rows: n
   return columns;
 }
 
-/** Return the codes of the SKUs of the hidden items that the device holds. */
-function listHiddenSkuCodes({ pool, behaviour: { hiddenItems } }: Feed): Set<number> {
-  const codes = new Set<number>();
-  for (const [hash, row] of hiddenItems.size > 0 ? findRowsByHash(pool, [...hiddenItems]) : []) {
-    if (!hiddenItems.has(hash) || hash === 0) continue; // An empty slot has the hash 0.
-    const { itemId, skuList } = getDisplay(pool, row);
-    for (const code of decodeSkuCodes(itemId, skuList)) codes.add(code);
+/** Return a test of whether a name, with its key, is of a hidden product. */
+function createHiddenMatcher({ pool, products, behaviour: { hiddenItems } }: Feed) {
+  const [keys, unheldKeys, skuCodes] = [new Set(hiddenItems), new Set(hiddenItems), new Set<number>()];
+  const hidden: Product[] = [...products.tiles.values()].filter(({ itemId }) =>
+    containsKey(keys, computeKey(itemId)),
+  );
+  findRowsByKey(pool, [...keys]).forEach((row, key) => {
+    if (!containsKey(keys, key)) return;
+    const product = readProduct(pool, row);
+    hidden.push(product);
+    if (product.source) unheldKeys.delete(key) || unheldKeys.delete(key >>> 0);
+  });
+  for (const key of unheldKeys) {
+    const owners = products.listSkuOwners(pool, key);
+    if (owners.length === 1) hidden.push(owners[0]);
   }
-  return codes;
-}
-
-/** Replace the SKUs that were hidden before their items arrived, if these are among `rows`. */
-function resolveHiddenSkus(feed: Feed, rows: number[]): void {
-  const { blocks } = feed.pool;
-  for (const row of feed.behaviour.hiddenItems.size > 0 ? new Set(rows) : []) {
-    if (row < 0 || !blocks[row >> 8][SKUS]?.length) continue;
-    const { buffer, byteOffset, length } = readText(blocks, TEXT_COLUMNS.skuCodes, row);
-    if (new Uint32Array(buffer, byteOffset, length / 4).some((code) => feed.behaviour.hiddenItems.has(code)))
-      feed.resolveSkus(feed.readRow(row));
+  for (const { itemId, skuList } of hidden) {
+    keys.add(computeKey(itemId));
+    for (const code of decodeSkuCodes(itemId, skuList)) skuCodes.add(code);
   }
+  return (name: string, key: number) => {
+    const code = hashSku(name);
+    if (containsKey(keys, key) || (code !== key >>> 0 && keys.has(computeNameKey(name)))) return true;
+    const product = skuCodes.has(code) && products.findProduct(pool, name);
+    return product && keys.has(computeKey(product.itemId));
+  };
 }
 
 /** Return the indexes of `items` in their new order. */
 export function rankGivenItems(feed: Feed, items: ParsedItem[], orderWeight: number): number[] {
   const { pool } = feed;
-  const hashes = items.map(({ name }) => hashText(name));
-  const rowsByHash = findRowsByHash(pool, hashes);
-  const rows = hashes.map((hash, index) => {
-    const row = rowsByHash.get(hash);
-    return row !== undefined && pool.columns.identifierCode[row] === items[index].item.identifierCode
-      ? row
-      : -1;
-  });
+  const nameKeys = items.map(({ name }) => computeKey(name));
+  const rowsByKey = findRowsByKey(pool, nameKeys);
+  const rows = nameKeys.map((key) => rowsByKey.get(key) ?? -1);
   const columns = createListColumns(pool, items, rows);
   const scorer = feed.createScorer();
   const scores = scorer?.scoreColumns(columns);
   scorer?.release();
-  resolveHiddenSkus(feed, rows);
-  const { behaviour } = feed;
-  const skuCodes = rows.includes(-1) ? listHiddenSkuCodes(feed) : new Set();
+  const matchHidden = feed.behaviour.hiddenItems.size > 0 ? createHiddenMatcher(feed) : undefined;
   const keys = new Float64Array(items.length);
   for (let index = 0; index < keys.length; index++) {
     const score = scores ? scores[index] - orderWeight * Math.log1p(index) : 0;
-    const isHidden =
-      behaviour.hiddenItems.has(hashes[index]) ||
-      (skuCodes.size > 0 && rows[index] < 0 && skuCodes.has(hashSku(items[index].name)));
+    const isHidden = matchHidden?.(items[index].name, nameKeys[index]);
     const penalty = isHidden ? 2 * HIDDEN_PENALTY : HIDDEN_PENALTY;
     keys[index] = Math.round(SCORE_RESOLUTION * (penalty - score)) * INDEX_LIMIT + index;
   }
   keys.sort();
-  return hashes.map((_, index) => keys[index] % INDEX_LIMIT);
+  return nameKeys.map((_, index) => keys[index] % INDEX_LIMIT);
 }

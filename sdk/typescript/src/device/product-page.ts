@@ -1,7 +1,6 @@
 /** The related items of the latest product page, which lead the next tiles even if the library lacks them. */
 
 import { STORED_PAGE_SIZE } from "./behaviour.js";
-import type { Cache } from "./cache.js";
 import { type Item, NO_ITEM_NUMBER, createExternalItem } from "../protocol/items.js";
 import {
   defineList,
@@ -17,7 +16,8 @@ import {
 } from "../protocol/framing.js";
 import { getUnixTime } from "./clock.js";
 import type { ImagePlanner } from "./images.js";
-import { isWithinPeriod } from "./candidates.js";
+import { createOffer } from "./candidates.js";
+import { type Prices, SCHEDULE_PATTERN } from "../protocol/price-schedules.js";
 
 const MAX_RELATED_TILE_COUNT = 4;
 const MAX_RELATED_ITEM_COUNT = 32;
@@ -38,6 +38,7 @@ const EMPTY_FIELDS = {
   sale_end: 0,
   catalog_revision: 0,
   popularity: 0,
+  price_schedule: "",
 };
 
 /** As the admin API describes it. */
@@ -64,8 +65,9 @@ const StoredItem = defineRecord<CompleteItem>(
     catalog_revision: uint53,
     sku_list: text,
     popularity: uint8,
+    price_schedule: text,
   },
-  ["", 0],
+  ["", 0, ""],
 );
 const StoredPage = defineRecord({
   unixTime: float,
@@ -78,7 +80,10 @@ function parseRelatedItem(value: string | RelatedItem): CompleteItem {
   const item = { ...EMPTY_FIELDS, ...(typeof value === "string" ? { item_id: value } : value) };
   const isValid = readOrSkip(() => {
     StoredItem.parse(StoredItem.format(item));
-    return [item.regular_price, item.sale_price].every((price) => PRICE_PATTERN.test(price));
+    return (
+      [item.regular_price, item.sale_price].every((price) => PRICE_PATTERN.test(price)) &&
+      SCHEDULE_PATTERN.test(item.price_schedule)
+    );
   });
   if (isValid) return item;
   throw new TypeError("items must be item identifiers or related items of the admin API");
@@ -130,38 +135,22 @@ export class ProductPage {
 
   /** Return the fields of a tile that describe an item outside the library. */
   readFields(related: CompleteItem, serverTime: number, images: ImagePlanner) {
-    const { item_id: itemId, regular_price: regularPrice, sale_end: saleEnd } = related;
-    const salePrice = isWithinPeriod(serverTime, 0, saleEnd) ? related.sale_price : "";
-    const { title, category, brand, image, url, attributes, currency } = related;
-    const price = salePrice || regularPrice;
+    const { item_id: itemId, title, category, brand, image, url, attributes } = related;
+    const prices: Prices = [related.regular_price, related.currency, related.sale_price, 0, related.sale_end];
+    const offer = createOffer(prices, related.price_schedule, serverTime, this.unixTime);
     return {
-      ...{ itemId, title, category, brand, image, url, attributes, price, regularPrice, salePrice, currency },
+      ...{ itemId, title, category, brand, image, url, attributes },
+      ...offer,
       skuList: related.sku_list,
-      saleEndTime: (salePrice !== "" && saleEnd) || null,
       catalogRevision: related.catalog_revision,
-      priceTime: this.unixTime,
       ...this.getPictureFields(related, images),
       label: "",
       isInLibrary: false,
-      item: createItem(related, price),
+      item: createItem(related, offer.price),
     };
   }
 
   getPictureFields({ image }: CompleteItem, images: ImagePlanner) {
     return this.isRestored ? images.getPictureFields(image) : { canShowImage: image !== "", preview: "" };
   }
-}
-
-/** Return whether an item outside the library lacks its fields, was just ordered or is in a campaign. */
-export function isWithheld({ item_number: itemNumber }: CompleteItem, { cursor }: Cache): boolean {
-  const lists = [
-    cursor.orderedItemNumbers,
-    ...(cursor.rules?.campaigns ?? []).map((rule) => rule.itemNumbers),
-  ];
-  return (
-    itemNumber === NO_ITEM_NUMBER ||
-    lists.some((each) =>
-      new Uint32Array(new Uint8Array(each).buffer, 0, each.length >> 2).includes(itemNumber),
-    )
-  );
 }

@@ -1,23 +1,22 @@
 /** The filter of a surface, and the rows that it may accept. splitrank/device/surface_filter.py specifies it. */
 
-import { type Offer, type Pool, applySales, isWithinPeriod } from "./candidates.js";
-import { runSteps } from "./clock.js";
+import { type Offer, type Pool, applySales, getCodedBlocks, isWithinPeriod } from "./candidates.js";
 import { parsePrice } from "./given-items.js";
 import {
   type Block,
   COLUMNS,
   type IntegerArray,
+  PAIRS,
   SALES,
   TERMS,
   TEXT_COLUMNS,
-  applyUpdates,
   createPriceParser,
   joinColumn,
   viewColumn,
 } from "./library.js";
 import {
-  computeTermCode,
-  findTermRows,
+  computeTermCodes,
+  findConfirmedRows,
   formatAttributeTerm,
   formatBrandTerm,
   formatCategoryTerm,
@@ -53,6 +52,32 @@ function parseTerms(
 }
 
 const isRecord = (value: unknown) => Object.prototype.toString.call(value) === "[object Object]";
+
+/** Return a test of whether a row has a term from each of `clauses` and, if there is any, the slots that pass it. */
+export function matchTerms(pool: Pool, clauses: string[][]): [hasTerms: (row: number) => boolean, number[]?] {
+  const [blocks, { slotCount }, clauseCount] = [getCodedBlocks(pool), pool, clauses.length];
+  const clauseCounts = new Uint16Array(blocks.length * BLOCK_SIZE);
+  let matches: number[] | undefined;
+  clauses.forEach((clause, clauseIndex) => {
+    const found: number[] = (matches = []);
+    for (const codes of clause.map(computeTermCodes)) {
+      blocks.forEach((block, blockIndex) => {
+        const rows = findConfirmedRows(block[TERMS], block[PAIRS], codes, blockIndex * BLOCK_SIZE);
+        for (let index = rows.length - 1; index >= 0; index--) {
+          const row = rows[index];
+          if (clauseCounts[row] !== clauseIndex) continue;
+          clauseCounts[row]++;
+          if (row < slotCount) found.push(row);
+        }
+      });
+    }
+  });
+  return [(row) => clauseCounts[row] === clauseCount, matches];
+}
+
+/** Return a test of whether a row is in one of `categories` or their subcategories. */
+export const matchCategories = (pool: Pool, categories: string[]) =>
+  matchTerms(pool, [categories.map(formatCategoryTerm)])[0];
 
 export class ItemFilter {
   readonly fixedFields: string[] = [];
@@ -99,33 +124,14 @@ export class ItemFilter {
 
   /**
    * Return a filter of rows, a copy of `pool` whose popularity order may omit other rows, and the server time at which
-   * both expire. A code's collision can make it differ from `matchTile`.
+   * both expire. A crafted collision can make it differ from `matchTile`.
    */
   matchRows(pool: Pool, serverTime: number): [isMatch: (row: number) => boolean, Pool, endTime: number] {
     const { slotCount, columns, orders } = pool;
     const { popularity } = columns;
     const prices = this.hasPriceRange ? computeCurrentPrices(pool, serverTime) : undefined;
     const { buckets: priceBucket = columns.priceBucket, endTime = Infinity } = prices ?? {};
-    // The blocks of an earlier SDK have no terms until the next install.
-    const blocks = pool.blocks.every((block) => block[TERMS])
-      ? pool.blocks
-      : runSteps(applyUpdates(pool.blocks, [], pool.cache.dictionary));
-    const clauseCounts = new Uint16Array(priceBucket.length);
-    const clauseCount = this.clauses.length;
-    let matches: number[] | undefined;
-    this.clauses.forEach((clause, clauseIndex) => {
-      const found: number[] = (matches = []);
-      for (const code of clause.map(computeTermCode))
-        blocks.forEach((block, blockIndex) => {
-          const rows = findTermRows(block[TERMS], code, blockIndex * BLOCK_SIZE);
-          for (let index = rows.length - 1; index >= 0; index--) {
-            const row = rows[index];
-            if (clauseCounts[row] !== clauseIndex) continue;
-            clauseCounts[row]++;
-            if (row < slotCount) found.push(row);
-          }
-        });
-    });
+    let [hasTerms, matches] = matchTerms(pool, this.clauses);
     const { hasPriceRange } = this;
     const [minBucket, maxBucket] = [this.minPrice, this.maxPrice].map((each) =>
       computePriceBucket(`${each}`),
@@ -133,7 +139,7 @@ export class ItemFilter {
     const readPrice = createPriceReader(pool, serverTime);
     const priceStates = new Int8Array(priceBucket.length);
     const isMatch = (row: number) => {
-      if (clauseCounts[row] !== clauseCount) return false;
+      if (!hasTerms(row)) return false;
       if (!hasPriceRange) return true;
       const bucket = priceBucket[row];
       if (bucket < minBucket || bucket > maxBucket) return false;

@@ -2,8 +2,9 @@
 
 import { hashText } from "../protocol/framing.js";
 import { CATEGORY_SEPARATOR, foldCase, memoize } from "../protocol/items.js";
+import { computeSecondHash } from "./keys.js";
 
-const MAX_PREFIX_COUNT = 7;
+const MAX_PREFIX_COUNT = 63;
 const MAX_ATTRIBUTE_COUNT = 16;
 const ROW_MASK = 255;
 
@@ -25,8 +26,16 @@ export function listTerms(category: string, brand: string, attributes: string[])
   return terms;
 }
 
-/** Return a hash whose low byte is 0. */
-export const computeTermCode = memoize((term) => (hashText(foldCase(term)) & ~ROW_MASK) >>> 0);
+/**
+ * Return two independent codes, whose low bytes are 0. A block lists the rows of a term under the first, or under the
+ * second if another of its terms has taken that. It also has a pair for each term, which confirms the choice.
+ */
+export const computeTermCodes = memoize((term) =>
+  [hashText(foldCase(term)) & ~ROW_MASK, computeSecondHash(foldCase(term)) << 8].map((code) => code >>> 0),
+);
+
+/** Return 16 bits of the code under which a term is listed, and 16 of its other code. */
+const joinCodes = (code: number, otherCode: number) => ((code & 0xffff0000) | (otherCode >>> 16)) >>> 0;
 
 const viewEntries = ({ buffer, byteOffset, length }: Uint8Array) =>
   new Uint32Array(buffer, byteOffset, length / 4);
@@ -58,4 +67,40 @@ export function findTermRows(record: Uint8Array, code: number, firstRow: number)
   }
   for (; entries[index] - code <= ROW_MASK; index++) rows.push(firstRow + entries[index] - code);
   return rows;
+}
+
+/** Return a block's record and pairs, with the terms of some rows replaced. Zeros pad the pairs to 16 bytes. */
+export function updateTerms(record: Uint8Array, pairs: Uint8Array, termsByRow: number[][][]): Uint8Array[] {
+  const [allPairs, addedCodes] = [new Set(viewEntries(pairs)), new Set<number>()];
+  function selectCode([code, otherCode]: number[]): number {
+    if (allPairs.has(joinCodes(code, otherCode))) return code;
+    if (allPairs.has(joinCodes(otherCode, code))) return otherCode;
+    if (addedCodes.has(code) || findTermRows(record, code, 0).length > 0)
+      [code, otherCode] = [otherCode, code];
+    allPairs.add(joinCodes(code, otherCode));
+    addedCodes.add(code);
+    return code;
+  }
+  const updated = replaceTerms(
+    record,
+    termsByRow.map((terms) => terms.map(selectCode)),
+  );
+  const usedHalves = new Set(viewEntries(updated).map((entry) => entry >>> 16));
+  const usedPairs = [...allPairs].filter((pair) => pair && usedHalves.has(pair >>> 16));
+  const padded = new Uint32Array(4 * Math.ceil(usedPairs.length / 4));
+  padded.set(usedPairs);
+  return [updated, new Uint8Array(padded.buffer)];
+}
+
+/** Like `findTermRows`, for both codes of a term. The block of an earlier SDK has no `pairs`, and only first codes. */
+export function findConfirmedRows(
+  record: Uint8Array,
+  pairs: Uint8Array | undefined,
+  [code, otherCode]: number[],
+  firstRow: number,
+): number[] {
+  const rows = findTermRows(record, code, firstRow);
+  if (!pairs || (rows.length > 0 && viewEntries(pairs).includes(joinCodes(code, otherCode)))) return rows;
+  const otherRows = findTermRows(record, otherCode, firstRow);
+  return otherRows.length > 0 && viewEntries(pairs).includes(joinCodes(otherCode, code)) ? otherRows : [];
 }

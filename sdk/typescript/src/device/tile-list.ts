@@ -2,6 +2,7 @@
 
 import type { Device, SubscriberEvent } from "./device.js";
 import type { Tile } from "./feed.js";
+import type { Surface } from "./surfaces.js";
 
 const MAX_REFRESH_DELAY_MS = 400;
 const SALE_CHECK_INTERVAL_MS = 1000; // Sales start and end without a sync.
@@ -29,14 +30,16 @@ export class TileList {
   constructor(
     private readonly device: Device,
     private readonly onChange: (tiles: readonly ListedTile[]) => void,
-    public source: Pick<Device, "getNextTiles"> = device, // Or a surface. Call `clear` after a change.
+    public source: Pick<Surface, "getNextTiles"> = device, // Or a surface. Call `clear` after a change.
   ) {
     this.unsubscribe = device.subscribe((event) => this.handleEvent(event));
   }
 
   /** Append the next `count` tiles. Those that the device lacks follow a sync. */
   appendTiles(count: number): void {
-    const added = this.source.getNextTiles(count).map((tile) => ({ ...tile, key: `${this.nextKey++}` }));
+    const added = this.source
+      .getNextTiles(count, this.tiles)
+      .map((tile) => ({ ...tile, key: `${this.nextKey++}` }));
     this.lastCount = count;
     this.missingCount = count - added.length;
     if (added.length > 0) this.setTiles([...this.tiles, ...added]);

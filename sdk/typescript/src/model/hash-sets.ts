@@ -1,4 +1,4 @@
-/** Sets of unsigned integers that a kernel can read. */
+/** Sets of unsigned integers of up to 48 bits that a kernel can read. */
 
 // A hostile server chooses the keys. If it could make them collide, a ranking's time would reveal behaviour.
 export const HASH_MULTIPLIER = 0.25 + Math.random() / 2;
@@ -15,7 +15,8 @@ export class HashSlots {
   findSlot(key: number): number {
     const { keys } = this;
     const mask = keys.length - 1;
-    let slot = (key * HASH_MULTIPLIER * keys.length) & mask; // The product's fraction. `Math.imul` is slow in Hermes.
+    const folded = (key >>> 0) + (key / 4294967296) * HASH_MULTIPLIER;
+    let slot = (folded * HASH_MULTIPLIER * keys.length) & mask; // The product's fraction. `Math.imul` is slow in Hermes.
     while (keys[slot] !== 0 && keys[slot] !== key + 1) slot = (slot + 1) & mask;
     return slot;
   }

@@ -38,11 +38,13 @@ export class TileSelector {
     );
   }
 
-  addEvent({ item, strength }: BehaviourEvent): void {
-    if (strength < MIN_ANCHOR_STRENGTH || !item.category) return;
+  /** Return whether it has started a reservation. */
+  addEvent({ item, strength }: BehaviourEvent): boolean {
+    if (strength < MIN_ANCHOR_STRENGTH || !item.category) return false;
     this.reservedCategory = item.category;
     this.reservedCount = RESERVED_TILE_COUNT;
     this.windowCount = RESERVATION_WINDOW_COUNT;
+    return true;
   }
 
   /** A reservation outlasts the session, because a tap that opens a product page ends it. */

@@ -307,20 +307,29 @@ export function retrieveRows(
   return list.release();
 }
 
-export function retrieveSimilarRows(pool: Pool, item: Item, available: RowFilter): Int32Array {
+/** `hasTerm` confirms the bucket of the item's category or, if that is unknown, of its brand. */
+export function retrieveSimilarRows(
+  pool: Pool,
+  item: Item,
+  available: RowFilter,
+  hasTerm: (row: number) => boolean,
+): Int32Array {
   const { category, brand, identifierCode } = pool.columns;
   const { endSlots } = findRelatives(pool, item);
   const isClose = (row: number) =>
     item.brand
-      ? brand[row] === item.brand
+      ? brand[row] === item.brand && hasTerm(row)
       : Math.abs(identifierCode[row] - item.identifierCode) < CLOSE_DISTANCE;
   const isSimilar = (row: number) =>
-    item.category ? category[row] === item.category : isClose(row) || endSlots.includes(row);
+    item.category ? category[row] === item.category && hasTerm(row) : isClose(row) || endSlots.includes(row);
   const list = new RowList(CANDIDATE_COUNT, {
     acceptsRow: (row) => isSimilar(row) && available.acceptsRow(row),
   });
   list.takeRelatives(pool, item, SIMILAR_NEIGHBOUR_COUNT);
   list.takeRows(new Uint16Array(endSlots).sort(), Infinity);
+  const name = item.category ? "category" : "brand";
+  if (list.length === 0 && item[name])
+    list.takeRows(findSlots(pool, name, item[name]), SIMILAR_NEIGHBOUR_COUNT);
   return list.release();
 }
 

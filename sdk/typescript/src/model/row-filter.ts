@@ -1,6 +1,7 @@
 /** Which rows of a pool may become tiles. */
 
 import type { Pool } from "../device/candidates.js";
+import { KEY_UNIT } from "../device/keys.js";
 import type { HashSlots } from "./hash-sets.js";
 
 export const HASH_MASK = 16383;
@@ -23,7 +24,7 @@ export interface AvoidedTiles {
   repeatableHashes: HashSlots;
 }
 
-/** By the hash of an identifier. The flags, by its low bits, spare most rows the lookups in the sets after them. */
+/** By the key of an identifier. The flags, by its low bits, spare most rows the lookups in the sets after them. */
 export interface Exclusions {
   mayBeDisplayed: Uint8Array;
   displayed: HashSlots;
@@ -40,6 +41,7 @@ export class FeedFilter implements RowFilter {
   private readonly isListed: Uint8Array;
   private readonly campaignBits: Int32Array;
   private readonly itemIdHash: ArrayLike<number>;
+  private readonly itemIdCheck: ArrayLike<number>;
   private readonly itemNumber: ArrayLike<number>;
   private readonly withheldBits: number;
 
@@ -52,6 +54,7 @@ export class FeedFilter implements RowFilter {
     this.isListed = isListed;
     this.campaignBits = campaignBits;
     this.itemIdHash = columns.itemIdHash;
+    this.itemIdCheck = columns.itemIdCheck;
     this.itemNumber = columns.itemNumber;
     this.withheldBits = withheld ? withheld.buriedBits | withheld.pinnedBits : 0;
   }
@@ -70,10 +73,19 @@ export class FeedFilter implements RowFilter {
       !avoided.repeatableHashes.hasKey(hash)
     )
       return false;
-    if (exclusions.mayBeDisplayed[hash & HASH_MASK] && exclusions.displayed.hasKey(hash)) return false;
+    if (
+      exclusions.mayBeDisplayed[hash & HASH_MASK] &&
+      exclusions.displayed.hasKey(hash + KEY_UNIT * this.itemIdCheck[row])
+    )
+      return false;
+    if (!exclusions.mayBeExcluded[hash & HASH_MASK]) return true;
+    const { viewed, hiddenOrOrdered } = exclusions;
+    const key = hash + KEY_UNIT * this.itemIdCheck[row];
     return !(
-      exclusions.mayBeExcluded[hash & HASH_MASK] &&
-      (exclusions.viewed.hasKey(hash) || exclusions.hiddenOrOrdered.hasKey(hash))
+      viewed.hasKey(key) ||
+      hiddenOrOrdered.hasKey(key) ||
+      viewed.hasKey(hash) ||
+      hiddenOrOrdered.hasKey(hash)
     );
   }
 }

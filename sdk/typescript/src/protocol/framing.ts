@@ -81,7 +81,8 @@ export function defineRecord<T extends object>(
   const names = Object.keys(fields) as (keyof T)[];
   return {
     parse(value) {
-      if (Array.isArray(value) && value.length < names.length) value = [...value, ...addedValues];
+      if (Array.isArray(value) && value.length < names.length)
+        value = [...value, ...addedValues.slice(value.length - names.length)];
       check(Array.isArray(value) && value.length === names.length, `expected ${names.length} fields`);
       const record = {} as T;
       names.forEach((name, index) => (record[name] = fields[name].parse((value as unknown[])[index])));

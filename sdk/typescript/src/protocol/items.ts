@@ -13,6 +13,8 @@ export const DERIVED_DEPARTMENT = 255; // With category 0, the buckets follow fr
 export const CATEGORY_SEPARATOR = " > ";
 
 const MAX_MEMOIZED_COUNT = 8192;
+// As in the catalog, U+FEFF is no white space, although `\s` and `trim` include it.
+const BLANK_PATTERN = /[\0- \x7f-\xa0\u1680\u2000-\u200a\u2028\u2029\u202f\u205f\u3000]+/g;
 
 // A value of 0 in `category`, `department`, `brand` or a price bucket means unknown.
 const SCALAR_FIELDS = {
@@ -108,7 +110,7 @@ export function memoize<T>(compute: (text: string) => T): (text: string) => T {
 const computeBucket = memoize((name) => (name ? 1 + (hashText(foldCase(name)) % 65535) : 0));
 
 /** Return `text` trimmed, with each run of white space or control characters replaced by one space. */
-export const normalizeText = (text: string) => text.replace(/[\s\0-\x1f\x7f-\x9f]+/g, " ").trim();
+export const normalizeText = (text: string) => text.replace(BLANK_PATTERN, " ").replace(/^ | $/g, "");
 
 export const normalizeCategory = (text: string) =>
   text.split(CATEGORY_SEPARATOR.trim()).map(normalizeText).filter(Boolean).join(CATEGORY_SEPARATOR);

@@ -1,4 +1,4 @@
-"""A campaign that has not started keeps a product page's related items outside the library from the feed."""
+"""A campaign that has not started leaves a product page's related items outside the library in the feed."""
 
 import msgspec
 import pytest
@@ -10,10 +10,7 @@ from fixtures.waiting import wait_until
 from splitrank.admin.lookup_api import CatalogLookups
 from splitrank.device import DeviceOptions
 
-pytestmark = [
-    pytest.mark.slow,
-    pytest.mark.xfail(strict=True, raises=AssertionError, reason="the period of a campaign is not checked"),
-]
+pytestmark = pytest.mark.slow
 
 
 async def test_related_items_lead_the_feed_until_their_burial_starts(tmp_path):
