@@ -4,7 +4,7 @@ An independent test at the documented limits restated 20,000 prices with rising 
 
 **Cause.** Only the source and the index started a compaction, and a change that alters no item writes only a history.
 
-**Fix.** The histories start one too, and are merged as a stream. It drops the pending upserts of a name that has had no change for 90 days. The same feed now holds 15 to 21% of that quota from pass 10 to pass 30. The versions of removed items still last until an import with a version, because a replay would otherwise add them again.
+**Fix.** The histories start one too, and are merged as a stream. It drops the pending upserts of a name that has had no change for 90 days. The same feed now holds 15 to 21% of that quota from pass 10 to pass 30. Of a removed item it keeps only the removal's version after a day. That lasts until an import with a version, because a replay would otherwise add the item again.
 
 **Cost.** The compactions. Each makes a large request that is being prepared start again.
 

@@ -48,12 +48,16 @@ async def test_pending_change_times_out_but_a_removal_does_not(tmp_path):
         removals = (
             {"item_id": name, "is_removal": True, "source_version": 5} for name in ("item-1", "absent")
         )
-        await send_events(catalog, *events, *removals)
+        early = {"item_id": "item-1", "title": "Early", "source_version": 4}
+        await send_events(catalog, *events, *removals, early)
         with override_clock(get_unix_time=partial(float, time.time() + 91 * DAY_SECONDS)):
             await send_events(catalog, events[1] | {"source_version": 6})
             await catalog.writer.compact()
         histories = await catalog.writer._builder.load_histories(await read_head(catalog.store))
+        assert (await send_events(catalog, early)).outdated_item_ids == ["item-1"]
     assert histories.entries.keys() == {"new", "item-0", "item-1", "absent"}
+    removed = histories.get_history("item-1")
+    assert ([each.upsert for each in removed.changes], removed.base) == ([None], None)
 
 
 async def test_concurrent_recalls_share_a_commit_and_scan_nothing(tmp_path, monkeypatch):

@@ -13,11 +13,12 @@ from splitrank.catalog.source import (
     find_encoded_entries,
     read_encoded_entries,
 )
-from splitrank.catalog.source_versions import History, restore_tuples
+from splitrank.catalog.source_versions import RECENT_SECONDS, History, restore_tuples
 
 PENDING_TIMEOUT_SECONDS = 90 * 86400.0  # After an absent item's last change.
 
 _HISTORY_DECODER = msgspec.msgpack.Decoder(History)
+_NULL = msgspec.Raw(msgspec.msgpack.encode(None))
 
 
 class HistoryEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -91,8 +92,8 @@ class _ChangeSummary(msgspec.Struct, array_like=True, gc=False):
     source_version: int
     unix_time: float
     import_count: int
-    item: msgspec.Raw = msgspec.Raw()
-    patch: msgspec.Raw = msgspec.Raw()
+    item: msgspec.Raw = _NULL
+    patch: msgspec.Raw = _NULL
     is_pending: bool = False
 
 
@@ -100,16 +101,27 @@ class _HistorySummary(msgspec.Struct, array_like=True, gc=False):
     changes: list[_ChangeSummary] = []
 
 
+_SUMMARY_DECODER = msgspec.msgpack.Decoder(_HistorySummary)
+
+
+def _compact_entry(entry: HistoryEntry, unix_time: float) -> HistoryEntry | None:
+    """No write shortens an absent item's history. Its removal is kept, which a replay must not undo."""
+    if not (changes := _SUMMARY_DECODER.decode(entry.history).changes):
+        return entry
+    age_seconds = unix_time - max(each.unix_time for each in changes)
+    if age_seconds > PENDING_TIMEOUT_SECONDS and all(
+        each.is_pending and each.patch != _NULL for each in changes
+    ):
+        return None
+    if age_seconds > RECENT_SECONDS and changes[-1].item == changes[-1].patch == _NULL:
+        history = _HISTORY_DECODER.decode(entry.history)
+        return encode_history(
+            entry.item_id, replace(history, changes=history.changes[-1:], recent_count=0, base=None)
+        )
+    return entry
+
+
 def compact_histories(blobs: Iterable[bytes | memoryview], min_version: int, unix_time: float) -> bytes:
     """Merge a whole chain, without the histories below `min_version` and those that have timed out."""
-    decoder, null = msgspec.msgpack.Decoder(_HistorySummary), msgspec.Raw(msgspec.msgpack.encode(None))
-
-    def has_timed_out(change: _ChangeSummary) -> bool:
-        is_old = change.unix_time < unix_time - PENDING_TIMEOUT_SECONDS
-        return is_old and change.is_pending and change.patch != null
-
-    def is_kept(entry: HistoryEntry) -> bool:
-        changes = decoder.decode(entry.history).changes
-        return entry.last_version >= min_version and not (changes and all(map(has_timed_out, changes)))
-
-    return encode_source(entry for entry in _read_last_entries(blobs) if is_kept(entry))
+    entries = (entry for entry in _read_last_entries(blobs) if entry.last_version >= min_version)
+    return encode_source(compacted for entry in entries if (compacted := _compact_entry(entry, unix_time)))
