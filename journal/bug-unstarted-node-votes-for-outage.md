@@ -5,5 +5,5 @@
   node-3 then answered first attempts from its old catalog. Without the replacement, it redirected them.
 - **Cause.** `WitnessSurvey` in `src/splitrank/gateway/witnesses.py` counts the topology's active nodes. They include the new node, whose refused connections are a vote, and omit
   the replaced one, which still votes in the store. So two of three declare an outage while the store commits.
-- **Open.**
-- **Shown by** `tests/open_bugs/test_unstarted_node_votes_for_outage.py`.
+- **Fix.** [Only etcd's own voters count](outage-evidence.md), and no refused connection.
+- **Shown by** `tests/gateway/test_unstarted_witness.py`.

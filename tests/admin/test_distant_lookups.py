@@ -19,11 +19,6 @@ ROUND_TRIP_SECONDS = 0.26
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a lookup waits only 0.25 s for the store, and then uses a catalog of any age",
-)
 async def test_distant_gateway_node_omits_a_recalled_related_item(tmp_path):
     proxy = DelayingProxy("127.0.0.2")
     cluster = LocalCluster.create(tmp_path, hosts=[proxy.host], settings={"store": {"backend": "etcd"}})

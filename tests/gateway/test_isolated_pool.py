@@ -51,11 +51,6 @@ async def wait_for_redirection(gateway_url, operator):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the app's URL leads to a node that has already redirected the sync, which then answers it",
-)
 async def test_device_with_the_name_of_its_isolated_pool_gets_a_recall(tmp_path, monkeypatch):
     async with run_networked_cluster(tmp_path, 5, locations=[("us", "")]) as (network, cluster, operator):
         await start_gateway_nodes(tmp_path, network, cluster)

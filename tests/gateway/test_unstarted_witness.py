@@ -16,11 +16,6 @@ from splitrank.simulation.server_faults.procedures import retry_while_unavailabl
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the new node's refused connections count as a vote, and the node that it replaces has none",
-)
 async def test_isolated_node_answers_no_first_attempt_without_a_recall_during_a_replacement(tmp_path):
     async with run_networked_cluster(tmp_path, 4) as (network, cluster, operator):
         _, replaced_node, isolated_node = cluster.nodes
