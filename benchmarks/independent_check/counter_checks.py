@@ -1,7 +1,9 @@
 """The promises of docs/backend/metrics.md. `check_weights` covers the tallies of counters."""
 
+import struct
 import zlib
 from collections import Counter
+from itertools import combinations, product
 
 from benchmarks.independent_check import wire
 from benchmarks.independent_check.history import SURFACE
@@ -23,8 +25,14 @@ def list_counter_suffixes(rules):
         return []
     sources = [(0, zlib.crc32(name.encode())) for name in ("", *rules.counters.surfaces)]
     sources += [(1, each.campaign_id) for each in rules.campaigns]
-    flag, arm_codes = 0 if rules.frozen_model else 2, rules.counters.arm_codes[:16]
-    return [bytes([kind | flag]) + code.to_bytes(4, "little") + arm_codes for kind, code in sources]
+    # A counter omits the flag and the arms that did not apply during its whole session.
+    flags, arm_codes = {0, 0 if rules.frozen_model else 2}, rules.counters.arm_codes[:16]
+    codes = [arm_codes[start : start + 4] for start in range(0, len(arm_codes), 4)]
+    return [
+        struct.pack("<BI", is_campaign | flag, code) + b"".join(kept_codes)
+        for (is_campaign, code), flag, count in product(sources, flags, range(len(codes) + 1))
+        for kept_codes in combinations(codes, count)
+    ]
 
 
 def _get_cell(payload):
