@@ -172,9 +172,9 @@ class StoreBenchmark:
                 )
                 device_ids += log.list_device_ids(numbers[: max(device_count // len(self._logs), 1)])
             with self._measure_step(f"erasure_of_{device_count}") as figures:
-                figures["erased_uploads"] = await erase_uploads(
-                    self._operator.config, self._operator.stores, device_ids
-                )
+                figures["erased_uploads"] = (
+                    await erase_uploads(self._operator.config, self._operator.stores, device_ids)
+                ).total()
                 figures |= self._measure_sizes()
 
     async def measure_resume(self) -> None:

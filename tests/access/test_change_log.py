@@ -6,7 +6,7 @@ from fixtures.admin import create_headers, serve_api
 from fixtures.aggregation import cancel_task
 from fixtures.cluster import create_items
 from fixtures.waiting import wait_until
-from splitrank.access.change_log import ChangeLog, Stream, read_entries
+from splitrank.access.change_log import ChangeLog, Stream, current_scope, merge_change_logs, read_entries
 from splitrank.access.credentials import Scope
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
@@ -118,7 +118,7 @@ async def test_requests_displace_no_applied_command_of_another_scope(
         expected_entries = await read_entries(operator.stores.control, 10)
         for _ in range(12):
             assert (await client.request(method, path, json=body)).ok == is_applied
-    assert (await read_entries(operator.stores.control, 10))[:2] == expected_entries
+    assert (await read_entries(operator.stores.control, 100))[:2] == expected_entries
 
 
 async def test_log_of_a_small_store_stays_within_its_share_of_the_quota(tmp_path):
@@ -129,3 +129,24 @@ async def test_log_of_a_small_store_stays_within_its_share_of_the_quota(tmp_path
                 pass
         entries = await store.get_range(*get_prefix_range("changes/"), 1000)
     assert 0 < sum(len(value) for _, value in entries) < 0.01 * quota_bytes
+
+
+async def test_log_keeps_the_last_10000_changes_of_a_scope_in_a_store_of_1_gib(tmp_path):
+    log = ChangeLog("node")
+
+    async def record_changes(start):
+        current_scope.set(Scope.OPERATION)
+        for index in range(start, 10_000, 100):
+            async with log.record_command(store, "switch", f"{index} " + "x" * 1000):
+                pass
+
+    async with SqliteStore(tmp_path / "store", 1 << 30) as store:
+        await asyncio.gather(*map(record_changes, range(100)))
+        details = [entry.detail for entry in await read_entries(store, 10_000)]
+        async with SqliteStore(tmp_path / "backup", 1 << 30) as backup:
+            await merge_change_logs(backup, store)
+            await merge_change_logs(backup, store)
+            assert len(await read_entries(backup, 20_000)) == 10_000
+    assert sorted(int(detail.split()[0]) for detail in details) == list(range(10_000))
+    assert all(len(detail) > 1000 for detail in details[-1000:])
+    assert sum(map(len, details)) < 4 << 20

@@ -50,7 +50,7 @@ async def test_erasure_fails_while_a_backup_keeps_the_old_values(tmp_path):
             await anext(pages)
             with pytest.raises(HeldHistoryError, match="repeat the erasure"):
                 await erase_uploads(config, stores, [create_device_id(1)])
-        assert await erase_uploads(config, stores, [create_device_id(1)]) == 0
+        assert (await erase_uploads(config, stores, [create_device_id(1)])).total() == 0
 
 
 async def test_snapshot_that_is_not_renewed_fails_once_an_erasure_has_ended_its_hold(tmp_path, monkeypatch):
@@ -63,6 +63,6 @@ async def test_snapshot_that_is_not_renewed_fails_once_an_erasure_has_ended_its_
             await stores.control.commit(expected={}, puts={f"filler/{index}": b""})
         async with contextlib.aclosing(stores.control.read_snapshot()) as pages:
             await anext(pages)
-            assert await erase_uploads(config, stores, [create_device_id(1)]) == 0
+            assert (await erase_uploads(config, stores, [create_device_id(1)])).total() == 0
             with pytest.raises(StoreUnavailableError, match="compacted"):
                 await anext(pages)

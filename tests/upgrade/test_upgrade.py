@@ -487,7 +487,9 @@ async def test_uploads_move_to_files_in_a_rolling_upgrade_despite_a_crash_of_eve
             await wait_until(lambda: load.count_uploads() > upload_count + 1000, timeout=90)
             await load.repeat_uploads(stride=101)
             load.stop()
-        assert await erase_uploads(config, stores, logs[0].list_device_ids([12 * SEGMENT_SIZE - 1])) == 2
+        assert (
+            await erase_uploads(config, stores, logs[0].list_device_ids([12 * SEGMENT_SIZE - 1]))
+        ).total() == 2
     machines[0].read_json("publish", "--json")
     # A run of over min_publish_interval_seconds has periodic versions too.
     versions = machines[0].read_json("versions", "--json", "--limit", 10_000)

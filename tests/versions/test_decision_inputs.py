@@ -297,7 +297,7 @@ async def test_erased_report_keeps_the_evidence_of_other_devices(start_harness, 
         batch = device_ids[index : index + 20]
         await harness.submit_all([create_comparison(model.version, each, False) for each in batch])
         if index == 60:
-            assert await erase_uploads(harness.config, harness.stores, batch[:1]) == 1
+            assert (await erase_uploads(harness.config, harness.stores, batch[:1])).total() == 1
         model = (await harness.publish()).model
     assert (await operator.get_status()).quality.alert
 

@@ -126,7 +126,9 @@ async def test_erasure_finishes_although_an_append_precedes_each_of_its_store_ca
         return await call()
 
     stores = intercept_stores(harness.stores, append_before_call)
-    assert await erase_uploads(harness.config, stores, [upload[0] for upload in erased]) == len(erased)
+    assert (await erase_uploads(harness.config, stores, [upload[0] for upload in erased])).total() == len(
+        erased
+    )
     await assert_erased(harness.stores, erased)
     await harness.assert_counted_once(positions)
 
@@ -142,7 +144,9 @@ async def test_segment_is_split_if_its_totals_exceed_a_commit(start_harness, mon
     monkeypatch.setattr(
         "splitrank.aggregation.erasure._MAX_SEGMENT_BYTES", 2 * segment.uploads.compute_byte_count()
     )
-    assert await erase_uploads(harness.config, harness.stores, [upload[0] for upload in uploads]) == 19
+    assert (
+        await erase_uploads(harness.config, harness.stores, [upload[0] for upload in uploads])
+    ).total() == 19
     assert (await log.read_next_segment(0)).last_sequence < segment.last_sequence == 16
     await harness.restart_aggregator()
     assert await harness.submit_all(uploads) == positions

@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import getpass
+import itertools
 import logging
 import math
 import os
-from collections import Counter, deque
-from collections.abc import AsyncIterator
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator, Sequence
 from contextvars import ContextVar
 from enum import StrEnum
 from typing import Literal, NamedTuple
@@ -19,14 +20,19 @@ from splitrank.access.formats import Scope
 from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.runtime.authorization import clear_authorization
-from splitrank.store.interface import Store, StoreUnavailableError
+from splitrank.runtime.batching import Batcher
+from splitrank.store.interface import MAX_COMMIT_OPERATIONS, Store, StoreUnavailableError
 
-MAX_ENTRY_COUNT = 10_000  # Of the largest rings.
+MAX_ENTRY_COUNT = 10_000  # Of each ring.
 CHANGES_PREFIX = "changes/"
 _FORMAT = 1
 _MAX_DETAIL_BYTES = 4000
 _MAX_STORED_ENTRY_BYTES = 8192  # Two pages of the store's file.
-_QUOTA_SHARE = 0.01  # Of each of the largest rings.
+_MAX_SHORT_DETAIL_BYTES = 200
+_MAX_STORED_SHORT_ENTRY_BYTES = 1024
+_QUOTA_SHARE = 0.01  # Of each ring's whole entries, and again of its shortened ones.
+_MAX_BATCH_LENGTH = MAX_COMMIT_OPERATIONS // 3 - 2  # An entry may replace one, and shorten another.
+_ATTEMPT_FRACTION = 0.05
 _FLUSH_INTERVAL_SECONDS = 1.0
 _PAGE_LENGTH = 100
 
@@ -44,37 +50,49 @@ class _Ring(NamedTuple):
     """A sequence of entries with its own limit, so that an entry displaces only those of its kind."""
 
     name: str
-    size_fraction: float  # Of the largest ring.
+    has_attempts: bool = False  # Those are replaced in place, so none is shortened.
 
     def get_key(self, sequence: int | None = None) -> str:
         return f"{CHANGES_PREFIX}{_FORMAT}/{self.name}/" + (
             "count" if sequence is None else f"{sequence:016}"
         )
 
+    def get_whole_capacity(self, store: Store) -> int:
+        """Return the number of latest entries that keep their whole detail."""
+        return self._count_entries(store, _MAX_STORED_ENTRY_BYTES)
+
     def get_capacity(self, store: Store) -> int:
-        max_count = min(MAX_ENTRY_COUNT, _QUOTA_SHARE * store.quota_bytes / _MAX_STORED_ENTRY_BYTES)
-        return math.ceil(self.size_fraction * max_count)
+        return self._count_entries(
+            store, _MAX_STORED_ENTRY_BYTES if self.has_attempts else _MAX_STORED_SHORT_ENTRY_BYTES
+        )
+
+    def _count_entries(self, store: Store, entry_bytes: int) -> int:
+        max_count = min(MAX_ENTRY_COUNT, _QUOTA_SHARE * store.quota_bytes / entry_bytes)
+        return math.ceil(max_count * (_ATTEMPT_FRACTION if self.has_attempts else 1))
 
     @property
     def attempts(self) -> "_Ring":
         """The ring of this one's unfinished and failed commands."""
-        return _Ring(f"{self.name}-attempts", 0.05)
+        return _Ring(f"{self.name}-attempts", has_attempts=True)
 
 
-_COMMAND_RING, _ITEM_RING = _Ring(Stream.COMMANDS, 1), _Ring(Stream.ITEMS, 1)
+_COMMAND_RING, _ITEM_RING = _Ring(Stream.COMMANDS), _Ring(Stream.ITEMS)
 _RING_BY_SCOPE: dict[Scope | None, _Ring] = {
-    scope: _Ring(scope, 0.2) for scope in (Scope.TOKENS, Scope.CATALOG, Scope.OPERATION)
+    scope: _Ring(scope) for scope in (Scope.TOKENS, Scope.CATALOG, Scope.OPERATION)
 }
 
 
 class LogEntry(msgspec.Struct, frozen=True):
-    time: float  # Unix time on the clock of `node`.
+    time: float  # Unix time.
     actor: str  # "credential:NAME" or "user:LOGIN".
     node: str
     action: str
     detail: str
     # A command that stays "started" was interrupted. It and a failed one may have been applied.
     outcome: Literal["started", "done", "failed"] = "done"
+
+
+_ENTRY_DECODER = msgspec.msgpack.Decoder(LogEntry)
 
 
 def _get_actor() -> str:
@@ -86,28 +104,56 @@ def _get_actor() -> str:
         return f"user:{os.getuid()}"
 
 
-def _truncate_detail(detail: str) -> str:
-    if len(encoded := detail.encode()) <= _MAX_DETAIL_BYTES:
+def _truncate_detail(detail: str, max_bytes: int = _MAX_DETAIL_BYTES) -> str:
+    if len(encoded := detail.encode()) <= max_bytes + len("…".encode()):
         return detail
-    return encoded[:_MAX_DETAIL_BYTES].decode(errors="ignore") + "…"
+    return encoded[:max_bytes].decode(errors="ignore") + "…"
 
 
-async def _append_entry(store: Store, ring: _Ring, entry: LogEntry, replaced_key: str) -> str:
-    """Return the entry's key."""
+def _shorten_entry(entry: LogEntry) -> LogEntry:
+    return msgspec.structs.replace(entry, detail=_truncate_detail(entry.detail, _MAX_SHORT_DETAIL_BYTES))
+
+
+class _Write(NamedTuple):
+    entry: LogEntry
+    replaced_key: str  # Of the command's "started" entry, or empty.
+
+
+async def _shorten_old_entries(store: Store, ring: _Ring, old_count: int, count: int) -> dict[str, bytes]:
+    """Return the puts for the entries that leave the ring's whole ones as it grows to `count`."""
+    start = max(old_count - ring.get_whole_capacity(store), count - ring.get_capacity(store), 0)
+    if (end := count - ring.get_whole_capacity(store)) <= start:
+        return {}
+    return {
+        key: short_value
+        for key, value in await store.get_range(ring.get_key(start), ring.get_key(end), end - start)
+        if (short_value := msgspec.msgpack.encode(_shorten_entry(_ENTRY_DECODER.decode(value)))) != value
+    }
+
+
+async def _append_entries(target: tuple[Store, _Ring], writes: Sequence[_Write]) -> list[str]:
+    """Return the entries' keys."""
+    store, ring = target
     count_key = ring.get_key()
     while True:
         count_value = await store.get_value(count_key)
-        count = int(count_value or 0) + 1
-        key, first_sequence = ring.get_key(count - 1), count - ring.get_capacity(store)
+        count = (old_count := int(count_value or 0)) + len(writes)
+        keys, first_sequence = (
+            list(map(ring.get_key, range(old_count, count))),
+            count - ring.get_capacity(store),
+        )
+        puts = await _shorten_old_entries(store, ring, old_count, count)
+        for sequence, (entry, _) in enumerate(writes, old_count):
+            if sequence >= first_sequence:  # A commit cannot put a key that it deletes.
+                is_whole = sequence >= count - ring.get_whole_capacity(store)
+                puts[ring.get_key(sequence)] = msgspec.msgpack.encode(
+                    entry if is_whole else _shorten_entry(entry)
+                )
         deleted_ranges = [(ring.get_key(0), ring.get_key(first_sequence))] if first_sequence > 0 else []
-        if replaced_key:
-            deleted_ranges.append((replaced_key, replaced_key + "\0"))
-        if await store.commit(
-            expected={count_key: count_value},
-            puts={count_key: b"%d" % count, key: msgspec.msgpack.encode(entry)},
-            deleted_ranges=deleted_ranges,
-        ):
-            return key
+        deleted_ranges += [(key, key + "\0") for _, key in writes if key]
+        puts[count_key] = b"%d" % count
+        if await store.commit(expected={count_key: count_value}, puts=puts, deleted_ranges=deleted_ranges):
+            return keys
 
 
 def _list_rings(stream: Stream | None = None) -> list[_Ring]:
@@ -120,7 +166,7 @@ async def _read_ring(store: Store, ring: _Ring, length: int) -> list[LogEntry]:
     count, entries = int(await store.get_value(ring.get_key()) or 0), []
     start_key = ring.get_key(max(count - length, 0))
     while count and (page := await store.get_range(start_key, ring.get_key(count), _PAGE_LENGTH)):
-        entries += [msgspec.msgpack.decode(value, type=LogEntry) for _, value in page]
+        entries += [_ENTRY_DECODER.decode(value) for _, value in page]
         start_key = page[-1][0] + "\0"
     return entries
 
@@ -139,7 +185,12 @@ async def merge_change_logs(store: Store, backup: Store) -> None:
         entries = [
             entry for each in (backup, store) for entry in await _read_ring(each, ring, MAX_ENTRY_COUNT)
         ]
-        entries = sorted(dict.fromkeys(entries), key=lambda entry: entry.time)[-ring.get_capacity(store) :]
+        distinct_entries = {
+            _shorten_entry(each): each for each in sorted(entries, key=lambda each: len(each.detail))
+        }
+        entries = sorted(distinct_entries.values(), key=lambda entry: entry.time)[-ring.get_capacity(store) :]
+        whole_count = ring.get_whole_capacity(store)
+        entries[:-whole_count] = map(_shorten_entry, entries[:-whole_count])
         count = int(await store.get_value(ring.get_key()) or 0)
         puts = [
             (ring.get_key(index), msgspec.msgpack.encode(each)) for index, each in enumerate(entries, count)
@@ -166,7 +217,8 @@ class ChangeLog:
         self._is_buffering = False
         self._details: dict[tuple[Store, str], str] = {}  # By fenced store and actor.
         self._request_counts: Counter[tuple[Store, str]] = Counter()
-        self._unwritten: deque[tuple[Store, _Ring, LogEntry, str]] = deque()  # Arguments of `_append_entry`.
+        self._unwritten: defaultdict[tuple[Store, _Ring], list[_Write]] = defaultdict(list)
+        self._batcher = Batcher(_append_entries, _MAX_BATCH_LENGTH)
 
     def _create_entry(self, actor: str, action: str, detail: str) -> LogEntry:
         return LogEntry(get_unix_time(), actor, self._node_name, action, _truncate_detail(detail))
@@ -176,32 +228,37 @@ class ChangeLog:
         try:
             with clear_authorization():
                 if entry.outcome != "failed":
-                    return await _append_entry(store, ring, entry, key)
+                    return await self._batcher.submit_item((store, ring), _Write(entry, key))
                 await store.commit(expected={}, puts={key: msgspec.msgpack.encode(entry)})
         except SplitRankError as error:
             if entry.outcome == "done":
                 if self._is_buffering and isinstance(error, StoreUnavailableError):
-                    self._unwritten.append((store, ring, entry, key))
+                    self._unwritten[store, ring].append(_Write(entry, key))
                 else:
                     _report_unwritten_entry(entry, error)
         except asyncio.CancelledError:
             if entry.outcome == "done":
-                self._unwritten.append((store, ring, entry, key))
+                self._unwritten[store, ring].append(_Write(entry, key))
             raise
         return key
 
     async def _repeat_failed_writes(self) -> None:
-        while self._unwritten:
-            store, ring, entry, key = self._unwritten[0]
+        for target, writes in list(self._unwritten.items()):
+            count = len(writes)  # More may arrive.
             try:
                 # A timeout may hide a commit.
-                if entry not in await _read_ring(store, ring, MAX_ENTRY_COUNT):
-                    await _append_entry(store, ring, entry, key)
+                stored = set(map(_shorten_entry, await _read_ring(*target, MAX_ENTRY_COUNT)))
+                missing = [each for each in writes[:count] if _shorten_entry(each.entry) not in stored]
+                for start in range(0, len(missing), _MAX_BATCH_LENGTH):
+                    await _append_entries(target, missing[start : start + _MAX_BATCH_LENGTH])
             except StoreUnavailableError:
                 return
             except SplitRankError as error:
-                _report_unwritten_entry(entry, error)
-            self._unwritten.popleft()
+                for entry, _ in writes[:count]:
+                    _report_unwritten_entry(entry, error)
+            del writes[:count]
+            if not writes:
+                del self._unwritten[target]
 
     @contextlib.asynccontextmanager
     async def record_command(self, store: Store, action: str, detail: str) -> AsyncIterator[None]:
@@ -256,5 +313,5 @@ class ChangeLog:
                 async with asyncio.timeout(_FLUSH_INTERVAL_SECONDS):
                     await self._flush_item_changes()
                     await self._repeat_failed_writes()
-            for _, _, entry, _ in self._unwritten:
+            for entry, _ in itertools.chain(*self._unwritten.values()):
                 _report_unwritten_entry(entry, "this node is stopping")

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import functools
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -119,7 +119,8 @@ def _load_copy_revision(files: SecretFiles, name: str, stamp: object) -> int:
 class AccessRecords:
     """Reads and writes the records of `store`, given the copy in a store node's `files`.
 
-    Only a writer with `read_cluster_time` confirms that entries have expired.
+    Only a writer with `read_cluster_time` confirms that entries have expired. Every change compares one key,
+    so the writers of a process share `lock`.
     """
 
     def __init__(
@@ -128,11 +129,13 @@ class AccessRecords:
         files: SecretFiles,
         read_cluster_time: Callable[[StoreReader], Awaitable[float | None]] | None = None,
         read_unix_time: Callable[[Store], Awaitable[float]] | None = None,
+        lock: asyncio.Lock | None = None,
     ) -> None:
         self.store = store
         self.files = files
         self._read_cluster_time = read_cluster_time
         self._read_unix_time = read_unix_time
+        self._lock = lock or asyncio.Lock()
 
     async def read_unix_time(self) -> float:
         """Return the time from which the duration of a new entry counts."""
@@ -156,6 +159,18 @@ class AccessRecords:
     ) -> None:
         """Store `update_content(content, next_revision)`. The node's copy gets it too, if the disk allows."""
         await require_cluster_format(self.store, ClusterFormat.RELEASE_0_3, "this change of access")
+        async with self._lock:
+            record = await self._commit_record(name, update_content, merged_records)
+        try:
+            await asyncio.to_thread(self.save_copy, name, record)
+        except OSError as error:
+            logger.warning(
+                "the change is stored, but %s lacks it for now: %s", self.files.access_directory, error
+            )
+
+    async def _commit_record(
+        self, name: str, update_content: Callable[[bytes, int], bytes], merged_records: Sequence[AccessRecord]
+    ) -> AccessRecord:
         while True:
             revisions_value = await self.store.get_value(REVISIONS_KEY)
             await confirm_authorization()  # A later revocation fails the commit's comparison.
@@ -173,13 +188,7 @@ class AccessRecords:
                 REVISIONS_KEY: msgspec.msgpack.encode(AccessRecord(content=revisions)),
             }
             if await self.store.commit(expected={REVISIONS_KEY: revisions_value}, puts=puts):
-                break
-        try:
-            await asyncio.to_thread(self.save_copy, name, record)
-        except OSError as error:
-            logger.warning(
-                "the change is stored, but %s lacks it for now: %s", self.files.access_directory, error
-            )
+                return record
 
     async def merge_record(self, name: str, *records: AccessRecord) -> None:
         await self.update_record(name, lambda content, _: content, *records)

@@ -8,6 +8,7 @@ from importlib import resources
 from typing import Any, Literal
 
 from aiohttp import BasicAuth, hdrs, web
+from aiohttp.http_exceptions import LineTooLong
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
@@ -15,6 +16,7 @@ from splitrank.access.change_log import current_actor, current_scope
 from splitrank.access.credentials import CredentialVerifier, UnknownCredentialError
 from splitrank.admin.access_api import create_credential_routes, create_device_routes
 from splitrank.admin.catalog_api import create_catalog_routes
+from splitrank.admin.command_limits import TooManyCommandsError
 from splitrank.admin.feed_settings_api import (
     create_campaign_routes,
     create_experiment_routes,
@@ -27,21 +29,24 @@ from splitrank.admin.operator import Operator
 from splitrank.admin.overview import Overview, OverviewReader
 from splitrank.admin.routes import MAX_BODY_BYTES, ErrorBody, Route, RouteTable, Scope, create_json_response
 from splitrank.admin.status import ClusterStatus
+from splitrank.catalog.blobs import MissingBlobError
 from splitrank.catalog.item import CatalogBusyError
 from splitrank.environment import get_monotonic_time, wait_for_settled_time
 from splitrank.errors import SplitRankError
+from splitrank.files.format import DamagedFileError
 from splitrank.runtime.authorization import (
     Authorization,
     RevokedCredentialError,
     check_authorization,
     current_authorization,
 )
+from splitrank.runtime.process_pool import WorkerError
 from splitrank.runtime.request_timeouts import HEAD_TIMEOUT_SECONDS
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.store.fencing import FencedError
 from splitrank.store.follower import DECODING_ERRORS
-from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.interface import CorruptRecordError, StoreFormatError, StoreUnavailableError
 from splitrank.store.quota import StoreFullError
 
 _RESPONSE_HEADERS = {
@@ -52,10 +57,17 @@ _RESPONSE_HEADERS = {
 _STATUS_BY_ERROR = {
     UnknownCredentialError: 404,
     CatalogBusyError: 429,
+    TooManyCommandsError: 429,
+    CorruptRecordError: 500,
+    DamagedFileError: 500,
+    StoreFormatError: 500,
+    MissingBlobError: 503,
+    WorkerError: 503,
     StoreUnavailableError: 503,
     FencedError: 503,
     StoreFullError: 507,
 }
+_MAX_LINE_BYTES = 8190  # aiohttp's default.
 _FIRST_POLL_TIMEOUT_SECONDS = 1.0
 _CLOCK_TIMEOUT_SECONDS = 5.0  # From the start. A node that starts during an outage still issues tokens.
 _VERSION_POLL_INTERVAL_SECONDS = 1.0
@@ -143,6 +155,27 @@ def _create_error_response(status: int, message: str) -> web.Response:
     if status in (429, 503):
         response.headers[hdrs.RETRY_AFTER] = "1"
     return response
+
+
+class _ConnectionHandler(web.RequestHandler):
+    """Answers in the API's format if a request cannot be parsed, or its handler fails unexpectedly."""
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        if status >= 500:
+            super().handle_error(request, status, exc, message)  # It logs the traceback.
+            message = "the request failed unexpectedly; see the node's log"
+        elif isinstance(exc, LineTooLong):
+            message = f"a URL or header must have at most {_MAX_LINE_BYTES:,} bytes; split the request"
+        else:
+            message = f"invalid HTTP request: {message}"
+        (response := _create_error_response(status, message)).force_close()
+        return response
 
 
 def _request_credential(request: web.Request) -> web.Response:
@@ -250,18 +283,27 @@ async def run_admin_listener(
             route for route in routes if (route.method, route.path) in {("GET", "/metrics"), *LOOKUP_ROUTES}
         ]
     application = create_application(operator, routes, verifier)
-    runner = web.AppRunner(
-        application, access_log=None, shutdown_timeout=2.0, keepalive_timeout=HEAD_TIMEOUT_SECONDS
-    )
+    runner, loop = web.AppRunner(application, shutdown_timeout=2.0), asyncio.get_running_loop()
     await runner.setup()
-    try:
-        await web.TCPSite(
-            runner, config.admin_listen_host, config.address.admin_port, ssl_context=tls_context, backlog=4096
-        ).start()
+    server = runner.server
+    assert server is not None
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(runner.cleanup)
+        listener = await loop.create_server(
+            lambda: _ConnectionHandler(
+                server,
+                loop=loop,
+                access_log=None,  # type: ignore[arg-type]
+                keepalive_timeout=HEAD_TIMEOUT_SECONDS,
+            ),
+            config.admin_listen_host,
+            config.address.admin_port,
+            ssl=tls_context,
+            backlog=4096,
+        )
+        stack.callback(listener.close)
         on_listening()
         async with asyncio.TaskGroup() as group:
             group.create_task(verifier.run())
             group.create_task(_wait_for_current_credentials(operator, verifier))
             group.create_task(operator.change_log.buffer_item_changes())
-    finally:
-        await runner.cleanup()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import AsyncIterator, Callable, Collection, Sequence
 from typing import Any, NamedTuple
 
@@ -13,6 +14,8 @@ from numpy.typing import NDArray
 from splitrank.access import credentials, gateway_nodes, revocations
 from splitrank.access.change_log import ChangeLog
 from splitrank.access.records import AccessRecords
+from splitrank.admin.command_limits import CommandLimiter
+from splitrank.admin.device_batches import DeviceBatcher
 from splitrank.admin.epoch_numbers import describe_empty_store, require_restored_store
 from splitrank.admin.erasures import record_erasure_bounds
 from splitrank.admin.preloading import wait_for_preloading
@@ -60,6 +63,7 @@ _PRELOAD_TIMEOUT_SECONDS_PER_ITEM = 20e-6
 _ROLLBACK_PRELOAD_TIMEOUT_SECONDS = 5.0  # A rollback is urgent, and only a restarted node lacks its space.
 _CLOCK_TIMEOUT_SECONDS = 15.0
 _MAX_LOGGED_NAME_COUNT = 200
+_DEVICES_PER_COMMAND = 100  # They count as one more pending command.
 
 
 class ErasureResult(msgspec.Struct, frozen=True):
@@ -81,7 +85,10 @@ class Operator:
         self.stores = stores
         self.catalog = CatalogWriter(stores.control, get_cache_directory(config))  # Not fenced: for reads.
         self.change_log = ChangeLog(config.name)
-        self.feed = SettingsEditor(stores.control, self.run_command)
+        self.feed = SettingsEditor(stores.control, functools.partial(self.run_command, lock_name="settings"))
+        self._limiter = CommandLimiter()
+        self._device_batcher = DeviceBatcher()
+        self._access_lock = asyncio.Lock()
         self._context: CommandContext | None = None
         self._shared_start = SharedCall(lambda: self.start_command())
 
@@ -96,11 +103,17 @@ class Operator:
         return self._context
 
     @contextlib.asynccontextmanager
-    async def run_command(self, action: str, detail: str = "") -> AsyncIterator[CommandContext]:
-        """Start a command, and enter it in the change log with its outcome."""
-        context = await self.start_command()
-        async with self.change_log.record_command(context.stores.control, action, detail):
-            yield context
+    async def run_command(
+        self, action: str, detail: str = "", *, lock_name: str = "", device_count: int = 0
+    ) -> AsyncIterator[CommandContext]:
+        """Start a command, and enter it in the change log with its outcome.
+
+        Commands that repeat a compare-and-set of one key need a common `lock_name`, unless they are batched.
+        """
+        async with self._limiter.admit_command(action, 1 + device_count // _DEVICES_PER_COMMAND, lock_name):
+            context = await self.start_command()
+            async with self.change_log.record_command(context.stores.control, action, detail):
+                yield context
 
     async def import_catalog(
         self,
@@ -237,7 +250,7 @@ class Operator:
         return 0 if record is None else record.version
 
     async def publish(self) -> Manifest:
-        async with self.run_command("publish") as (stores, _, _):
+        async with self.run_command("publish", lock_name="publish") as (stores, _, _):
             return await releases.publish_now(self.config, stores)
 
     async def publish_weights(self, weights: NDArray[np.floating]) -> Manifest:
@@ -245,7 +258,11 @@ class Operator:
             return await releases.publish_weights(self.config, stores, weights)
 
     async def roll_back(self, version: int) -> Manifest:
-        async with self.run_command("rollback", f"to version {version}") as (stores, _, _):
+        async with self.run_command("rollback", f"to version {version}", lock_name="rollback") as (
+            stores,
+            _,
+            _,
+        ):
             feature_space = (await require_manifest(stores.control, version)).model.feature_space
             is_served = feature_space == await read_served_space(stores.control)
             is_kept = await read_space_condition(stores.control, feature_space) is not None
@@ -262,7 +279,7 @@ class Operator:
 
     async def set_controls(self, **changes: bool) -> Controls:
         detail = ", ".join(f"{name}={value}" for name, value in changes.items())
-        async with self.run_command("switch", detail) as (stores, _, _):
+        async with self.run_command("switch", detail, lock_name="switch") as (stores, _, _):
             # Devices would keep the switch of an empty store after the real one has returned.
             if (record := await read_latest_record(stores.control)) is None:
                 raise SplitRankError(f"cannot set a switch, because {describe_empty_store(self.config)}")
@@ -274,6 +291,7 @@ class Operator:
             SecretFiles(self.config.secrets_directory),
             lambda store: read_cluster_time(store, self.config.time_scale),
             read_latest_time,
+            self._access_lock,
         )
 
     async def list_credentials(self) -> list[credentials.Credential]:
@@ -282,11 +300,16 @@ class Operator:
     async def create_credential(
         self, name: str, scopes: Collection[credentials.Scope]
     ) -> credentials.IssuedCredential:
-        async with self.run_command("credential create", f"{name}: {', '.join(scopes)}") as (stores, _, _):
+        detail = f"{name}: {', '.join(scopes)}"
+        async with self.run_command("credential create", detail, lock_name="new credential") as (
+            stores,
+            _,
+            _,
+        ):
             return await credentials.create_credential(self.get_access_records(stores), name, scopes)
 
     async def revoke_credential(self, name: str) -> None:
-        async with self.run_command("credential revoke", name) as (stores, _, _):
+        async with self.run_command("credential revoke", name, lock_name="credential") as (stores, _, _):
             await credentials.revoke_credential(self.get_access_records(stores), name)
 
     async def confirm_credentials(self, names: Sequence[str]) -> None:
@@ -299,16 +322,28 @@ class Operator:
 
     async def revoke_devices(self, devices: Sequence[str], days: float | None = None) -> None:
         device_ids = revocations.compute_device_ids(devices)
-        async with self.run_command("device revoke", _join_names(devices)) as (stores, _, _):
-            await revocations.revoke_devices(self.get_access_records(stores), device_ids, days)
+        async with self.run_command(
+            "device revoke", _join_names(devices), device_count=len(devices)
+        ) as context:
+            records = self.get_access_records(context.stores)
+            await self._device_batcher.run_action(
+                ("revoke", context.incarnation, days),
+                device_ids,
+                lambda ids: revocations.revoke_devices(records, ids, days),
+            )
 
     async def reinstate_devices(self, devices: Sequence[str]) -> None:
-        device_ids = revocations.compute_device_ids(devices)
-        async with self.run_command("device reinstate", _join_names(devices)) as context:
-            records = self.get_access_records(context.stores)
-            if erased_ids := await revocations.select_erased_devices(records, device_ids):
-                await record_erasure_bounds(self.config, await self._fence_log_groups(context), erased_ids)
-            await revocations.reinstate_devices(records, device_ids)
+        device_ids, detail = revocations.compute_device_ids(devices), _join_names(devices)
+        async with self.run_command("device reinstate", detail, device_count=len(devices)) as context:
+            await self._device_batcher.run_action(
+                ("reinstate", context.incarnation), device_ids, functools.partial(self._end_refusals, context)
+            )
+
+    async def _end_refusals(self, context: CommandContext, device_ids: set[bytes]) -> None:
+        records = self.get_access_records(context.stores)
+        if erased_ids := await revocations.select_erased_devices(records, device_ids):
+            await record_erasure_bounds(self.config, await self._fence_log_groups(context), erased_ids)
+        await revocations.reinstate_devices(records, device_ids)
 
     async def _fence_log_groups(self, context: CommandContext) -> Stores:
         stores = Stores(
@@ -323,9 +358,21 @@ class Operator:
     ) -> ErasureResult:
         """Refuse the uploads of `devices` for `days`, and remove their identity from the stored uploads."""
         device_ids = revocations.compute_device_ids(devices)
-        async with self.run_command("device erase", f"count {len(device_ids)}") as context:
-            await revocations.record_erasures(self.get_access_records(context.stores), device_ids, days)
-            upload_count = await erase_uploads(self.config, await self._fence_log_groups(context), device_ids)
+        async with self.run_command(
+            "device erase", f"count {len(device_ids)}", device_count=len(devices)
+        ) as context:
+            records, batcher = self.get_access_records(context.stores), self._device_batcher
+            await batcher.run_action(
+                ("list", context.incarnation, days),
+                device_ids,
+                lambda ids: revocations.record_erasures(records, ids, days),
+            )
+            stores = await self._fence_log_groups(context)
+            upload_count = await batcher.run_action(
+                ("erase", context.incarnation),
+                device_ids,
+                lambda ids: erase_uploads(self.config, stores, ids),
+            )
             return ErasureResult(len(device_ids), upload_count)
 
     async def set_campaign(self, name: str, /, **fields: object) -> CampaignResult:

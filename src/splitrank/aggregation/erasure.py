@@ -1,7 +1,7 @@
 """Removing the identity of devices from a shard's log, with every sum unchanged. See journal/erasure.md."""
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 
 import numpy as np
@@ -53,7 +53,7 @@ class LogEraser:
     """Erases the uploads of each device in `last_sequences` through that batch."""
 
     def __init__(self, log: ShardLog, last_sequences: Mapping[bytes, int], records: RecordCache) -> None:
-        self.upload_count = 0
+        self.upload_counts: Counter[bytes] = Counter()  # By device.
         self.last_comparison_sequence = 0  # At least that of the last erased comparison report.
         self._log = log
         self._records = records
@@ -94,7 +94,7 @@ class LogEraser:
         await self._log.cancel_pending_files()
 
     def _count_erased_rows(self, segment: Segment, row_indices: NDArray[np.intp]) -> None:
-        self.upload_count += len(row_indices)
+        self.upload_counts.update(map(np.ndarray.tobytes, segment.uploads.rows["device_id"][row_indices]))
         if (segment.uploads.rows["kind"][row_indices] == UploadKind.COMPARISON).any():
             self.last_comparison_sequence = max(self.last_comparison_sequence, segment.last_sequence)
 

@@ -1,7 +1,7 @@
 """Erasing devices from every record that links them to uploads: the shard logs and the quality reports."""
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable
 from itertools import starmap
 
@@ -37,8 +37,8 @@ async def group_by_shard(
     return ids_by_shard
 
 
-async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collection[bytes]) -> int:
-    """Return the number of erased uploads."""
+async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collection[bytes]) -> Counter[bytes]:
+    """Return the number of erased uploads by device."""
 
     async def find_last_sequences(log: ShardLog, ids: list[bytes]) -> dict[bytes, int]:
         bounds = ErasureBounds(log)
@@ -46,9 +46,9 @@ async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collecti
         await bounds.merge_expired_bounds()
         return dict.fromkeys(ids, SEQUENCE_END)
 
-    upload_count = await erase_through_bounds(config, stores, device_ids, find_last_sequences)
+    upload_counts = await erase_through_bounds(config, stores, device_ids, find_last_sequences)
     await _delete_old_values(stores)
-    return upload_count
+    return upload_counts
 
 
 async def erase_through_bounds(
@@ -56,7 +56,7 @@ async def erase_through_bounds(
     stores: Stores,
     device_ids: Collection[bytes],
     find_last_sequences: Callable[[ShardLog, list[bytes]], Awaitable[dict[bytes, int]]],
-) -> int:
+) -> Counter[bytes]:
     """`find_last_sequences` returns the last batch to erase of each device of one shard."""
     records = RecordCache(stores.control)
     erasers: dict[int, LogEraser] = {}
@@ -81,7 +81,7 @@ async def erase_through_bounds(
         await publish_now(config, stores)  # A publisher that read the report earlier can no longer list it.
     await anonymize_reports(stores.control, last_sequences)
     await erase_device_digests(stores.control, last_sequences)
-    return sum(eraser.upload_count for eraser in erasers.values())
+    return sum((eraser.upload_counts for eraser in erasers.values()), Counter())
 
 
 async def try_deleting_old_values(stores: Stores) -> bool:
