@@ -60,6 +60,12 @@ def test_preview_is_upright_on_white_and_small_even_for_noise():
     assert convert_image(Image.frombytes("RGB", (96, 96), Random(0).randbytes(3 * 96**2)), "PNG").width < 96
 
 
+@pytest.mark.parametrize(("options", "expected"), [({}, 64), ({"transparency": 16384}, 255)])
+def test_preview_of_a_16_bit_grey_image_has_its_brightness(options, expected):
+    preview = convert_image(Image.new("I;16", (50, 50), 16384), "PNG", **options)
+    assert preview.getpixel((9, 9)) == pytest.approx((expected,) * 3, abs=4)
+
+
 def test_mistyped_exif_field_does_not_affect_the_preview():
     entries = struct.pack("<HHII", 0x0112, 3, 1, 6) + struct.pack("<HHI4s", 0x011A, 2, 3, b"72")
     exif = b"Exif\0\0II*\0" + struct.pack("<IH", 8, 2) + entries + bytes(4)

@@ -4,6 +4,7 @@ import contextlib
 import io
 import threading
 
+import numpy as np
 from PIL import ExifTags, Image, ImageOps
 
 from splitrank.errors import SplitRankError
@@ -29,10 +30,21 @@ def _fit_image(image: Image.Image, side: int) -> Image.Image:
     return image.resize(size, reducing_gap=2.0)
 
 
+def _convert_to_rgba(image: Image.Image) -> Image.Image:
+    """`Image.convert` clips 16-bit grey values at 255 instead of scaling them."""
+    if not image.mode.startswith("I"):
+        return image.convert("RGBA")
+    values = np.asarray(image)
+    result = Image.fromarray((values >> 8).astype(np.uint8)).convert("RGBA")
+    if "transparency" in image.info:
+        result.putalpha(Image.fromarray(values != image.info["transparency"]))
+    return result
+
+
 def _shrink_image(image: Image.Image, side: int) -> Image.Image:
     """Return an upright thumbnail on white, and free the pixels of `image`."""
     with contextlib.closing(image):
-        thumbnail = image.convert("RGBA")
+        thumbnail = _convert_to_rgba(image)
         orientation = image.getexif().get(ExifTags.Base.Orientation)
     thumbnail = _fit_image(thumbnail, side)
     upright = Image.alpha_composite(Image.new("RGBA", thumbnail.size, "white"), thumbnail).convert("RGB")
