@@ -395,3 +395,41 @@ def test_refund_of_an_item_without_an_amount_reduces_its_own_order(write_file):
     rows = f"1,a,x,1,100,{before}\n1,a,y,1,,{before}\n2,a,y,1,30,{during}\n1,a,y,-1,-30,{during}\n"
     path = write_file(f"order_id,customer_id,item_id,quantity,revenue,timestamp\n{rows}")
     assert sum_orders(path) == {"a": 30}
+
+
+def list_purchased_items(path, **options):
+    return [item_id for _, item_id in read_purchases(path, OrderOptions(**options))]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Order number,SKU,Qty,Quantity refunded,Payment status\n"
+        "1,hat,1,1,Partially refunded\n1,cap,2,1,Partially refunded\n",
+        "order_id,sku,qty,qty_refunded,total,refunded_amount\n1,hat,2,2.0000,90,20\n1,cap,1,0.0000,90,20\n",
+        "order_id,sku,qty,returned_quantity\n1,hat,1,-1\n1,cap,2,1\n1,cap,-1,\n",
+    ],
+    ids=["status", "amount", "repeated by a return"],
+)
+def test_item_whose_whole_quantity_was_refunded_is_no_purchase(write_file, text):
+    assert list_purchased_items(write_file(text)) == ["cap"]
+
+
+@pytest.mark.parametrize(
+    ("numbers", "options", "expected"),
+    [
+        ((1, 2, 1), {}, ["hat", "cap", "cap"]),
+        ((501, 502, 503), {}, ["hat", "cap", "cap"]),
+        ((501, 502, 502), {}, ["501", "502", "502"]),
+        ((1, 2, 1), {"columns": {"item_id": "Item No"}}, ["1", "2", "1"]),
+    ],
+)
+def test_sku_outranks_an_item_number_that_counts_lines(write_file, numbers, options, expected):
+    path = write_file("order_id,Item No,SKU\n7,{},hat\n7,{},cap\n8,{},cap\n".format(*numbers))
+    assert list_purchased_items(path, **options) == expected
+
+
+@pytest.mark.parametrize(("other_id", "expected"), [("0002", ["cap"]), ("1", ["hat"])])
+def test_parent_without_leading_zeros_names_its_order(write_file, other_id, expected):
+    path = write_file(f"order_id,parent_id,sku,total\n0001,,hat,50\n{other_id},,cap,50\n0003,1,,-50\n")
+    assert list_purchased_items(path) == expected

@@ -8,7 +8,7 @@ from splitrank.tables.currencies import find_currencies
 from splitrank.tables.delimited import TableError, normalize_name
 from splitrank.tables.event_columns import FALSE_VALUE, PURCHASE_EVENTS
 from splitrank.tables.order_statuses import FAILURE_STATUSES, REVERSAL_STATUSES, normalize_status
-from splitrank.tables.rows import clean_cell
+from splitrank.tables.rows import clean_cell, strip_zero_fraction
 from splitrank.tables.stored_table import StoredTable
 
 # fmt: off
@@ -170,6 +170,21 @@ def check_void_columns(
             raise table.create_column_error(
                 index, next(filter(table.is_field_free, fields), None), description
             )
+
+
+def assign_item_column(table: StoredTable) -> None:
+    """Beside a SKU, a column such as `Item No` may number the lines of an order or of the file."""
+    index = table.indexes["item_id"]
+    sku_indexes = [
+        each for each in table.list_alias_indexes("item_id") if "sku" in table.normalized_header[each]
+    ]
+    if not sku_indexes or table.normalized_header[index] not in ("itemno", "itemnumber"):
+        return
+    cells = zip(*(map(clean_cell, table.read_cells(each)) for each in (index, sku_indexes[0])), strict=True)
+    pairs = {(strip_zero_fraction(number), sku) for number, sku in cells if number and sku}
+    numbers, skus = {number for number, _ in pairs}, {sku for _, sku in pairs}
+    if all(map(str.isdecimal, numbers)) and ("1" in numbers or len(skus) < len(pairs) or not numbers):
+        table.indexes["item_id"] = sku_indexes[0]
 
 
 def assign_currency_column(table: StoredTable) -> None:

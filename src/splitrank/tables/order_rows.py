@@ -45,6 +45,9 @@ _ADJUSTMENT_TEXT = re.compile(
     r"gift(card|cert)|voucher|coupon|discount|promo|storecredit|loyalty|gutschein|geschenkkarte|guthaben|rabatt"
     r"|cadeau|regalo|^egift|rewardpoint|^(tip|fee|shipping|donation)s?$"
 )
+_REFUNDED_QUANTITY_NAME = re.compile(
+    r"(lineitem|item)?((quantity|qty)(refunded|returned)|(refund(ed)?|returned)(quantity|qty))"
+)
 _TENDER_NAME = re.compile(r"tender|payment|method|gateway|paid|zahlung|zahlart|paiement|pago")
 _AMOUNT = re.compile(r"\W*([A-Z]{3} )?[\d.,' ]+([A-Z]{3})?\W*")
 _TRUE_VALUE = re.compile(r"true|t|yes|y|x|ja|wahr|oui|vrai|s[ií]|-?1(\.0)?", re.IGNORECASE)
@@ -231,6 +234,7 @@ def read_order_rows(table: StoredTable, options: OrderOptions) -> OrderRows:
 
     rows = list(table.convert_rows(convert_row, status_indexes))
     _check_parent_ids(table, rows)
+    _restore_leading_zeros(rows)
     if "device" not in table.indexes:  # Such a line does change an order's revenue.
         _mark_adjustments(table, rows)
     if "refund" in table.indexes and re.search(
@@ -265,6 +269,33 @@ def _check_parent_ids(table: StoredTable, rows: Sequence[OrderRow]) -> None:
             index, {row.line_number for row in sales}, parent_ids
         ):
             raise table.create_column_error(index, "order_id", "the orders that the refunds name")
+
+
+def _restore_leading_zeros(rows: Sequence[OrderRow]) -> None:
+    """A numeric column of parents has 1 for the order 0001."""
+    refunds = [row for row in rows if row.has_parent and row.order_id.isdecimal()]
+    order_ids: dict[str, set[str]] = defaultdict(set)
+    for row in rows if refunds else ():
+        if not row.is_refund:
+            order_ids[row.order_id.lstrip("0")].add(row.order_id)
+    for row in refunds:
+        if len(matches := order_ids[row.order_id.lstrip("0")]) == 1:
+            (row.order_id,) = matches
+
+
+def read_refunded_quantities(table: StoredTable) -> tuple[list[int], dict[int, float]]:
+    """Return the columns such as `Quantity refunded`, and the largest of their quantities by line."""
+    indexes = [
+        index
+        for index in table.list_unused_indexes()
+        if _REFUNDED_QUANTITY_NAME.fullmatch(table.normalized_header[index])
+    ]
+
+    def convert_row(line_number: int, row: Row) -> tuple[int, float] | None:
+        quantity = max(abs(_parse_quantity(clean_cell(cell) or "0")) for cell in row[-len(indexes) :])
+        return (line_number, quantity) if quantity else None
+
+    return indexes, dict(table.convert_rows(convert_row, indexes) if indexes else ())
 
 
 def _mark_adjustments(table: StoredTable, rows: Sequence[OrderRow]) -> None:

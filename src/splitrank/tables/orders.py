@@ -17,11 +17,19 @@ from splitrank.tables.order_columns import (
     REVENUE_COLUMNS,
     REVERSAL_TEXT,
     assign_currency_column,
+    assign_item_column,
     check_device_column,
     check_void_columns,
 )
 from splitrank.tables.order_refunds import find_earlier_orders, match_refunds
-from splitrank.tables.order_rows import OrderOptions, OrderRow, OrderRows, is_same_amount, read_order_rows
+from splitrank.tables.order_rows import (
+    OrderOptions,
+    OrderRow,
+    OrderRows,
+    is_same_amount,
+    read_order_rows,
+    read_refunded_quantities,
+)
 from splitrank.tables.order_statuses import FAILURE_STATUSES
 from splitrank.tables.prices import parse_currency_prices
 from splitrank.tables.rows import ItemRows, compute_names_digest, open_fields, report_ignored_rows
@@ -52,7 +60,10 @@ class Revenues(msgspec.Struct, frozen=True):
 def read_purchases(path: Path, options: OrderOptions) -> ItemRows:
     """Return the buyer and the item of each purchase. A guest's order stands for its buyer."""
     with open_fields(path, PURCHASE_COLUMNS, [["item_id"], ["user_id", "order_id"]], options) as fields:
-        rows = read_order_rows(table := StoredTable(fields, options), options)
+        assign_item_column(table := StoredTable(fields, options))
+        rows = read_order_rows(table, options)
+        quantity_indexes, refunded_quantities = read_refunded_quantities(table)
+        rows.status_indexes.extend(quantity_indexes)
 
         def get_purchase(row: OrderRow) -> tuple[str, str]:
             buyer = row.buyer.casefold() if "@" in row.buyer else row.buyer
@@ -64,7 +75,7 @@ def read_purchases(path: Path, options: OrderOptions) -> ItemRows:
             row
             for row in rows.sales
             if row.item_id  # A fee or a tip has none.
-            and row.quantity
+            and row.quantity > refunded_quantities.get(row.line_number, 0)
             and row.order_id not in refunded_orders
             and not _is_fully_refunded(row)
         ]
@@ -73,11 +84,13 @@ def read_purchases(path: Path, options: OrderOptions) -> ItemRows:
         quantities: dict[tuple[str, str], float] = defaultdict(float)
         amounts: dict[tuple[str, str], list[str]] = defaultdict(list)
         for row, purchase in zip(sales, purchases, strict=True):
-            quantities[purchase] += row.quantity
+            quantities[purchase] += row.quantity - refunded_quantities.get(row.line_number, 0)
             amounts[purchase].append(row.revenue)
         void_quantities: dict[tuple[str, str], float] = defaultdict(float)  # A return may repeat these.
         for row in rows.void_sales:
             void_quantities[get_purchase(row)] += row.quantity * bool(row.void_statuses - FAILURE_STATUSES)
+        for row in rows.sales if refunded_quantities else ():
+            void_quantities[get_purchase(row)] += refunded_quantities.get(row.line_number, 0)
         skipped_orders = refunded_orders | find_earlier_orders(rows)
         for row in rows.refunds:
             purchase = get_purchase(row)
