@@ -9,6 +9,11 @@ import's status columns.
 **Cause.** `create_layout` in `catalog/readers/summaries.py` records status columns only for Shopify, Wix and WooCommerce. [An earlier
 fix](bug-draft-published.md) chose that, but the manual's rule has no such limit.
 
-**Open.**
+**Fix.** Every format records its status columns, and `expiration_date` if the import left out an expired product. The rule is applied to each product's own elements or keys, and also
+to a subset of the columns that is detected as another format but has the import's identifier column. Files with parent rows had skipped it altogether.
 
-**Test.** `tests/open_bugs/test_feed_update_publishes_hidden_product.py`.
+**Cost.** After an import with such a column, an update's new product needs it too, even if empty. The update names the skipped products.
+
+**Not changed.** If only an update had the status column, the product that it removed is new to a later row with a title.
+
+**Test.** `tests/catalog/readers/test_partial_rows.py`.

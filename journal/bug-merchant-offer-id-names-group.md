@@ -9,6 +9,11 @@ sale. The manual says that such a row updates the stored variant.
 **Cause.** `_find_parent_ids` in `catalog/readers/partial_files.py` lets a stored `item_id` take precedence, although a group's identifier is no
 offer's.
 
-**Open.**
+**Fix.** A stored offer outranks a group of the same number. The row is refused instead if the import also had a SKU column, or predates this fix, because the stored name
+may then be no offer's `id`. The same row in a plain `id,price` file is refused.
 
-**Test.** `tests/open_bugs/test_merchant_offer_update_changes_other_group.py`.
+**Cost.** A scan of the catalog if a row names a stored product that has SKUs.
+
+**Not changed.** An `id` that is no stored offer still names the group of that number, as the product's own row does in other feeds.
+
+**Test.** `tests/catalog/readers/test_identifier_kinds.py`.

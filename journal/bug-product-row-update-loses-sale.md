@@ -9,6 +9,6 @@ price changes too, or without the `sku` column. A WooCommerce product that an up
 **Cause.** `drop_restated_prices` in `catalog/products/repetitions.py` takes the row for an item that a request sends back, and drops the unchanged
 `price`. `_patch_all_variants` in `catalog/products/upserts.py` then takes the row for a parent without a price, and drops every price field.
 
-**Open.**
+**Fix.** A file's parent row never counts as an item that a request sends back.
 
-**Test.** `tests/open_bugs/test_product_row_update_loses_sale.py`.
+**Test.** `tests/catalog/readers/test_partial_rows.py`.

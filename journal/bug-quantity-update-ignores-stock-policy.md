@@ -9,6 +9,7 @@ Neither update was refused.
 **Cause.** Only the resulting availability is stored. `catalog/readers/shopify.py` takes an absent tracker and policy for tracked and `deny`.
 `detect_format` in `catalog/readers/formats.py` reads the WooCommerce columns as a plain file, in which an empty cell clears the availability.
 
-**Open.**
+**Fix.** The product [records the columns that override its quantity](catalog-modifier-columns.md): Shopify's tracker and policy, Wix's pre-order and WooCommerce's backorders. A row
+that would sell it out without them is refused. After a WooCommerce import, an empty `Stock` keeps the availability.
 
-**Test.** `tests/open_bugs/test_quantity_update_ignores_stock_policy.py`.
+**Test.** `tests/catalog/readers/test_partial_rows.py`.

@@ -7,6 +7,6 @@ price, and the second had the first one's 20 instead of 25.
 
 **Cause.** `read_listings` in `catalog/readers/woocommerce.py` keeps only the last product of each SKU, and reports no ambiguity.
 
-**Open.**
+**Fix.** Such a variation is refused with both products. Its position does not show its product, because rows may be sorted. A simple product with the same SKU takes no variations.
 
-**Test.** `tests/open_bugs/test_shared_parent_sku_moves_variations.py`.
+**Test.** `tests/catalog/readers/test_identifier_kinds.py`.

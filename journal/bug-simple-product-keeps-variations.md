@@ -9,6 +9,6 @@ disappeared in two random histories.
 **Cause.** `create_update_patch` in `catalog/readers/file_patches.py` treats every WooCommerce row that is no variation as a parent's, and ignores
 `may_have_variants`, so the patch changes all stored variants instead of replacing them.
 
-**Open.**
+**Fix.** A `simple` row with a price column replaces the stored variants, the unlisted ones too. So does a Wix product's only row, if it has a name, a price and no options.
 
-**Test.** `tests/open_bugs/test_simple_product_keeps_former_variations.py`.
+**Test.** `tests/catalog/readers/test_partial_rows.py`.

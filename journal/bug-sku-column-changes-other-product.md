@@ -10,6 +10,10 @@ command printed no warning. A plain file with `id` and `sku` behaves alike. The 
 `_check_product_ids` and `_check_additions` in `catalog/readers/partial_files.py` never ask whether a row that matches a stored `item_id` is another
 product's SKU, and the layout does not record the import's identifier column.
 
-**Open.**
+**Fix.** The layout records the import's identifier column, and whether it had SKUs beside it. `readers/identifier_kinds.py` refuses a SKU that equals a stored
+`item_id` if another product has that SKU, or if most imported products had SKUs that differ from their IDs, which covers a draft's SKU. It also checks `parent_sku`, a row
+with an empty `ID`, and the reverse case: an `ID` after an import by SKU.
 
-**Test.** `tests/open_bugs/test_sku_column_changes_other_product.py`.
+**Cost.** An update by `sku` scans the catalog once, unless the import's identifier was a SKU. A draft's SKU and the reverse case are detected from the first import after the upgrade.
+
+**Test.** `tests/catalog/readers/test_identifier_kinds.py`.

@@ -8,6 +8,6 @@
 **Cause.** `_check_wix_columns` in `catalog/readers/partial_files.py` infers surcharges from differing stored prices. [An earlier
 fix](bug-wix-price-drops-adjustments.md) noted this gap, but the manual does not.
 
-**Open.**
+**Fix.** The product [records that it has a surcharge](catalog-modifier-columns.md), so the update is refused.
 
-**Test.** `tests/open_bugs/test_wix_price_update_drops_equal_surcharges.py`.
+**Test.** `tests/catalog/readers/test_partial_rows.py`.

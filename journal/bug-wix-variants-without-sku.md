@@ -10,6 +10,9 @@ variant.
 variants by position. A hidden variant without an identifier is not stored (`catalog/products/variant_rows.py`), and an update lists hidden rows last
 (`catalog/readers/file_patches.py`), so the positions differ.
 
-**Open.**
+**Fix.** A Wix variant is identified by its option values, as in Shopify. Rows without any identifier are paired by position only if they are as many as the stored variants and
+none is hidden. Otherwise the file needs prices, stock and status, or is refused.
 
-**Test.** `tests/open_bugs/test_wix_update_confuses_variants_without_sku.py`.
+**Cost.** Variants that an earlier release stored have no option values, so an update by those is refused until a whole export has been imported or applied.
+
+**Test.** `tests/catalog/readers/test_partial_rows.py`.

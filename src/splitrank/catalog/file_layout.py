@@ -14,11 +14,16 @@ class FileLayout(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Normalized names that can stand for `price`, but were not the selling price.
     other_price_columns: tuple[str, ...] = ()
     format: str = ""  # The later fields say nothing about files of another one.
+    id_column: str = ""  # The normalized name of `item_id`. Releases up to 0.5.0 did not record it.
+    has_sku_column: bool = False  # Beside `id_column`.
+    has_distinct_skus: bool = (
+        False  # Whether most products had SKUs there, and none equal to their `item_id`.
+    )
     group_column: str | None = None  # A table that has this normalized name counts as one of `format`.
     has_parent_rows: bool = False  # Whether most values of `item_group_id` named a row of the file.
     has_parent_prices: bool = False  # Whether any such row had a price or a sale.
     parent_fields: tuple[str, ...] = ()  # The descriptive fields that every group took from such a row.
-    # The fields and names of a shop export's columns that can unpublish a product.
+    # The fields and names of the columns that can unpublish a product.
     status_columns: tuple[tuple[str, str], ...] = ()
     lacks_prices: bool = False  # Whether most products had none.
     # The fields from JSON keys or Parquet maps, in the last import with titles. Its successor may omit them.

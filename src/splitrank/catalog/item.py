@@ -49,6 +49,8 @@ INTERNAL_FIELDS = (
     "passed_expiration_date", "has_derived_sale", "variants", "variant_period", "implied_fields",
     "row_fields", "is_sold_out", "shared_prices", "own_stock", "request_digest", "variant_rows",
 )  # fmt: skip
+# In `row_fields`, it precedes a column that changed the meaning of a price or a quantity of the product.
+MODIFIER_PREFIX = "modifier."
 
 _get_region = attrgetter("region")
 
@@ -194,7 +196,7 @@ class CatalogItem(_OfferRows, frozen=True, gc=False, omit_defaults=True, forbid_
     variant_period: tuple[int, int] | None = None
     implied_fields: tuple[str, ...] = ()  # Those with a value from a fallback, which another may replace.
     # Reader fields that the last import's rows had without a column. The next import counts them as columns.
-    # It also has the marks of products/descriptions.py.
+    # It also has the marks of products/descriptions.py, and those with MODIFIER_PREFIX.
     row_fields: tuple[str, ...] = ()
     shared_prices: tuple[FieldKey, ...] = ()  # See products/shared_prices.py.
     own_stock: tuple[bool | None] | None = None  # Of a hidden variant; see products/compact_form.py.

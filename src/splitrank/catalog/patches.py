@@ -1,6 +1,7 @@
 """Partial changes of an item. As in JSON Merge Patch (RFC 7396), an absent field keeps its value."""
 
 from collections.abc import Iterable, Mapping
+from decimal import Decimal
 from enum import StrEnum
 from typing import Any, TypeVar
 
@@ -17,6 +18,7 @@ from splitrank.catalog.item import (
     Offer,
     Variant,
 )
+from splitrank.tables.currencies import WHOLE_UNIT_CODES, round_amount
 
 DESCRIPTIVE_FIELDS = ("title", "category", "image")
 # Keys of `ItemPatch.values` and of its offers that qualify the amounts beside them.
@@ -62,7 +64,8 @@ class ItemPatch(msgspec.Struct, frozen=True, omit_defaults=True):
     variant_mode: VariantMode = VariantMode.KEEP
     has_other_rows: bool = False  # Beside those of `variants`. If true, a single variant is stored too.
     is_removal: bool = False  # Of a variant that its row unlists.
-    is_parent_row: bool = False  # If true, an empty `price` says nothing about the prices of variants.
+    # If true, an empty `price` says nothing about the prices of variants. In `variants`, it replaces all.
+    is_parent_row: bool = False
     has_variant_description: bool = False  # Whether `title`, `image` and `url` are from a variant's row.
     parent_fields: tuple[str, ...] = ()  # Those that the product's own row supplies.
     is_import: bool = False  # If true, `values` without `variants` are those of the only variant.
@@ -127,6 +130,8 @@ def _complete_patch(item: CatalogItem | Variant, patch: ItemPatch, unix_time: fl
         values["skus"] = tuple(sorted({*item.skus, *patch.added_skus}))
     try:
         currency = _complete_currency(item, values)
+        if values.get("has_derived_sale") and currency in WHOLE_UNIT_CODES and values.get("sale_price"):
+            values["sale_price"] = round_amount(Decimal(values["sale_price"]), currency)  # From a percentage.
         _complete_sale(item, values, item.currency, currency, unix_time)
         if (item.offers or "offers" in values) and isinstance(values.get("offers", {}), Mapping):
             values["offers"] = _complete_offers(item, patch, values, currency, unix_time)

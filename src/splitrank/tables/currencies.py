@@ -1,6 +1,7 @@
 """The currencies that a code or a symbol can mean."""
 
 import unicodedata
+from decimal import ROUND_HALF_UP, Decimal
 
 Currencies = frozenset[str]
 
@@ -14,6 +15,9 @@ _CODES = (  # ISO 4217
     "ZWG"
 )
 CURRENCY_CODES = frozenset(_CODES.split())
+_WHOLE_UNIT_CODES = "BIF CLP DJF GNF ISK JPY KMF KRW PYG RWF UGX VND VUV XAF XOF XPF"
+WHOLE_UNIT_CODES = frozenset(_WHOLE_UNIT_CODES.split())  # They have no minor unit.
+_THREE_DECIMAL_CODES = frozenset({"BHD", "IQD", "JOD", "KWD", "LYD", "OMR", "TND"})
 # fmt: off
 _SYMBOL_CODES = {
     "$": "ARS AUD BBD BMD BND BRL BSD BZD CAD CLP COP CUP DOP FJD GYD HKD JMD KYD LRD MOP MXN NAD NIO NZD "
@@ -39,6 +43,12 @@ def find_currencies(word: str) -> Currencies:
     if 0 < len(word) <= 3 and unicodedata.category(word[-1]) == "Sc" and (word[:-1] or "A").isalpha():
         return _CURRENCIES["$"] if word[-1] == "$" else frozenset([word])
     return frozenset()
+
+
+def round_amount(amount: Decimal, code: str) -> str:
+    """Round to the minor unit of the currency `code`, or to two decimals if `code` is empty."""
+    unit = "1" if code in WHOLE_UNIT_CODES else "0.001" if code in _THREE_DECIMAL_CODES else "0.01"
+    return f"{amount.quantize(Decimal(unit), ROUND_HALF_UP):f}"
 
 
 def get_currency_code(currencies: Currencies) -> str:

@@ -83,6 +83,7 @@ def test_identifier_in_scientific_notation_is_refused(read_text, item_id):
         (WOOCOMMERCE + WOOCOMMERCE_DRAFT(-1), WOOCOMMERCE + "7,variable,Coat,1,,\n"),
         (WOOCOMMERCE + "7,simple,Coat,-1,20,\n", "ID,Type,Name,Published\n7,simple,Coat,1\n"),
         (SHOPIFY, "Handle,Title,Status,Image Src\ncoat,Coat,active,/coat.jpg\n"),
+        (WOOCOMMERCE + "7,simple,Coat,-1,20,\n", "ID,Type,Name,Published,Sale price\n7,simple,Coat,1,15\n"),
         (SHOPIFY, "Handle,Title,Status\ncoat,Coat,active\n"),
         (GROUPS + "a,,A,1,5\nc,,Coat,0,\ns,c,S,1,20\n", GROUPS + "c,,Coat,1,\n"),
         ("id,title,published,price\na,A,1,5\nc,Coat,0,20\n", "id,title,published\nc,Coat,1\n"),

@@ -5,7 +5,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from splitrank.catalog.item import CatalogItem, Offer, Variant
+from splitrank.catalog.item import MODIFIER_PREFIX, CatalogItem, Offer, Variant
 from splitrank.catalog.patches import apply_patch, create_regional_patch
 from splitrank.catalog.products.all_variants import set_availability
 from splitrank.catalog.variants import create_variant, fold_availability
@@ -80,6 +80,10 @@ def drop_optional_fields(item: CatalogItem) -> CatalogItem:
     ):
         offers = tuple(replace(offer, is_sold_out=False, own_stock=None) for offer in item.offers)
         item = replace(item, shared_prices=(), own_stock=None, offers=offers)
+    if item.row_fields:
+        item = replace(
+            item, row_fields=tuple(x for x in item.row_fields if not x.startswith(MODIFIER_PREFIX))
+        )
     if len(variants := item.variants) == 1 and any(name.startswith("option:") for name in variants[0].skus):
         return replace(item, format_6_variants=(), variant_rows=(), variant_period=None)
     return item

@@ -40,15 +40,28 @@ def match_rows(stored: Sequence[Variant], patch: ItemPatch) -> list[int | None]:
     identifiers = [each.values["skus"] for each in patch.variants]
     kinds, stored_kinds = _list_kinds(identifiers), _list_kinds(each.skus for each in stored)
     if not stored or kinds & stored_kinds:
-        return _match_identifiers(stored, identifiers)
-    if len(stored) == len(identifiers) and (len(stored) == 1 or patch.variant_mode is VariantMode.REMOVE):
+        indexes = _match_identifiers(stored, identifiers)
+        # A row without a SKU may describe a variant that was stored without its option values.
+        is_ambiguous = any(not (each.skus or each.is_placeholder) for each in stored) and any(
+            index is None and not select_skus(names)
+            for index, names in zip(indexes, identifiers, strict=True)
+        )
+        if patch.variant_mode is VariantMode.REMOVE or not is_ambiguous:
+            return indexes
+    elif len(stored) == len(identifiers) and (len(stored) == 1 or patch.variant_mode is VariantMode.REMOVE):
         return list(range(len(stored)))
-    if patch.variant_mode is VariantMode.REMOVE:
+    elif patch.variant_mode is VariantMode.REMOVE:
         return [None] * len(identifiers)
     raise CatalogError(
         f"item {patch.item_id[:80]!r}: the rows name its variants by another column than its import did; add"
         " that column, or import a file with both"
     )
+
+
+def list_unnamed_indexes(stored: Sequence[Variant], identifiers: Iterable[Sequence[str]]) -> list[int]:
+    """Return the variants that have no identifier from the columns of `identifiers`."""
+    kinds = _list_kinds(identifiers)
+    return [index for index, each in enumerate(stored) if kinds.isdisjoint(map(_get_kind, each.skus))]
 
 
 def _list_kinds(identifiers: Iterable[Sequence[str]]) -> set[str]:
@@ -74,7 +87,7 @@ def _match_identifiers(stored: Sequence[Variant], identifiers: Sequence[Sequence
         for name in names
         for index in indexes_by_name.get(name, ())
     ]
-    unnamed_indexes = (index for index, variant in enumerate(stored) if not variant.skus)
+    unnamed_indexes = iter(list_unnamed_indexes(stored, identifiers))
     indexes = [None if names else next(unnamed_indexes, None) for names in identifiers]
     used_indexes: set[int] = set()
     for _, row_index, index in sorted(matches):

@@ -20,7 +20,7 @@ def drop_restated_prices(item: CatalogItem, patch: ItemPatch) -> ItemPatch:
     if not (item.skus or item.variant_rows or item.has_derived_sale) or patch.is_import:
         return patch
     names = (*DESCRIPTIVE_FIELDS, "skus", "price", "currency", *SALE_FIELDS)
-    is_request = not (patch.variants or patch.needs_format_6 or patch.has_new_prices)
+    is_request = not (patch.variants or patch.is_parent_row or patch.needs_format_6 or patch.has_new_prices)
     if not is_request or any(getattr(item, name) and name not in patch.values for name in names):
         return patch
     if not item.has_listed_variant:

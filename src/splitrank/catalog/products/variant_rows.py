@@ -24,14 +24,15 @@ def apply_rows(item: CatalogItem, patch: ItemPatch, unix_time: float) -> Applied
     first, *others = item.variant_rows
     stored = [first, *others] if others or first.skus or first.unlisted_by or first.is_placeholder else []
     keeps_others = patch.variant_mode is not VariantMode.REMOVE
-    is_whole = patch.is_import and not keeps_others
+    is_own_row = patch.variants[0].is_parent_row
+    is_whole = (patch.is_import or is_own_row) and not keeps_others
     # The product is no longer sold without a variant's identifier; see `add_own_variant`.
     stored = [each for each in stored if each.unlisted_by or not each.is_placeholder]
     template, has_prices = Template(item, stored), any(each.has_price for each in stored)
     variants = dict(enumerate(stored)) if keeps_others else {}
     rows: dict[int, ItemPatch] = {}
     skipped_names: list[str] = []
-    pairs = zip(match_rows(stored, patch), patch.variants, strict=True)
+    pairs = zip([None] if is_own_row else match_rows(stored, patch), patch.variants, strict=True)
     for new_index, (index, row) in enumerate(pairs, len(stored)):
         names = row.values["skus"]
         if row.is_removal and not names:

@@ -84,6 +84,8 @@ class ReadContext:
         )  # An import clears them, as if their columns were empty.
         self._stored_parent_ids = options.stored_parent_ids
         self.missing_parents: set[str] = set()
+        self.sku_ids: set[str] = set()  # As in CatalogFile.
+        self.has_woocommerce_stock = options.has_woocommerce_stock
         self.dropped_values = DroppedValues()
         self._url_template = options.url_template
         self._path_count = len(paths)

@@ -9,7 +9,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from splitrank.catalog.item import PRICE_FIELDS, SALE_DATES, CatalogItem, Offer
+from splitrank.catalog.item import MODIFIER_PREFIX, PRICE_FIELDS, SALE_DATES, CatalogItem, Offer
 from splitrank.catalog.patches import (
     CURRENCY_CANDIDATES,
     DESCRIPTIVE_FIELDS,
@@ -20,7 +20,7 @@ from splitrank.catalog.patches import (
 from splitrank.catalog.products.descriptions import PARENT_FIELDS, drop_empty_values
 from splitrank.catalog.products.matching import NO_OPTIONS
 from splitrank.catalog.readers.folding import ProductRows, Variant
-from splitrank.catalog.readers.listings import Listing, RegionalListing
+from splitrank.catalog.readers.listings import MODIFIED_FIELDS, Listing, RegionalListing
 from splitrank.catalog.readers.options import SHOP_FORMATS, CatalogFormat
 from splitrank.catalog.readers.pricing import PriceTable
 from splitrank.catalog.readers.row_fields import FEED_COLUMNS, RowFields, find_row_fields
@@ -65,8 +65,37 @@ class PatchBuilder:
         # A product's only SKU may change, whereas another variant_id is another variant.
         self._has_variant_ids = normalize_name(columns.get("variant_id", "")) == "variantid"
 
-    def create_update_patch(self, item: CatalogItem) -> ItemPatch:
+    def create_update_patch(self, item: CatalogItem, stored: CatalogItem | None = None) -> ItemPatch:
         rows = self.get_rows(item)
+        patch = self._create_update_patch(item, rows, stored)
+        if self._format not in SHOP_FORMATS:
+            return patch
+        stored_fields = {*stored.row_fields} if stored else set()
+        has_all_variants = patch.variant_mode is VariantMode.REMOVE or (
+            len(rows.variants) + len(rows.excluded_variants) >= len(stored.variant_rows if stored else ())
+        )
+        replaced_marks = {MODIFIER_PREFIX + name for name in self._columns if has_all_variants}
+        row_fields = stored_fields - replaced_marks | _list_modifier_marks(rows)
+        if row_fields == stored_fields:
+            return patch
+        return replace(patch, values={**patch.values, "row_fields": tuple(sorted(row_fields))})
+
+    def replaces_variants(self, item: CatalogItem, stored: CatalogItem | None) -> bool:
+        """Whether the only row of `item` states that the shop no longer has the variants of `stored`."""
+        rows = self.get_rows(item)
+        if not (stored and stored.variant_rows and rows.variants[0].listing.lacks_variants):
+            return False
+        has_other_variants = (
+            max(len(stored.variant_rows), len(stored.skus)) > 1
+            or not stored.list_variant_names() <= {*stored.skus}
+            or not stored.has_listed_variant
+        )
+        fields = {"price"} if self._format == CatalogFormat.WOOCOMMERCE else {"price", "title"}
+        return has_other_variants and fields <= self._columns and not rows.excluded_variants
+
+    def _create_update_patch(
+        self, item: CatalogItem, rows: ProductRows, stored: CatalogItem | None
+    ) -> ItemPatch:
         listings = [*rows.parents, *(variant.listing for variant in rows.variants)]
         default_rows = [listing for listing in listings if not listing.region]
         fields = self._find_fields(_join_row_fields(default_rows or listings))
@@ -95,6 +124,15 @@ class PatchBuilder:
             fallbacks={name: value for name, value in sorted(fallbacks.items()) if value},
             added_skus=() if "skus" in values else item.skus,
         )
+        if stored and self.replaces_variants(item, stored):
+            own_skus = tuple(sorted({*stored.skus} - stored.list_variant_names()))
+            own_row = replace(self._create_variant_patch(rows.variants[0], None), is_parent_row=True)
+            return replace(
+                patch,
+                values={"skus": own_skus, **values},
+                variants=(own_row,),
+                variant_mode=VariantMode.REMOVE,
+            )
         (listing, _), *others = rows.variants
         is_parent_row = fields.has_parent and not (
             listing.has_parent or (listing.is_variant and self._format in SHOP_FORMATS)
@@ -150,8 +188,12 @@ class PatchBuilder:
             implied_fields.append("url")
         if implied_fields:
             values["implied_fields"] = tuple(sorted(implied_fields))
-        if row_fields or stored_fields:
-            new_fields = self._select_optional_fields(row_fields)
+        marks = _list_modifier_marks(rows) if self._format in SHOP_FORMATS else set()
+        if row_fields or stored_fields or marks:
+            stored_fields -= {
+                MODIFIER_PREFIX + name for name, field in MODIFIED_FIELDS.items() if field in self._columns
+            }
+            new_fields = self._select_optional_fields(row_fields) | marks
             if all(variant.item.available and not variant.item.offers for variant in rows.variants):
                 new_fields -= {"availability"}  # There is nothing to undo.
             values["row_fields"] = tuple(sorted(stored_fields - optional_fields | new_fields))
@@ -193,10 +235,12 @@ class PatchBuilder:
 
         A backend's file without a status equals a request, which may add a product without a price.
         """
-        if item.price or item.sale_price or any(offer.price for offer in item.offers):
+        if item.price or any(offer.price for offer in item.offers):
             return False
         listings = [variant.listing for variant in self.get_rows(item).variants]
         fields = self._find_fields(_join_row_fields(listings))
+        if item.sale_price and "price" in fields.variant_names:
+            return False
         if self._format not in SHOP_FORMATS and not fields.has_status:
             return False
         if "price" not in fields.variant_names:
@@ -204,6 +248,11 @@ class PatchBuilder:
         if self._format in SHOP_FORMATS:
             return listings[0].may_have_variants
         return has_parent_rows and not any(each.has_parent for each in listings)
+
+    def list_reader_fields(self, item: CatalogItem) -> frozenset[str]:
+        """Return the fields for which a row of `item` has a column, a key or an element."""
+        rows = self.get_rows(item)
+        return self._columns | _join_row_fields([*rows.parents, *(each.listing for each in rows.variants)])
 
     def get_invalid_price_lines(self) -> Mapping[str, int]:
         return self._price_table.invalid_lines
@@ -260,6 +309,8 @@ class PatchBuilder:
                 item.currency
             )
             values = _select_offer_values(item, fields.variant_names, candidates, is_import)
+            if listing.keeps_stock:
+                values.pop("available", None)
             if listing.region and "regions" in values:
                 values["regions"] = listing.item.regions
             if (
@@ -349,6 +400,11 @@ def _list_parent_fields(rows: ProductRows) -> tuple[str, ...]:
         for each in (*parents, *(variant.listing for variant in rows.variants))
     }
     return (*names, "price") if parents and parents[0].item.price.strip() and len(prices) == 1 else names
+
+
+def _list_modifier_marks(rows: ProductRows) -> set[str]:
+    listings = (*rows.parents, *(each.listing for each in rows.variants), *rows.excluded_variants)
+    return {MODIFIER_PREFIX + name for listing in listings for name in listing.modifier_fields}
 
 
 def _join_row_fields(listings: Iterable[Listing]) -> frozenset[str]:

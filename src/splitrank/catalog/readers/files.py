@@ -1,6 +1,7 @@
 """Reading a catalog file of any supported format."""
 
 import dataclasses
+import operator
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -61,7 +62,9 @@ class CatalogFile:
     draft_ids: tuple[str, ...] = ()  # Those that it skips for lack of `missing_status_column`.
     missing_status_column: str = ""
     unpriced_ids: tuple[str, ...] = ()  # Those that it skips for lack of a price.
+    stored_items: Mapping[str, CatalogItem] = dataclasses.field(default_factory=dict)  # In an update.
     excluded_parents: Sequence[CatalogItem] = ()
+    sku_ids: frozenset[str] = frozenset()  # The identifiers that are SKUs, because their `ID` is empty.
     missing_parents: frozenset[str] = frozenset()  # Keys for `CatalogOptions.stored_parent_ids`.
 
     @property
@@ -76,7 +79,10 @@ class CatalogFile:
 
     def create_patches(self) -> list[ItemPatch]:
         """Return the changes of a partial file, except for `list_removed_ids`."""
-        patches = map(self.patch_builder.create_update_patch, self.items + self.unavailable_items)
+        patches = (
+            self.patch_builder.create_update_patch(item, self.stored_items.get(item.item_id))
+            for item in self.items + self.unavailable_items
+        )
         removals = map(self.patch_builder.create_removal_patch, self.list_unlisted_ids())
         return [*patches, *filter(None, removals)]
 
@@ -102,6 +108,8 @@ class CatalogFile:
                 priced=sum(bool(item.price or item.offers) for item in self.items),
                 blank=len(blank_ids),
                 regional=self.regional_count,
+                distinct_skus=sum(item.item_id not in item.skus for item in self.items if item.skus),
+                expired=operator.countOf(self.exclusions.values(), Exclusion.EXPIRED),
             ),
             blank_id=min(blank_ids, default=""),
             orphan_names=[name for name, each in self.exclusions.items() if each is Exclusion.PARENT_MISSING],
@@ -381,5 +389,6 @@ def _create_catalog(
             options.parent_fields.get(context.format, ()),
             has_row_fields=context.has_row_fields,
         ),
+        sku_ids=frozenset(context.sku_ids),
         missing_parents=frozenset(context.missing_parents),
     )

@@ -109,6 +109,8 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
 
     is_merchant = context.format in MERCHANT_FORMATS
 
+    keeps_empty_stock = context.has_woocommerce_stock and context.has_column("availability", "stock")
+
     # A currency column may belong to another price than `price_usd`.
     header_currency = context.find_header_currency()
     parse_popularity_rank = parse_sales_rank if context.format == CatalogFormat.CSV else convert_percentile
@@ -256,6 +258,8 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         elif is_available is False:
             listing.exclusion = Exclusion.OUT_OF_STOCK
         listing.has_quantity = is_in_stock is not False and availability.strip().lstrip("'-")[:1].isdigit()
+        if keeps_empty_stock:
+            listing.keeps_stock = is_in_stock is None and not availability.strip()
         return [listing]
 
     return context.convert_rows(rows, convert_row)

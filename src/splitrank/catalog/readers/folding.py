@@ -76,7 +76,8 @@ def fold_listings(
         if listing.exclusion is None and item_id not in groups:
             products.items.append(item := price_table.create_item(listing))
             has_symbol = not item.currency and price_table.list_currency_candidates(listing.item, "", "")
-            if listing.identifiers or listing.row_fields or has_symbol or listing.may_have_variants:
+            has_flag = listing.may_have_variants or listing.lacks_variants or listing.keeps_stock
+            if listing.identifiers or listing.row_fields or has_symbol or has_flag or listing.modifier_fields:
                 products.rows[item_id] = ProductRows([Variant(listing, item)], [], [])
             continue
         group = groups.pop(item_id, [listing])

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from splitrank.catalog.item import CatalogError
 from splitrank.catalog.readers import flat, shopify, wix, woocommerce, woocommerce_columns
 from splitrank.catalog.readers.context import DATABASE_NULLS
+from splitrank.catalog.readers.listings import MODIFIED_FIELDS
 from splitrank.catalog.readers.options import CatalogFormat
 from splitrank.catalog.readers.values import split_regions
 from splitrank.tables.columns import ColumnNames, find_columns
@@ -50,12 +51,9 @@ _UNSUPPORTED_EXPORTS = {
 _REQUIRED_FIELDS = {
     "compare_at_price": "price",
     "on_sale": "sale_price",
-    "surcharge": "price",
     "discount_value": "price",
     "discount_mode": "discount_value",
-    "pre_order_enabled": "availability",
-    "inventory_tracker": "inventory_quantity",
-    "inventory_policy": "inventory_quantity",
+    **MODIFIED_FIELDS,
 }
 _WOOCOMMERCE_OFFER_NAMES = frozenset({"In stock?", "Regular price", "Sale price"})  # In exact spelling.
 _BIGCOMMERCE_ROW_KINDS = frozenset({"product", "variant", "image", "video", "sku", "rule"})

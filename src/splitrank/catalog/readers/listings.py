@@ -8,6 +8,14 @@ import msgspec
 from splitrank.catalog.item import CatalogItem, Offer
 
 MAX_ROW_COUNT = 20_000_000
+# The first field changes the meaning of the second, and only their joint result is stored.
+MODIFIED_FIELDS = {
+    "surcharge": "price",
+    "pre_order_enabled": "availability",
+    "backorders": "availability",
+    "inventory_tracker": "inventory_quantity",
+    "inventory_policy": "inventory_quantity",
+}
 
 
 class Exclusion(StrEnum):
@@ -57,6 +65,9 @@ class Listing(msgspec.Struct, gc=False):
     statuses: tuple[tuple[str, bool], ...] = ()  # As in ItemPatch.
     may_have_variants: bool = False  # Of a product's own row, whose prices are then in other rows.
     is_sold_out: bool = False  # Of a row that has another `exclusion`.
+    lacks_variants: bool = False  # Of a product's own row. If it is the only row, the shop has no variant.
+    keeps_stock: bool = False  # Its empty quantity means that the shop does not count it.
+    modifier_fields: tuple[str, ...] = ()  # Those of MODIFIED_FIELDS that do not have their default.
 
 
 def create_orphan_listing(line_number: int, parent_id: str) -> Listing:

@@ -37,7 +37,8 @@ class CatalogOptions:
     stored_parent_ids: Mapping[str, str] | None = None
     # In an update, those of the last import's `FileLayout`, by its format.
     parent_fields: Mapping[str, tuple[str, ...]] = field(default_factory=dict)
-    previous_sparse_fields: tuple[str, ...] = ()  # In an import, those of that layout.
+    has_woocommerce_stock: bool = False  # In an update, whether a plain file's `Stock` is from that shop.
+    previous_sparse_fields: tuple[str, ...] = ()  # In an import, those of the last layout.
 
     def __post_init__(self) -> None:
         for code in self.currencies.values():

@@ -2,9 +2,8 @@
 
 import dataclasses
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
-from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -15,21 +14,22 @@ from splitrank.catalog.products.compact_form import expand_item
 from splitrank.catalog.products.descriptions import PARENT_PRICE_MARK
 from splitrank.catalog.readers.file_patches import omits_parent_row
 from splitrank.catalog.readers.files import CatalogFile, read_catalog
-from splitrank.catalog.readers.options import MERCHANT_FORMATS, CatalogFormat, CatalogOptions
-from splitrank.catalog.readers.summaries import get_group_column
+from splitrank.catalog.readers.identifier_kinds import (
+    FindItems,
+    check_identifier_kinds,
+    find_offer_groups,
+    format_id_option,
+    list_offer_ids,
+)
+from splitrank.catalog.readers.modifier_columns import check_shop_rows, check_woocommerce_stock
+from splitrank.catalog.readers.options import MERCHANT_FORMATS, SHOP_FORMATS, CatalogFormat, CatalogOptions
+from splitrank.catalog.readers.summaries import get_group_column, get_id_column
 from splitrank.catalog.rules import has_description
 from splitrank.catalog.spreadsheet_ids import check_similar_ids, check_similar_skus, list_spreadsheet_keys
 from splitrank.tables.delimited import normalize_name
 
 _PRODUCT_ID_NAMES = frozenset(map(normalize_name, ("item_id", "product_id", "handle")))
-
-
-class FindItems(Protocol):
-    def __call__(self, item_ids: Collection[str], skus: Collection[str] = ()) -> Sequence[CatalogItem]:
-        """Return at least the stored items with one of `item_ids` or `skus`. Only `skus` need a scan.
-
-        Also return those with an `item_id` or a SKU that shares a spreadsheet key with one of `skus`.
-        """
+_PLAIN_FORMATS = (CatalogFormat.CSV, CatalogFormat.MERCHANT_TSV)
 
 
 def read_partial_catalog(
@@ -40,10 +40,16 @@ def read_partial_catalog(
     catalog = _read_rows(path, options, find_items, layout)
     items = catalog.items + catalog.unavailable_items
     stored_items = {item.item_id: item for item in find_items({item.item_id for item in items})}
+    catalog = dataclasses.replace(catalog, stored_items=stored_items)
+    if layout.status_columns and _has_same_source(catalog, layout):
+        catalog = _skip_drafts(catalog, layout)
+        items = catalog.items + catalog.unavailable_items
     if not options.allows_similar_ids:
         _check_similar_ids(path, catalog, stored_items, find_items)
     for item in items:
-        if (stored := stored_items.get(item.item_id)) and "regions" not in stored.implied_fields:
+        if (stored := stored_items.get(item.item_id)) and catalog.format in SHOP_FORMATS:
+            check_shop_rows(catalog, item, stored, layout)
+        if stored and "regions" not in stored.implied_fields:
             _record_regional_description(catalog, item, stored)
     unpriced_ids = {
         item.item_id
@@ -100,6 +106,8 @@ def _read_rows(path: Path, options: CatalogOptions, find_items: FindItems, layou
     """Read `path` a second time if it has variants whose products only the stored catalog identifies."""
     if "item_id" not in options.columns:
         options = dataclasses.replace(options, parent_fields={layout.format: layout.parent_fields})
+    if layout.format == CatalogFormat.WOOCOMMERCE and "availability" not in options.columns:
+        options = dataclasses.replace(options, has_woocommerce_stock=True)
     catalog = read_catalog(path, dataclasses.replace(options, stored_parent_ids={}))
     if (
         normalize_name(name := catalog.columns.get("price", "")) in layout.other_price_columns
@@ -112,8 +120,10 @@ def _read_rows(path: Path, options: CatalogOptions, find_items: FindItems, layou
         )
     item_ids = {*(item.item_id for item in catalog.items), *catalog.exclusions}
     id_name = normalize_name(catalog.columns.get("item_id", ""))
-    if catalog.format == CatalogFormat.WIX and id_name == "handleid" and "price" in catalog.columns:
-        _check_wix_columns(path, catalog, find_items(item_ids.difference(catalog.list_unlisted_ids())))
+    if "item_id" not in options.columns:
+        check_identifier_kinds(catalog, find_items, layout)
+    if options.has_woocommerce_stock and normalize_name(catalog.columns.get("availability", "")) == "stock":
+        check_woocommerce_stock(catalog, find_items)
     if (
         catalog.format in (CatalogFormat.CSV, CatalogFormat.WOOCOMMERCE)
         and id_name not in _PRODUCT_ID_NAMES
@@ -123,7 +133,7 @@ def _read_rows(path: Path, options: CatalogOptions, find_items: FindItems, layou
         stored_items = {item.item_id: item for item in find_items(item_ids)}
         _check_product_ids(path, catalog, stored_items)
         _check_additions(path, catalog, stored_items, find_items)
-    if catalog.missing_parents and (parent_ids := _find_parent_ids(catalog, find_items)):
+    if catalog.missing_parents and (parent_ids := _find_parent_ids(catalog, options, find_items, layout)):
         catalog = read_catalog(path, dataclasses.replace(options, stored_parent_ids=parent_ids))
     if "item_group_id" in catalog.columns and "item_id" not in options.columns:
         stored_items = {
@@ -136,20 +146,34 @@ def _read_rows(path: Path, options: CatalogOptions, find_items: FindItems, layou
             or layout.group_column == get_group_column(catalog.format, catalog.columns)
         ):
             _check_omitted_rows(path, catalog, stored_items, layout)
-            return _skip_orphans(catalog, stored_items)
-    missing_names = [name for field, name in layout.status_columns if field not in catalog.columns]
-    if missing_names and layout.format == catalog.format:
-        return _skip_drafts(catalog, find_items, missing_names[0])
+            catalog = _skip_orphans(catalog, stored_items)
     return catalog
 
 
-def _skip_drafts(catalog: CatalogFile, find_items: FindItems, column_name: str) -> CatalogFile:
-    """Leave out the products that are not stored. A shop's export lists its drafts too."""
-    items = {item.item_id: item for item in catalog.items + catalog.unavailable_items}
-    stored_ids = {item.item_id for item in find_items(items) if item.has_listed_variant}
-    draft_ids = {key for key, item in items.items() if key not in stored_ids and has_description(item)}
+def _has_same_source(catalog: CatalogFile, layout: FileLayout) -> bool:
+    """A subset of the columns of a Merchant feed or a WooCommerce export may look like a plain file."""
+    return layout.format == catalog.format or (
+        catalog.format in _PLAIN_FORMATS
+        and layout.format in (*_PLAIN_FORMATS, CatalogFormat.WOOCOMMERCE)
+        and layout.id_column == get_id_column(catalog.columns)
+    )
+
+
+def _skip_drafts(catalog: CatalogFile, layout: FileLayout) -> CatalogFile:
+    """Leave out the products that are not stored and lack a status. The shop's files list its drafts too."""
+    missing_names: dict[str, str] = {}  # By `item_id`.
+    for item in catalog.items + catalog.unavailable_items:
+        stored = catalog.stored_items.get(item.item_id)
+        # A stored variant keeps its own status.
+        names_variants = catalog.format not in SHOP_FORMATS and item.skus
+        if has_description(item) and not (stored and (stored.has_listed_variant or names_variants)):
+            fields = catalog.patch_builder.list_reader_fields(item)
+            if names := [name for field, name in layout.status_columns if field not in fields]:
+                missing_names[item.item_id] = names[0]
     return dataclasses.replace(
-        _drop_items(catalog, draft_ids), draft_ids=tuple(sorted(draft_ids)), missing_status_column=column_name
+        _drop_items(catalog, missing_names),
+        draft_ids=tuple(sorted(missing_names)),
+        missing_status_column=min(missing_names.values(), default=""),
     )
 
 
@@ -196,7 +220,7 @@ def _check_omitted_rows(
             cause = f"the variants of {item.item_id[:80]!r} may not share its price or stock; add their rows"
         else:
             continue
-        raise CatalogError(f"{path}: {cause}, or pass {_format_id_option(catalog)} to apply it as it is")
+        raise CatalogError(f"{path}: {cause}, or pass {format_id_option(catalog)} to apply it as it is")
 
 
 def _can_share_price(stored: CatalogItem, item: CatalogItem) -> bool:
@@ -238,38 +262,15 @@ def _check_groups(
     owners = [
         (name, item.item_id)
         for item in (find_items(group_ids, group_ids) if group_ids else ())
-        for name in group_ids.keys() & (_list_offer_ids(item) if item.skus else {item.item_id})
+        for name in group_ids.keys() & (list_offer_ids(item) if item.skus else {item.item_id})
     ]
     counts, removed_ids = Counter(name for name, _ in owners), set(catalog.list_removed_ids())
     for name, item_id in sorted(owners):
         if counts[name] == 1 and item_id != group_ids[name] and item_id not in removed_ids:
             raise CatalogError(
                 f"{path}: {name[:80]!r} belongs to the product {item_id[:80]!r}; import the whole catalog"
-                f" to move it to {group_ids[name][:80]!r}, or pass {_format_id_option(catalog)} to keep both"
+                f" to move it to {group_ids[name][:80]!r}, or pass {format_id_option(catalog)} to keep both"
             )
-
-
-def _check_wix_columns(path: Path, catalog: CatalogFile, stored_items: Iterable[CatalogItem]) -> None:
-    """Only the results of surcharges and discounts are stored, so a new price needs them again."""
-    for item in stored_items:
-        rows = catalog.patch_builder.get_rows(item)
-        prices = {each.listing.item.price for each in rows.variants if each.listing.is_variant}
-        if prices - {each.item.price for each in rows.parents}:  # The variants have prices of their own.
-            continue
-        if (
-            not (prices and "surcharge" in catalog.columns)
-            and len({each.price for each in item.variants}) > 1
-        ):
-            remedy = "the surcharge column and the rows of its variants"
-        elif item.has_derived_sale and catalog.columns.keys().isdisjoint(
-            ("discount_value", "compare_at_price")
-        ):
-            remedy = "the discountMode and discountValue columns"
-        else:
-            continue
-        raise CatalogError(
-            f"{path}: the price column alone does not price {item.item_id[:80]!r}; add {remedy}"
-        )
 
 
 def _check_product_ids(path: Path, catalog: CatalogFile, stored_items: Mapping[str, CatalogItem]) -> None:
@@ -287,16 +288,12 @@ def _check_product_ids(path: Path, catalog: CatalogFile, stored_items: Mapping[s
         ):
             raise CatalogError(
                 f"{path}: the empty price of {item_id[:80]!r} would clear those of its variations;"
-                f" export the Type and Parent columns too, or pass {_format_id_option(catalog)}"
+                f" export the Type and Parent columns too, or pass {format_id_option(catalog)}"
             )
-        if (
-            "variant_id" not in catalog.columns
-            and len(item.variants) > 1
-            and item_id in _list_offer_ids(item)
-        ):
+        if "variant_id" not in catalog.columns and len(item.variants) > 1 and item_id in list_offer_ids(item):
             raise CatalogError(
                 f"{path}: {item_id[:80]!r} names both a product and one of its variants; pass"
-                f" {_format_id_option(catalog)} for products, or --format merchant_tsv for variants"
+                f" {format_id_option(catalog)} for products, or --format merchant_tsv for variants"
             )
 
 
@@ -310,36 +307,26 @@ def _check_additions(
     if normalize_name(catalog.columns.get("item_id", "")) == "id":
         item_ids |= {f"id:{item_id}" for item_id in item_ids}  # Of WooCommerce variations.
     for item in find_items((), item_ids | skus) if added else ():
-        if names := item_ids & {*item.skus, *_list_offer_ids(item)} or (
+        if names := item_ids & {*item.skus, *list_offer_ids(item)} or (
             _has_variation_ids(item) and skus.intersection(item.skus)
         ):
             raise CatalogError(
                 f"{path}: {min(names)[:80]!r} belongs to the product {item.item_id[:80]!r}; add a column"
-                f" that names that product, or pass {_format_id_option(catalog)} to add another"
+                f" that names that product, or pass {format_id_option(catalog)} to add another"
             )
-
-
-def _format_id_option(catalog: CatalogFile) -> str:
-    return f"--column 'item_id={catalog.columns.get('item_id') or catalog.columns['sku']}'"
 
 
 def _has_variation_ids(item: CatalogItem) -> bool:
     return any(name.startswith("id:") for name in item.list_variant_names())
 
 
-def _find_parent_ids(catalog: CatalogFile, find_items: FindItems) -> dict[str, str]:
+def _find_parent_ids(
+    catalog: CatalogFile, options: CatalogOptions, find_items: FindItems, layout: FileLayout
+) -> dict[str, str]:
     """Return the `item_id` by each of `catalog.missing_parents` that names exactly one stored product."""
     references = catalog.missing_parents
     if catalog.format in MERCHANT_FORMATS:
-        items = find_items(references)
-        skus = references - {item.item_id for item in items}  # An `item_id` takes precedence.
-        pairs = [
-            (item.item_id, item.item_id)
-            for item in items
-            if item.has_variants and item.item_id in _list_offer_ids(item)
-        ]
-        for item in find_items((), skus) if skus else ():
-            pairs += [(name, item.item_id) for name in _list_offer_ids(item) & skus]
+        pairs = find_offer_groups(catalog, find_items, layout, names_products="item_id" in options.columns)
     else:
         skus = frozenset(name for name in references if not name.startswith("id:"))
         items = find_items([name.removeprefix("id:") for name in references], skus)
@@ -348,11 +335,6 @@ def _find_parent_ids(catalog: CatalogFile, find_items: FindItems) -> dict[str, s
         ]
     counts = Counter(name for name, _ in pairs)
     return {name: item_id for name, item_id in pairs if counts[name] == 1}
-
-
-def _list_offer_ids(item: CatalogItem) -> set[str]:
-    """Return the identifiers that name one variant of `item`."""
-    return item.list_variant_names() if item.has_variants else set(item.skus)
 
 
 def _list_parent_references(item: CatalogItem) -> set[str]:

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from decimal import ROUND_HALF_UP, Decimal
+from decimal import Decimal
 from functools import cache
 from operator import attrgetter
 from typing import TypeVar
@@ -18,7 +18,7 @@ from splitrank.catalog.readers.listings import (
     RegionalListing,
 )
 from splitrank.catalog.validation import MAX_SALE_TIME, clean_price
-from splitrank.tables.currencies import Currencies, find_currencies, get_currency_code
+from splitrank.tables.currencies import Currencies, find_currencies, get_currency_code, round_amount
 from splitrank.tables.prices import (
     Price,
     PriceText,
@@ -246,7 +246,8 @@ class PriceTable:
         start, end = offer.sale_start, offer.sale_end
         has_derived_sale = False
         if adjustment and price:
-            price, sale_price = _adjust_price(price, adjustment)
+            code = get_currency_code(self.list_currency_candidates(offer, region, compare_at_text))
+            price, sale_price = _adjust_price(price, adjustment, code)
             has_derived_sale = bool(sale_price)
         if price and compare_at and float(compare_at) > float(price) > 0:
             if not 0 < float(sale_price or 0) <= float(price):
@@ -301,12 +302,12 @@ def _list_price_texts(listing: Listing) -> list[tuple[str, CatalogItem | Offer, 
     return [(region, each, (each.price, each.sale_price, text)) for region, each, text in sources]
 
 
-def _adjust_price(price: str, adjustment: PriceAdjustment) -> tuple[str, str]:
+def _adjust_price(price: str, adjustment: PriceAdjustment, currency: str) -> tuple[str, str]:
     """Return the regular price and the sale price."""
     regular_price = Decimal(price) + adjustment.surcharge
     clean_price("the sum of price and surcharge", f"{regular_price:f}")
     discount = adjustment.discount_amount + regular_price * adjustment.discount_percent / 100
-    sale_price = (regular_price - discount).quantize(Decimal("0.01"), ROUND_HALF_UP)
-    if discount and sale_price <= 0:
+    sale_price = round_amount(regular_price - discount, currency)
+    if discount and Decimal(sale_price) <= 0:
         return "0", ""
-    return f"{regular_price:f}", f"{sale_price:f}" if discount else ""
+    return f"{regular_price:f}", sale_price if discount else ""

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.readers.context import ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing
-from splitrank.catalog.readers.values import choose_category, parse_flag, parse_item_id
+from splitrank.catalog.readers.values import choose_category, is_false_flag, parse_flag, parse_item_id
 from splitrank.catalog.validation import clean_image, clean_skus, clean_text
 from splitrank.tables.columns import ColumnNames, Row
 
@@ -51,6 +51,12 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             )
 
 
+def _list_modifier_fields(tracker: str, policy: str) -> tuple[str, ...]:
+    if not tracker.strip():
+        return ("inventory_tracker",)
+    return ("inventory_policy",) if policy.strip() and not is_false_flag(policy) else ()
+
+
 def _convert_row(line_number: int, row: Row) -> list[Listing]:
     handle, title, category, product_type, google_category, vendor, image, published, status = row[:9]
     price, compare_at_price, option_value, variant_image, tracker, quantity, policy, sku, *options = row[9:]
@@ -88,6 +94,7 @@ def _convert_row(line_number: int, row: Row) -> list[Listing]:
                 exclusion=exclusion,
                 compare_at_price=compare_at_price,
                 identifiers=(*product.skus, *names),
+                modifier_fields=_list_modifier_fields(tracker, policy),
             )
         )
     return listings

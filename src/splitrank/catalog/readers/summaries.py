@@ -15,12 +15,12 @@ from splitrank.catalog.products.descriptions import PARENT_FIELDS
 from splitrank.catalog.readers import flat
 from splitrank.catalog.readers.dropped_values import DroppedValues, join_dropped_values
 from splitrank.catalog.readers.file_tail import RowOrder, join_row_orders
-from splitrank.catalog.readers.options import SHOP_FORMATS, CatalogFormat
+from splitrank.catalog.readers.options import CatalogFormat
 from splitrank.tables.delimited import normalize_name
 
 _MAX_UNRANKED_ITEM_COUNT = 20_000  # A device holds all of a smaller catalog within a day.
 _MAX_NAME_COUNT = 10
-_STATUS_FIELDS = ("published", "status", "visible", "visibility")
+_STATUS_FIELDS = ("published", "status", "visible", "visibility", "pause", "disclosure_date")
 _MARKET_COLUMN = re.compile(r"\s*(price|included) / ", re.IGNORECASE)
 
 
@@ -39,6 +39,11 @@ def join_names(names: Sequence[str]) -> str:
     return ", ".join(names[:_MAX_NAME_COUNT]) + " and others" * (len(names) > _MAX_NAME_COUNT)
 
 
+def get_id_column(columns: dict[str, str]) -> str:
+    """Return the normalized name of `item_id`. A WooCommerce export may have only a SKU, in any language."""
+    return normalize_name(columns.get("item_id", "sku"))
+
+
 def get_group_column(catalog_format: CatalogFormat, columns: dict[str, str]) -> str:
     """Return the normalized name of a table's `item_group_id`, which a subset of its columns keeps."""
     is_table = catalog_format != CatalogFormat.MERCHANT_XML
@@ -53,7 +58,8 @@ class FileSummary:
     ignored_columns: list[str]
     sparse_fields: tuple[str, ...]
     has_checked_end: bool
-    # Of the available products: "all", and those that are "ranked", "priced", "blank" or "regional" only.
+    # Of the available products: "all", and those that are "ranked", "priced", "blank" or "regional" only,
+    # or have "distinct_skus". It also counts the "expired" products.
     counts: Counter[str]
     blank_id: str
     orphan_names: list[str]  # Of the variations without a product.
@@ -76,9 +82,15 @@ class FileSummary:
         synonyms = set(map(normalize_name, ("price", *flat.COLUMN_NAMES["price"])))
         synonyms.discard(normalize_name(self.columns.get("price", "")))
         parents = self.parent_counts or self.excluded_parent_counts
+        has_sku_column = "item_id" in self.columns and not self.columns.keys().isdisjoint(
+            ("sku", "variant_id")
+        )
         return FileLayout(
             other_price_columns=tuple(sorted(synonyms.intersection(map(normalize_name, names)))),
             format=str(self.format),
+            id_column=get_id_column(self.columns),
+            has_sku_column=has_sku_column,
+            has_distinct_skus=has_sku_column and 2 * self.counts["distinct_skus"] > self.counts["all"],
             group_column=get_group_column(self.format, self.columns) or None,
             has_parent_rows=2 * parents["row"] > parents["group"],
             has_parent_prices=parents["price"] > 0,
@@ -86,7 +98,7 @@ class FileSummary:
             status_columns=tuple(
                 (field, name)
                 for field, name in self.columns.items()
-                if self.format in SHOP_FORMATS and field in _STATUS_FIELDS
+                if field in _STATUS_FIELDS or (field == "expiration_date" and self.counts["expired"])
             ),
             lacks_prices=2 * self.counts["priced"] < self.counts["all"],
             sparse_fields=sparse_fields,

@@ -33,6 +33,9 @@ COLUMN_NAMES: ColumnNames = {
     "discount_mode": (),
     "discount_value": (),
     "sku": (),
+    **{
+        f"option_value_{n}": (f"productOptionDescription{n}", f"productOptionChoices{n}") for n in range(1, 7)
+    },
 }
 
 _MEDIA_URL = "https://static.wixstatic.com/media/"  # An export names an image by its media identifier.
@@ -42,8 +45,13 @@ _AMOUNT = re.compile(r"'?([-+]?[0-9]{1,12}(?:[.,][0-9]{1,2})?)%?")
 def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iterator[Listing]:
     products: dict[str, Listing] = {}
     dependents: list[Listing] = []  # Resolved last, because a sorted file has them before their product.
+    shows_variants = context.has_field("option_value_1") or (
+        context.has_field("sku")
+        and (context.has_field("surcharge") or context.has_column("item_id", "handle"))
+    )
     for listing in context.convert_rows(rows, _convert_row):
         if listing.row_id:
+            listing.lacks_variants &= shows_variants
             products[listing.row_id] = listing
             yield listing
         else:
@@ -64,7 +72,7 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
 
 def _convert_row(line_number: int, row: Row) -> list[Listing]:
     handle, field_type, name, collections, slugs, brand, images, price, compare_at_price = row[:9]
-    visible, inventory, pre_order, surcharge, discount_mode, discount_value, sku = row[9:]
+    visible, inventory, pre_order, surcharge, discount_mode, discount_value, sku, *options = row[9:]
     handle, kind = parse_item_id(handle, "handle"), field_type.strip().casefold()
     if kind not in ("product", "variant", "media"):
         raise CatalogError(f"fieldType must be Product, Variant or Media, got {field_type[:40]!r}")
@@ -92,8 +100,15 @@ def _convert_row(line_number: int, row: Row) -> list[Listing]:
         adjustment = PriceAdjustment(**{f"discount_{mode}": discount})
     row_id = handle if kind == "product" else ""
     listing = Listing(line_number, item, kind == "variant", exclusion, row_id, compare_at_price, adjustment)
-    listing.identifiers = item.skus if listing.is_variant else ()
-    listing.is_sold_out = is_false_flag(inventory) and (not pre_order.strip() or is_false_flag(pre_order))
+    first, second, *others = options = [each.strip() for each in options]
+    if listing.is_variant:  # In the form of Shopify's three option values.
+        names = [f"option:{first}/{second}/{';'.join(others).rstrip(';')}"] if any(options) else []
+        listing.identifiers = (*item.skus, *names)
+    listing.lacks_variants = kind == "product" and not any(options) and bool(price.strip())
+    has_pre_order = bool(pre_order.strip()) and not is_false_flag(pre_order)
+    listing.is_sold_out = is_false_flag(inventory) and not has_pre_order
+    has_surcharge = bool(adjustment and adjustment.surcharge)
+    listing.modifier_fields = ("pre_order_enabled",) * has_pre_order + ("surcharge",) * has_surcharge
     return [listing]
 
 

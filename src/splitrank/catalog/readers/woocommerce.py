@@ -2,11 +2,12 @@
 
 import html
 import re
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
 
-from splitrank.catalog.item import CatalogItem
+from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.readers.context import ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing, create_orphan_listing
 from splitrank.catalog.readers.values import choose_category, is_false_flag, parse_flag, parse_item_id
@@ -29,7 +30,7 @@ _ATTRIBUTE_FIELDS = {
 
 
 def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iterator[Listing]:
-    item_ids: dict[str, str] = {}  # By each form of reference.
+    item_ids: dict[str, set[str]] = defaultdict(set)  # By each form of reference.
     simple_ids: set[str] = set()  # A product that is no longer variable keeps its variations in the export.
     variations: list[Listing] = []  # Resolved last, because a variation may precede its product.
 
@@ -43,11 +44,15 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             return [_create_listing(line_number, reference, True, cells, context)]
         product_id = _ZERO_FRACTION.sub("", cells["item_id"])
         item_id = parse_item_id(product_id or cells["sku"], "ID")
-        item_ids.update({cells["sku"]: item_id, f"id:{product_id}": item_id})
+        if not product_id and context.has_field("item_id"):
+            context.sku_ids.add(item_id)
+        for reference in (cells["sku"], f"id:{product_id}"):
+            item_ids[reference].add(item_id)
         listing = _create_listing(line_number, item_id, False, cells, context)
         listing.may_have_variants = not kind.startswith(("simple", "external", "grouped"))
         if not listing.may_have_variants:
             simple_ids.add(item_id)
+            listing.lacks_variants = True
         return [listing]
 
     for listing in context.convert_rows(rows, convert_row):
@@ -56,17 +61,23 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         else:
             yield listing
     # A product's own row replaces all of its variants, so a partial match of them would remove the others.
-    listed_ids = set(item_ids.values())
+    listed_ids = set().union(*item_ids.values())
     priced_references = {each.item.item_id for each in variations if not is_unknown_price(each.item.price)}
     for variation in variations:
         reference = variation.item.item_id
         prices = (variation.item.price, variation.item.sale_price)
         if reference in priced_references and all(map(is_unknown_price, prices)):
             variation.exclusion = Exclusion.HIDDEN  # WooCommerce does not sell it.
-        if not (item_id := item_ids.get(reference)) and variation.identifiers:
+        item_id, *other_ids = sorted(item_ids.get(reference, set()) - simple_ids) or [""]
+        if other_ids:
+            raise CatalogError(
+                f"line {variation.line_number}: Parent {reference[:80]!r} is the SKU of the products"
+                f" {item_id} and {other_ids[0]}; export one language, or name the product as in id:{item_id}"
+            )
+        if reference not in item_ids and variation.identifiers:
             stored_id = context.find_stored_parent(reference)
-            item_id = None if stored_id in listed_ids else stored_id
-        if item_id and item_id not in simple_ids:
+            item_id = "" if stored_id in listed_ids else stored_id
+        if item_id:
             yield replace(variation, item=replace(variation.item, item_id=item_id))
         else:
             yield create_orphan_listing(variation.line_number, reference)
@@ -111,6 +122,8 @@ def _create_listing(
         listing.is_sold_out = is_false_flag(cells["availability"])
         if context.has_field("published"):
             listing.statuses = _STATUSES[exclusion is not Exclusion.UNPUBLISHED]
+    if cells["backorders"].casefold() in ("1", "notify") or cells["availability"].casefold() == "backorder":
+        listing.modifier_fields = ("backorders",)
     if item.url:
         listing.row_fields = _URL_FIELDS
     return listing

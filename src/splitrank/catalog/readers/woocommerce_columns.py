@@ -26,6 +26,7 @@ COLUMN_NAMES: ColumnNames = {
                  "Día en que termina el precio rebajado", "Einddatum actieprijs"),
     "availability": ("In stock?", "Vorrätig?", "En stock ?", "¿En inventario?", "¿Existencias?",
                      "Op voorraad?", "В наличии?", "Наличие"),  # noqa: RUF001
+    "backorders": ("Backorders allowed?",),
     "sale_price": ("Angebotspreis", "Tarif promo", "Precio rebajado", "Actieprijs", "Prezzo in offerta"),
     "price": ("Regular price", "Regulärer Preis", "Tarif régulier", "Precio normal", "Reguliere prijs",
               "Prezzo di listino", "Базовая цена"),
@@ -44,7 +45,9 @@ _VISIBILITY = re.compile(r"visible|catalog|search|hidden")
 _VISIBILITY_OFFSETS = {
     "title": -3, "published": -2, "visibility": 0, "sale_start": 3, "sale_end": 4, "availability": 7,
 }  # fmt: skip
-_WEIGHT_OFFSETS = {"sale_price": 6, "price": 7, "category": 8, "image": 11, "parent": 14, "url": 18}
+_WEIGHT_OFFSETS = {
+    "backorders": -2, "sale_price": 6, "price": 7, "category": 8, "image": 11, "parent": 14, "url": 18,
+}  # fmt: skip
 _OTHER_ENGLISH_NAME = re.compile(
     r"gtin.*|isfeatured|(short)?description|tax(status|class)|stock|lowstockamount|backordersallowed"
     r"|soldindividually|allowcustomerreviews|purchasenote|tags|shippingclass|groupedproducts|upsells"

@@ -1,0 +1,110 @@
+"""A row never changes another product, although an ID, a SKU, an offer and a group may have equal numbers."""
+
+import pytest
+
+from fixtures.catalog_files import StoredCatalog
+from splitrank.catalog.item import CatalogError
+
+HEADER = "Type,SKU,Name,Published,Visibility in catalog,In stock?,Regular price\n"
+EXPORT = f"ID,{HEADER}10,simple,11,Hat,1,visible,1,40\n11,simple,12,Sofa,1,visible,1,900\n"
+DRAFT_EXPORT = EXPORT.replace("Hat,1", "Hat,0")
+PLAIN = "id,sku,title,price\n10,11,Hat,40\n11,12,Sofa,900\n"
+FEED = '<rss xmlns:g="http://base.google.com/ns/1.0"><channel>{}</channel></rss>\n'.format
+OFFER = (
+    "<item><g:id>{}</g:id><g:item_group_id>{}</g:item_group_id><title>A</title><g:price>{}</g:price></item>"
+)
+OFFERS = [(7, 1, 10), (8, 1, 20), (20, 7, 500), (21, 7, 600)]
+GROUPED_FEED = FEED("".join(OFFER.format(*each) for each in OFFERS))
+GROUPED_TABLE = "id,item_group_id,title,price\n" + "".join("{},{},A,{}\n".format(*each) for each in OFFERS)
+PARENT_HEADER = "ID,Type,SKU,Name,Published,Regular price,Parent\n"
+
+
+@pytest.fixture
+def catalog(tmp_path):
+    return StoredCatalog(tmp_path)
+
+
+@pytest.mark.parametrize("imported", [EXPORT, DRAFT_EXPORT, PLAIN], ids=["export", "draft", "plain"])
+@pytest.mark.parametrize(
+    "update",
+    [
+        "SKU,Regular price\n11,45\n",
+        "sku,availability\n11,out of stock\n",
+        "sku,parent_sku,price\nnew,11,45\n",
+        f"{HEADER}simple,11,Hat,1,visible,1,40\n",
+        f"{HEADER}simple,11,Hat,0,visible,1,40\n",
+        f"ID,{HEADER},simple,11,Hat,1,visible,1,40\n",
+    ],
+    ids=["price", "stock", "parent", "whole row", "unpublishing", "empty ID"],
+)
+def test_sku_that_equals_the_id_of_another_product_is_refused(catalog, imported, update):
+    catalog.import_file(imported)
+    with pytest.raises(CatalogError, match="'11' is the item_id of"):
+        catalog.update_file(update)
+
+
+@pytest.mark.parametrize(
+    ("imported", "options"),
+    [
+        (PLAIN, {"columns": {"item_id": "sku"}}),
+        ("id,sku,title,price\n11,11,Sofa,900\n", {}),
+        ("item_id,title,price\n11,Sofa,900\n", {}),
+        (f"ID,{HEADER}11,simple,11,Sofa,1,visible,1,900\n", {}),
+    ],
+)
+def test_sku_that_can_only_be_the_item_id_updates_its_product(catalog, imported, options):
+    catalog.import_file(imported)
+    catalog.update_file("sku,price\n11,45\n", **options)
+    assert catalog.list_prices()["11"] == "45"
+
+
+@pytest.mark.parametrize(
+    "update", [f"ID,{HEADER}11,simple,12,Sofa,1,visible,1,800\n", "ID,Regular price\n11,8\n"]
+)
+def test_id_that_equals_an_imported_sku_is_refused(catalog, update):
+    catalog.import_file(f"{HEADER}simple,11,Hat,1,visible,1,40\nsimple,12,Sofa,1,visible,1,900\n")
+    with pytest.raises(CatalogError, match="identified products by SKU"):
+        catalog.update_file(update)
+
+
+@pytest.mark.parametrize("imported", [GROUPED_FEED, GROUPED_TABLE], ids=["xml", "table"])
+@pytest.mark.parametrize(
+    ("element", "expected_price"),
+    [
+        ("<g:price>12</g:price>", "12"),
+        ("<g:availability>out_of_stock</g:availability>", "20"),
+        ("<g:pause>all</g:pause>", "20"),
+    ],
+    ids=["price", "stock", "pause"],
+)
+def test_merchant_row_without_a_group_updates_the_stored_variant(catalog, imported, element, expected_price):
+    catalog.import_file(imported)
+    catalog.update_file(FEED(f"<item><g:id>7</g:id>{element}</item>"))
+    assert catalog.list_prices() == {"1": expected_price, "7": "500"}
+
+
+@pytest.mark.parametrize("imported", [GROUPED_FEED, GROUPED_TABLE], ids=["xml", "table"])
+def test_plain_id_of_both_an_offer_and_a_group_is_refused(catalog, imported):
+    catalog.import_file(imported)
+    with pytest.raises(CatalogError, match="a SKU or an offer of '1'"):
+        catalog.update_file("id,price\n7,12\n")
+    catalog.update_file("id,price\n7,12\n", format="merchant_tsv")
+    catalog.update_file("item_id,price\n7,400\n")
+    assert catalog.list_prices() == {"1": "12", "7": "400"}
+
+
+def test_parent_that_names_two_variable_products_is_refused(catalog):
+    rows = (
+        "1,variable,HAT,Hat,1,,\n2,variation,S,S,1,20,{}\n3,variable,HAT,Hut,1,,\n4,variation,S,S,1,25,{}\n"
+    )
+    with pytest.raises(CatalogError, match="line 3: Parent 'HAT' is the SKU of the products 1 and 3"):
+        catalog.import_file(PARENT_HEADER + rows.format("HAT", "HAT"))
+    catalog.import_file(PARENT_HEADER + rows.format("id:1", "id:3"))
+    assert catalog.list_prices() == {"1": "20", "3": "25"}
+
+
+def test_simple_product_does_not_take_the_variations_of_its_sku(catalog):
+    catalog.import_file(
+        PARENT_HEADER + "1,variable,HAT,Hat,1,,\n2,variation,S,S,1,20,HAT\n3,simple,HAT,Hut,1,30,\n"
+    )
+    assert catalog.list_prices() == {"1": "20", "3": "30"}
