@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import socket
+from random import Random
 
 import aiohttp
 import pytest
@@ -22,6 +23,13 @@ STORE_INDEXES, GATEWAY_INDEXES = range(3), range(3, 5)
 POOL_HOST, BASE_PORT = "eu.feed.example", 7400
 
 
+class ShortestBackoffs(Random):
+    """The third attempt is then 4 s too early to be answered, so a busy machine cannot delay it that far."""
+
+    def uniform(self, low, high):
+        return low
+
+
 async def start_gateway_nodes(directory, network, cluster):
     for index in GATEWAY_INDEXES:
         config_path = await join_cluster(
@@ -30,7 +38,7 @@ async def start_gateway_nodes(directory, network, cluster):
             format_join_credential(cluster.secret_files),
             NodeAddress(f"gateway-{index}", network.get_host(index), BASE_PORT, pool="eu"),
             core_count=1,
-            settings={"gateway": {"worker_count": 1}},
+            settings={"gateway": {"worker_count": 1, "initial_backoff_ms": 6000}},
         )
         cluster.nodes.append(node := LocalNode(config_path))
         node.command_prefix = network.get_command_prefix(index)
@@ -75,7 +83,10 @@ async def test_device_with_the_name_of_its_isolated_pool_gets_a_recall(tmp_path,
         with contextlib.ExitStack() as stack:
             # On a busy machine, one device may give up on a late answer, and so reach the other pool.
             tokens = [operator.issue_token(f"phone-{index}") for index in range(4)]
-            phones = [stack.enter_context(open_device([url], each)) for each in tokens]
+            phones = [
+                stack.enter_context(open_device([url], each, random_source=ShortestBackoffs()))
+                for each in tokens
+            ]
             for phone in phones:
                 await phone.run_sync()
             await partition_machines(network, STORE_INDEXES, GATEWAY_INDEXES)
@@ -83,5 +94,5 @@ async def test_device_with_the_name_of_its_isolated_pool_gets_a_recall(tmp_path,
             await asyncio.sleep(1)  # A sync from then on must have the recall.
             for gateway_url in cluster.gateway_urls[3:]:
                 await wait_for_redirection(gateway_url, operator)
-            for phone in phones:
-                assert "item-0" not in await phone.run_sync()
+            for tiles in await asyncio.gather(*(phone.run_sync() for phone in phones)):
+                assert "item-0" not in tiles
