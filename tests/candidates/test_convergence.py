@@ -32,7 +32,7 @@ BUSY_SEED_COUNT = 2
 COVERED_FIELDS = "applied_pack_count", "hidden_block_count", "detail_lag"
 # With these limits, a library of 7 blocks takes every path of a large one.
 SMALL_LIMITS = {
-    "catalog.plans.MAX_LIBRARY_BYTES": 125_000,
+    "catalog.plan_candidates.MAX_LIBRARY_BYTES": 125_000,
     "catalog.plans._PLANNING_COST_PER_CHANGE": 20,
     "candidates.offers._CHUNK_ROW_COUNT": 32,
     "candidates.offers._MIN_RESTOCKED_COUNT": -30,

@@ -13,7 +13,7 @@ from splitrank.candidates.frames import FrameEncoder
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.patches import ItemPatch
-from splitrank.catalog.plans import MAX_LIBRARY_BYTES
+from splitrank.catalog.plan_candidates import MAX_LIBRARY_BYTES
 from splitrank.protocol.tables import NO_SLOT
 
 

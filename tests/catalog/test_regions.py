@@ -34,7 +34,8 @@ def test_many_regions_shrink_no_library():
     assert [len(catalog.view.get_plan(region)[0]) for region in ("", "R0")] == [17_000, 17_001]
 
 
-async def test_device_follows_its_region_to_the_default_plan_and_back(tmp_path):
+async def test_device_follows_its_region_to_the_default_plan_and_back(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.catalog.plans._MAX_PLAN_COUNT", 10)
     async with open_catalog(tmp_path, create_items(20)) as catalog:
         clients, expected_ids = [IndexClient(region="R0") for _ in range(3)], {f"item-{i}" for i in range(20)}
         for step in range(7):
@@ -64,6 +65,7 @@ async def test_plan_that_resumes_during_a_compaction_is_complete(tmp_path, monke
         await catalog.sync_client(clients[0])
         return chains
 
+    monkeypatch.setattr("splitrank.catalog.plans._MAX_PLAN_COUNT", 10)
     monkeypatch.setattr("splitrank.catalog.rebuilds.merge_chains", resume_after_merging)
     async with open_catalog(tmp_path, create_items(20) + regional[:7]) as catalog:
         clients = [IndexClient(region="R0") for _ in range(4)]

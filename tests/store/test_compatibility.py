@@ -63,10 +63,10 @@ async def test_backend_gets_a_retryable_status_only_for_a_new_field(operator):
     assert (await read_head(operator.stores.control)).format_version == 4
 
 
-async def test_regional_plans_are_retired_only_after_the_upgrade(operator):
+async def test_regional_plans_are_retired_only_after_the_upgrade(operator, monkeypatch):
+    monkeypatch.setattr("splitrank.catalog.plans._MAX_PLAN_COUNT", len(REGIONS))
     async with serve_api(operator) as client:
-        for is_available in (True, False):
-            offers = {region: {"available": is_available} for region in REGIONS}
+        for offers in ({region: {"available": True} for region in REGIONS}, None):
             change = {"upserts": [{"item_id": "item-1", "available": False, "offers": offers}]}
             assert (await client.post("/v1/catalog/changes", json=change)).status == 200
             assert (await operator.catalog.plan_libraries()).format_version == 4

@@ -8,6 +8,7 @@ from operator import attrgetter, ne
 import numpy as np
 from msgspec.structs import replace
 
+from splitrank.catalog.category_codes import index_category_codes
 from splitrank.catalog.demand import estimate_popularity
 from splitrank.catalog.display_encoder import create_dictionary, encode_displays
 from splitrank.catalog.edits import index_edits
@@ -167,7 +168,7 @@ def index_descriptions(
     for start in range(0, len(items), _BATCH_SIZE):
         fields = (get_display_fields(item, item_ids) for item in items[start : start + _BATCH_SIZE])
         displays += encode_displays(fields, dictionary)
-    segment = {}
+    segment = index_category_codes(item_numbers, (item.category for item in items))
     if indexes := [index for index, each in enumerate(displays) if each.startswith(EXTENSIBLE_PREFIX)]:
         codes = []
         for index in indexes:

@@ -228,6 +228,8 @@ class _Indexer:
             if has_swaps:
                 self._swap_revisions.append(input_revision)
                 self._swaps_due_at = start_time + SWAP_INTERVAL_SECONDS / self._time_scale
+        elif input_revision != self._planned_revision:
+            await self._writer.repair_libraries()
 
     async def expire_items(self) -> None:
         self._has_head = self._has_head or await read_head(self._store) is not None

@@ -1,15 +1,18 @@
 """Committing what is derived from the items: libraries, pages and the range of new items."""
 
 import asyncio
+import math
 from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
 
+from splitrank.catalog.category_codes import CATEGORY_CODES, index_missing_category_codes
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.head import CatalogHead
 from splitrank.catalog.pages import plan_pages
-from splitrank.catalog.plans import plan_libraries
+from splitrank.catalog.plans import list_plan_regions, plan_libraries, repair_libraries
 from splitrank.catalog.rebuilds import (
     RebuildBase,
     Rebuilder,
@@ -19,6 +22,8 @@ from splitrank.catalog.returning_items import renumber_relations
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.segments import PENDING_REVISION, Segment, assign_revision, create_table, estimate_size
 from splitrank.catalog.view import (
+    AVAILABILITIES,
+    ITEMS,
     OFFSET_DTYPE,
     PAIRS,
     PLANS,
@@ -28,13 +33,15 @@ from splitrank.catalog.view import (
     RETIREMENTS,
     CatalogView,
 )
-from splitrank.environment import get_unix_time
+from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.model.weights import Weights
 from splitrank.store.compatibility import ClusterFormat, read_cluster_format
 from splitrank.store.interface import Store
 from splitrank.store.quota import allow_reserved_space
 
 _MAX_ATTEMPT_COUNT = 3
+_MAX_BATCH_COST = 3_000_000  # In items times plans. Repairs wait for one batch.
+_MAX_REPAIR_DUTY_CYCLE = 1 / 3
 
 
 class Planner:
@@ -45,15 +52,39 @@ class Planner:
         self._builder = builder
         self._committer = committer
         self._rebuilder = rebuilder
+        self._repaired_revision, self._repair_due_at = 0, -math.inf
 
     async def plan_libraries(self, swap_count: int = 0, stock_revision: int = 0) -> CatalogHead | None:
         """See `plans.plan_libraries`. Return None if concurrent commits invalidated every attempt."""
         is_upgraded = await read_cluster_format(self._store) >= ClusterFormat.RELEASE_0_3
-        return await self._append_plans(
-            lambda view, revision: plan_libraries(
-                view, revision, swap_count, None, stock_revision, allows_retirement=is_upgraded
-            )
+        await self._append_plans(
+            lambda view, revision: assign_revision(index_missing_category_codes(view), revision)
         )
+        base_head, view = await self._rebuilder.load_view()
+        regions = await asyncio.to_thread(list_plan_regions, view)
+        batch_size, head = max(_MAX_BATCH_COST // max(base_head.item_count, 1), 1), None
+        for start in range(0, len(regions), batch_size):
+            if len(regions) > batch_size:
+                await self.repair_libraries()
+            plan_batch = partial(
+                plan_libraries,
+                swap_count=swap_count,
+                stock_revision=stock_revision,
+                allows_retirement=is_upgraded,
+                selected_regions=regions[start : start + batch_size] if len(regions) > batch_size else None,
+            )
+            if not (head := await self._append_plans(plan_batch)):
+                return None
+        return head
+
+    async def repair_libraries(self) -> None:
+        """See `plans.repair_libraries`. It does nothing if the items are unchanged, or it ran just now."""
+        start_time = get_monotonic_time()
+        revision = (await self._rebuilder.load_view())[1].get_max_revision(AVAILABILITIES, ITEMS, PRIORS)
+        if revision != self._repaired_revision and start_time >= self._repair_due_at:
+            if await self._append_plans(repair_libraries):
+                self._repaired_revision = revision
+            self._repair_due_at = start_time + (get_monotonic_time() - start_time) / _MAX_REPAIR_DUTY_CYCLE
 
     async def relate_items(self, *, is_exact: bool = False) -> CatalogHead:
         """See `related_items.relate_items`."""
@@ -142,7 +173,9 @@ class Planner:
             head = replace(
                 head,
                 revision=head.revision
-                + any(name.startswith((PLANS, RELATED, RETIREMENTS, PRIORS)) for name in segment),
+                + any(
+                    name.startswith((PLANS, RELATED, RETIREMENTS, PRIORS, CATEGORY_CODES)) for name in segment
+                ),
             )
             return await self._builder.append_segment(head, assign_revision(segment, head.revision))
 

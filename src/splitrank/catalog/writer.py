@@ -69,6 +69,7 @@ class CatalogWriter:
 
         planner = Planner(store, builder, committer, rebuilder)
         self.plan_libraries = planner.plan_libraries
+        self.repair_libraries = planner.repair_libraries
         self.relate_items = planner.relate_items
         self.apply_model = planner.apply_model
         self.clear_popularity_offsets = planner.clear_popularity_offsets
