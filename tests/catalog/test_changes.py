@@ -197,6 +197,10 @@ async def test_concurrent_first_imports_leave_one_of_the_catalogs(tmp_path):
         ([create_item(1, title="two\nlines")], "'item-1'.*line feed"),
         ([create_item(1, image="é" * 2000)], "'item-1'.*at most 3000 bytes"),
         ([create_item(1, vector=bytes(12))], "'item-1'.*2 coordinates"),
+        (
+            [create_item(index, vector=bytes(12 if index == 1 else 8)) for index in range(3)],
+            "'item-1'.*2 coordinates",
+        ),
         ([create_item(index, regions=(f"R{index}",)) for index in range(257)], "at most 256 regions"),
     ],
 )

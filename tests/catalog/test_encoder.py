@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 from fixtures.catalog import create_item, create_items
 from fixtures.seeds import get_seed_count
 from splitrank.catalog.encoder import deserialize_encoder, encode_catalog, fit_encoder, serialize_encoder
-from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.item import CatalogItem
 from splitrank.protocol.items import PRICE_BUCKETS_PER_DOUBLING, unpack_vectors
 
 
@@ -39,10 +39,12 @@ def test_shop_vectors_replace_titles(dimension):
     assert similarities[clusters != clusters[:, None]].mean() < 0.1
 
 
-def test_vector_of_another_dimension_names_the_item():
+def test_item_with_a_vector_of_another_dimension_is_encoded_like_one_without():
     encoder = fit_encoder([CatalogItem("a", vector=np.ones(4, "<f4").tobytes())], b"")
-    with pytest.raises(CatalogError, match=r"'b'.* 4 coordinates.*got 3"):
-        encoder.encode_items([CatalogItem("b", vector=np.ones(3, "<f4").tobytes())])
+    vectors = encoder.encode_vectors(
+        [CatalogItem("b", vector=np.ones(size, "<f4").tobytes()) for size in (0, 3, 4)]
+    )
+    assert vectors[0].tolist() == vectors[1].tolist() != vectors[2].tolist()
 
 
 def test_items_with_only_an_identifier_are_unknown_and_dissimilar():

@@ -13,6 +13,7 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cache, lru_cache
+from itertools import compress
 from statistics import median_low
 
 import msgspec
@@ -20,7 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import sparse
 
-from splitrank.catalog.item import CatalogError, CatalogItem, DescribedItem
+from splitrank.catalog.item import CatalogItem, DescribedItem
 from splitrank.model.weights import FEATURE_SCHEMA
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.items import (
@@ -95,13 +96,15 @@ class ItemEncoder:
         return vectors
 
     def project_items(self, items: Sequence[DescribedItem]) -> tuple[Matrix, NDArray[np.intp]]:
-        """Return the vectors before centring, and 1 for each that came from the shop's vector."""
+        """Return the vectors before centring, and 1 for each that came from the shop's vector.
+
+        An item whose vector has another dimension than this space was fitted to is encoded from its title.
+        """
         vectors = _normalize_rows(_build_token_matrix(items, self.vocabulary) @ self.token_vectors)
         sources = np.zeros(len(items), np.intp)
         if len(self.shop_projection):
-            sources[:] = [bool(item.vector) for item in items]
-            shop_vectors = _read_shop_vectors(items, len(self.shop_projection))
-            vectors[sources == 1] = shop_vectors @ self.shop_projection
+            has_vector, shop_vectors = _read_shop_vectors(items, len(self.shop_projection))
+            vectors[has_vector], sources[has_vector] = shop_vectors @ self.shop_projection, 1
         return vectors, sources
 
     def _compute_vectors(self, items: Sequence[DescribedItem]) -> Matrix:
@@ -265,11 +268,10 @@ def _fit_token_vectors(
 def _fit_shop_projection(
     sample: Sequence[DescribedItem], categories: NDArray[np.intp], rng: np.random.Generator
 ) -> Matrix:
-    has_vector = np.array([bool(item.vector) for item in sample], np.bool_)
-    if not has_vector.any():
+    if not (counts := Counter(len(item.vector) // 4 for item in sample if item.vector)):
         return np.zeros((0, VECTOR_DIMENSION), np.float32)
-    dimension = len(sample[int(has_vector.argmax())].vector) // 4
-    return _fit_components(_read_shop_vectors(sample, dimension), categories[has_vector], rng)
+    has_vector, shop_vectors = _read_shop_vectors(sample, counts.most_common(1)[0][0])
+    return _fit_components(shop_vectors, categories[has_vector], rng)
 
 
 def _fit_components(
@@ -299,16 +301,11 @@ def _compute_category_means(vectors: Matrix, categories: NDArray[np.intp], row_c
     return np.asarray(sums / counts[:, None], np.float32)
 
 
-def _read_shop_vectors(items: Sequence[DescribedItem], dimension: int) -> Matrix:
-    """Return the unit vectors of the items that have one."""
-    for item in items:
-        if len(item.vector) not in (0, 4 * dimension):
-            raise CatalogError(
-                f"item {item.item_id!r}: vector must have {dimension} coordinates like the catalog's others, "
-                f"got {len(item.vector) // 4}"
-            )
-    vectors = np.frombuffer(b"".join(item.vector for item in items), "<f4").reshape(-1, dimension)
-    return _normalize_rows(vectors.astype(np.float64))
+def _read_shop_vectors(items: Sequence[DescribedItem], dimension: int) -> tuple[NDArray[np.bool_], Matrix]:
+    """Return which items have a vector of `dimension`, and their unit vectors."""
+    has_vector = [len(item.vector) == 4 * dimension for item in items]
+    vectors = np.frombuffer(b"".join(item.vector for item in compress(items, has_vector)), "<f4")
+    return np.array(has_vector, np.bool_), _normalize_rows(vectors.reshape(-1, dimension).astype(np.float64))
 
 
 def _normalize_rows(vectors: NDArray[np.floating]) -> Matrix:

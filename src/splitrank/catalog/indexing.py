@@ -30,6 +30,7 @@ from splitrank.catalog.sku_codes import SKU_CODES, read_displays
 from splitrank.catalog.sku_index import index_sku_changes
 from splitrank.catalog.source import SourceEntry, compute_item_keys
 from splitrank.catalog.validation import MAX_ITEM_DISPLAY_BYTES, MAX_REGION_COUNT
+from splitrank.catalog.vector_dimensions import check_dimensions, index_dimensions
 from splitrank.catalog.view import (
     AVAILABILITIES,
     AVAILABILITY_DTYPE,
@@ -442,6 +443,7 @@ def _index_batch(
         segment |= index_descriptions(view.display_dictionary, described, item_ids)
     embedded = [entry for old, entry in changes if _get_embedding(old) != _get_embedding(entry.item)]
     segment |= index_sketches([entry.item_number for entry in embedded], [entry.item for entry in embedded])
+    segment |= index_dimensions(embedded, encoders.values())
     if ranked := select_changes(_get_prior_inputs):
         segment |= index_priors(view, next(iter(encoders.values())), ranked)
     segment |= index_sku_changes(changes)
@@ -473,6 +475,7 @@ def finish_segment(view: CatalogView, segment: Segment, revision: int) -> Segmen
         distances = [abs(stored[name].astype(np.int16) - column) for name, column in priors.columns.items()]
         segment = segment | {PRIORS: priors.select_rows(np.maximum(*distances) >= MIN_PRIOR_CHANGE)}
     segment = assign_revision(segment | index_edits(view, segment), revision)
+    check_dimensions(view, segment)
     if (
         len(view.named_regions | (regions := CatalogView([segment]).list_used_regions())) > MAX_REGION_COUNT
         and regions
