@@ -6,7 +6,6 @@ journal/library-server.md has the costs.
 """
 
 from copy import copy
-from functools import lru_cache
 
 import numpy as np
 
@@ -19,6 +18,7 @@ from splitrank.candidates.library_revision import LibraryRevision, RevisionCache
 from splitrank.candidates.offers import prepare_overlay
 from splitrank.candidates.overlays import OverlayCache
 from splitrank.candidates.refill import RefillFrames
+from splitrank.candidates.sized_cache import cache_encodings
 from splitrank.candidates.steps import LibraryStep, summarize_slots
 from splitrank.catalog.expired_offers import get_committed_revision
 from splitrank.catalog.pages import SLATE_SIZE
@@ -36,7 +36,7 @@ _OFFER_PRECISION_BITS = 5, 1  # The second applies while the encoding budget is 
 _FILL_REVISION_SECONDS = 5.0
 
 
-@lru_cache(maxsize=256)
+@cache_encodings(max_bytes=32 << 20)
 def _deflate_frames(content: bytes) -> bytes:
     return deflate_vectors(content) if content else b""
 

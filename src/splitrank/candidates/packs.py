@@ -15,7 +15,8 @@ from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPending
 from splitrank.candidates.frames import Change, FrameEncoder, Plan, deflate_vectors, find_changed_slots
 from splitrank.candidates.overlays import ENTRY_BYTES
 from splitrank.candidates.steps import has_default_plan
-from splitrank.catalog.segments import Segment
+from splitrank.catalog.blobs import MIN_CACHED_BYTES
+from splitrank.catalog.segments import Segment, estimate_size
 from splitrank.catalog.view import (
     COMPACTION,
     DEFAULT_REGION,
@@ -44,6 +45,9 @@ from splitrank.protocol.wire import encode_fields
 
 PACK_BOUNDARIES = (0, *range(4, MAX_BLOCK_COUNT, 12), MAX_BLOCK_COUNT)  # In blocks.
 RETENTION_SECONDS = 600.0  # Of a replaced checkpoint.
+# Of the segments that only replaced checkpoints hold. A mapped one has two of the reserved descriptors.
+_MAX_RETAINED_MAPPING_COUNT, _MAX_RETAINED_BYTES = 40, 256 << 20
+_TABLE_BYTES = 512  # Besides its rows.
 _MAX_CACHED_BYTES = 64 << 20
 # The rows that a checkpoint may lack. A device gets their changes in syncs.
 _MIN_TAIL_ROW_COUNT, _MAX_TAIL_ROW_COUNT, _ITEMS_PER_TAIL_ROW = 1 << 13, 1 << 15, 32
@@ -232,7 +236,8 @@ class PackStore:
         self._queues = _EncodingQueue(), _EncodingQueue()
         self._catalog_id = b""
         self._checkpoints: Checkpoints = {}
-        self._retained: dict[int, tuple[float, list[Segment]]] = {}  # With the time of expiry.
+        self._retained: dict[int, tuple[float, list[Segment]]] = {}  # With the time of expiry, ascending.
+        self._segment_sizes: dict[int, int] = {}  # By `id`, of the retained segments that the view lacks.
         self._current: _Checkpoint | None = None  # That of `revision`.
         self._packs: dict[PackKey, Pack] = {}  # The least recently used is first.
         self._byte_count = 0
@@ -246,12 +251,13 @@ class PackStore:
         """`checkpoints` is the result of `list_checkpoints`, which takes 20 ms after a large segment."""
         if catalog_id != self._catalog_id:
             self._catalog_id, self._byte_count = catalog_id, 0
-            self._checkpoints, self._retained, self._packs = {}, {}, {}
+            self._checkpoints, self._retained, self._segment_sizes, self._packs = {}, {}, {}, {}
             self._current = None
             for key in list(self._pending):
                 self._end_encoding(key)
         previous, now = self._checkpoints.get(self.revision), get_monotonic_time()
         if previous:
+            self._retained.pop(self.revision, None)
             self._retained[self.revision] = now + RETENTION_SECONDS, previous
         self._checkpoints, self._regions = checkpoints or list_checkpoints(view), view.named_regions | {""}
         previous_revision, (self.revision, segments) = self.revision, next(iter(self._checkpoints.items()))
@@ -265,9 +271,24 @@ class PackStore:
         self.release_expired_checkpoints()
 
     def release_expired_checkpoints(self) -> None:
-        """Checkpoints share segments, so they hold at most what the cluster writes in RETENTION_SECONDS."""
-        now = get_monotonic_time()
-        self._retained = {revision: entry for revision, entry in self._retained.items() if entry[0] > now}
+        """The oldest also go once the others reach a limit. A device then asks for current packs."""
+        now, retained, sizes = get_monotonic_time(), list(self._retained.items()), dict[int, int]()
+        used_ids = {id(segment) for segments in self._checkpoints.values() for segment in segments}
+        self._retained = {}
+        for revision, (expiry_time, segments) in reversed(retained):
+            new_sizes = sizes | {
+                id(each): self._segment_sizes.get(id(each)) or estimate_size(each) + _TABLE_BYTES * len(each)
+                for each in segments
+                if id(each) not in used_ids and id(each) not in sizes
+            }
+            mapping_count = sum(size >= MIN_CACHED_BYTES for size in new_sizes.values())
+            is_full = (
+                mapping_count > _MAX_RETAINED_MAPPING_COUNT or sum(new_sizes.values()) > _MAX_RETAINED_BYTES
+            )
+            if expiry_time <= now or (sizes and is_full):  # One replaced snapshot of any size is kept.
+                break
+            self._retained, sizes = {revision: (expiry_time, segments)} | self._retained, new_sizes
+        self._segment_sizes = sizes
         for key in [key for key in self._packs if not self._get_segments(key.revision)]:
             self._delete_pack(key)
 

@@ -20,6 +20,7 @@ from splitrank.candidates.frames import (
 )
 from splitrank.candidates.index import CatalogState
 from splitrank.candidates.ordered_items import OrderIndex
+from splitrank.candidates.sized_cache import SizedCache
 from splitrank.catalog.segments import TableChain
 from splitrank.catalog.view import AVAILABILITIES, ITEMS, PRICES, PRIORS, REVISION_DTYPE, Availability
 from splitrank.compilation.fragments import FragmentTable
@@ -39,8 +40,9 @@ from splitrank.protocol.versions import Model
 from splitrank.protocol.wire import encode_fields
 
 _MAX_PROMOTED_TEXT_BYTES = 750_000  # With SKU codes. A response also has room for the first blocks.
-_MAX_UPDATE_BYTES = 1 << 17  # For each of the next number of libraries.
-_MAX_LIBRARY_COUNT = 512
+_MAX_UPDATE_BYTES = 1 << 17  # For each library.
+_MAX_LIBRARY_BYTES = 64 << 20  # For all of them.
+_LIBRARY_OVERHEAD_BYTES, _BYTES_PER_ITEM = 8192, 128
 _MAX_COMPARED_COUNT = 4096  # After more changes, reading the items of the campaigns is faster.
 
 
@@ -58,7 +60,7 @@ class PromotedItems:
 
     def __init__(self, encoder: FrameEncoder, item_numbers: bytes, last_revision: int) -> None:
         numbers = _list_distinct_items(item_numbers)
-        self.last_revision = last_revision
+        self.key, self.last_revision = (encoder.region, item_numbers), last_revision
         self._plan = plan = Plan(numbers, np.ones(len(numbers), np.uint64))
         changes = list(Change)[: Change.RELATED]
         self._revisions = replace(encoder, plan=plan).read_slot_revisions(plan.sorted_slots, None, changes)
@@ -67,6 +69,11 @@ class PromotedItems:
         self._frames: dict[int, Frames] = {}  # By starting revision. They outlast the feature space.
         self._updates: dict[bytes, FragmentTable] = {}  # This and the next are by feature space.
         self._vectors: dict[bytes, bytes] = {}
+
+    def count_bytes(self) -> int:
+        contents = *(each.content for each in self._frames.values()), *self._vectors.values()
+        cached_bytes = sum(map(len, contents)) + sum(each.byte_count for each in self._updates.values())
+        return _LIBRARY_OVERHEAD_BYTES + _BYTES_PER_ITEM * len(self._plan.item_numbers) + cached_bytes
 
     def get_updates(self, feature_space: bytes) -> FragmentTable:
         """The caller must keep the table, because only those of the latest spaces stay here."""
@@ -108,12 +115,13 @@ class CampaignTracker:
         self._item_numbers: list[list[int]] = []  # By campaign.
         self._item_set: set[int] = set()
         self._regions: dict[str, tuple[int, RegionCampaigns]] = {}  # With the revision that it was read at.
-        self._libraries: dict[tuple[str, bytes], PromotedItems] = {}  # By region and item numbers.
+        self._libraries = SizedCache[tuple[str, bytes], PromotedItems](_MAX_LIBRARY_BYTES)  # By `key`.
 
     def follow_catalog(self, encoder: FrameEncoder, catalog: CatalogState) -> RegionCampaigns:
         """Return the same object until an item of a campaign changes."""
         if catalog.history_id != self._history_id:
-            self._history_id, self._regions, self._libraries = catalog.history_id, {}, {}
+            self._history_id, self._regions = catalog.history_id, {}
+            self._libraries = SizedCache(_MAX_LIBRARY_BYTES)
         if catalog.orders is not self._orders:
             self._orders, lists = catalog.orders, list(map(catalog.orders.find_items, self._item_keys))
             if lists != self._item_numbers:
@@ -170,11 +178,15 @@ class CampaignTracker:
     ) -> PromotedItems:
         last_revision = max([state.last_revisions[index] for index in indexes], default=0)
         key = encoder.region, self.join_promoted_items(state, indexes)
-        if (library := self._libraries.get(key)) is None or library.last_revision != last_revision:
-            if len(self._libraries) >= _MAX_LIBRARY_COUNT:
-                del self._libraries[next(iter(self._libraries))]
-            library = self._libraries[key] = PromotedItems(encoder, key[1], last_revision)
+        if (library := self._libraries.get_value(key)) is None or library.last_revision != last_revision:
+            library = PromotedItems(encoder, key[1], last_revision)
+            self._libraries.add_value(key, library, library.count_bytes())
         return library
+
+    def update_size(self, library: PromotedItems) -> None:
+        """Call it after `library` has cached more."""
+        if self._libraries.get_value(library.key) is library:
+            self._libraries.add_value(library.key, library, library.count_bytes())
 
 
 def _list_distinct_items(item_numbers: bytes) -> NDArray[np.uint32]:

@@ -107,6 +107,10 @@ class FragmentTable:
         table._byte_count, table._free_count = self._byte_count, self._free_count
         return table
 
+    @property
+    def byte_count(self) -> int:
+        return self._byte_count
+
     def __contains__(self, key: FragmentKey) -> bool:
         return key in self._fragments
 

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from splitrank.aggregation.version_records import LATEST_KEY
-from splitrank.candidates.region_variants import RegionVariants
+from splitrank.candidates.region_variants import RegionVariants, VariantCache
 from splitrank.candidates.variants import CampaignTracker, FeedVariant
 from splitrank.compilation.fragments import FragmentTable
 from splitrank.errors import SplitRankError
@@ -171,7 +171,7 @@ class VariantSelector:
         self.campaigns: CampaignTracker = (
             previous.campaigns if previous and is_same else CampaignTracker(campaigns)
         )
-        self.rules = FragmentTable(_MAX_RULE_BYTES)
+        self.rules, self.cache = FragmentTable(_MAX_RULE_BYTES), VariantCache()
         self.regions: dict[str, RegionVariants] = {}
         self._frozen_models: dict[int, Model] = {}  # By version.
 
