@@ -2,6 +2,8 @@
 
 import asyncio
 import math
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -17,6 +19,7 @@ from splitrank.candidates.personal_slates import (
 from splitrank.candidates.replica import ADOPTION_INTERVAL_SECONDS
 from splitrank.catalog.expired_offers import index_expired_offers
 from splitrank.catalog.head import CatalogHead
+from splitrank.catalog.item import CatalogBusyError
 from splitrank.catalog.product_pages import describe_related_items
 from splitrank.catalog.view import CatalogView
 from splitrank.environment import get_monotonic_time, get_unix_time
@@ -32,6 +35,7 @@ LOOKUP_ROUTES = _RELATED_ITEMS, _CANDIDATES, _PERSONAL_SLATE = (
     ("POST", "/v1/catalog/candidates"),
     ("POST", "/v1/catalog/personal-slate"),
 )
+MAX_PENDING_LOOKUP_COUNT = 1000
 _OUTAGE_CHECK_SECONDS = 0.25  # Once a read has taken this long, a worker is asked whether the store is down.
 
 _Region = Annotated[str, msgspec.Meta(description="The region of the device's token.")]
@@ -68,6 +72,27 @@ class _ServedView(NamedTuple):
     expired_count: int
 
 
+class _LookupQueue:
+    """Runs one lookup at a time, so that a commit finds the event loop and the thread pool free."""
+
+    def __init__(self) -> None:
+        self._lock, self._pending_count = asyncio.Lock(), 0
+
+    @asynccontextmanager
+    async def hold_lock(self) -> AsyncIterator[None]:
+        if self._pending_count >= MAX_PENDING_LOOKUP_COUNT:
+            raise CatalogBusyError(
+                f"{self._pending_count} lookups are pending; repeat it, or ask another node"
+            )
+        self._pending_count += 1
+        try:
+            async with self._lock:
+                await asyncio.sleep(0)  # Otherwise all that are ready would run in one iteration of the loop.
+                yield
+        finally:
+            self._pending_count -= 1
+
+
 class CatalogLookups:
     """It reads the store only while requests arrive.
 
@@ -76,7 +101,7 @@ class CatalogLookups:
     """
 
     def __init__(self, operator: Operator) -> None:
-        self._operator = operator
+        self._operator, self.queue = operator, _LookupQueue()
         self._latest: tuple[CatalogHead, CatalogView] | None = None
         self._served: _ServedView | None = None
         self._slate_catalog: SlateCatalog | None = None
@@ -154,9 +179,10 @@ class CatalogLookups:
 
     async def describe_pages(self, item_ids: list[str], region: str) -> dict[str, list[RelatedItem]]:
         head, view = await self._get_latest()
-        return await asyncio.to_thread(
-            lambda: {each: describe_related_items(view, each, region, head.revision) for each in item_ids}
-        )
+        async with self.queue.hold_lock():
+            return await asyncio.to_thread(
+                lambda: {each: describe_related_items(view, each, region, head.revision) for each in item_ids}
+            )
 
     async def get_catalog(self) -> SlateCatalog:
         _, view = await self._get_latest()
@@ -178,7 +204,10 @@ def create_lookup_routes(operator: Operator) -> RouteTable:
     async def list_candidates(body: CandidatesBody) -> CandidatesResult:
         """Exchange a shopper's views on the shop's web site for candidates. Nothing is stored."""
         catalog = await lookups.get_catalog()
-        return CandidatesResult(catalog.list_candidates(body.views, body.region.strip().upper(), body.count))
+        async with lookups.queue.hold_lock():
+            return CandidatesResult(
+                catalog.list_candidates(body.views, body.region.strip().upper(), body.count)
+            )
 
     @routes.add(*_PERSONAL_SLATE)
     async def create_personal_slate(body: PersonalSlateBody) -> PersonalSlateResult:
@@ -187,7 +216,10 @@ def create_lookup_routes(operator: Operator) -> RouteTable:
         Unknown items are left out, and unavailable ones are not shown. An empty list removes the device's.
         """
         catalog = await lookups.get_catalog()
-        slate, unknown_ids = catalog.create_slate(body.candidates, body.region.strip().upper(), body.cursor)
-        return PersonalSlateResult(format_personal_slate(slate), unknown_ids)
+        async with lookups.queue.hold_lock():
+            slate, unknown_ids = catalog.create_slate(
+                body.candidates, body.region.strip().upper(), body.cursor
+            )
+            return PersonalSlateResult(format_personal_slate(slate), unknown_ids)
 
     return routes

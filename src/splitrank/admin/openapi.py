@@ -17,7 +17,7 @@ _ERROR_DESCRIPTIONS = {
     "403": "The credential lacks the scope.",
     "404": "The path names nothing that exists.",
     "413": f"The body has more than {MAX_BODY_BYTES} bytes.",
-    "429": "Too many changes are pending. Repeat the request.",
+    "429": "Too many changes or lookups are pending. Repeat the request.",
     "503": "The store is unavailable, and a change may or may not have been applied.",
     "507": "The store is full.",
 }
